@@ -1,0 +1,56 @@
+// The boundary between a role's state machine and the driver that runs it.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "core/address.h"
+#include "core/bytes.h"
+#include "core/units.h"
+
+namespace fogrelay {
+
+// No role sends a larger datagram.
+inline constexpr std::size_t max_datagram_size = 1472;
+
+enum class Direction : std::uint8_t { sent, received };
+
+// Implementations must not re-enter the node.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Sends `header` followed by `payload` as one datagram. Both are valid only during the call.
+  virtual void send(const Address& destination, ByteView header, ByteView payload) = 0;
+  // Sends from the same IP address and another port, which reveals a NAT's filtering behaviour.
+  // Only schedulers call it.
+  virtual void send_from_alternate_port(const Address& /*destination*/, ByteView /*datagram*/) {}
+  // Receives the plaintext of each control message as it is sent or accepted, so that a test
+  // harness can record encrypted traffic. Production drivers ignore it.
+  virtual void trace_message(Direction /*direction*/, const Address& /*peer*/,
+                             ByteView /*plaintext*/) {}
+};
+
+class MetricSink {
+ public:
+  virtual ~MetricSink() = default;
+  // `name` is a Prometheus name without the "fogrelay_" prefix. A name that ends in "_total" is
+  // a counter; any other is a gauge.
+  virtual void add_metric(std::string_view name, std::string_view help, double value) = 0;
+};
+
+// A state machine without I/O. It is single-threaded, and `now` must not decrease.
+class Node {
+ public:
+  virtual ~Node() = default;
+  virtual void handle_datagram(TimePoint now, const Address& source, ByteView datagram) = 0;
+  // Harmless before get_next_timeout().
+  virtual void handle_timeout(TimePoint now) = 0;
+  // Takes constant time. Any non-const call may change the result, also to a time in the past.
+  [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
+  // Tells the node's peers that it leaves. The driver makes no further call.
+  virtual void shut_down(TimePoint now) = 0;
+  [[nodiscard]] virtual bool is_ready() const = 0;
+  virtual void collect_metrics(MetricSink& sink) const = 0;
+};
+
+}  // namespace fogrelay

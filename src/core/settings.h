@@ -1,0 +1,64 @@
+// System settings: the policy that all nodes of a cluster share.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/units.h"
+
+namespace fogrelay {
+
+// How fog nodes and players map to sites.
+enum class PoolPolicy : std::uint8_t {
+  hashed,      // Rendezvous hashing over all sites.
+  regional,    // Rendezvous hashing over the region_size sites of the node's region.
+  geographic,  // The nearest site.
+};
+
+// get_setting_descriptions() documents each member and gives its key and range.
+struct Settings {
+  // Chunks.
+  std::uint32_t max_packet_size = 1400;
+  std::uint32_t datagrams_per_stripe = 1;
+  Duration max_chunk_duration = 250ms;
+  Duration playout_deadline = 2s;
+  Duration key_rotation_interval = 300s;
+  bool pack_chunks = false;
+
+  // Layout.
+  bool parity_stripes = false;
+  std::uint32_t stripes_per_node = 18;
+  std::uint32_t max_extra_stripes = 0;
+  PoolPolicy pool_policy = PoolPolicy::hashed;
+  std::uint32_t region_size = 16;
+  bool prefer_same_site = false;
+  std::uint32_t max_stripes_per_domain = 3;
+  bool repair_from_fog = true;
+
+  // Admission.
+  double fog_loss_reserve = 0.05;
+  double repair_reserve = 0.01;
+  double edge_margin = 0.02;
+  double peak_absorption = 0.06;
+  double max_edge_only_fraction = 0.02;
+  bool smallest_deficit_first = true;
+  std::string overflow_url;
+
+  // Reporting.
+  Duration receipt_interval = 5s;
+};
+
+struct SettingDescription {
+  std::string key;
+  std::string value;  // In the syntax that apply_setting accepts.
+  std::string range;
+  std::string help;
+};
+
+// Throws std::invalid_argument, naming `key` and `value`, if the key is unknown or the value is
+// out of range. Durations are in milliseconds, and their keys end in "_ms".
+void apply_setting(Settings& settings, std::string_view key, std::string_view value);
+[[nodiscard]] std::vector<SettingDescription> get_setting_descriptions(const Settings& settings);
+
+}  // namespace fogrelay

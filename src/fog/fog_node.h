@@ -1,0 +1,33 @@
+// The fog node role: forwards a few stripes from an edge to players, within a home's spare upload.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "core/node.h"
+#include "protocol/cluster.h"
+
+namespace fogrelay {
+
+struct FogConfig : NodeConfig {
+  std::string token;  // From issue_fog_token.
+  Location location;
+  Bitrate upload_cap;     // The owner's limit: wire rate, control traffic included.
+  Address local_address;  // The socket's own address. Another observed address means a NAT.
+};
+
+// is_ready(): the node is registered with a scheduler and receives its feed.
+class FogNode : public Node {
+ public:
+  virtual void set_upload_cap(Bitrate upload_cap) = 0;
+  // A paused node hands its players over and accepts no new ones.
+  virtual void set_paused(bool is_paused) = 0;
+  // Wire bytes since the start.
+  [[nodiscard]] virtual std::uint64_t get_sent_byte_count() const = 0;
+};
+
+// `network` must outlive the result. Throws std::invalid_argument if config.token is malformed.
+[[nodiscard]] std::unique_ptr<FogNode> create_fog_node(FogConfig config, Network& network,
+                                                       TimePoint now);
+
+}  // namespace fogrelay

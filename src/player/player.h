@@ -1,0 +1,70 @@
+// The player role: assembles stripes into verified chunks and releases them in order.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "coding/chunk.h"
+#include "core/node.h"
+#include "protocol/cluster.h"
+#include "protocol/messages.h"
+
+namespace fogrelay {
+
+// The views are valid only during PlayerOutput::play_chunk.
+struct PlayedChunk {
+  SequenceNumber sequence;
+  ByteView payload;  // The encoder's bytes.
+  // Where a decoder can start in `payload`. Set for the first chunk of every player.
+  std::optional<std::uint32_t> random_access_offset;
+  ByteView preamble;      // Tables and codec headers that a decoder needs before that offset.
+  bool is_discontinuity;  // The origin lost input before this chunk, or the encoder restarted.
+  Duration delay;         // Since the first byte reached the origin, by the player's estimate.
+  std::size_t fog_bytes;  // fog_bytes + edge_bytes == payload.size().
+  std::size_t edge_bytes;
+};
+
+enum class SkipReason : std::uint8_t {
+  deadline,  // Too few stripes arrived in time.
+  refused,   // Every reachable edge refused to fill the gap.
+  corrupt,   // The stripes failed verification, and replacements did not arrive in time.
+};
+[[nodiscard]] std::string_view get_skip_reason_name(SkipReason reason);
+
+enum class PlayerNotice : std::uint8_t {
+  waiting,            // No edge has room. The detail is the overflow URL, which may be empty.
+  admitted,           // Given once.
+  access_denied,      // The viewer token was refused.
+  tcp_fallback,       // UDP is blocked or large datagrams are lost; the detail says which.
+  downlink_too_slow,  // The viewer's link cannot carry the stream.
+  starved,            // The player lacks stripes that no edge can supply at present.
+  restored,           // Ends `starved`.
+};
+[[nodiscard]] std::string_view get_notice_name(PlayerNotice notice);
+
+// Implementations must not re-enter the player.
+class PlayerOutput {
+ public:
+  virtual ~PlayerOutput() = default;
+  virtual void play_chunk(const PlayedChunk& chunk) = 0;
+  virtual void report_skip(SequenceNumber sequence, SkipReason reason) = 0;
+  virtual void report_notice(PlayerNotice notice, std::string_view detail) = 0;
+};
+
+struct PlayerConfig : NodeConfig {
+  std::string token;  // The viewer's JWT.
+  Location location;
+  bool is_edge_only = false;  // No fog node learns the player's address.
+  // Replaces verify_chunk, so that a simulator can share results between identical inputs.
+  std::function<bool(ByteView sealed_chunk)> verify_chunk_override;
+  // Edits each receipt before it is sent, so that a test harness can model a dishonest player.
+  std::function<void(Receipt&)> edit_receipt;
+};
+
+// Starts to join at its first timeout. is_ready(): it has played a chunk.
+// `network` and `output` must outlive the result.
+[[nodiscard]] std::unique_ptr<Node> create_player(PlayerConfig config, Network& network,
+                                                  PlayerOutput& output, TimePoint now);
+
+}  // namespace fogrelay

@@ -1,0 +1,60 @@
+// What a node knows about its cluster before it sends anything.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/address.h"
+#include "core/settings.h"
+
+namespace fogrelay {
+
+struct Site {
+  std::uint32_t id = 0;  // Stable and unique. Sites with consecutive ids are neighbours.
+  Address edge;
+  Address scheduler;
+};
+
+// Public and immutable; the nodes of one process share it.
+struct ClusterInfo {
+  Settings settings;
+  std::vector<Site> sites;
+  Key256 origin_public_key{};  // Ed25519. Verifies chunks, and identifies the stream.
+  Key256 server_public_key{};  // X25519. Authenticates origins, edges and schedulers.
+};
+
+// Where a home is, as its postcode would tell.
+struct Location {
+  std::uint32_t site_id = 0;    // The nearest site.
+  std::uint32_t domain_id = 0;  // The failure domain within that site.
+  auto operator<=>(const Location&) const = default;
+};
+
+struct NodeConfig {
+  std::shared_ptr<const ClusterInfo> cluster;
+  Key256 random_seed{};  // Must differ at every start.
+};
+
+// Returns the subject of a valid viewer token. `wall_time` is the time since the Unix epoch.
+using ViewerTokenVerifier =
+    std::function<std::optional<std::string>(std::string_view token, Duration wall_time)>;
+
+struct ServerConfig : NodeConfig {
+  Key256 cluster_secret{};  // Shared by origins, edges and schedulers.
+  // The time since the Unix epoch is now.time_since_epoch() + wall_clock_offset.
+  Duration wall_clock_offset{};
+  ViewerTokenVerifier verify_viewer_token;  // Empty: no viewer is accepted.
+};
+
+enum class SiteService : std::uint8_t { edge, scheduler };
+
+// Returns at most `max_count` sites in the order in which the node should try them. The orders
+// for the two services are independent, so each edge's players are a sample of all pools.
+[[nodiscard]] std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service,
+                                           std::uint64_t node_id, Location location,
+                                           std::size_t max_count);
+
+}  // namespace fogrelay

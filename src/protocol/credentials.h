@@ -1,0 +1,40 @@
+// Keys and tokens that derive from the cluster secret.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <string>
+
+#include "core/bytes.h"
+#include "core/units.h"
+
+namespace fogrelay {
+
+// Keyed BLAKE2b of `label` and `parts`. Only the last part may vary in size.
+[[nodiscard]] Key256 derive_key(const Key256& key, std::string_view label,
+                                std::initializer_list<ByteView> parts = {});
+[[nodiscard]] Key128 truncate_key(const Key256& key);
+// SipHash-2-4.
+[[nodiscard]] std::uint64_t compute_short_mac(const Key128& key, ByteView message);
+
+[[nodiscard]] Key256 derive_server_secret_key(const Key256& cluster_secret);
+[[nodiscard]] Key256 derive_server_public_key(const Key256& cluster_secret);
+[[nodiscard]] Key256 derive_content_key(const Key256& cluster_secret, std::uint32_t key_id);
+// The token with which origins, edges and schedulers authenticate to each other.
+[[nodiscard]] std::string derive_server_token(const Key256& cluster_secret);
+
+// An enrolment token for one fog node: "<node_id>.<32 hexadecimal digits>".
+[[nodiscard]] std::string issue_fog_token(const Key256& cluster_secret, std::uint64_t node_id);
+// Returns the node id that `token` claims, without verifying it.
+[[nodiscard]] std::optional<std::uint64_t> parse_fog_token(std::string_view token);
+
+// A lease proves admission to any edge or scheduler until `expiry`, a wall-clock time.
+[[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, std::uint64_t viewer_id,
+                                Duration expiry);
+[[nodiscard]] bool verify_lease(const Key256& cluster_secret, std::uint64_t viewer_id,
+                                ByteView lease, Duration wall_time);
+
+// Compares in constant time.
+[[nodiscard]] bool are_secrets_equal(ByteView left, ByteView right);
+
+}  // namespace fogrelay
