@@ -1,0 +1,137 @@
+// A scenario: the world that the system runs in. docs/bench.md describes the file format.
+// Rates are wire rates, except StreamSpec::bitrate_kbps. Members have the names of the file's keys.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace fogrelay::bench {
+
+// Each node draws one value uniformly from [low, high].
+struct UniformRange {
+  double low = 0;
+  double high = 0;
+  [[nodiscard]] double get_mean() const { return (low + high) / 2; }
+};
+
+enum class NatKind : std::uint8_t { open, cone, port_restricted, symmetric };
+enum class JoinShape : std::uint8_t { uniform, front_loaded };
+
+struct StreamSpec {
+  double bitrate_kbps = 4000;
+  double peak_ratio = 1;
+  double peak_duration_s = 2;
+  double keyframe_interval_s = 1;
+  double keyframe_ratio = 1;
+};
+
+struct EdgeSpec {
+  std::uint32_t site_count = 4;
+  double total_mbps = 1600;
+  double site_skew = 0;
+  double fog_site_skew = 0;
+  UniformRange inter_site_rtt_ms{5, 30};
+  std::uint32_t failure_domains_per_site = 20;
+};
+
+// The keys that [[fog]] and [[players]] share.
+struct AccessSpec {
+  UniformRange access_rtt_ms;
+  double jitter_ms = 0;
+  double loss = 0;
+  double loss_burst = 1;
+  NatKind nat = NatKind::open;
+};
+
+struct FogGroup {
+  std::uint32_t count = 0;
+  UniformRange uplink_mbps{36, 36};
+  double declared_ratio = 1;
+  double queue_ms = 100;
+  AccessSpec access{.access_rtt_ms = {5, 25}, .jitter_ms = 2, .loss = 0.001};
+  double mean_uptime_s = 0;
+  double viewer_fraction = 0;
+};
+
+struct PlayerGroup {
+  std::uint32_t count = 0;
+  double join_start_s = 5;
+  double join_duration_s = 30;
+  JoinShape join_shape = JoinShape::uniform;
+  double mean_session_s = 0;
+  double silent_leave_fraction = 0.5;
+  UniformRange downlink_mbps{20, 200};
+  AccessSpec access{.access_rtt_ms = {5, 40}, .jitter_ms = 5, .loss = 0.002};
+  UniformRange clock_offset_ms;
+  bool udp_blocked = false;
+  bool edge_only = false;
+};
+
+enum class EventKind : std::uint8_t {
+  power_cut,
+  fog_drop,
+  fog_corrupt,
+  fog_slow,
+  edge_slow,
+  kill,
+  pause,
+  partition,
+  player_loss,
+  player_lie,
+  bitrate_change,
+  leave,
+};
+// `site` is a site's edge and scheduler together. `all` is valid only as Event::from_role.
+enum class TargetRole : std::uint8_t { origin, edge, scheduler, fog, player, site, all };
+enum class DropUnit : std::uint8_t { chunk, packet };
+enum class CorruptMode : std::uint8_t { flip, replay };
+enum class DiskState : std::uint8_t { kept, stale, empty };
+
+struct Event {
+  double at_s = 0;
+  EventKind kind = EventKind::power_cut;
+  double fraction = 0.05;
+  double spread_s = 0;
+  double duration_s = 0;  // 0 is permanent.
+  std::optional<std::uint32_t> site;
+
+  bool include_players = false;            // power_cut
+  double drop = 0.03;                      // fog_drop
+  DropUnit unit = DropUnit::chunk;         // fog_drop
+  double rate = 0.01;                      // fog_corrupt
+  CorruptMode mode = CorruptMode::flip;    // fog_corrupt
+  double uplink_ratio = 0.5;               // fog_slow
+  double capacity_ratio = 0.5;             // edge_slow
+  TargetRole role = TargetRole::fog;       // kill, pause, partition
+  DiskState disk = DiskState::kept;        // kill
+  TargetRole from_role = TargetRole::all;  // partition
+  double loss = 0.1;                       // player_loss
+  double bitrate_ratio = 0.75;             // bitrate_change
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  double duration_s = 0;
+  StreamSpec stream;
+  std::uint32_t origin_count = 1;
+  EdgeSpec edges;
+  std::vector<FogGroup> fog;
+  std::vector<PlayerGroup> players;
+  std::vector<Event> events;
+};
+
+[[nodiscard]] std::string_view get_event_kind_name(EventKind kind);
+[[nodiscard]] std::string_view get_target_role_name(TargetRole role);
+// ceil(fraction * population), and at least 1 unless `population` is 0.
+[[nodiscard]] std::uint32_t get_target_count(double fraction, std::uint32_t population);
+
+// Multiplies the fog node counts, the player counts and the edge capacity by `scale`.
+void apply_scale(Scenario& scenario, double scale);
+// Multiplies every rate by `bitrate_scale` and divides queue_ms by it.
+void apply_bitrate_scale(Scenario& scenario, double bitrate_scale);
+
+}  // namespace fogrelay::bench
