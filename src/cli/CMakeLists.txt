@@ -1,0 +1,10 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(fogrelay ${sources})
+target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fogrelay PRIVATE
+  fogrelay_config
+
+  fogrelay_core
+
+  fogrelay_runtime
+)

@@ -1,0 +1,19 @@
+// The subcommands of `fogrelay`. Each function registers a subcommand whose callback runs it and
+// stores its result in `exit_code`. main() prints an exception from a callback and exits with 1.
+#pragma once
+
+namespace CLI {
+class App;
+}
+
+namespace fogrelay {
+
+// Roles and the local cluster.
+
+// Playback.
+
+// Measurement and planning.
+
+// Operations.
+
+}  // namespace fogrelay

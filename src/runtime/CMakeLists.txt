@@ -1,0 +1,1 @@
+add_fogrelay_library(runtime fogrelay_core Threads::Threads)

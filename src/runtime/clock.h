@@ -1,0 +1,15 @@
+// The real clocks.
+#pragma once
+
+#include "core/units.h"
+
+namespace fogrelay {
+
+// CLOCK_MONOTONIC, so all threads and processes of one machine agree. Thread-safe.
+[[nodiscard]] TimePoint get_monotonic_time();
+// The time since the Unix epoch.
+[[nodiscard]] Duration get_wall_time();
+// The value for ServerConfig::wall_clock_offset.
+[[nodiscard]] Duration get_wall_clock_offset();
+
+}  // namespace fogrelay

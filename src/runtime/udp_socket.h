@@ -1,0 +1,75 @@
+// Non-blocking UDP with batching and segmentation offload. EventLoop uses these classes for one
+// node; a driver for many nodes shares one UdpSender and one UdpReceiver per thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/address.h"
+#include "core/bytes.h"
+#include "runtime/file_descriptor.h"
+
+namespace fogrelay {
+
+struct UdpSocketOptions {
+  int receive_buffer_size = 4 << 20;  // Without CAP_NET_ADMIN, net.core.rmem_max limits it.
+  int send_buffer_size = 4 << 20;
+};
+
+class UdpSocket {
+ public:
+  // Port 0 selects a free port, and "[::]" accepts IPv4 too. Throws std::system_error.
+  explicit UdpSocket(const Address& bind_address, UdpSocketOptions options = {});
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
+  [[nodiscard]] const Address& get_local_address() const { return local_address_; }
+
+ private:
+  FileDescriptor descriptor_;
+  Address local_address_;
+};
+
+struct UdpSendCounters {
+  std::uint64_t datagram_count = 0;
+  std::uint64_t dropped_count = 0;  // The kernel refused them: a full buffer, or no route.
+  std::uint64_t buffer_count = 0;   // One buffer holds up to 64 datagrams to one destination.
+};
+
+// Collects datagrams and sends them with one system call. Datagrams of equal size to one
+// destination share a GSO buffer. The order per destination is kept. Allocates only at creation.
+class UdpSender {
+ public:
+  explicit UdpSender(std::size_t capacity_bytes = 256 << 10);
+  ~UdpSender();
+
+  // Copies the datagram. Flushes first if the queue is full or holds another socket's datagrams.
+  // `socket` must stay open until the next flush_datagrams().
+  void queue_datagram(const UdpSocket& socket, const Address& destination, ByteView header,
+                      ByteView payload);
+  void flush_datagrams();
+  [[nodiscard]] const UdpSendCounters& get_counters() const;
+
+ private:
+  class Queue;
+  std::unique_ptr<Queue> queue_;
+};
+
+// The datagram is valid only during the call.
+using DatagramHandler = std::function<void(const Address& source, ByteView datagram)>;
+
+// Receives with recvmmsg and splits GRO buffers. Allocates only at creation.
+class UdpReceiver {
+ public:
+  // Each buffer reserves 64 KiB of address space; only the pages that are written are resident.
+  explicit UdpReceiver(std::size_t buffer_count = 32);
+  ~UdpReceiver();
+
+  // Makes one system call. Returns true if it filled every buffer, so more may be queued.
+  bool receive_datagrams(const UdpSocket& socket, const DatagramHandler& handle_datagram);
+
+ private:
+  struct Buffers;
+  std::unique_ptr<Buffers> buffers_;
+};
+
+}  // namespace fogrelay
