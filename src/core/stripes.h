@@ -1,6 +1,7 @@
 // The stripe geometry that all roles share.
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,5 +14,24 @@ inline constexpr std::uint32_t all_data_stripes_mask = (1U << data_stripe_count)
 inline constexpr std::uint32_t max_stripes_per_node = 18;
 // A player draws at most 1.25 times the stream rate, apart from a short burst.
 inline constexpr std::uint32_t max_stripes_per_player = 25;
+
+// Bit n stands for data stripe n.
+using StripeMask = std::uint32_t;
+
+constexpr std::uint32_t count_stripes(StripeMask mask) {
+  return static_cast<std::uint32_t>(std::popcount(mask));
+}
+
+// Calls visit(index) for each stripe in `mask`, in ascending order.
+constexpr void for_each_stripe(StripeMask mask, auto&& visit) {
+  for (; mask != 0; mask &= mask - 1) visit(static_cast<std::uint8_t>(std::countr_zero(mask)));
+}
+
+// Returns the lowest `count` stripes of `mask`, or all of them if it has fewer.
+constexpr StripeMask take_stripes(StripeMask mask, std::uint32_t count) {
+  StripeMask remainder = mask;
+  for (; count > 0 && remainder != 0; --count) remainder &= remainder - 1;
+  return mask & ~remainder;
+}
 
 }  // namespace fogrelay

@@ -13,6 +13,7 @@
 
 #include "core/node.h"
 #include "core/random.h"
+#include "core/token_bucket.h"
 #include "protocol/cluster.h"
 
 namespace fogrelay {
@@ -69,7 +70,7 @@ class ChannelClient {
   [[nodiscard]] bool has_keys() const { return state_ >= State::connecting; }
   [[nodiscard]] bool is_established() const { return state_ == State::established; }
   [[nodiscard]] const ChannelKeys& get_keys() const { return keys_; }
-  // Increases with each handshake: the server has then forgotten the client.
+  // Increases when the channel is lost or closed: the server has then forgotten the client.
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   [[nodiscard]] bool is_denied() const { return is_denied_; }
   // The client's address as the server sees it.
@@ -82,7 +83,8 @@ class ChannelClient {
 
  private:
   enum class State : std::uint8_t { idle, greeting, connecting, established };
-  void start_handshake(TimePoint now);
+  void reset_state();
+  void send_hello();
   void handle_cookie(TimePoint now, ByteView datagram);
   void transmit_message(ByteView message);
 
@@ -154,14 +156,9 @@ class ChannelServer {
     Peer peer;
     bool is_open = false;
     std::uint64_t cookie_time = 0;
-    std::uint64_t cookie_mac = 0;
     std::uint64_t send_counter = 0;
     ReplayWindow replay_window;
     TimePoint receive_time;
-  };
-  struct RateLimit {
-    TimePoint theoretical_time;
-    [[nodiscard]] bool try_acquire(TimePoint now, double rate, Duration burst);
   };
   void handle_hello(TimePoint now, const Address& source, ByteView datagram);
   void handle_connect(TimePoint now, const Address& source, ByteView datagram);
@@ -171,7 +168,7 @@ class ChannelServer {
                                                          const Address& source) const;
   [[nodiscard]] std::optional<std::uint64_t> authenticate_peer(TimePoint now, PeerRole role,
                                                                std::string_view token) const;
-  [[nodiscard]] RateLimit& get_source_limit(const Address& source);
+  [[nodiscard]] TokenBucket& get_failure_limit(const Address& source);
 
   const ServerConfig& config_;
   ChannelServerOptions options_;
@@ -182,8 +179,8 @@ class ChannelServer {
   std::vector<Channel> channels_;
   std::vector<PeerIndex> free_indices_;
   std::unordered_map<Address, PeerIndex> indices_;
-  std::array<RateLimit, 2> handshake_limits_{};
-  std::vector<RateLimit> failure_limits_;  // Indexed by a keyed hash of the source IP address.
+  std::array<TokenBucket, 2> handshake_limits_;
+  std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
   TimePoint sweep_time_ = infinite_past;
   std::uint64_t denied_count_ = 0;
 };

@@ -13,6 +13,7 @@
 #include <protozero/pbf_writer.hpp>
 #include <string>
 #include <type_traits>
+#include <utility>
 #include <variant>
 #include <vector>
 

@@ -10,12 +10,10 @@
 
 #include "core/address.h"
 #include "core/bytes.h"
+#include "core/stripes.h"
 #include "core/units.h"
 
 namespace fogrelay {
-
-// Bit n stands for data stripe n.
-using StripeMask = std::uint32_t;
 
 enum class NatType : std::uint8_t {
   port_restricted,  // Also assumed while the type is unknown.
@@ -26,9 +24,9 @@ enum class NatType : std::uint8_t {
 
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
-  Duration send_time{};  // On the player's clock; EdgeStatus echoes it.
-  bool is_home = false;  // This edge should count the player's lease, or admit the player.
-  Bytes lease;           // Sent until the edge confirms it. Empty in a request for admission.
+  Duration send_time{};     // On the player's clock; EdgeStatus echoes it.
+  bool is_home = false;     // This edge should count the player's lease, or admit the player.
+  Bytes lease;              // Sent until the edge confirms it. Empty in a request for admission.
   bool is_settled = false;  // The player has finished its first search for fog nodes.
   std::uint32_t fog_stripe_count = 0;
   std::uint32_t other_direct_count = 0;  // Direct stripes from other edges.
@@ -125,7 +123,7 @@ struct StripeRequest {
 // Player to edge.
 struct RepairRequest {
   std::vector<StripeRequest> requests;
-  Bytes lease;  // Sent until the edge confirms it.
+  Bytes lease;               // Sent until the edge confirms it.
   bool is_catch_up = false;  // The chunks precede the player's first fog stripes.
 
   static void visit_fields(auto& self, auto&& visit) {

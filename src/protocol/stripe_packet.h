@@ -50,6 +50,10 @@ struct StripeHeader {
 // The largest stripe of the chunk `sequence` that respects settings.max_packet_size.
 [[nodiscard]] std::size_t get_max_stripe_size(const Settings& settings, SequenceNumber sequence);
 
+// The wire bytes of send_stripe, given Address::get_wire_overhead of the destination.
+[[nodiscard]] std::size_t get_stripe_wire_size(const Settings& settings, SequenceNumber sequence,
+                                               std::size_t stripe_size, std::size_t wire_overhead);
+
 // Sends `stripe` in one datagram, or in two if it exceeds settings.max_packet_size.
 void send_stripe(Network& network, const Address& destination, const Key128& tag_key,
                  const Settings& settings, const StripeHeader& header, ByteView stripe);

@@ -1,0 +1,1 @@
+add_fogrelay_library(coding fogrelay_core OpenSSL::Crypto isal zstd)

@@ -1,0 +1,1 @@
+add_fogrelay_library(protocol fogrelay_core)
