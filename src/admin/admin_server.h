@@ -2,40 +2,43 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <variant>
 
-#include "core/node.h"
+#include "runtime/event_loop.h"
 
 namespace fogrelay {
 
 class Edge;
+class FogNode;
 class Origin;
 class Scheduler;
 
-// A plain Node (a fog node or a player) has metrics and health, and no controls.
-using AdminTarget = std::variant<Node*, Origin*, Edge*, Scheduler*>;
+// A plain Node is a player. Fog nodes and players have metrics and health, and no controls.
+using AdminTarget = std::variant<Node*, FogNode*, Origin*, Edge*, Scheduler*>;
 
 struct AdminConfig {
-  Address listen_address;                 // TCP.
+  Address listen_address;  // TCP.
+  // The rest is for origins, edges and schedulers.
   std::uint32_t server_id = 0;            // The site id, or the index of an origin.
-  Key256 cluster_secret{};                // Authenticates controls. Unused for a plain Node.
-  std::filesystem::path state_directory;  // Stores the controls. Unused for a plain Node.
+  Key256 cluster_secret{};                // The key that authenticates controls derives from it.
+  std::filesystem::path state_directory;  // Stores the controls.
+  // The values that a reset restores: the first for an edge, the others for an origin.
+  double configured_fog_loss_reserve = 0;
+  Bitrate configured_mean_rate;
+  Bitrate configured_peak_rate;
 };
-
-// Queues a task for the thread that runs the node. Must be thread-safe.
-using TaskPoster = std::function<void(std::function<void()>)>;
 
 class AdminServer {
  public:
   virtual ~AdminServer() = default;
+  [[nodiscard]] virtual Address get_local_address() const = 0;
 };
 
-// Applies the stored controls to `target` and serves HTTP on another thread. Call it on the node's
-// thread before the node handles its first event, and destroy the result on that thread before the
-// node. Throws std::runtime_error if the address is in use or the stored controls are unreadable.
+// Applies the stored controls to `target` and serves HTTP on another thread. Call it before
+// loop.run_node(); `target` and `loop` must outlive the result. Throws std::runtime_error if the
+// address is in use or the stored controls are unreadable.
 [[nodiscard]] std::unique_ptr<AdminServer> start_admin_server(AdminConfig config,
-                                                              AdminTarget target, TaskPoster post);
+                                                              AdminTarget target, EventLoop& loop);
 
 }  // namespace fogrelay
