@@ -1,0 +1,1 @@
+add_fogrelay_library(election fogrelay_core Threads::Threads)

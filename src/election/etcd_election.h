@@ -1,0 +1,25 @@
+// An election through etcd's v3 HTTP JSON gateway, run on a worker thread.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "core/address.h"
+#include "election/election.h"
+
+namespace fogrelay {
+
+struct EtcdOptions {
+  std::vector<Address> endpoints;  // The client addresses of the etcd members. Not empty.
+  std::string key = "/fogrelay/origin/epoch";
+  Duration request_timeout = 1s;
+};
+
+// The worker thread calls `notify_completion` after each campaign. It must make the origin's thread
+// call Node::handle_timeout soon. It is not called after the result has been destroyed.
+[[nodiscard]] std::unique_ptr<Election> create_etcd_election(
+    EtcdOptions options, std::function<void()> notify_completion);
+
+}  // namespace fogrelay

@@ -1,0 +1,1 @@
+add_fogrelay_library(storage fogrelay_core Threads::Threads)
