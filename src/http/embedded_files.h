@@ -1,0 +1,16 @@
+// Declares the table that embed_web_assets.cmake generates.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+namespace fogrelay {
+
+struct EmbeddedFile {
+  std::string_view name;
+  std::string_view content;
+};
+
+[[nodiscard]] std::vector<EmbeddedFile> get_embedded_files();
+
+}  // namespace fogrelay
