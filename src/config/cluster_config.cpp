@@ -1,1 +1,141 @@
 #include "config/cluster_config.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <limits>
+#include <set>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::int64_t max_id = std::numeric_limits<std::uint32_t>::max();
+
+Address read_service_address(const ConfigTable& table, std::string_view key,
+                             std::set<Address>& used_addresses) {
+  const Address address = table.get_address(key);
+  const bool is_wildcard = address.is_ipv4() ? address.get_ipv4() == 0 : address.ip == Address{}.ip;
+  if (address.port == 0 || is_wildcard) {
+    table.reject_value(key, "expected the address and port to which other nodes send");
+  }
+  if (!used_addresses.insert(address).second) {
+    table.reject_value(key, "another edge or scheduler has this address");
+  }
+  return address;
+}
+
+void read_cluster_keys(const ConfigTable& table, ClusterInfo& cluster) {
+  cluster.origin_public_key = read_key(table, "origin_public_key");
+  cluster.server_public_key = read_key(table, "server_public_key");
+  std::set<std::uint32_t> used_ids;
+  std::set<Address> used_addresses;
+  for (const ConfigTable& site_table : table.get_tables("sites")) {
+    const auto id = static_cast<std::uint32_t>(site_table.get_integer("id", 0, max_id));
+    if (!used_ids.insert(id).second) site_table.reject_value("id", "another site has this id");
+    cluster.sites.push_back(
+        {.id = id,
+         .edge = read_service_address(site_table, "edge", used_addresses),
+         .scheduler = read_service_address(site_table, "scheduler", used_addresses)});
+  }
+  if (cluster.sites.empty()) table.reject_value("sites", "expected at least one [[sites]] table");
+}
+
+}  // namespace
+
+std::shared_ptr<const ClusterInfo> read_cluster_info(
+    const ConfigTable& table, const std::vector<std::string>& setting_assignments) {
+  auto cluster = std::make_shared<ClusterInfo>();
+  if (const auto path = table.find_path("cluster_file")) {
+    const ConfigTable cluster_table = ConfigTable::read_file(*path);
+    read_cluster_keys(cluster_table, *cluster);
+    read_settings(cluster_table, cluster->settings);
+    cluster_table.reject_unknown_keys();
+  } else {
+    read_cluster_keys(table, *cluster);
+  }
+  read_settings(table, cluster->settings);
+  for (const std::string& assignment : setting_assignments) {
+    apply_setting_assignment(cluster->settings, assignment);
+  }
+  return cluster;
+}
+
+std::string format_cluster_info(const ClusterInfo& cluster) {
+  std::string text =
+      fmt::format("origin_public_key = \"{}\"\nserver_public_key = \"{}\"\n",
+                  format_key(cluster.origin_public_key), format_key(cluster.server_public_key));
+  for (const Site& site : cluster.sites) {
+    text += fmt::format("\n[[sites]]\nid = {}\nedge = \"{}\"\nscheduler = \"{}\"\n", site.id,
+                        format_address(site.edge), format_address(site.scheduler));
+  }
+  text += "\n[settings]\n";
+  const std::vector<SettingDescription> defaults = get_setting_descriptions({});
+  const std::vector<SettingDescription> settings = get_setting_descriptions(cluster.settings);
+  for (std::size_t index = 0; index < settings.size(); ++index) {
+    if (settings[index].value == defaults[index].value) continue;
+    text += fmt::format("{} = {}\n", settings[index].key, quote_string(settings[index].value));
+  }
+  return text;
+}
+
+Site read_site(const ConfigTable& table, const ClusterInfo& cluster) {
+  const auto site =
+      std::ranges::find(cluster.sites, table.get_integer("site_id", 0, max_id), &Site::id);
+  if (site == cluster.sites.end()) table.reject_value("site_id", "no [[sites]] table has this id");
+  return *site;
+}
+
+Location read_location(const ConfigTable& table, const ClusterInfo& cluster) {
+  return {.site_id = (table.has_key("site_id") ? read_site(table, cluster) : cluster.sites[0]).id,
+          .domain_id =
+              static_cast<std::uint32_t>(table.find_integer("domain_id", 0, max_id).value_or(0))};
+}
+
+Address read_home_bind_address(const ConfigTable& table, const ClusterInfo& cluster) {
+  if (const std::optional<Address> address = table.find_address("bind")) return *address;
+  const auto holds_for_all = [&cluster](auto predicate) {
+    return std::ranges::all_of(cluster.sites, [&](const Site& site) {
+      return std::invoke(predicate, site.edge) && std::invoke(predicate, site.scheduler);
+    });
+  };
+  if (holds_for_all(is_loopback_address)) return {.ip = cluster.sites[0].edge.ip};
+  return holds_for_all(&Address::is_ipv4) ? Address::from_ipv4(0, 0) : Address{};
+}
+
+bool is_loopback_address(const Address& address) {
+  Address ipv6_loopback;
+  ipv6_loopback.ip.back() = 1;
+  return address.is_ipv4() ? address.get_ipv4() >> 24 == 127 : address.ip == ipv6_loopback.ip;
+}
+
+std::string quote_string(std::string_view text) {
+  std::string result = "\"";
+  for (const char character : text) {
+    const auto code = static_cast<unsigned char>(character);
+    const bool needs_escape = code < 0x20 || code == 0x7f || character == '"' || character == '\\';
+    result += needs_escape ? fmt::format("\\u{:04x}", code) : std::string{character};
+  }
+  return result + '"';
+}
+
+Key256 read_key(const ConfigTable& table, std::string_view key) {
+  const std::optional<Key256> value = parse_key(table.get_secret(key));
+  if (!value) {
+    table.reject_value(table.has_key(key) ? std::string{key} : fmt::format("{}_file", key),
+                       "expected a key of 64 hexadecimal digits");
+  }
+  return *value;
+}
+
+std::optional<Key256> parse_key(std::string_view text) {
+  Key256 key{};
+  const bool is_valid =
+      text.size() == 2 * key.size() && sodium_hex2bin(key.data(), key.size(), text.data(),
+                                                      text.size(), nullptr, nullptr, nullptr) == 0;
+  return is_valid ? std::optional{key} : std::nullopt;
+}
+
+std::string format_key(const Key256& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+}  // namespace fogrelay

@@ -23,11 +23,17 @@ namespace fogrelay {
 // The inverse of read_cluster_info. Top-level keys of a file must precede this text.
 [[nodiscard]] std::string format_cluster_info(const ClusterInfo& cluster);
 
-// Reads `site_id` and `domain_id`.
+// Returns the site that `site_id` names.
+[[nodiscard]] Site read_site(const ConfigTable& table, const ClusterInfo& cluster);
+// Reads `site_id`, which defaults to the first site, and `domain_id`.
 [[nodiscard]] Location read_location(const ConfigTable& table, const ClusterInfo& cluster);
 // Reads `bind` for a player or fog node. The default is a free port: on loopback if every site is
 // on loopback, and otherwise on all interfaces.
 [[nodiscard]] Address read_home_bind_address(const ConfigTable& table, const ClusterInfo& cluster);
+
+[[nodiscard]] bool is_loopback_address(const Address& address);
+// Returns `text` as a TOML string.
+[[nodiscard]] std::string quote_string(std::string_view text);
 
 // Reads 64 hexadecimal digits from `key` or from the file that `<key>_file` names.
 [[nodiscard]] Key256 read_key(const ConfigTable& table, std::string_view key);

@@ -58,7 +58,7 @@ class ConfigTable {
   [[nodiscard]] std::optional<std::filesystem::path> find_path(std::string_view key) const;
   [[nodiscard]] std::filesystem::path get_path(std::string_view key) const;
   // The value of `key`, or the trimmed content of the file that `<key>_file` names.
-  // Errors never quote the value of a key that contains "token", "secret", "seed" or "passphrase".
+  // Errors never quote the value of a key that contains "token", "secret", "_seed" or "pass".
   [[nodiscard]] std::optional<std::string> find_secret(std::string_view key) const;
   [[nodiscard]] std::string get_secret(std::string_view key) const;
   // A string, number or Boolean as text.

@@ -23,10 +23,13 @@ class UdpSocket {
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] const Address& get_local_address() const { return local_address_; }
+  // False on kernels before 4.18, which many home routers run.
+  [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
 
  private:
   FileDescriptor descriptor_;
   Address local_address_;
+  bool has_segmentation_offload_ = false;
 };
 
 struct UdpSendCounters {

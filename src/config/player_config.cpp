@@ -1,0 +1,28 @@
+#include "config/player_config.h"
+
+#include <fmt/format.h>
+
+#include "config/cluster_config.h"
+#include "core/random.h"
+#include "protocol/channel.h"
+
+namespace fogrelay {
+
+PlayerFile read_player_config(const ConfigTable& table) {
+  PlayerFile file;
+  PlayerConfig& config = file.config;
+  config.cluster = read_cluster_info(table);
+  config.random_seed = generate_system_seed();
+  config.token = table.get_secret("token");
+  if (config.token.size() > max_token_size) {
+    table.reject_value(table.has_key("token") ? "token" : "token_file",
+                       fmt::format("expected a token of at most {} bytes", max_token_size));
+  }
+  config.location = read_location(table, *config.cluster);
+  config.is_edge_only = table.find_boolean("edge_only").value_or(false);
+  file.bind_address = read_home_bind_address(table, *config.cluster);
+  table.reject_unknown_keys();
+  return file;
+}
+
+}  // namespace fogrelay
