@@ -2,6 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(fogrelay ${sources})
 target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fogrelay PRIVATE
+  fogrelay_admin
   fogrelay_config
 
   fogrelay_core

@@ -15,5 +15,8 @@ namespace fogrelay {
 // Measurement and planning.
 
 // Operations.
+void add_status_command(CLI::App& app, int& exit_code);
+void add_control_command(CLI::App& app, int& exit_code);
+void add_drain_command(CLI::App& app, int& exit_code);
 
 }  // namespace fogrelay

@@ -21,6 +21,9 @@ int run_command(int argument_count, char** arguments) {
   // Measurement and planning.
 
   // Operations.
+  add_status_command(app, exit_code);
+  add_control_command(app, exit_code);
+  add_drain_command(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);

@@ -1,0 +1,94 @@
+// `fogrelay control`: sends a match-day control to every server that it concerns.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "cli/operator_options.h"
+
+namespace fogrelay {
+namespace {
+
+struct ControlOptions {
+  std::filesystem::path config_path;
+  double fraction = 0;
+  std::uint32_t mean_kbps = 0;
+  std::optional<std::uint32_t> peak_kbps;
+  std::vector<std::string> id_ranges;
+};
+
+void check_sites_exist(const OperatorConfig& config, const std::set<std::uint64_t>& site_ids) {
+  for (const std::uint64_t id : site_ids) {
+    const auto is_site = [id](const AdminEndpoint& endpoint) {
+      return endpoint.name.role == Role::scheduler && endpoint.name.id == id;
+    };
+    if (std::ranges::none_of(config.endpoints, is_site)) {
+      throw std::invalid_argument(fmt::format("site {} is not in the operator file", id));
+    }
+  }
+}
+
+int run_control(const ControlOptions& options, ControlAction action) {
+  OperatorConfig config = read_operator_config(ConfigTable::read_file(options.config_path));
+  const auto from_kbps = [](std::uint64_t kbps) { return Bitrate{kbps * 1000}; };
+  const ControlRequest request{.action = action,
+                               .fraction = options.fraction,
+                               .rates = {from_kbps(options.mean_kbps),
+                                         from_kbps(options.peak_kbps.value_or(options.mean_kbps))},
+                               .ids = parse_id_ranges(options.id_ranges)};
+  static_cast<void>(apply_request({}, request));  // Rejects a bad argument once, not per server.
+  if (action == ControlAction::exclude_sites) check_sites_exist(config, request.ids);
+
+  std::erase_if(config.endpoints, [action](const AdminEndpoint& endpoint) {
+    return !is_action_for_role(action, endpoint.name.role);
+  });
+  if (config.endpoints.empty()) {
+    throw std::invalid_argument(
+        fmt::format("the operator file lists no server for {}", get_action_name(action)));
+  }
+  const auto replies =
+      send_control(config.endpoints, get_control_secret(config), request, admin_request_timeout);
+  const std::size_t failure_count = print_failures(replies);
+  fmt::print("{}: confirmed by {} of {} {}s\n", get_action_name(action),
+             replies.size() - failure_count, replies.size(),
+             get_role_name(config.endpoints.front().name.role));
+  return failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+void add_control_command(CLI::App& app, int& exit_code) {
+  const auto options = std::make_shared<ControlOptions>();
+  CLI::App* command = app.add_subcommand(
+      "control", "Change a running cluster; exit with 1 unless every server confirms");
+  add_operator_config_option(*command, options->config_path);
+  command->require_subcommand(1);
+  const auto add_action = [&](ControlAction action, const std::string& help) {
+    return command->add_subcommand(std::string{get_action_name(action)}, help)
+        ->fallthrough()
+        ->callback([options, action, &exit_code] { exit_code = run_control(*options, action); });
+  };
+  const auto add_id_action = [&](ControlAction action, const std::string& help) {
+    add_action(action, help)
+        ->add_option("ids", options->id_ranges, "Ids or ranges of ids, such as 3 10-24")
+        ->delimiter(',')
+        ->required();
+  };
+
+  add_action(ControlAction::freeze_joins, "Make new viewers wait; admitted viewers keep playing");
+  add_action(ControlAction::resume_joins, "Admit new viewers again");
+  add_action(ControlAction::set_reserve, "Change the share of fog stripes that edges can replace")
+      ->add_option("fraction", options->fraction, "From 0 to 1, such as 0.05")
+      ->required();
+  add_action(ControlAction::reset_reserve, "Return to the configured reserve");
+  CLI::App* set_rate = add_action(ControlAction::set_rate, "Change the declared stream rate");
+  set_rate->add_option("--mean-kbps", options->mean_kbps, "Mean payload rate")->required();
+  set_rate->add_option("--peak-kbps", options->peak_kbps, "Peak payload rate; default: the mean");
+  add_action(ControlAction::reset_rate, "Return to the configured stream rate");
+  add_id_action(ControlAction::exclude_sites, "Stop using the fog nodes nearest to these sites");
+  add_id_action(ControlAction::include_sites, "Use the fog nodes nearest to these sites again");
+  add_id_action(ControlAction::revoke_nodes, "Stop using these fog nodes");
+  add_id_action(ControlAction::restore_nodes, "Use these fog nodes again");
+}
+
+}  // namespace fogrelay
