@@ -1,1 +1,1 @@
-add_fogrelay_library(protocol fogrelay_core)
+add_fogrelay_library(protocol fogrelay_coding fogrelay_core)

@@ -1,0 +1,174 @@
+#include "election/etcd_election.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "core/random.h"
+
+namespace fogrelay {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using Json = nlohmann::json;
+using SteadyClock = std::chrono::steady_clock;
+
+// A frozen member, or one that has lost etcd's own leader, accepts a request and never answers.
+constexpr Duration attempt_timeout = 300ms;
+constexpr Duration attempt_interval = 20ms;
+
+std::string encode_base64(std::string_view text) {
+  std::string result(sodium_base64_ENCODED_LEN(text.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(result.data(), result.size(), to_byte_view(text).data(), text.size(),
+                    sodium_base64_VARIANT_ORIGINAL);
+  result.pop_back();
+  return result;
+}
+
+std::string decode_base64(const std::string& text) {
+  Bytes result(text.size() + 1);
+  std::size_t size = 0;
+  if (sodium_base642bin(result.data(), result.size(), text.data(), text.size(), nullptr, &size,
+                        nullptr, sodium_base64_VARIANT_ORIGINAL) != 0) {
+    throw std::runtime_error{"the response holds invalid base64"};
+  }
+  return {result.begin(), result.begin() + static_cast<std::ptrdiff_t>(size)};
+}
+
+// Throws std::exception on any failure, a timeout included.
+Json post_json(const Address& endpoint, const std::string& target, const Json& body) {
+  asio::io_context context;
+  boost::beast::tcp_stream stream{context};
+  const auto wait_for = [&](auto&& start_operation) {
+    start_operation([](const boost::system::error_code& error, auto&&...) {
+      if (error) throw std::runtime_error{error.message()};
+    });
+    context.restart();
+    context.run();
+  };
+  const asio::ip::address ip = endpoint.is_ipv4()
+                                   ? asio::ip::address{asio::ip::address_v4{endpoint.get_ipv4()}}
+                                   : asio::ip::address{asio::ip::address_v6{endpoint.ip}};
+  http::request<http::string_body> request{http::verb::post, target, 11, body.dump()};
+  request.set(http::field::host, format_address(endpoint));
+  request.prepare_payload();
+  boost::beast::flat_buffer buffer;
+  http::response<http::string_body> response;
+
+  stream.expires_after(attempt_timeout);
+  wait_for([&](auto handler) { stream.async_connect({ip, endpoint.port}, handler); });
+  wait_for([&](auto handler) { http::async_write(stream, request, handler); });
+  wait_for([&](auto handler) { http::async_read(stream, buffer, response, handler); });
+  if (response.result() != http::status::ok) {
+    throw std::runtime_error{
+        fmt::format("HTTP status {}: {:?}", response.result_int(), response.body().substr(0, 200))};
+  }
+  return Json::parse(response.body());
+}
+
+// The key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
+// has won.
+struct EpochRegister {
+  std::string value;
+  std::uint32_t epoch = 0;
+  std::string revision = "0";  // The gateway writes 64-bit integers as strings.
+};
+
+EpochRegister read_register(const Address& endpoint, const std::string& key) {
+  const Json response = post_json(endpoint, "/v3/kv/range", {{"key", encode_base64(key)}});
+  if (!response.contains("header")) throw std::runtime_error{"the response is not from etcd"};
+  if (!response.contains("kvs")) return {};
+  const Json& entry = response.at("kvs").at(0);
+  EpochRegister result{.value = decode_base64(entry.value("value", "")),
+                       .revision = entry.at("mod_revision").get<std::string>()};
+  const std::string& value = result.value;
+  if (std::from_chars(value.data(), value.data() + value.size(), result.epoch).ec != std::errc{}) {
+    throw std::runtime_error{fmt::format("key {} holds {:?}: expected an epoch", key, value)};
+  }
+  return result;
+}
+
+bool replace_register(const Address& endpoint, const std::string& key, const std::string& revision,
+                      const std::string& value) {
+  const Json comparison{{"key", encode_base64(key)},
+                        {"target", "MOD"},
+                        {"result", "EQUAL"},
+                        {"mod_revision", revision}};
+  const Json put{{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+  const Json transaction{{"compare", Json::array({comparison})}, {"success", Json::array({put})}};
+  return post_json(endpoint, "/v3/kv/txn", transaction).value("succeeded", false);
+}
+
+class EtcdElection final : public Election {
+ public:
+  EtcdElection(EtcdOptions options, std::function<void()> notify_completion)
+      : options_{std::move(options)}, notify_completion_{std::move(notify_completion)} {}
+
+  void start_campaign(TimePoint /*now*/, Campaign campaign) override {
+    worker_ = std::jthread{[this, campaign](const std::stop_token& stop_token) {
+      result_ = run_campaign(campaign, stop_token);
+      has_result_ = true;
+      notify_completion_();
+    }};
+  }
+
+  std::optional<CampaignResult> poll_campaign_result(TimePoint /*now*/) override {
+    if (!has_result_.exchange(false)) return std::nullopt;
+    return std::move(result_);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return has_result_ ? TimePoint{} : infinite_future;
+  }
+
+ private:
+  CampaignResult run_campaign(Campaign campaign, const std::stop_token& stop_token) {
+    const std::string value = fmt::format("{} {:016x}", campaign.proposed_epoch,
+                                          Random{generate_system_seed()}.generate_integer());
+    const SteadyClock::time_point deadline = SteadyClock::now() + options_.request_timeout;
+    std::string error = "etcd: the campaign timed out";
+    while (SteadyClock::now() < deadline && !stop_token.stop_requested()) {
+      const Address& endpoint = options_.endpoints[endpoint_index_];
+      try {
+        const EpochRegister stored = read_register(endpoint, options_.key);
+        if (!campaign.can_replace(stored.epoch)) {
+          return {.is_elected = stored.value == value, .epoch = stored.epoch};
+        }
+        if (replace_register(endpoint, options_.key, stored.revision, value)) {
+          return {.is_elected = true, .epoch = campaign.proposed_epoch};
+        }
+      } catch (const std::exception& failure) {
+        error = fmt::format("etcd at {}: {}", format_address(endpoint), failure.what());
+        endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
+        std::this_thread::sleep_for(attempt_interval);
+      }
+    }
+    return {.error = error};
+  }
+
+  EtcdOptions options_;
+  std::function<void()> notify_completion_;
+  std::size_t endpoint_index_ = 0;  // These two belong to worker_ until has_result_ is set.
+  CampaignResult result_;
+  std::atomic<bool> has_result_ = false;
+  std::jthread worker_;
+};
+
+}  // namespace
+
+std::unique_ptr<Election> create_etcd_election(EtcdOptions options,
+                                               std::function<void()> notify_completion) {
+  if (options.endpoints.empty()) throw std::invalid_argument{"the list of etcd endpoints is empty"};
+  return std::make_unique<EtcdElection>(std::move(options), std::move(notify_completion));
+}
+
+}  // namespace fogrelay

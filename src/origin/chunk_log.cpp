@@ -1,0 +1,192 @@
+#include "origin/chunk_log.h"
+
+#include <stdexcept>
+
+#include "origin/log_format.h"
+#include "origin/logging.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t max_segment_size = 16 << 20;
+// Bounds how long a replica's catch-up delays its acknowledgement of a live chunk.
+constexpr std::size_t max_write_size = 2 << 20;
+constexpr Duration write_retry_interval = 200ms;
+constexpr Duration write_stall_timeout = 1s;
+
+}  // namespace
+
+ChunkLog::ChunkLog(const OriginConfig& config, Storage& storage)
+    : config_{config}, storage_{storage} {
+  for (Segment& segment : storage.read_segments()) {
+    recover_segment(segment);
+    segment.contents = Bytes{};
+  }
+  remove_expired_chunks();
+}
+
+void ChunkLog::recover_segment(const Segment& segment) {
+  // A start always opens a new segment, so nothing is ever appended after a torn write.
+  segment_id_ = segment.id + 1;
+  const ParsedSegment parsed = parse_segment(segment.contents);
+  if (parsed.damaged_size > 0) {
+    write_log(config_, OriginLogLevel::warning,
+              "log segment {}: skipped {} torn or damaged bytes and recovered {} chunks",
+              segment.id, parsed.damaged_size, parsed.records.size());
+  }
+  // One process writes a whole segment, so one signature identifies its stream.
+  if (!parsed.records.empty() &&
+      !verify_chunk(parsed.records.front().sealed_chunk, config_.cluster->origin_public_key)) {
+    throw std::runtime_error{fmt::format(
+        "log segment {} does not match origin_public_key: it belongs to another stream; configure "
+        "an empty log directory",
+        segment.id)};
+  }
+  SequenceNumber& newest_sequence = newest_sequence_by_segment_[segment.id];
+  for (const auto& [header, wall_time, sealed_chunk] : parsed.records) {
+    newest_sequence = std::max(newest_sequence, header.sequence);
+    chunks_[header.sequence] = {header, wall_time, {sealed_chunk.begin(), sealed_chunk.end()}};
+    unneeded_set_ += header.sequence.value;
+    durable_set_ += header.sequence.value;
+  }
+}
+
+void ChunkLog::add_chunk(LoggedChunk chunk) {
+  const SequenceNumber sequence = chunk.header.sequence;
+  chunks_.emplace(sequence, std::move(chunk));
+  unneeded_set_ += sequence.value;
+  unwritten_sequences_.insert(sequence);
+}
+
+bool ChunkLog::process_writes(TimePoint now) {
+  const std::optional<WriteResult> result = storage_.poll_write_result(now);
+  if (result) finish_write(now, *result);
+  if (writing_sequences_.empty() && !unwritten_sequences_.empty() && now >= retry_time_) {
+    start_write(now);
+  }
+  return result && result->error.empty();
+}
+
+TimePoint ChunkLog::get_next_timeout() const {
+  if (!writing_sequences_.empty()) return storage_.get_next_timeout();
+  return unwritten_sequences_.empty() ? infinite_future : retry_time_;
+}
+
+void ChunkLog::start_write(TimePoint now) {
+  Bytes records;
+  // Newest first, so that live chunks overtake a catch-up. A failing disk is probed with one chunk.
+  do {
+    const LoggedChunk& chunk = chunks_.at(*unwritten_sequences_.rbegin());
+    append_log_record(records, chunk.wall_time, chunk.sealed_chunk);
+    writing_sequences_.push_back(chunk.header.sequence);
+    unwritten_sequences_.erase(chunk.header.sequence);
+  } while (!has_failed_ && !unwritten_sequences_.empty() && records.size() < max_write_size);
+  if (segment_size_ >= max_segment_size) {
+    ++segment_id_;
+    segment_size_ = 0;
+  }
+  segment_size_ += records.size();
+  write_start_time_ = now;
+  storage_.append_and_sync(now, segment_id_, std::move(records));
+}
+
+void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
+  const bool has_failed = !result.error.empty();
+  sync_duration_ = now - write_start_time_;
+  SequenceNumber& newest_sequence = newest_sequence_by_segment_[segment_id_];
+  for (const SequenceNumber sequence : std::exchange(writing_sequences_, {})) {
+    if (sequence < retained_sequence_) continue;
+    if (has_failed) {
+      unwritten_sequences_.insert(sequence);
+    } else {
+      durable_set_ += sequence.value;
+      newest_sequence = std::max(newest_sequence, sequence);
+    }
+  }
+  if (has_failed && !has_failed_) {
+    write_log(config_, OriginLogLevel::error,
+              "cannot store chunks, and publishes none that is not durable: {}", result.error);
+  } else if (has_failed_ && !has_failed) {
+    write_log(config_, OriginLogLevel::info, "storage works again");
+  }
+  has_failed_ = has_failed;
+  if (!has_failed) return;
+  // After a failed sync, a later sync of the same file can succeed without the lost pages.
+  ++segment_id_;
+  segment_size_ = 0;
+  retry_time_ = now + write_retry_interval;
+  ++error_count_;
+  remove_expired_segments();
+}
+
+void ChunkLog::remove_expired_chunks() {
+  // Measuring stream time keeps the last 60 s of video through downtime and clock steps.
+  const Duration max_chunk_interval = config_.cluster->settings.max_chunk_duration;
+  Duration retained_duration{};
+  const ChunkHeader* successor = nullptr;
+  for (auto entry = chunks_.rbegin(); entry != chunks_.rend(); ++entry) {
+    const ChunkHeader& header = entry->second.header;
+    if (successor != nullptr && successor->sequence == header.sequence.get_next()) {
+      retained_duration +=
+          std::min(successor->origin_time - header.origin_time, max_chunk_interval);
+    }
+    successor = &header;
+    if (retained_duration >= log_retention) {
+      retained_sequence_ = header.sequence;
+      break;
+    }
+  }
+  chunks_.erase(chunks_.begin(), chunks_.lower_bound(retained_sequence_));
+  unwritten_sequences_.erase(unwritten_sequences_.begin(),
+                             unwritten_sequences_.lower_bound(retained_sequence_));
+  unneeded_set_ += SequenceInterval{0, retained_sequence_.value};
+  durable_set_ -= SequenceInterval{0, retained_sequence_.value};
+  remove_expired_segments();
+}
+
+void ChunkLog::remove_expired_segments() {
+  std::erase_if(newest_sequence_by_segment_, [this](const auto& entry) {
+    const bool is_expired = entry.first != segment_id_ && entry.second < retained_sequence_;
+    if (is_expired) storage_.remove_segment(entry.first);
+    return is_expired;
+  });
+}
+
+const LoggedChunk* ChunkLog::find_chunk(SequenceNumber sequence) const {
+  const auto entry = chunks_.find(sequence);
+  return entry == chunks_.end() ? nullptr : &entry->second;
+}
+
+bool ChunkLog::is_durable(SequenceNumber sequence) const {
+  return boost::icl::contains(durable_set_, sequence.value);
+}
+
+std::vector<SequenceRange> ChunkLog::get_durable_ranges(SequenceNumber cursor) const {
+  std::vector<SequenceRange> ranges;
+  for (auto interval = durable_set_.rbegin();
+       interval != durable_set_.rend() && ranges.size() < max_status_range_count; ++interval) {
+    const std::uint64_t end =
+        cursor.is_set() ? std::min(interval->upper(), cursor.value) : interval->upper();
+    if (end <= interval->lower()) continue;
+    ranges.push_back({{interval->lower()}, static_cast<std::uint32_t>(end - interval->lower())});
+  }
+  return ranges;
+}
+
+bool ChunkLog::is_healthy(TimePoint now) const {
+  return !has_failed_ &&
+         (writing_sequences_.empty() || now - write_start_time_ < write_stall_timeout);
+}
+
+void ChunkLog::collect_metrics(TimePoint now, MetricSink& sink) const {
+  sink.add_metric("origin_storage_healthy", "0 while log writes fail or stall.",
+                  is_healthy(now) ? 1 : 0);
+  sink.add_metric("origin_storage_errors_total", "Failed log writes.",
+                  static_cast<double>(error_count_));
+  sink.add_metric("origin_sync_seconds", "Duration of the last log write and sync.",
+                  to_seconds(sync_duration_));
+  sink.add_metric("origin_stored_chunks", "Durable chunks in the log.",
+                  static_cast<double>(boost::icl::length(durable_set_)));
+}
+
+}  // namespace fogrelay

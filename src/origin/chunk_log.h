@@ -1,0 +1,71 @@
+// The chunks that an origin holds: all of them in memory, and on disk by group commit.
+//
+// The log is a set. A sequence number names one immutable chunk, so chunks may be added in any
+// order, and nothing is ever truncated or overwritten.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "origin/origin.h"
+#include "origin/sequence_set.h"
+
+namespace fogrelay {
+
+// In stream time, without the gaps in which no input arrived. The promise is 60 s.
+inline constexpr Duration log_retention = 75s;
+
+struct LoggedChunk {
+  ChunkHeader header;
+  Duration wall_time{};  // See LogRecord.
+  Bytes sealed_chunk;
+};
+
+class ChunkLog {
+ public:
+  // Recovers the log. `config` and `storage` must outlive *this.
+  ChunkLog(const OriginConfig& config, Storage& storage);
+
+  // The chunk is written by the next call of process_writes.
+  void add_chunk(LoggedChunk chunk);
+  // Polls the storage and starts the next write. Returns true if more chunks became durable.
+  bool process_writes(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+  void remove_expired_chunks();
+
+  [[nodiscard]] const LoggedChunk* find_chunk(SequenceNumber sequence) const;
+  [[nodiscard]] const std::map<SequenceNumber, LoggedChunk>& get_chunks() const { return chunks_; }
+  [[nodiscard]] bool is_durable(SequenceNumber sequence) const;
+  // The chunks that are held or have expired.
+  [[nodiscard]] const SequenceSet& get_unneeded_set() const { return unneeded_set_; }
+  // The newest max_status_range_count ranges of durable chunks; before `cursor`, if that is set.
+  [[nodiscard]] std::vector<SequenceRange> get_durable_ranges(SequenceNumber cursor) const;
+  // False after a failed write until one succeeds, and while a write is stalled.
+  [[nodiscard]] bool is_healthy(TimePoint now) const;
+  void collect_metrics(TimePoint now, MetricSink& sink) const;
+
+ private:
+  void recover_segment(const Segment& segment);
+  void start_write(TimePoint now);
+  void finish_write(TimePoint now, const WriteResult& result);
+  void remove_expired_segments();
+
+  const OriginConfig& config_;
+  Storage& storage_;
+  std::map<SequenceNumber, LoggedChunk> chunks_;
+  SequenceSet unneeded_set_;
+  SequenceSet durable_set_;
+  SequenceNumber retained_sequence_{1};  // Earlier chunks have expired.
+  std::set<SequenceNumber> unwritten_sequences_;
+  std::vector<SequenceNumber> writing_sequences_;
+  std::map<SegmentId, SequenceNumber> newest_sequence_by_segment_;
+  SegmentId segment_id_ = 1;
+  std::size_t segment_size_ = 0;
+  TimePoint write_start_time_;
+  TimePoint retry_time_;
+  Duration sync_duration_{};
+  bool has_failed_ = false;
+  std::uint64_t error_count_ = 0;
+};
+
+}  // namespace fogrelay

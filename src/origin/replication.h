@@ -1,0 +1,29 @@
+// What an origin must copy from the others, and what a new leader inherits from the old one.
+#pragma once
+
+#include "origin/chunk_log.h"
+#include "protocol/origin_client.h"
+
+namespace fogrelay {
+
+// The chunks that `peer` has stored or is about to publish, and that `log` lacks.
+[[nodiscard]] SequenceSet find_missing_chunks(const ChunkLog& log, const OriginStatus& peer);
+
+// Starts downloads of the missing chunks, newest first, up to a window. Returns true if nothing
+// that the responsive origins have published is missing, apart from their newest few chunks.
+bool replicate_chunks(TimePoint now, const ChunkLog& log, OriginClient& client);
+
+struct Inheritance {
+  SequenceNumber predecessor;              // Of the new epoch's first chunk.
+  std::vector<const LoggedChunk*> chunks;  // To be published before it, oldest first.
+};
+
+// `published_sequence` is the newest chunk that is known to be published. The old leader may have
+// published later ones: each of those is on two origins, so `log` holds it once the caller has
+// copied from one origin that accepted the new epoch. The chain of those chunks is inherited,
+// unless it starts before `min_origin_time` and so could no longer be played.
+[[nodiscard]] Inheritance find_inheritance(const ChunkLog& log, const EpochClocks& clocks,
+                                           SequenceNumber published_sequence,
+                                           TimePoint min_origin_time);
+
+}  // namespace fogrelay
