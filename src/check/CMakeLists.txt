@@ -1,1 +1,1 @@
-add_fogrelay_library(check fogrelay_core)
+add_fogrelay_library(check fogrelay_protocol)

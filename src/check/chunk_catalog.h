@@ -1,0 +1,34 @@
+// The list of all published chunks, joined from what every shard saw.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "check/record.h"
+
+namespace fogrelay::check {
+
+struct CatalogChunk {
+  SequenceNumber sequence;
+  std::optional<ChunkContentId> content;  // Not set if only its existence is known.
+  RunTime t0{};
+  bool is_t0_exact = false;      // Otherwise it is interpolated between its neighbours.
+  RunTime receive_time = never;  // By this time, a node other than an origin had the chunk.
+  bool follows_gap = false;      // Input before it was never published.
+};
+
+struct ChunkCatalog {
+  std::vector<CatalogChunk> chunks;  // In sequence order.
+  Duration longest_gap{};            // Of input that no origin published.
+
+  // The index of the first chunk whose sequence number is at least `sequence`.
+  [[nodiscard]] std::size_t find_index(SequenceNumber sequence) const;
+  [[nodiscard]] const CatalogChunk* find_chunk(SequenceNumber sequence) const;
+};
+
+// Also reports observations that contradict each other. `record` must be sorted.
+[[nodiscard]] ChunkCatalog build_chunk_catalog(const RunDescription& description, Record& record);
+// Writes chunks.csv.
+void write_catalog_trace(const ChunkCatalog& catalog, const std::filesystem::path& directory);
+
+}  // namespace fogrelay::check

@@ -1,0 +1,95 @@
+#include "check/recorder.h"
+
+#include "check/sender_recorder.h"
+
+namespace fogrelay::check {
+namespace {
+
+std::unique_ptr<SenderRecorder> create_node_recorder(Shard& shard, NodeIndex node) {
+  switch (shard.description.nodes.at(node).role) {
+    case Role::edge:
+      return create_edge_recorder(shard, node);
+    case Role::scheduler:
+      return create_scheduler_recorder(shard, node);
+    case Role::fog:
+      return create_fog_recorder(shard, node);
+    case Role::player:
+      return create_player_recorder(shard, node);
+    default:
+      return std::make_unique<SenderRecorder>(shard, node);
+  }
+}
+
+void record_origin_chunk(Shard& shard, ChunkSource source, RunTime time, SequenceNumber sequence,
+                         ByteView payload) {
+  const bool is_fetched = source == ChunkSource::fetched;
+  const auto content = shard.identify_content(sequence, payload);
+  shard.trace.write_event({.time = time,
+                           .event = is_fetched ? "fetch" : "publish",
+                           .sequence = sequence,
+                           .size = payload.size(),
+                           .value = content ? content->offset : std::nullopt});
+  if (content) {
+    shard.add_observation({sequence, source, *content, time, std::nullopt, 1});
+  } else {
+    shard.record.violations.add_violation(is_fetched ? Promise::durability : Promise::integrity,
+                                          "origin_sent_foreign_bytes",
+                                          {.time = time, .sequence = sequence});
+  }
+}
+
+}  // namespace
+
+struct Recorder::State {
+  Shard shard;
+  std::vector<std::unique_ptr<SenderRecorder>> nodes;
+};
+
+Recorder::Recorder(const RunDescription& description, const std::filesystem::path& trace_file)
+    : state_(std::make_unique<State>(Shard{description, trace_file})) {}
+
+Recorder::~Recorder() = default;
+
+NodeRecorder& Recorder::add_node(NodeIndex node) {
+  return *state_->nodes.emplace_back(create_node_recorder(state_->shard, node));
+}
+
+void Recorder::record_published_chunk(RunTime now, SequenceNumber sequence, ByteView payload) {
+  record_origin_chunk(state_->shard, ChunkSource::published, now, sequence, payload);
+}
+
+void Recorder::record_origin_outage(NodeIndex origin, const Outage& outage, bool loses_disk) {
+  if (outage.kind == OutageKind::crash) {
+    state_->shard.trace.write_event(
+        {.time = outage.start, .node = origin, .event = "origin_crash", .value = loses_disk});
+  }
+  state_->shard.record.origin_outages.push_back({origin, outage, loses_disk});
+}
+
+void Recorder::record_audit(RunTime audit_time) {
+  state_->shard.trace.write_event({.time = audit_time, .event = "audit"});
+  state_->shard.record.audit_times.push_back(audit_time);
+}
+
+void Recorder::record_fetched_chunk(RunTime audit_time, SequenceNumber sequence, ByteView payload) {
+  record_origin_chunk(state_->shard, ChunkSource::fetched, audit_time, sequence, payload);
+}
+
+void Recorder::record_lateness(Duration lateness, std::uint64_t count) {
+  state_->shard.record.lateness_us.add_value(std::max(lateness, 0us).count(), count);
+}
+
+void Recorder::record_invalid_reason(std::string reason) {
+  state_->shard.record.invalid_reasons.push_back(std::move(reason));
+}
+
+Bytes Recorder::finish_record() {
+  for (const auto& node : state_->nodes) node->finish_node();
+  state_->nodes.clear();
+  state_->shard.trace.close_trace();
+  return serialize_record(state_->shard.record);
+}
+
+Recorder::Progress Recorder::get_progress() const { return state_->shard.progress; }
+
+}  // namespace fogrelay::check

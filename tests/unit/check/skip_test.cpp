@@ -1,0 +1,132 @@
+// The skip promise, and which chunks are due at the start and the end of a session.
+#include "scripted_run.h"
+
+namespace fogrelay::check {
+namespace {
+
+using testing::IsEmpty;
+
+// The player misses chunk 100, whose t0 is 10 s and whose deadline is 12 s.
+class SkipTest : public ScriptedRun {
+ protected:
+  void SetUp() override {
+    publish_chunks();
+    admit_player(player);
+    play_chunks(player, 0, 100);
+  }
+  void request_repair(NodeIndex peer, RunTime now, bool is_answered) {
+    trace_message(player, now, Direction::sent, peer,
+                  RepairRequest{.requests = {{get_sequence(100), 1}}});
+    if (is_answered) get_node(player).record_receive(now + path_rtt, peer);
+  }
+  RuleCounts skip_chunk(RunTime now = 12s) {
+    get_node(player).record_skip(now, get_sequence(100), SkipReason::deadline);
+    play_chunks(player, 101, end_index, 200ms, now);
+    return find_violations("skip");
+  }
+};
+
+TEST_F(SkipTest, AllowsASkipOneRttBeforeTheDeadline) {
+  request_repair(edge, 10500ms, true);
+  EXPECT_THAT(skip_chunk(12s - path_rtt), IsEmpty());
+  EXPECT_EQ(json["timeline"][10]["skips"], 1);
+  EXPECT_TRUE(json["timeline"][10]["p99_ms"].is_null());
+  EXPECT_EQ(json["skip_free_fraction"], 0);
+}
+
+TEST_F(SkipTest, DetectsAnEarlierSkip) {
+  request_repair(edge, 10500ms, true);
+  EXPECT_EQ(skip_chunk(12s - path_rtt - 1us), (RuleCounts{{"skip_before_deadline", 1}}));
+}
+
+TEST_F(SkipTest, DetectsThatTheRequestCameTooLate) {
+  request_repair(edge, 12s - path_rtt + 1us, false);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, DetectsThatOnlyASilentEdgeWasAsked) {
+  request_repair(edge, 10500ms, false);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, AllowsTwoSilentEdges) {
+  request_repair(edge, 10500ms, false);
+  request_repair(second_edge, 11s, false);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, AllowsOneSilentEdgeIfNoOtherIsUp) {
+  description.nodes[second_edge].outages = {{9s}};
+  request_repair(edge, 10500ms, false);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, AllowsARefusalInForce) {
+  trace_message(player, 10100ms, Direction::received, edge, RepairRefusal{.retry_after = 2s});
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, DetectsAnExpiredRefusal) {
+  trace_message(player, 10100ms, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .retry_after = 1s});
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, CountsADirectStripeAsARequest) {
+  trace_message(player, 10100ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  get_node(player).record_receive(10200ms, edge);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, ExcusesAFrozenPlayerButCountsItsDelay) {
+  description.nodes[player].outages = {{10100ms, 12500ms, OutageKind::pause}};
+  EXPECT_THAT(skip_chunk(12500ms), IsEmpty());
+  EXPECT_GT(json["violations"]["timeliness"], 0);
+  EXPECT_EQ(json["chunks"]["skipped_by_impaired_players"], 1);
+}
+
+TEST_F(SkipTest, DoesNotExcuseAPlayerThatIsCutOffFromFogOnly) {
+  description.nodes[player].outages = {{10s, 13s, OutageKind::partition, Role::fog}};
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, DetectsAnUnloggedSkip) {
+  play_chunks(player, 101, end_index);
+  EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 1}}));
+}
+
+TEST_F(SkipTest, DetectsLoggedSkipsThatDidNotHappen) {
+  play_chunks(player, 100, end_index);
+  get_node(player).record_skip(20s, get_sequence(100), SkipReason::deadline);
+  get_node(player).record_skip(20s, get_sequence(999), SkipReason::deadline);
+  EXPECT_EQ(find_violations(), (RuleCounts{{"skip_logged_for_played_chunk", 1},
+                                           {"skip_logged_for_unpublished_chunk", 1}}));
+}
+
+TEST_F(SkipTest, DetectsAPlayerThatStallsUntilTheEnd) {
+  EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 69}}));
+  EXPECT_EQ(json["chunks"]["due"], 180);
+  EXPECT_EQ(json["players"]["carried"], 0);
+}
+
+TEST_F(SkipTest, ExcusesTheLogOfAPlayerThatIsCutOffUntilTheEnd) {
+  description.nodes[player].outages = {{10s, never, OutageKind::partition}};
+  EXPECT_THAT(find_violations("skip"), IsEmpty());
+  EXPECT_EQ(json["chunks"]["skipped"], 70);
+}
+
+TEST_F(SkipTest, ChunksInFlightAreNotDueToAViewerWhoLeaves) {
+  get_node(player).record_leave(12s);
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(json["on_time_fraction"], 1);
+}
+
+TEST_F(SkipTest, DetectsAStartLaterThanOneKeyframeInterval) {
+  play_chunks(player, 100, end_index);
+  admit_player(second_player, 5s);
+  play_chunks(second_player, 62, end_index);
+  EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 2}}));
+}
+
+}  // namespace
+}  // namespace fogrelay::check
