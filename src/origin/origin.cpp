@@ -95,11 +95,15 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         now_{now},
         tick_time_{now} {
     for (const auto& [sequence, chunk] : log_.get_chunks()) {
-      const TimePoint origin_time =
-          std::min(now, TimePoint{chunk.wall_time - config_.wall_clock_offset});
-      peers_.get_clocks().add_reading(origin_time, {sequence.get_epoch(), chunk.header.origin_time,
-                                                    recovered_clock_uncertainty});
-      sealer_.observe_key(origin_time, chunk.header.key_id);
+      const TimePoint origin_time{chunk.wall_time - config_.wall_clock_offset};
+      // A time in the future means that the wall clock was set back, so the chunk's age is unknown.
+      if (log_.get_chunks().rbegin()->second.wall_time <=
+          now.time_since_epoch() + config_.wall_clock_offset) {
+        peers_.get_clocks().add_reading(
+            origin_time,
+            {sequence.get_epoch(), chunk.header.origin_time, recovered_clock_uncertainty});
+      }
+      sealer_.observe_key(std::min(now, origin_time), chunk.header.key_id);
       leadership_.observe_epoch(now, sequence.get_epoch());
     }
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log",
@@ -150,7 +154,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   void shut_down(TimePoint now) override {
-    term_.reset();
+    end_term();
     leadership_.leave_cluster();
     server_.announce_status(now, Audience::origins);
     peers_.close_channels();
@@ -235,7 +239,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
                                         ? "a chunk was not durable on two origins in time"
                                         : "a chunk was not durable in time");
     }
-    if (leadership_.get_role() != OriginRole::leader) term_.reset();
+    if (leadership_.get_role() != OriginRole::leader) end_term();
     if (leadership_.get_role() == OriginRole::candidate && has_fenced_earlier_epochs())
       start_term(now);
     const bool has_published = term_ && publish_chunks(now);
@@ -259,8 +263,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   void start_term(TimePoint now) {
     const EpochClocks& clocks = peers_.get_clocks();
-    const Inheritance inheritance =
-        find_inheritance(log_, clocks, published_sequence_, now - get_playout_deadline() * 5 / 8);
+    InheritanceLimits limits{.published_sequence = published_sequence_,
+                             .min_origin_time = now - get_playout_deadline() * 5 / 8,
+                             .ended_epochs = {ended_epoch_}};
+    for (const OriginLink& peer : peers_.get_links())
+      limits.ended_epochs.insert(peer.status.ended_epoch);
+    const Inheritance inheritance = find_inheritance(log_, clocks, limits);
     const std::uint32_t epoch = leadership_.get_epoch();
     term_.emplace(Term{.epoch = epoch,
                        .clock_zero_time = now - initial_stream_time,
@@ -277,6 +285,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     leadership_.activate_epoch();
     read_own_clock(now);
     server_.announce_status(now, Audience::edges);
+  }
+
+  void end_term() {
+    if (!term_) return;
+    ended_epoch_ = term_->epoch;
+    term_.reset();
   }
 
   [[nodiscard]] Chunker::DraftHandler make_draft_handler(TimePoint now) {
@@ -333,6 +347,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     leadership_.observe_epoch(now, sequence.get_epoch());
     if (sequence <= published_sequence_) return;
     published_sequence_ = sequence;
+    if (term_) term_->predecessor = std::max(term_->predecessor, sequence);
     const LoggedChunk* chunk = log_.find_chunk(sequence);
     if (chunk != nullptr && leadership_.get_role() == OriginRole::standby) {
       server_.push_chunk(now, Audience::relayed_edges, *chunk);
@@ -374,6 +389,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     OriginStatus status = leadership_.get_status(now);
     status.origin_time = now.time_since_epoch();
     status.published_sequence = published_sequence_;
+    status.ended_epoch = ended_epoch_;
     status.clocks = peers_.get_clocks().get_readings(now);
     if (term_ && term_->predecessor >= term_->get_first_sequence()) {
       status.sealed_sequence = term_->predecessor;
@@ -397,6 +413,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   InputMonitor input_monitor_;
   ChunkSealer sealer_;
   std::optional<Term> term_;
+  std::uint32_t ended_epoch_ = 0;
   SequenceNumber
       published_sequence_;  // The newest chunk that any origin is known to have published.
   std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;

@@ -71,17 +71,19 @@ bool replicate_chunks(TimePoint now, const ChunkLog& log, OriginClient& client) 
 }
 
 Inheritance find_inheritance(const ChunkLog& log, const EpochClocks& clocks,
-                             SequenceNumber published_sequence, TimePoint min_origin_time) {
+                             const InheritanceLimits& limits) {
+  const SequenceNumber published_sequence = limits.published_sequence;
   const auto& chunks = log.get_chunks();
   if (!published_sequence.is_set()) {  // No running origin or edge has seen the stream.
     return {.predecessor = chunks.empty() ? SequenceNumber{} : chunks.rbegin()->first};
   }
   const auto is_fresh = [&](const LoggedChunk& chunk) {
-    return clocks.find_origin_time(chunk.header).value_or(infinite_past) >= min_origin_time;
+    return clocks.find_origin_time(chunk.header).value_or(infinite_past) >= limits.min_origin_time;
   };
   for (auto entry = chunks.rbegin();
        entry != chunks.rend() && entry->first > published_sequence && is_fresh(entry->second);
        ++entry) {
+    if (limits.ended_epochs.contains(entry->first.get_epoch())) continue;
     std::vector<const LoggedChunk*> chain = find_chain(log, published_sequence, entry->first);
     if (!chain.empty() && is_fresh(*chain.front())) return {entry->first, std::move(chain)};
   }

@@ -18,12 +18,17 @@ struct Inheritance {
   std::vector<const LoggedChunk*> chunks;  // To be published before it, oldest first.
 };
 
-// `published_sequence` is the newest chunk that is known to be published. The old leader may have
-// published later ones: each of those is on two origins, so `log` holds it once the caller has
-// copied from one origin that accepted the new epoch. The chain of those chunks is inherited,
-// unless it starts before `min_origin_time` and so could no longer be played.
+struct InheritanceLimits {
+  SequenceNumber published_sequence;  // The newest chunk that is known to be published.
+  TimePoint min_origin_time;          // An older chunk could no longer be played.
+  // Their leaders have stepped down and reported all that they published.
+  std::set<std::uint32_t> ended_epochs;
+};
+
+// The old leader may have published chunks after limits.published_sequence. Each of those is on two
+// origins, so `log` holds it once the caller has copied from one origin that accepted the new
+// epoch. The chain of those chunks is inherited, within `limits`.
 [[nodiscard]] Inheritance find_inheritance(const ChunkLog& log, const EpochClocks& clocks,
-                                           SequenceNumber published_sequence,
-                                           TimePoint min_origin_time);
+                                           const InheritanceLimits& limits);
 
 }  // namespace fogrelay

@@ -84,6 +84,8 @@ struct OriginStatus {
   bool has_input = false;
   bool is_storage_healthy = false;
   bool has_failed_recently = false;  // As a leader or in a campaign: others should go first.
+  // The last epoch that this process led. published_sequence is final for that epoch.
+  std::uint32_t ended_epoch = 0;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.origin_time);
@@ -98,6 +100,7 @@ struct OriginStatus {
     visit(10, self.has_input);
     visit(11, self.is_storage_healthy);
     visit(12, self.has_failed_recently);
+    visit(13, self.ended_epoch);
   }
 };
 

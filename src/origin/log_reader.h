@@ -1,0 +1,31 @@
+// Copies the durable chunks of one running origin over the network.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "core/node.h"
+#include "protocol/cluster.h"
+
+namespace fogrelay {
+
+struct LogReaderConfig : NodeConfig {
+  Key256 cluster_secret{};
+  Address origin_address;
+  bool accepts_recovering_origin = false;  // Its log may lack chunks that other origins have.
+  Duration idle_timeout = 5s;              // The reader fails after this long without progress.
+};
+
+struct LogCopy {
+  std::map<SequenceNumber, Bytes> sealed_chunks;  // Verified.
+  std::string error;                              // Empty if the copy is complete.
+};
+
+// Calls `handle_copy` once. `network` must outlive the result.
+[[nodiscard]] std::unique_ptr<Node> create_log_reader(LogReaderConfig config, Network& network,
+                                                      std::function<void(LogCopy)> handle_copy,
+                                                      TimePoint now);
+
+}  // namespace fogrelay
