@@ -32,6 +32,8 @@ foreach(component_file ${component_files})
   add_subdirectory(${component_directory})
 endforeach()
 
+add_subdirectory(benchmarks)
+
 include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)

@@ -7,5 +7,6 @@ target_link_libraries(fogrelay PRIVATE
 
   fogrelay_core
 
+  fogrelay_origin
   fogrelay_runtime
 )

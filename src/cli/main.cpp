@@ -24,6 +24,7 @@ int run_command(int argument_count, char** arguments) {
   add_status_command(app, exit_code);
   add_control_command(app, exit_code);
   add_drain_command(app, exit_code);
+  add_fetch_command(app, exit_code);
 
   try {
     app.parse(argument_count, arguments);
