@@ -58,7 +58,7 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
   visit("peak_absorption", settings.peak_absorption, Range{0, 1},
         "Share by which the declared peak rate may exceed the planning rate. Queues absorb it.");
   visit("max_edge_only_fraction", settings.max_edge_only_fraction, Range{0, 1},
-        "Largest share of an edge's viewers that may opt out of fog nodes while others wait.");
+        "Largest share of an edge's egress for viewers who opt out of fog nodes.");
   visit("smallest_deficit_first", settings.smallest_deficit_first, Range{},
         "Beyond the reserve, edges complete the players that lost the fewest stripes first.");
   visit("overflow_url", settings.overflow_url, Range{0, 512},

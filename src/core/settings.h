@@ -41,7 +41,7 @@ struct Settings {
   double repair_reserve = 0.01;
   double edge_margin = 0.02;
   double peak_absorption = 0.06;
-  double max_edge_only_fraction = 0.02;
+  double max_edge_only_fraction = 0.4;
   bool smallest_deficit_first = true;
   std::string overflow_url;
 

@@ -77,14 +77,14 @@ class ChannelClient {
   [[nodiscard]] const std::optional<Address>& get_observed_address() const {
     return observed_address_;
   }
-  // Asks a scheduler for a packet from its alternate port; a handshake asks too.
-  void request_probe();
+  // Starts the handshake ahead of the first message. A scheduler also answers each call with a
+  // probe from its alternate port.
+  void send_hello();
   [[nodiscard]] bool has_received_probe() const { return has_received_probe_; }
 
  private:
   enum class State : std::uint8_t { idle, greeting, connecting, established };
   void reset_state();
-  void send_hello();
   void handle_cookie(TimePoint now, ByteView datagram);
   void transmit_message(ByteView message);
 

@@ -50,13 +50,12 @@ void ChannelClient::send_message(TimePoint now, ByteView message) {
     pending_messages_.erase(pending_messages_.begin());
   }
   pending_messages_.emplace_back(message.begin(), message.end());
-  state_ = State::greeting;
   send_hello();
 }
 
 void ChannelClient::close_channel() {
   if (state_ == State::idle) return;
-  if (has_keys()) {
+  if (has_keys() && recent_tags_ != decltype(recent_tags_){}) {
     send_sealed(*network_, server_address_, keys_, Sender::client,
                 make_sealed_header(++send_counter_), {});
   }
@@ -103,8 +102,6 @@ std::optional<ByteView> ChannelClient::handle_datagram(TimePoint now, ByteView d
   return std::nullopt;
 }
 
-void ChannelClient::request_probe() { send_hello(); }
-
 void ChannelClient::reset_state() {
   state_ = State::idle;
   ++generation_;
@@ -114,6 +111,7 @@ void ChannelClient::reset_state() {
 }
 
 void ChannelClient::send_hello() {
+  if (state_ == State::idle) state_ = State::greeting;
   std::array<std::uint8_t, hello_size> hello{static_cast<std::uint8_t>(PacketType::hello)};
   write_big_endian(&hello[1], nonce_);
   network_->send(server_address_, hello, {});

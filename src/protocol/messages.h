@@ -36,8 +36,6 @@ struct PlayerUpdate {
   bool needs_start = false;
   std::optional<std::uint32_t> missing_key_id;
   std::uint32_t newest_key_id = 0;
-  Duration echoed_edge_time{};  // EdgeStatus::edge_time plus the time since it arrived.
-  SequenceNumber released_sequence;
   std::uint32_t played_count = 0;  // These three cover the time since the last update.
   std::uint32_t skipped_count = 0;
   Duration max_delay{};
@@ -55,11 +53,9 @@ struct PlayerUpdate {
     visit(10, self.needs_start);
     visit(11, self.missing_key_id);
     visit(12, self.newest_key_id);
-    visit(13, self.echoed_edge_time);
-    visit(14, self.released_sequence);
-    visit(15, self.played_count);
-    visit(16, self.skipped_count);
-    visit(17, self.max_delay);
+    visit(13, self.played_count);
+    visit(14, self.skipped_count);
+    visit(15, self.max_delay);
   }
 };
 
@@ -87,7 +83,6 @@ struct EdgeStatus {
   SequenceNumber expired_sequence;  // The newest chunk that is past the playout deadline.
   SequenceNumber start_sequence;    // The random access point at which a new player starts.
   Duration stream_time{};           // The clock of latest_sequence's epoch.
-  Duration edge_time{};
   Duration chunk_interval{};
   std::vector<ContentKey> keys;
   std::string overflow_url;
@@ -103,10 +98,9 @@ struct EdgeStatus {
     visit(8, self.expired_sequence);
     visit(9, self.start_sequence);
     visit(10, self.stream_time);
-    visit(11, self.edge_time);
-    visit(12, self.chunk_interval);
-    visit(13, self.keys);
-    visit(14, self.overflow_url);
+    visit(11, self.chunk_interval);
+    visit(12, self.keys);
+    visit(13, self.overflow_url);
   }
 };
 
@@ -179,7 +173,7 @@ struct FeedUpdate {
   Bytes stripe_indices;            // Empty on a standby edge.
   SequenceNumber resume_sequence;  // If set, the edge also sends its chunks after this one.
   std::vector<SequenceNumber> missing_sequences;
-  Duration echoed_edge_time{};
+  Duration echoed_edge_time{};  // FeedStatus::edge_time plus the time since it arrived.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -255,12 +249,14 @@ struct HeartbeatReply {
   Bytes stripe_indices;  // The stripes that the node should hold.
   bool is_draining = false;
   bool is_suspended = false;  // Banned, revoked or excluded: the node hands its players over.
+  Duration echoed_send_time{};
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.scheduler_time);
     visit(2, self.stripe_indices);
     visit(3, self.is_draining);
     visit(4, self.is_suspended);
+    visit(5, self.echoed_send_time);
   }
 };
 
@@ -332,12 +328,14 @@ struct Assignment {
   std::vector<FogGrant> grants;
   bool is_last = false;
   std::uint32_t extra_target = 0;  // Revocable stripes that the pool can spare per player.
+  std::uint32_t grant_count = 0;   // In the whole answer. Set with is_last, which may arrive first.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.request_id);
     visit(2, self.grants);
     visit(3, self.is_last);
     visit(4, self.extra_target);
+    visit(5, self.grant_count);
   }
 };
 
@@ -370,9 +368,7 @@ struct SubscriptionUpdate {
   std::uint64_t challenge = 0;  // Echoes SubscriptionStatus::challenge.
   bool is_revocable = false;
   bool is_leaving = false;
-  SequenceNumber echoed_sequence;  // A stripe that has just arrived; gives the node an RTT.
   SequenceNumber retransmit_sequence;
-  std::uint32_t received_count = 0;  // Stripes since the start, without retransmissions.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.session_id);
@@ -381,9 +377,7 @@ struct SubscriptionUpdate {
     visit(4, self.challenge);
     visit(5, self.is_revocable);
     visit(6, self.is_leaving);
-    visit(7, self.echoed_sequence);
-    visit(8, self.retransmit_sequence);
-    visit(9, self.received_count);
+    visit(7, self.retransmit_sequence);
   }
 };
 

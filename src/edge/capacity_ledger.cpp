@@ -1,0 +1,48 @@
+#include "edge/capacity_ledger.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "core/stripes.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t repair_sample_count = 11;
+constexpr double recent_repair_gain = 0.4;
+
+}  // namespace
+
+void Commitment::add_commitment(const Commitment& other, int sign) {
+  feed_slots += sign * other.feed_slots;
+  direct_slots += sign * other.direct_slots;
+  unfilled_slots += sign * other.unfilled_slots;
+  fog_slots += sign * other.fog_slots;
+  edge_only_slots += sign * other.edge_only_slots;
+  lease_count += sign * other.lease_count;
+  starved_count += sign * other.starved_count;
+}
+
+void CapacityLedger::update_commitment(Commitment& current, const Commitment& replacement) {
+  total_.add_commitment(current, -1);
+  total_.add_commitment(replacement, 1);
+  current = replacement;
+}
+
+void CapacityLedger::add_repair_sample(double slot_count) {
+  recent_repair_slots_ += (slot_count - recent_repair_slots_) * recent_repair_gain;
+  repair_samples_.push_back(slot_count);
+  if (repair_samples_.size() > repair_sample_count) repair_samples_.pop_front();
+  std::vector<double> samples(repair_samples_.begin(), repair_samples_.end());
+  const auto median = samples.begin() + (std::ssize(samples) - 1) / 2;
+  std::ranges::nth_element(samples, median);
+  steady_repair_slots_ = *median;
+}
+
+double CapacityLedger::get_committed() const {
+  const double repair_floor = settings_.repair_reserve * data_stripe_count * total_.lease_count;
+  return total_.feed_slots + total_.direct_slots + total_.unfilled_slots + get_reserve() +
+         std::max({repair_floor, steady_repair_slots_, recent_repair_slots_});
+}
+
+}  // namespace fogrelay

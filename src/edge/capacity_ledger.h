@@ -1,0 +1,61 @@
+// What an edge has promised against what it can send. The unit is the slot: one stripe,
+// continuously.
+#pragma once
+
+#include <deque>
+
+#include "core/settings.h"
+
+namespace fogrelay {
+
+// What one session, or all of them together, take from the edge.
+struct Commitment {
+  double feed_slots = 0;
+  double direct_slots = 0;
+  double unfilled_slots = 0;  // Stripes that an admitted player does not yet get from anyone.
+  double fog_slots = 0;       // Stripes that an admitted player gets from fog nodes.
+  double edge_only_slots = 0;
+  int lease_count = 0;
+  int starved_count = 0;
+
+  void add_commitment(const Commitment& other, int sign);
+};
+
+class CapacityLedger {
+ public:
+  // `settings` must outlive *this.
+  explicit CapacityLedger(const Settings& settings)
+      : settings_(settings), fog_loss_reserve_(settings.fog_loss_reserve) {}
+
+  // Replaces a session's `current` commitment.
+  void update_commitment(Commitment& current, const Commitment& replacement);
+  void set_capacity(double slot_count) { capacity_slots_ = slot_count; }
+  void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
+  // Call about once per second with the repaired stripes per chunk.
+  void add_repair_sample(double slot_count);
+
+  [[nodiscard]] const Commitment& get_total() const { return total_; }
+  [[nodiscard]] double get_capacity() const { return capacity_slots_; }
+  [[nodiscard]] double get_admission_capacity() const {
+    return capacity_slots_ * (1 - settings_.edge_margin);
+  }
+  [[nodiscard]] double get_reserve() const { return total_.fog_slots * fog_loss_reserve_; }
+  // Everything that admitted players may call on, the reserve included.
+  [[nodiscard]] double get_committed() const;
+  // What the edge sends continuously now.
+  [[nodiscard]] double get_load() const {
+    return total_.feed_slots + total_.direct_slots + steady_repair_slots_;
+  }
+
+ private:
+  const Settings& settings_;
+  double fog_loss_reserve_;
+  double capacity_slots_ = 0;
+  Commitment total_;
+  std::deque<double> repair_samples_;
+  // The median ignores the burst after a power cut, which direct stripes then take over.
+  double steady_repair_slots_ = 0;
+  double recent_repair_slots_ = 0;
+};
+
+}  // namespace fogrelay

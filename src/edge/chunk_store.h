@@ -1,0 +1,62 @@
+// An edge's recent chunks, with the parity stripes that it has computed for them.
+#pragma once
+
+#include <map>
+
+#include "coding/chunk.h"
+#include "core/settings.h"
+
+namespace fogrelay {
+
+class StoredChunk {
+ public:
+  StoredChunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk)
+      : header_(header), origin_time_(origin_time), sealed_chunk_(std::move(sealed_chunk)) {}
+
+  // Computes a parity stripe on first use.
+  [[nodiscard]] ByteView get_stripe(std::uint8_t index);
+  [[nodiscard]] const ChunkHeader& get_header() const { return header_; }
+  [[nodiscard]] TimePoint get_origin_time() const { return origin_time_; }
+
+ private:
+  ChunkHeader header_;
+  TimePoint origin_time_;
+  Bytes sealed_chunk_;
+  std::map<std::uint8_t, Bytes> parity_stripes_;
+};
+
+class ChunkStore {
+ public:
+  using ChunkMap = std::map<SequenceNumber, StoredChunk>;
+
+  // `settings` must outlive *this.
+  explicit ChunkStore(const Settings& settings) : settings_(settings) {}
+
+  void add_chunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk);
+  // Drops the chunks that are past the playout deadline.
+  void remove_expired(TimePoint now);
+
+  [[nodiscard]] StoredChunk* find_chunk(SequenceNumber sequence);
+  [[nodiscard]] const ChunkMap& get_chunks() const { return chunks_; }
+  // The newest chunk so far, even if it has expired.
+  [[nodiscard]] const ChunkHeader& get_latest_header() const { return latest_header_; }
+  [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
+  [[nodiscard]] Duration get_stream_time(TimePoint now) const {
+    return latest_header_.origin_time + (now - latest_origin_time_);
+  }
+  // The random access point at which a player that joins now starts. It is not set if the player
+  // should wait for the next one, which costs the edge no catch-up traffic.
+  [[nodiscard]] SequenceNumber choose_start_sequence(TimePoint now) const;
+
+ private:
+  const Settings& settings_;
+  ChunkMap chunks_;
+  ChunkHeader latest_header_;
+  TimePoint latest_origin_time_;
+  SequenceNumber expired_sequence_;
+  SequenceNumber random_access_sequence_;
+  TimePoint random_access_time_ = infinite_past;
+  Duration random_access_interval_ = Duration::max();
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,128 @@
+#include "edge/direct_allocator.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration refusal_duration = 800ms;
+constexpr Duration admission_pause = 2s;  // After the last refusal.
+constexpr Duration provisional_duration = 3s;
+constexpr Duration move_duration = 3s;
+constexpr Duration backlog_drain_duration = 4s;
+constexpr double max_utilization = 0.997;
+constexpr double shed_fraction = 0.03;
+
+}  // namespace
+
+void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
+                                      bool is_urgent, bool is_budgeted) {
+  PlayerSession& session = sessions_.get_session(peer);
+  const std::uint32_t current_count = count_stripes(session.direct_mask);
+  const std::uint32_t requested_count = count_stripes(mask);
+  if (requested_count <= current_count) {
+    if (mask != session.direct_mask) set_grant(now, peer, mask, false);
+    return;
+  }
+  const double shortfall = context_.get_weight(peer) * (requested_count - current_count) -
+                           get_free_slots(is_urgent || is_budgeted);
+  const bool may_preempt = is_urgent && context_.settings.smallest_deficit_first;
+  if (shortfall <= 0 ||
+      (may_preempt &&
+       preempt_players(now, shortfall, requested_count - session.guaranteed_count))) {
+    session.grant_time = now;
+    session.refusal_end_time = infinite_past;
+    set_grant(now, peer, mask, is_budgeted);
+  } else {
+    refuse_player(now, peer, is_urgent);
+  }
+}
+
+void DirectAllocator::remove_session(PeerIndex peer) {
+  provisional_grants_.erase({sessions_.get_session(peer).get_provisional_count(), peer});
+}
+
+void DirectAllocator::rebalance_grants(TimePoint now) {
+  std::erase_if(provisional_grants_, [&](const auto& grant) {
+    PlayerSession& session = sessions_.get_session(grant.second);
+    if (now - session.grant_time < provisional_duration) return false;
+    session.guaranteed_count = count_stripes(session.direct_mask);
+    return true;
+  });
+  if (context_.ledger.get_load() > context_.ledger.get_capacity()) shed_load(now);
+}
+
+double DirectAllocator::get_free_slots(bool is_urgent) const {
+  // An ordinary request leaves part of the margin, so that the edges fill up evenly.
+  const double utilization =
+      std::min(max_utilization, is_urgent ? 1 : 1 - context_.settings.edge_margin / 2);
+  const Duration backlog = context_.get_excess_backlog() - context_.settings.playout_deadline / 5;
+  const double drain_share =
+      std::max(0.0, to_seconds(backlog) / to_seconds(backlog_drain_duration));
+  return context_.ledger.get_capacity() * (utilization - drain_share) - context_.ledger.get_load();
+}
+
+bool DirectAllocator::preempt_players(TimePoint now, double slot_count,
+                                      std::uint32_t provisional_count) {
+  std::vector<PeerIndex> victims;
+  for (auto grant = provisional_grants_.rbegin(); slot_count > 0; ++grant) {
+    if (grant == provisional_grants_.rend() || grant->first <= provisional_count) return false;
+    victims.push_back(grant->second);
+    slot_count -= grant->first;
+  }
+  for (const PeerIndex victim : victims) {
+    revoke_stripes(now, victim, sessions_.get_session(victim).guaranteed_count);
+  }
+  return true;
+}
+
+void DirectAllocator::set_grant(TimePoint now, PeerIndex peer, StripeMask mask,
+                                bool is_guaranteed) {
+  remove_session(peer);
+  sessions_.set_direct_mask(now, peer, mask);
+  PlayerSession& session = sessions_.get_session(peer);
+  if (is_guaranteed) session.guaranteed_count = count_stripes(mask);
+  if (session.get_provisional_count() > 0) {
+    provisional_grants_.emplace(session.get_provisional_count(), peer);
+  }
+}
+
+void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, bool is_urgent) {
+  sessions_.get_session(peer).refusal_end_time = now + context_.random.add_jitter(refusal_duration);
+  sessions_.update_commitment(now, peer);
+  if (!is_urgent) return;
+  refusal_end_time_ = now + admission_pause;
+  ++refusal_count_;
+}
+
+void DirectAllocator::revoke_stripes(TimePoint now, PeerIndex peer, std::uint32_t kept_count) {
+  set_grant(now, peer, take_stripes(sessions_.get_session(peer).direct_mask, kept_count), false);
+  refuse_player(now, peer, true);
+  context_.queue.cancel_all(peer);
+  context_.send_message(peer, sessions_.make_status(now, peer));
+}
+
+// The edge has lost capacity, or the stream has grown. It asks its largest users to move, and
+// refuses them only if the backlog would otherwise make every player miss the deadline.
+void DirectAllocator::shed_load(TimePoint now) {
+  const bool must_revoke = context_.get_excess_backlog() > context_.settings.playout_deadline / 2;
+  const double capacity = context_.ledger.get_capacity();
+  double excess = context_.ledger.get_load() - capacity * (1 - (must_revoke ? shed_fraction : 0));
+  std::vector<PeerIndex> peers(sessions_.get_direct_peers().begin(),
+                               sessions_.get_direct_peers().end());
+  std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) {
+    return count_stripes(sessions_.get_session(peer).direct_mask);
+  });
+  for (auto peer = peers.begin(); peer != peers.end() && excess > 0; ++peer) {
+    PlayerSession& session = sessions_.get_session(*peer);
+    excess -= session.commitment.direct_slots;
+    if (must_revoke) {
+      revoke_stripes(now, *peer, 0);
+    } else if (now >= session.move_end_time) {
+      session.move_end_time = now + move_duration;
+      context_.send_message(*peer, sessions_.make_status(now, *peer));
+    }
+  }
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,45 @@
+// Decides which players get direct stripes from an edge, also when it has too few for all.
+#pragma once
+
+#include <set>
+
+#include "edge/player_sessions.h"
+
+namespace fogrelay {
+
+class DirectAllocator {
+ public:
+  // The references must outlive *this.
+  DirectAllocator(EdgeContext& context, PlayerSessions& sessions)
+      : context_(context), sessions_(sessions) {}
+
+  // Grants all of an increase or none of it: a player that stays incomplete has no use for a part.
+  // `is_budgeted`: admission has already set the capacity aside.
+  void request_stripes(TimePoint now, PeerIndex peer, StripeMask mask, bool is_urgent,
+                       bool is_budgeted);
+  void remove_session(PeerIndex peer);
+  // Call a few times per second.
+  void rebalance_grants(TimePoint now);
+
+  // True while players that no other edge could serve are being refused.
+  [[nodiscard]] bool is_refusing(TimePoint now) const { return now < refusal_end_time_; }
+  [[nodiscard]] std::uint64_t get_refusal_count() const { return refusal_count_; }
+
+ private:
+  [[nodiscard]] double get_free_slots(bool is_urgent) const;
+  // Takes provisional stripes from players that lost more than `provisional_count`.
+  [[nodiscard]] bool preempt_players(TimePoint now, double slot_count,
+                                     std::uint32_t provisional_count);
+  void set_grant(TimePoint now, PeerIndex peer, StripeMask mask, bool is_guaranteed);
+  void refuse_player(TimePoint now, PeerIndex peer, bool is_urgent);
+  void revoke_stripes(TimePoint now, PeerIndex peer, std::uint32_t kept_count);
+  void shed_load(TimePoint now);
+
+  EdgeContext& context_;
+  PlayerSessions& sessions_;
+  std::set<std::pair<std::uint32_t, PeerIndex>> provisional_grants_;  // By stripe count.
+  TimePoint refusal_end_time_ = infinite_past;
+  std::uint64_t refusal_count_ = 0;
+};
+
+}  // namespace fogrelay

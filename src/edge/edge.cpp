@@ -1,0 +1,252 @@
+#include "edge/edge.h"
+
+#include <utility>
+
+#include "edge/feed_service.h"
+#include "edge/headroom_exchange.h"
+#include "edge/origin_follower.h"
+#include "edge/player_service.h"
+#include "protocol/credentials.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration tick_interval = 25ms;
+constexpr Duration maintenance_interval = 250ms;
+constexpr Duration report_interval = 500ms;
+constexpr Duration sweep_interval = 1s;
+constexpr Duration pause_threshold = 1s;
+// Admitted players draw little from an edge, so one that has been away takes its reserve for free
+// capacity. Within this time those players renew, and the other edges report.
+constexpr Duration warm_up_duration = 3s;
+constexpr Duration egress_delay_threshold = 40ms;
+constexpr std::uint64_t min_repair_sample_chunk_count = 4;
+constexpr double control_rate_gain = 0.2;
+
+class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
+ public:
+  EdgeImpl(EdgeConfig config, Network& network, TimePoint now)
+      : context_(std::move(config), network, *this, now),
+        identity_(PeerRole::server, derive_server_token(context_.config.cluster_secret),
+                  context_.config.cluster->server_public_key, context_.random),
+        follower_(create_origin_follower(*context_.config.cluster, context_.config.origins,
+                                         identity_, context_.paced_network, *this, now)),
+        exchange_(*context_.config.cluster, context_.config.site_id, identity_,
+                  context_.paced_network),
+        feeds_(context_),
+        players_(context_),
+        estimator_(context_.config.egress_cap, egress_delay_threshold, now),
+        now_(now),
+        warm_time_(now + warm_up_duration),
+        sweep_time_(now) {}
+
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    advance_time(now);
+    if (!follower_->handle_datagram(now, source, datagram) &&
+        !exchange_.handle_datagram(now, source, datagram)) {
+      context_.server.handle_datagram(now, source, datagram);
+    }
+  }
+
+  void handle_timeout(TimePoint now) override {
+    advance_time(now);
+    if (now >= follower_->get_next_timeout()) follower_->handle_timeout(now);
+    if (now >= tick_time_) run_tick();
+    if (now >= context_.queue.get_next_timeout()) context_.queue.send_stripes();
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::max(now_, std::min({tick_time_, follower_->get_next_timeout(),
+                                    context_.queue.get_next_timeout()}));
+  }
+
+  void shut_down(TimePoint /*now*/) override {}  // Clients fail over; a drain moves them first.
+
+  [[nodiscard]] bool is_ready() const override {
+    return !context_.is_unavailable && now_ >= warm_time_;
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    const CapacityLedger& ledger = context_.ledger;
+    const EgressCounters& counters = context_.queue.get_counters();
+    const auto add_count = [&](std::string_view name, std::string_view help, std::uint64_t count) {
+      sink.add_metric(name, help, static_cast<double>(count));
+    };
+    players_.collect_metrics(sink);
+    add_count("edge_fog_feeds", "Fog nodes being fed.", feeds_.get_feed_count());
+    add_count("edge_sent_bytes_total", "Wire bytes sent.",
+              context_.paced_network.get_sent_byte_count());
+    add_count("edge_feed_stripes_total", "Stripes sent to fog nodes.", counters.feed_count);
+    add_count("edge_repair_stripes_total", "Stripes sent on request.", counters.repair_count);
+    add_count("edge_catch_up_stripes_total", "Stripes sent to start players.",
+              counters.catch_up_count);
+    add_count("edge_expired_stripes_total", "Queued stripes that missed the deadline.",
+              counters.expired_count);
+    add_count("edge_denied_connections_total", "Connections with an invalid token.",
+              context_.server.get_denied_count());
+    sink.add_metric("edge_egress_cap_bytes_per_second",
+                    "The lesser of the configured cap and the measured egress.",
+                    estimator_.get_limit().get_bytes_per_second());
+    sink.add_metric("edge_committed_bytes_per_second",
+                    "Egress that feeds and admitted players may call on, the reserve included.",
+                    ledger.get_committed() * get_stripe_rate());
+    sink.add_metric("edge_reserve_bytes_per_second", "Egress that the configured fog loss needs.",
+                    ledger.get_reserve() * get_stripe_rate());
+    sink.add_metric("edge_spare_bytes_per_second", "Egress that is not in continuous use.",
+                    std::max(0.0, ledger.get_capacity() - ledger.get_load()) * get_stripe_rate());
+    sink.add_metric("edge_queue_delay_seconds", "Time to send the stripes queued for players.",
+                    to_seconds(context_.get_backlog()));
+    sink.add_metric("edge_origin_current", "1 if the edge is current with the origin.",
+                    follower_->is_current(now_) ? 1 : 0);
+  }
+
+  void set_joins_frozen(bool is_frozen) override { are_joins_frozen_ = is_frozen; }
+  void set_fog_loss_reserve(double fraction) override {
+    context_.ledger.set_fog_loss_reserve(fraction);
+  }
+  void set_draining(bool is_draining) override { is_draining_ = is_draining; }
+  [[nodiscard]] bool is_drained() const override {
+    return is_draining_ && feeds_.get_feed_count() == 0 && !players_.has_direct_stripes() &&
+           context_.ledger.get_total().lease_count == 0;
+  }
+
+ private:
+  void handle_open(TimePoint /*now*/, PeerIndex /*peer*/) override {}
+
+  void handle_message(TimePoint now, PeerIndex peer, ByteView bytes) override {
+    const std::optional<ControlMessage> message = decode_control_message(bytes);
+    if (!message) return;
+    const PeerRole role = context_.server.get_peer(peer).role;
+    if (role == PeerRole::viewer) {
+      players_.handle_message(now, peer, *message);
+    } else if (role == PeerRole::fog && std::holds_alternative<FeedUpdate>(*message)) {
+      feeds_.handle_update(now, peer, std::get<FeedUpdate>(*message));
+    } else if (role == PeerRole::server && std::holds_alternative<HeadroomReport>(*message)) {
+      context_.send_message(peer, make_report());
+    }
+  }
+
+  void handle_close(TimePoint /*now*/, PeerIndex peer) override {
+    context_.queue.cancel_all(peer);
+    feeds_.handle_close(peer);
+    players_.handle_close(peer);
+  }
+
+  void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
+                    Bytes sealed_chunk) override {
+    if (header.sequence > context_.store.get_latest_header().sequence) {
+      context_.meter.add_chunk(header, sealed_chunk.size());
+      ++sample_chunk_count_;
+      update_capacity();
+    }
+    context_.store.add_chunk(header, origin_time, std::move(sealed_chunk));
+    context_.store.remove_expired(now);
+    if (context_.store.find_chunk(header.sequence) == nullptr) return;
+    feeds_.push_chunk(header.sequence);
+    players_.push_chunk(now, header);
+  }
+
+  void advance_time(TimePoint now) {
+    const bool was_paused = now - now_ > pause_threshold;
+    now_ = now;
+    context_.paced_network.advance_time(now);
+    if (was_paused) {
+      warm_time_ = now + warm_up_duration;
+      run_tick();
+    }
+  }
+
+  void run_tick() {
+    tick_time_ = now_ + tick_interval;
+    context_.store.remove_expired(now_);
+    context_.is_unavailable =
+        is_draining_ || !follower_->is_current(now_) || get_stripe_rate() == 0;
+    if (context_.is_unavailable) warm_time_ = now_ + warm_up_duration;
+    const bool may_admit = is_ready() && !are_joins_frozen_ && !players_.is_refusing(now_) &&
+                           !exchange_.has_starved_players(now_) &&
+                           context_.get_excess_backlog() < context_.settings.playout_deadline / 8;
+    players_.admit_players(
+        now_,
+        may_admit ? std::optional{exchange_.get_headroom(now_) / get_stripe_rate()} : std::nullopt);
+    if (now_ >= maintenance_time_) {
+      maintenance_time_ = now_ + maintenance_interval;
+      measure_egress();
+      players_.run_maintenance(now_);
+    }
+    if (now_ >= report_time_) {
+      report_time_ = now_ + report_interval;
+      exchange_.send_reports(now_, make_report());
+    }
+    if (now_ - sweep_time_ >= sweep_interval) run_sweep();
+  }
+
+  void measure_egress() {
+    const std::optional<Duration> delay = feeds_.take_egress_delay();
+    if (!delay) return;
+    estimator_.add_measurement(now_, *delay, context_.paced_network.get_sent_byte_count());
+    context_.paced_network.set_limit(estimator_.get_limit());
+    update_capacity();
+  }
+
+  void run_sweep() {
+    const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
+    context_.server.close_idle_channels(now_);
+    const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
+    const double rate =
+        static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed;
+    control_rate_ += (rate - control_rate_) * control_rate_gain;
+    if (sample_chunk_count_ < min_repair_sample_chunk_count) return;
+    const std::uint64_t repair_count = context_.queue.get_counters().repair_count;
+    context_.ledger.add_repair_sample(
+        static_cast<double>(repair_count - std::exchange(sample_repair_count_, repair_count)) /
+        static_cast<double>(std::exchange(sample_chunk_count_, 0)));
+  }
+
+  void update_capacity() {
+    if (get_stripe_rate() == 0) return;
+    context_.ledger.set_capacity((context_.paced_network.get_rate() - control_rate_) /
+                                 get_stripe_rate());
+  }
+
+  [[nodiscard]] double get_stripe_rate() const {
+    return context_.meter.get_planning_cost().bytes_per_second;
+  }
+
+  [[nodiscard]] HeadroomReport make_report() const {
+    const CapacityLedger& ledger = context_.ledger;
+    const auto to_rate = [&](double slot_count) {
+      return Bitrate::from_bytes_per_second(std::max(0.0, slot_count) * get_stripe_rate());
+    };
+    return {.committed_rate = to_rate(ledger.get_committed()),
+            .capacity = to_rate(context_.is_unavailable ? 0 : ledger.get_admission_capacity()),
+            .has_starved_players = players_.is_refusing(now_)};
+  }
+
+  EdgeContext context_;
+  ClientIdentity identity_;
+  std::unique_ptr<OriginFollower> follower_;
+  HeadroomExchange exchange_;
+  FeedService feeds_;
+  PlayerService players_;
+  UplinkEstimator estimator_;
+  bool are_joins_frozen_ = false;
+  bool is_draining_ = false;
+  double control_rate_ = 0;
+  std::uint64_t control_byte_count_ = 0;
+  std::uint64_t sample_chunk_count_ = 0;
+  std::uint64_t sample_repair_count_ = 0;
+  TimePoint now_;
+  TimePoint warm_time_;
+  TimePoint sweep_time_;
+  TimePoint tick_time_;
+  TimePoint maintenance_time_;
+  TimePoint report_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<Edge> create_edge(EdgeConfig config, Network& network, TimePoint now) {
+  return std::make_unique<EdgeImpl>(std::move(config), network, now);
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,91 @@
+// Orders an edge's stream data: feeds, then admitted players by deadline, then catch-up.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "core/stripes.h"
+#include "edge/chunk_store.h"
+#include "protocol/channel.h"
+#include "protocol/paced_network.h"
+
+namespace fogrelay {
+
+enum class Delivery : std::uint8_t { direct, repair, catch_up };
+
+struct EgressCounters {
+  std::uint64_t feed_count = 0;  // In stripes.
+  std::uint64_t direct_count = 0;
+  std::uint64_t repair_count = 0;
+  std::uint64_t catch_up_count = 0;
+  std::uint64_t expired_count = 0;
+};
+
+class EgressQueue {
+ public:
+  // The references must outlive *this.
+  EgressQueue(const Settings& settings, PacedNetwork& network, const ChannelServer& server,
+              ChunkStore& store);
+
+  void add_feed(PeerIndex peer, SequenceNumber sequence, ByteView stripe_indices, bool is_repair);
+  // Ignores the stripes that are already queued for `peer`.
+  void add_stripes(PeerIndex peer, SequenceNumber sequence, StripeMask mask, Delivery delivery);
+  void cancel_repair(PeerIndex peer, SequenceNumber sequence);
+  void cancel_all(PeerIndex peer);
+  [[nodiscard]] StripeMask get_queued_mask(PeerIndex peer, SequenceNumber sequence) const;
+
+  // Sends what the egress limit allows.
+  void send_stripes();
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+  // Queued stripes for players, without catch-up.
+  [[nodiscard]] std::size_t get_backlog_count() const { return backlog_count_; }
+  [[nodiscard]] const EgressCounters& get_counters() const { return counters_; }
+
+ private:
+  struct FeedJob {
+    PeerIndex peer = 0;
+    std::uint32_t generation = 0;
+    SequenceNumber sequence;
+    std::uint8_t stripe_index = 0;
+    bool is_repair = false;
+  };
+  struct PendingChunk {
+    SequenceNumber sequence;
+    StripeMask direct_mask = 0;
+    StripeMask repair_mask = 0;
+    bool is_catch_up = false;  // Applies to repair_mask.
+
+    [[nodiscard]] std::size_t get_backlog_count() const {
+      return count_stripes(direct_mask) + (is_catch_up ? 0 : count_stripes(repair_mask));
+    }
+  };
+  struct PeerState {
+    std::uint32_t generation = 0;
+    std::vector<PendingChunk> pending_chunks;
+  };
+  using JobMap = std::map<SequenceNumber, std::deque<PeerIndex>>;
+
+  [[nodiscard]] PeerState& get_peer_state(PeerIndex peer);
+  // Each returns false if the egress limit stopped it.
+  [[nodiscard]] bool send_feeds();
+  [[nodiscard]] bool send_jobs(JobMap& jobs, bool includes_catch_up);
+  [[nodiscard]] bool send_pending(PeerIndex peer, StoredChunk* chunk, PendingChunk& pending,
+                                  bool includes_catch_up);
+  [[nodiscard]] bool send_one(PeerIndex peer, StoredChunk& chunk, std::uint8_t stripe_index,
+                              bool is_repair);
+
+  const Settings& settings_;
+  PacedNetwork& network_;
+  const ChannelServer& server_;
+  ChunkStore& store_;
+  std::deque<FeedJob> feed_jobs_;
+  JobMap player_jobs_;
+  JobMap catch_up_jobs_;
+  std::vector<PeerState> peers_;
+  std::size_t backlog_count_ = 0;
+  EgressCounters counters_;
+  TimePoint next_timeout_ = infinite_future;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,83 @@
+#include "edge/feed_service.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t min_delay_sample_count = 5;
+constexpr std::size_t max_delay_sample_count = 4096;
+constexpr double max_feed_share = 0.98;
+
+}  // namespace
+
+void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate& update) {
+  Feed& feed = feeds_[peer];
+  if (update.send_time < feed.send_time || update.stripe_indices.size() > 2 * data_stripe_count) {
+    return;
+  }
+  feed.send_time = update.send_time;
+  if (update.echoed_edge_time != 0us && delay_samples_.size() < max_delay_sample_count) {
+    delay_samples_.push_back(
+        feed.baseline.add_sample(now, update.send_time - update.echoed_edge_time));
+  }
+
+  CapacityLedger& ledger = context_.ledger;
+  const Commitment requested{.feed_slots = static_cast<double>(update.stripe_indices.size()) *
+                                           context_.get_weight(peer)};
+  const double increase = requested.feed_slots - feed.commitment.feed_slots;
+  const bool has_room = increase <= 0 || ledger.get_total().feed_slots + increase <=
+                                             max_feed_share * ledger.get_capacity();
+  if (has_room) {
+    feed.stripe_indices = update.stripe_indices;
+    ledger.update_commitment(feed.commitment, requested);
+  }
+  context_.send_message(peer,
+                        FeedStatus{.echoed_send_time = update.send_time,
+                                   .is_unavailable = context_.is_unavailable || !has_room,
+                                   .latest_sequence = context_.store.get_latest_header().sequence,
+                                   .stripe_rate = Bitrate::from_bytes_per_second(
+                                       context_.meter.get_planning_cost().bytes_per_second),
+                                   .chunk_interval = context_.meter.get_chunk_interval(),
+                                   .edge_time = now.time_since_epoch()});
+
+  const auto resend_chunk = [&](SequenceNumber sequence, bool is_repair) {
+    if (!feed.repair_bucket.try_consume_tokens(now, 1)) return;
+    context_.queue.add_feed(peer, sequence, feed.stripe_indices, is_repair);
+  };
+  for (const SequenceNumber sequence : update.missing_sequences) resend_chunk(sequence, true);
+  if (!update.resume_sequence.is_set()) return;
+  const ChunkStore::ChunkMap& chunks = context_.store.get_chunks();
+  for (auto entry = chunks.upper_bound(update.resume_sequence); entry != chunks.end(); ++entry) {
+    resend_chunk(entry->first, false);
+  }
+}
+
+void FeedService::handle_close(PeerIndex peer) {
+  const auto entry = feeds_.find(peer);
+  if (entry == feeds_.end()) return;
+  context_.ledger.update_commitment(entry->second.commitment, {});
+  feeds_.erase(entry);
+}
+
+void FeedService::push_chunk(SequenceNumber sequence) {
+  for (const auto& [peer, feed] : feeds_) {
+    context_.queue.add_feed(peer, sequence, feed.stripe_indices, false);
+  }
+}
+
+std::optional<Duration> FeedService::take_egress_delay() {
+  if (delay_samples_.size() < min_delay_sample_count) return std::nullopt;
+  const auto median = delay_samples_.begin() + std::ssize(delay_samples_) / 2;
+  std::ranges::nth_element(delay_samples_, median);
+  const Duration delay = *median;
+  delay_samples_.clear();
+  return delay;
+}
+
+std::size_t FeedService::get_feed_count() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      feeds_, [](const auto& entry) { return !entry.second.stripe_indices.empty(); }));
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,40 @@
+// An edge's service for fog nodes: pushes their stripes and repairs their feeds.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "edge/edge_context.h"
+#include "protocol/uplink_estimator.h"
+
+namespace fogrelay {
+
+class FeedService {
+ public:
+  // `context` must outlive *this.
+  explicit FeedService(EdgeContext& context) : context_(context) {}
+
+  void handle_update(TimePoint now, PeerIndex peer, const FeedUpdate& update);
+  void handle_close(PeerIndex peer);
+  void push_chunk(SequenceNumber sequence);
+
+  // The median queueing delay from this edge to its fog nodes since the last result, if there
+  // are enough samples. Only a queue at the edge's own egress delays most of them.
+  [[nodiscard]] std::optional<Duration> take_egress_delay();
+  [[nodiscard]] std::size_t get_feed_count() const;
+
+ private:
+  struct Feed {
+    Bytes stripe_indices;
+    Commitment commitment;
+    Duration send_time = Duration::min();
+    DelayBaseline baseline;
+    TokenBucket repair_bucket{10, 40};  // In chunks.
+  };
+
+  EdgeContext& context_;
+  std::map<PeerIndex, Feed> feeds_;
+  std::vector<Duration> delay_samples_;
+};
+
+}  // namespace fogrelay

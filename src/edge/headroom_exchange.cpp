@@ -1,0 +1,60 @@
+#include "edge/headroom_exchange.h"
+
+#include <algorithm>
+
+#include "protocol/stripe_packet.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t max_neighbor_count = 8;
+constexpr Duration report_lifetime = 2s;
+
+}  // namespace
+
+HeadroomExchange::HeadroomExchange(const ClusterInfo& cluster, std::uint32_t site_id,
+                                   const ClientIdentity& identity, Network& network) {
+  const auto is_other = [&](const Site& site) { return site.id != site_id; };
+  other_site_count_ = static_cast<std::size_t>(std::ranges::count_if(cluster.sites, is_other));
+  for (const Site& site : rank_sites(cluster, SiteService::edge, site_id, {.site_id = site_id},
+                                     max_neighbor_count + 1)) {
+    if (is_other(site)) neighbors_.push_back({.link = {identity, network, site.edge}});
+  }
+}
+
+bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  const auto neighbor = std::ranges::find_if(neighbors_, [&](const Neighbor& candidate) {
+    return candidate.link.get_channel().get_server_address() == source;
+  });
+  if (neighbor == neighbors_.end()) return false;
+  // The neighbor may also be a client of this edge, from the same address.
+  const auto message = neighbor->link.handle_datagram(now, datagram);
+  if (const auto* report = message ? std::get_if<HeadroomReport>(&*message) : nullptr) {
+    neighbor->report = *report;
+    neighbor->report_time = now;
+  }
+  return message.has_value();
+}
+
+void HeadroomExchange::send_reports(TimePoint now, const HeadroomReport& report) {
+  for (Neighbor& neighbor : neighbors_) neighbor.link.send_request(now, report);
+}
+
+double HeadroomExchange::get_headroom(TimePoint now) const {
+  double sum = 0;
+  for (const Neighbor& neighbor : neighbors_) {
+    if (now - neighbor.report_time > report_lifetime) continue;
+    sum += neighbor.report.capacity.get_bytes_per_second() -
+           neighbor.report.committed_rate.get_bytes_per_second();
+  }
+  return sum * static_cast<double>(other_site_count_) /
+         static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
+}
+
+bool HeadroomExchange::has_starved_players(TimePoint now) const {
+  return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
+    return neighbor.report.has_starved_players && now - neighbor.report_time <= report_lifetime;
+  });
+}
+
+}  // namespace fogrelay

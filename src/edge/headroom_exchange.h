@@ -1,0 +1,37 @@
+// Samples other edges' headroom, so that the reserve holds for the system and not only per edge.
+#pragma once
+
+#include <vector>
+
+#include "protocol/server_link.h"
+
+namespace fogrelay {
+
+// After a failover, the surviving edges have promised more than their share. An edge that returns
+// cold must then keep its capacity for their players, and not admit its own.
+class HeadroomExchange {
+ public:
+  // The references must outlive *this.
+  HeadroomExchange(const ClusterInfo& cluster, std::uint32_t site_id,
+                   const ClientIdentity& identity, Network& network);
+
+  // Returns false if the datagram is for the edge's own channel server.
+  [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  void send_reports(TimePoint now, const HeadroomReport& report);
+
+  // The estimated sum over all other edges, in bytes per second. It may be negative.
+  [[nodiscard]] double get_headroom(TimePoint now) const;
+  [[nodiscard]] bool has_starved_players(TimePoint now) const;
+
+ private:
+  struct Neighbor {
+    ServerLink link;
+    HeadroomReport report;
+    TimePoint report_time = infinite_past;
+  };
+
+  std::vector<Neighbor> neighbors_;
+  std::size_t other_site_count_ = 0;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,201 @@
+#include "edge/player_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "edge/repair_service.h"
+#include "protocol/credentials.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration delay_window = 2500ms;
+constexpr std::size_t max_delay_sample_count = 1 << 17;
+constexpr std::uint32_t max_reported_count = 1000;
+
+}  // namespace
+
+void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
+  if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
+    handle_update(now, peer, *update);
+  } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
+    handle_repair_request(context_, sessions_, now, peer, *repair);
+  } else if (const auto* audit = std::get_if<AuditRequest>(&message)) {
+    handle_audit_request(context_, sessions_, now, peer, *audit);
+  }
+}
+
+void PlayerService::handle_close(PeerIndex peer) {
+  leave_queue(sessions_.get_session(peer));
+  seeking_peers_.erase(peer);
+  allocator_.remove_session(peer);
+  sessions_.remove_session(peer);
+}
+
+void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  PlayerSession& session = sessions_.get_session(peer);
+  if (update.send_time < session.send_time) return;
+  session.send_time = update.send_time;
+  if (sessions_.adopt_lease(now, peer, update.lease) || !update.is_home) {
+    leave_queue(session);
+  } else if (session.queue_position == 0) {
+    session.is_edge_only = update.is_edge_only;
+    WaitingQueue& queue = waiting_queues_.at(update.is_edge_only ? 1 : 0);
+    if (queue.empty() && has_room(peer)) {
+      admit_player(now, peer);
+    } else {
+      session.queue_position = ++queue_counter_;
+      queue.emplace(session.queue_position, peer);
+    }
+  }
+
+  if (session.has_lease) {
+    const bool is_budgeted = !session.is_settled;
+    session.is_home = update.is_home;
+    session.is_settled |= update.is_settled;
+    session.is_edge_only = update.is_edge_only;
+    session.needs_start = update.needs_start;
+    session.fog_stripe_count = std::min(update.fog_stripe_count, max_stripes_per_player);
+    session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
+    sessions_.update_commitment(now, peer);
+    allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask,
+                               update.is_urgent, is_budgeted);
+    if (session.needs_start) choose_start(now, peer);
+    if (session.is_home) record_playback(update);
+  }
+  EdgeStatus status = sessions_.make_status(now, peer);
+  status.echoed_send_time = update.send_time;
+  if (session.has_lease) add_keys(update, status);
+  context_.send_message(peer, status);
+}
+
+void PlayerService::record_playback(const PlayerUpdate& update) {
+  played_count_ += std::min(update.played_count, max_reported_count);
+  skipped_count_ += std::min(update.skipped_count, max_reported_count);
+  if (update.max_delay > 0us && delay_samples_.size() < max_delay_sample_count) {
+    delay_samples_.push_back(update.max_delay);
+  }
+}
+
+void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
+  if (header.random_access_offset) {
+    for (const PeerIndex peer : std::exchange(seeking_peers_, {})) {
+      PlayerSession& session = sessions_.get_session(peer);
+      if (!session.needs_start) continue;
+      session.start_sequence = header.sequence;
+      announce_status(now, peer);
+    }
+  }
+  for (const PeerIndex peer : sessions_.get_direct_peers()) {
+    context_.queue.add_stripes(peer, header.sequence, sessions_.get_session(peer).direct_mask,
+                               Delivery::direct);
+  }
+}
+
+void PlayerService::admit_players(TimePoint now, std::optional<double> other_headroom) {
+  other_headroom_ = other_headroom;
+  while (true) {
+    const WaitingQueue::value_type* first = nullptr;
+    for (const WaitingQueue& queue : waiting_queues_) {
+      if (!queue.empty() && has_room(queue.begin()->second) &&
+          (first == nullptr || queue.begin()->first < first->first)) {
+        first = &*queue.begin();
+      }
+    }
+    if (first == nullptr) return;
+    const PeerIndex peer = first->second;
+    admit_player(now, peer);
+    announce_status(now, peer);
+  }
+}
+
+void PlayerService::run_maintenance(TimePoint now) {
+  allocator_.rebalance_grants(now);
+  if (now - delay_window_time_ < delay_window) return;
+  delay_window_time_ = now;
+  const auto percentile = delay_samples_.begin() + std::ssize(delay_samples_) * 99 / 100;
+  std::ranges::nth_element(delay_samples_, percentile);
+  delay_p99_ = delay_samples_.empty() ? 0us : *percentile;
+  delay_samples_.clear();
+}
+
+bool PlayerService::has_room(PeerIndex peer) {
+  if (!other_headroom_) return false;
+  const CapacityLedger& ledger = context_.ledger;
+  const double cost = data_stripe_count * context_.get_weight(peer);
+  if (sessions_.get_session(peer).is_edge_only &&
+      ledger.get_total().edge_only_slots + cost >
+          context_.settings.max_edge_only_fraction * ledger.get_capacity()) {
+    return false;
+  }
+  return ledger.get_committed() + cost <=
+         ledger.get_admission_capacity() + std::min(0.0, *other_headroom_);
+}
+
+void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
+  PlayerSession& session = sessions_.get_session(peer);
+  leave_queue(session);
+  session.has_lease = session.is_home = session.needs_start = true;
+  sessions_.update_commitment(now, peer);
+  choose_start(now, peer);
+  ++admitted_count_;
+}
+
+void PlayerService::leave_queue(PlayerSession& session) {
+  for (WaitingQueue& queue : waiting_queues_) queue.erase(session.queue_position);
+  session.queue_position = 0;
+}
+
+void PlayerService::choose_start(TimePoint now, PeerIndex peer) {
+  PlayerSession& session = sessions_.get_session(peer);
+  if (session.start_sequence > context_.store.get_expired_sequence()) return;
+  session.start_sequence = context_.store.choose_start_sequence(now);
+  if (!session.start_sequence.is_set()) seeking_peers_.insert(peer);
+}
+
+void PlayerService::add_keys(const PlayerUpdate& update, EdgeStatus& status) const {
+  const ChunkStore::ChunkMap& chunks = context_.store.get_chunks();
+  if (chunks.empty()) return;
+  const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
+  const std::uint32_t current_id = context_.store.get_latest_header().key_id;
+  const auto add_key = [&](std::uint32_t id) {
+    status.keys.push_back({id, derive_content_key(context_.config.cluster_secret, id)});
+  };
+  if (update.newest_key_id == current_id + 1 && !update.missing_key_id) return;
+  if (oldest_id != current_id) add_key(oldest_id);
+  add_key(current_id);
+  add_key(current_id + 1);
+}
+
+void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
+  EdgeStatus status = sessions_.make_status(now, peer);
+  add_keys({}, status);
+  context_.send_message(peer, status);
+}
+
+void PlayerService::collect_metrics(MetricSink& sink) const {
+  const Commitment& total = context_.ledger.get_total();
+  sink.add_metric("edge_players_admitted", "Players whose lease this edge counts.",
+                  total.lease_count);
+  sink.add_metric("edge_players_waiting",
+                  "Players that wait for admission here. A player waits at up to four edges.",
+                  static_cast<double>(waiting_queues_[0].size() + waiting_queues_[1].size()));
+  sink.add_metric("edge_players_starved", "Admitted players that were refused stripes they lack.",
+                  total.starved_count);
+  sink.add_metric("edge_admissions_total", "Leases issued to new players.",
+                  static_cast<double>(admitted_count_));
+  sink.add_metric("edge_refusals_total", "Refusals of stripes that no other edge could supply.",
+                  static_cast<double>(allocator_.get_refusal_count()));
+  sink.add_metric("edge_direct_stripes", "Stripes pushed straight to players.", total.direct_slots);
+  sink.add_metric("edge_player_fog_stripes", "Stripes that this edge's players get from fog nodes.",
+                  total.fog_slots);
+  sink.add_metric("edge_player_played_chunks_total", "Chunks that players report as played.",
+                  static_cast<double>(played_count_));
+  sink.add_metric("edge_player_skipped_chunks_total", "Chunks that players report as skipped.",
+                  static_cast<double>(skipped_count_));
+  sink.add_metric("edge_player_delay_p99_seconds",
+                  "99th percentile of the worst delay in each player's last report.",
+                  to_seconds(delay_p99_));
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,58 @@
+// An edge's service for players: admission in order of arrival, leases and direct stripes.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "edge/direct_allocator.h"
+#include "edge/player_sessions.h"
+
+namespace fogrelay {
+
+class PlayerService {
+ public:
+  // `context` must outlive *this.
+  explicit PlayerService(EdgeContext& context)
+      : context_(context), sessions_(context), allocator_(context, sessions_) {}
+
+  void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
+  void handle_close(PeerIndex peer);
+  void push_chunk(TimePoint now, const ChunkHeader& header);
+  // `other_headroom` is in slots. nullopt: the edge admits nobody.
+  void admit_players(TimePoint now, std::optional<double> other_headroom);
+  // Call a few times per second.
+  void run_maintenance(TimePoint now);
+
+  [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
+  [[nodiscard]] bool has_direct_stripes() const { return !sessions_.get_direct_peers().empty(); }
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  using WaitingQueue = std::map<std::uint64_t, PeerIndex>;
+
+  void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void record_playback(const PlayerUpdate& update);
+  [[nodiscard]] bool has_room(PeerIndex peer);
+  void admit_player(TimePoint now, PeerIndex peer);
+  void leave_queue(PlayerSession& session);
+  void choose_start(TimePoint now, PeerIndex peer);
+  void add_keys(const PlayerUpdate& update, EdgeStatus& status) const;
+  void announce_status(TimePoint now, PeerIndex peer);
+
+  EdgeContext& context_;
+  PlayerSessions sessions_;
+  DirectAllocator allocator_;
+  // Edge-only viewers have their own limit, so they queue apart and block nobody.
+  std::array<WaitingQueue, 2> waiting_queues_;
+  std::uint64_t queue_counter_ = 0;
+  std::optional<double> other_headroom_;
+  std::set<PeerIndex> seeking_peers_;  // They wait for the next random access point.
+  std::uint64_t admitted_count_ = 0;
+  std::uint64_t played_count_ = 0;
+  std::uint64_t skipped_count_ = 0;
+  std::vector<Duration> delay_samples_;
+  TimePoint delay_window_time_;
+  Duration delay_p99_{};
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,61 @@
+// An edge's state for each player, and what that state commits the edge to.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "edge/edge_context.h"
+
+namespace fogrelay {
+
+struct PlayerSession {
+  bool has_lease = false;
+  bool is_home = false;
+  bool is_settled = false;
+  bool is_edge_only = false;
+  bool needs_start = false;
+  std::uint32_t fog_stripe_count = 0;
+  std::uint32_t other_direct_count = 0;
+  StripeMask direct_mask = 0;
+  // Direct stripes beyond this count replace stripes that were lost moments ago. They are
+  // provisional: while the edge is overloaded, a player that lost fewer may take them.
+  std::uint32_t guaranteed_count = 0;
+  TimePoint grant_time = infinite_past;
+  TimePoint refusal_end_time = infinite_past;
+  TimePoint move_end_time = infinite_past;  // Until then the player is asked to use another edge.
+  TimePoint lease_time = infinite_past;
+  Duration send_time = Duration::min();
+  SequenceNumber start_sequence;
+  std::uint64_t queue_position = 0;   // Non-zero while the player waits for admission.
+  TokenBucket repair_bucket{0, 1e9};  // In stripes.
+  Commitment commitment;
+
+  [[nodiscard]] std::uint32_t get_provisional_count() const {
+    return count_stripes(direct_mask) - guaranteed_count;
+  }
+};
+
+class PlayerSessions {
+ public:
+  // `context` must outlive *this.
+  explicit PlayerSessions(EdgeContext& context) : context_(context) {}
+
+  [[nodiscard]] PlayerSession& get_session(PeerIndex peer);
+  // Adopts a lease from any edge. Returns true if the session now has one.
+  bool adopt_lease(TimePoint now, PeerIndex peer, ByteView lease);
+  // Call after changing a session.
+  void update_commitment(TimePoint now, PeerIndex peer);
+  void set_direct_mask(TimePoint now, PeerIndex peer, StripeMask mask);
+  void remove_session(PeerIndex peer);
+  [[nodiscard]] const std::set<PeerIndex>& get_direct_peers() const { return direct_peers_; }
+
+  // The fields of a status that do not depend on a request.
+  [[nodiscard]] EdgeStatus make_status(TimePoint now, PeerIndex peer);
+
+ private:
+  EdgeContext& context_;
+  std::vector<PlayerSession> sessions_;
+  std::set<PeerIndex> direct_peers_;
+};
+
+}  // namespace fogrelay

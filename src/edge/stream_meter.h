@@ -1,0 +1,38 @@
+// Derives the cost of one stripe from the stream's declared and measured rates.
+#pragma once
+
+#include <deque>
+
+#include "coding/chunk.h"
+#include "protocol/capacity.h"
+
+namespace fogrelay {
+
+class StreamMeter {
+ public:
+  // `settings` must outlive *this.
+  explicit StreamMeter(const Settings& settings) : settings_(settings) {}
+
+  // Call for each chunk that is the newest so far.
+  void add_chunk(const ChunkHeader& header, std::size_t sealed_size);
+  // For the greater of the declared and the measured rate. Zero before the first chunk.
+  [[nodiscard]] const StripeCost& get_planning_cost() const { return planning_cost_; }
+  // The usual time between chunks. It exceeds the planning interval while the stream is quiet.
+  [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
+
+ private:
+  struct Sample {
+    SequenceNumber sequence;
+    Duration origin_time{};
+    std::uint64_t preceding_byte_count = 0;
+  };
+  [[nodiscard]] Bitrate measure_rate(const Sample& first) const;
+
+  const Settings& settings_;
+  std::deque<Sample> samples_;
+  std::uint64_t byte_count_ = 0;
+  StripeCost planning_cost_;
+  Duration chunk_interval_{};
+};
+
+}  // namespace fogrelay

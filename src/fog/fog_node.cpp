@@ -1,0 +1,247 @@
+#include "fog/fog_node.h"
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+#include "fog/feed_client.h"
+#include "fog/forwarder.h"
+#include "protocol/capacity.h"
+#include "protocol/credentials.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration maintenance_interval = 333ms;
+// Above the pacer's own 8 ms bursts plus ordinary jitter, and below what a household notices.
+constexpr Duration uplink_delay_threshold = 20ms;
+constexpr Duration pause_threshold = 3 * maintenance_interval;
+constexpr Duration stale_input_duration = 30ms;
+constexpr Duration punch_interval = 100ms;
+constexpr std::uint32_t punch_count = 3;
+constexpr std::size_t max_punch_target_count = 1024;
+
+std::uint64_t get_node_id(const FogConfig& config) {
+  const std::optional<std::uint64_t> node_id = parse_fog_token(config.token);
+  if (!node_id) {
+    throw std::invalid_argument("the fog token is not of the form <node id>.<32 hex digits>");
+  }
+  return *node_id;
+}
+
+class FogNodeImpl final : public FogNode {
+ public:
+  FogNodeImpl(FogConfig config, Network& network, TimePoint now)
+      : config_(std::move(config)),
+        node_id_(get_node_id(config_)),
+        random_(config_.random_seed),
+        identity_(PeerRole::fog, config_.token, config_.cluster->server_public_key, random_),
+        network_(network, config_.upload_cap, now),
+        estimator_(config_.upload_cap, uplink_delay_threshold, now),
+        feed_(get_sites(SiteService::edge), identity_, network_),
+        registration_(get_sites(SiteService::scheduler), identity_, network_, random_),
+        table_(network_, registration_, random_.generate_key<Key128>()),
+        forwarder_(config_.cluster->settings, network_, table_),
+        now_(now) {}
+
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    advance_time(now);
+    if (has_packet_type(datagram, PacketType::subscription_update)) {
+      std::erase_if(punch_targets_, [&](const auto& target) { return target.address == source; });
+      const SequenceNumber first_sequence = feed_.get_latest_sequence().get_next();
+      if (const auto request = table_.handle_update(now, source, datagram, first_sequence)) {
+        forwarder_.add_retransmission(now, *request);
+      }
+    } else if (const auto feed = feed_.handle_datagram(now, source, datagram)) {
+      if (feed->stripe && now >= fresh_input_time_) forwarder_.add_stripe(now, *feed->stripe);
+      if (feed->queue_delay) handle_edge_delay(*feed->queue_delay);
+    } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
+      if (reply->introduced_player) add_punch_target(*reply->introduced_player);
+      if (reply->queue_delay) {
+        scheduler_delay_ = *reply->queue_delay;
+        update_stripe_indices();
+      }
+    }
+  }
+
+  void handle_timeout(TimePoint now) override {
+    advance_time(now);
+    if (now >= maintenance_time_) {
+      maintenance_time_ = now + maintenance_interval;
+      table_.remove_expired(now);
+      update_stripe_indices();
+      update_capacity();
+    }
+    feed_.handle_timeout(now);
+    if (now >= registration_.get_next_timeout()) send_heartbeats();
+    if (now >= punch_time_) send_punches();
+    if (now >= forwarder_.get_next_timeout()) forwarder_.send_stripes(now);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::max(now_,
+                    std::min({maintenance_time_, punch_time_, feed_.get_next_timeout(),
+                              registration_.get_next_timeout(), forwarder_.get_next_timeout()}));
+  }
+
+  void shut_down(TimePoint now) override {
+    advance_time(now);
+    registration_.close_channels();
+    feed_.close_channels();
+    table_.set_slot_count(now, 0);
+  }
+
+  [[nodiscard]] bool is_ready() const override {
+    return feed_.has_feed(now_) && registration_.is_assignable(now_);
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    sink.add_metric("fog_subscribers", "Subscriptions being served.", table_.get_active_count());
+    sink.add_metric("fog_slots", "Subscriptions that fit the upload.", table_.get_slot_count());
+    sink.add_metric("fog_stripes", "Stripes held.", static_cast<double>(held_indices_.size()));
+    sink.add_metric("fog_sent_bytes_total", "Wire bytes sent.",
+                    static_cast<double>(get_sent_byte_count()));
+    sink.add_metric("fog_upload_limit_bytes_per_second",
+                    "The lesser of the owner's cap and the measured spare upload.",
+                    estimator_.get_limit().get_bytes_per_second());
+    sink.add_metric("fog_queue_delay_seconds", "Time that the last stripe waited for the uplink.",
+                    to_seconds(forwarder_.get_queue_delay()));
+    sink.add_metric("fog_retransmitted_stripes_total", "Stripes sent again on request.",
+                    static_cast<double>(forwarder_.get_retransmitted_count()));
+    sink.add_metric("fog_shed_stripes_total", "Stripes omitted to drain a backlog.",
+                    static_cast<double>(forwarder_.get_shed_count()));
+  }
+
+  void set_upload_cap(Bitrate upload_cap) override {
+    estimator_.set_cap(upload_cap);
+    network_.set_limit(estimator_.get_limit());
+    maintenance_time_ = now_;
+  }
+  void set_paused(bool is_paused) override {
+    is_paused_ = is_paused;
+    maintenance_time_ = now_;
+  }
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const override {
+    return network_.get_sent_byte_count();
+  }
+
+ private:
+  struct PunchTarget {
+    Address address;
+    std::uint32_t remaining_count = punch_count;
+  };
+
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service) const {
+    return rank_sites(*config_.cluster, service, node_id_, config_.location, max_site_link_count);
+  }
+
+  void advance_time(TimePoint now) {
+    // Stripes that queued up during a freeze have been repaired elsewhere.
+    if (now - now_ > pause_threshold) fresh_input_time_ = now + stale_input_duration;
+    now_ = now;
+    network_.advance_time(now);
+  }
+
+  // Only a queue on the node's own uplink delays the paths to both servers.
+  void handle_edge_delay(Duration edge_delay) {
+    const bool has_scheduler = registration_.is_assignable(now_);
+    if (edge_delay > uplink_delay_threshold) {
+      feed_.request_probe(now_);
+      registration_.request_heartbeat(now_);
+    }
+    estimator_.add_measurement(now_,
+                               has_scheduler ? std::min(edge_delay, scheduler_delay_) : edge_delay,
+                               network_.get_sent_byte_count());
+    update_capacity();
+  }
+
+  void update_capacity() {
+    const Settings& settings = config_.cluster->settings;
+    network_.set_limit(estimator_.get_limit());
+    const double stripe_rate =
+        feed_.get_stripe_rate() *
+        get_stripe_weight(settings, feed_.get_channel().get_server_address().get_wire_overhead());
+    const bool is_serving = !is_paused_ && !registration_.is_suspended();
+    const std::uint32_t slot_count =
+        is_serving ? get_slot_count(network_.get_rate(), stripe_rate) : 0;
+    if (slot_count < table_.get_slot_count() || feed_.has_feed(now_) != heartbeat_.has_feed) {
+      registration_.request_heartbeat(now_);
+    }
+    table_.set_slot_count(now_, slot_count);
+    forwarder_.set_stream(now_, stripe_rate, feed_.get_chunk_interval());
+  }
+
+  // The node holds its assigned stripes, and earlier ones until their subscribers have left.
+  void update_stripe_indices() {
+    held_indices_.clear();
+    if (!is_paused_) held_indices_ = registration_.get_stripe_indices();
+    for (const Subscriber& subscriber : table_.get_subscribers()) {
+      if (subscriber.is_active &&
+          std::ranges::find(held_indices_, subscriber.stripe_index) == held_indices_.end()) {
+        held_indices_.push_back(subscriber.stripe_index);
+      }
+    }
+    feed_.set_stripe_indices(now_, held_indices_);
+  }
+
+  void send_heartbeats() {
+    const ChannelClient& channel = registration_.get_channel();
+    heartbeat_.site_id = config_.location.site_id;
+    heartbeat_.domain_id = config_.location.domain_id;
+    heartbeat_.nat_type = channel.get_observed_address() == config_.local_address
+                              ? NatType::open
+                              : classify_nat(feed_.get_channel(), channel);
+    heartbeat_.stripe_indices = registration_.get_stripe_indices();
+    heartbeat_.has_feed = feed_.has_feed(now_);
+    heartbeat_.slot_count = table_.get_slot_count();
+    heartbeat_.needed_count = table_.get_needed_count();
+    heartbeat_.revocable_count = table_.get_revocable_count();
+    registration_.send_heartbeats(now_, heartbeat_);
+  }
+
+  void add_punch_target(const Address& address) {
+    if (punch_targets_.size() == max_punch_target_count) return;
+    send_punch(punch_targets_.emplace_back(PunchTarget{.address = address}));
+    punch_time_ = std::min(punch_time_, now_ + punch_interval);
+  }
+
+  void send_punches() {
+    for (PunchTarget& target : punch_targets_) send_punch(target);
+    std::erase_if(punch_targets_, [](const auto& target) { return target.remaining_count == 0; });
+    punch_time_ = punch_targets_.empty() ? infinite_future : now_ + punch_interval;
+  }
+
+  void send_punch(PunchTarget& target) {
+    const auto type = static_cast<std::uint8_t>(PacketType::punch);
+    network_.send(target.address, {&type, 1}, to_big_endian(node_id_));
+    --target.remaining_count;
+  }
+
+  FogConfig config_;
+  std::uint64_t node_id_;
+  Random random_;
+  ClientIdentity identity_;
+  PacedNetwork network_;
+  UplinkEstimator estimator_;
+  FeedClient feed_;
+  Registration registration_;
+  SubscriberTable table_;
+  Forwarder forwarder_;
+  Heartbeat heartbeat_;
+  Bytes held_indices_;
+  std::vector<PunchTarget> punch_targets_;
+  bool is_paused_ = false;
+  Duration scheduler_delay_{};
+  TimePoint now_;
+  TimePoint fresh_input_time_;
+  TimePoint maintenance_time_;
+  TimePoint punch_time_ = infinite_future;
+};
+
+}  // namespace
+
+std::unique_ptr<FogNode> create_fog_node(FogConfig config, Network& network, TimePoint now) {
+  return std::make_unique<FogNodeImpl>(std::move(config), network, now);
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,304 @@
+#include "player/chunk_assembler.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+// Fog nodes are not trusted, so what they alone claim about the stream is bounded.
+constexpr std::uint32_t max_unconfirmed_lead = 1024;
+constexpr std::ptrdiff_t max_unconfirmed_count = 12;  // Per node.
+constexpr std::size_t certain_stripe_count = 8;
+constexpr std::size_t max_pending_count = 4096;
+constexpr std::size_t max_unused_count = 3;
+constexpr Duration max_skip_advance = 15ms;
+
+// A chunk that plays at once borrows this buffer, which therefore stays in the processor's cache
+// however many players share the thread.
+Bytes& get_spare_buffer() {
+  thread_local Bytes buffer;
+  return buffer;
+}
+
+}  // namespace
+
+ChunkAssembler::ChunkAssembler(const PlayerConfig& config, StreamInfo& stream, PlayerOutput& output)
+    : config_(config), stream_(stream), output_(output) {}
+
+std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe& stripe,
+                                                    StripeSender sender) {
+  ++counters_.stripe_count;
+  const SequenceNumber sequence = stripe.header.sequence;
+  if (sequence < next_sequence_) {
+    const ReleasedChunk& released = released_chunks_.at(sequence.value % released_chunks_.size());
+    return released.sequence == sequence ? std::optional{released.reference_time} : std::nullopt;
+  }
+  const auto entry = chunks_.find(sequence);
+  if (entry == chunks_.end() && !may_create_chunk(sequence, sender)) return std::nullopt;
+  PendingChunk& chunk = entry == chunks_.end() ? get_chunk(now, sequence) : entry->second;
+
+  if (!chunk.first_fog_node) chunk.first_fog_node = sender;
+  const bool is_second_node = sender && sender != chunk.first_fog_node;
+  if (!chunk.is_known && (!sender || is_second_node)) add_known_sequence(now, sequence);
+  if (chunk.reference_time > now && (is_second_node || (!has_fog_ && chunk.is_known))) {
+    set_reference_time(now, sequence);
+  }
+  const TimePoint reference_time = std::min(now, chunk.reference_time);
+
+  if (!chunk.header && chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
+      chunk.stripes.get_count() >= data_stripe_count && is_started()) {
+    verify_pending(sequence, chunk);
+    release_chunks(now);
+  }
+  return reference_time;
+}
+
+void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence) {
+  for (; sequence >= next_sequence_ && chunks_.size() < max_pending_count; --sequence.value) {
+    if (sequence <= stream_.get_expired_sequence()) return;
+    PendingChunk& chunk = get_chunk(now, sequence);
+    if (chunk.is_known) return;
+    mark_known(now, chunk);
+    if (sequence.get_index() == 0 || !is_started()) return;
+  }
+}
+
+std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& reply) {
+  const auto entry = chunks_.find(reply.sequence);
+  if (entry == chunks_.end() || !entry->second.needs_audit) return {};
+  PendingChunk& chunk = entry->second;
+  const std::size_t stripe_count = chunk.stripes.get_count();
+  std::vector<std::uint64_t> node_ids = chunk.stripes.remove_corrupt(reply);
+  if (chunk.stripes.get_count() == stripe_count) return {};  // A duplicate of an earlier reply.
+  chunk.needs_audit = false;
+  chunk.audit_time = infinite_past;
+  chunk.repairs.clear();
+  if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(reply.sequence, chunk);
+  return node_ids;
+}
+
+void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence) {
+  next_sequence_ = start_sequence;
+  while (!chunks_.empty() && chunks_.begin()->first < start_sequence) remove_chunk(chunks_.begin());
+  // Before the start, gaps between known chunks were not recorded.
+  std::vector<SequenceNumber> known_sequences{stream_.get_latest_sequence()};
+  for (auto& [sequence, chunk] : chunks_) {
+    if (chunk.is_known && sequence.get_index() > 0) known_sequences.push_back({sequence.value - 1});
+    if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
+  }
+  for (const SequenceNumber sequence : known_sequences) add_known_sequence(now, sequence);
+}
+
+void ChunkAssembler::release_chunks(TimePoint now) {
+  while (is_started() && release_next(now)) {
+  }
+}
+
+void ChunkAssembler::run_tick(TimePoint now) {
+  release_chunks(now);
+  for (auto entry = chunks_.begin(); entry != chunks_.end();) {
+    auto& [sequence, chunk] = *entry;
+    if (!chunk.is_counted && chunk.reference_time <= now) {
+      chunk.is_counted = true;
+      ++due_count_;
+    }
+    const bool is_stale = now - chunk.known_time > config_.cluster->settings.playout_deadline;
+    if (is_stale && (!is_started() || !is_certain(sequence, chunk))) {
+      remove_chunk(entry++);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+bool ChunkAssembler::may_create_chunk(SequenceNumber sequence, StripeSender sender) const {
+  if (chunks_.size() >= max_pending_count) return false;
+  if (!sender) return true;
+  const SequenceNumber certain = std::max(stream_.get_latest_sequence(), verified_sequence_);
+  const bool is_near = sequence.value <= certain.value + max_unconfirmed_lead ||
+                       sequence.get_index() <= max_unconfirmed_lead;
+  return is_near && std::ranges::count_if(chunks_, [&](const auto& entry) {
+                      return !entry.second.is_known && entry.second.first_fog_node == sender;
+                    }) < max_unconfirmed_count;
+}
+
+PendingChunk& ChunkAssembler::get_chunk(TimePoint now, SequenceNumber sequence) {
+  auto entry = chunks_.find(sequence);
+  if (entry != chunks_.end()) return entry->second;
+  if (unused_nodes_.empty()) {
+    entry = chunks_.try_emplace(sequence).first;
+  } else {
+    unused_nodes_.back().key() = sequence;
+    entry = chunks_.insert(std::move(unused_nodes_.back())).position;
+    unused_nodes_.pop_back();
+  }
+  entry->second.known_time = now;
+  return entry->second;
+}
+
+void ChunkAssembler::mark_known(TimePoint now, PendingChunk& chunk) {
+  chunk.is_known = true;
+  chunk.known_time = progress_time_ = now;
+  chunk.reference_time = now + 2 * stream_.get_chunk_interval() + 100ms;
+}
+
+// Earlier chunks left the fog nodes no later than this one.
+void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) {
+  for (auto entry = chunks_.begin(); entry != chunks_.end() && entry->first <= sequence; ++entry) {
+    entry->second.reference_time = std::min(entry->second.reference_time, now);
+  }
+}
+
+void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk) {
+  if (chunk.needs_audit) return;
+  chunk.sealed_chunk.swap(get_spare_buffer());
+  if (chunk.stripes.decode_chunk(chunk.sealed_chunk)) {
+    const std::optional<ChunkHeader> header = parse_chunk_header(chunk.sealed_chunk);
+    if (header && header->sequence == sequence &&
+        (config_.verify_chunk_override
+             ? config_.verify_chunk_override(chunk.sealed_chunk)
+             : verify_chunk(chunk.sealed_chunk, config_.cluster->origin_public_key))) {
+      chunk.header = header;
+      verified_sequence_ = std::max(verified_sequence_, sequence);
+      for (const OutstandingRepair& repair : chunk.repairs) {
+        if (repair.edge_index && (repair.mask & ~get_data_mask(chunk.stripes.get_indices())) != 0) {
+          cancellations_.push_back({*repair.edge_index, sequence});
+        }
+      }
+      return;
+    }
+  }
+  ++counters_.corrupt_count;
+  chunk.needs_audit = chunk.was_corrupt = true;
+}
+
+bool ChunkAssembler::release_next(TimePoint now) {
+  const auto entry = chunks_.begin();
+  if (entry == chunks_.end() || entry->first != next_sequence_) {
+    const SequenceNumber expired = stream_.get_expired_sequence();
+    if (next_sequence_ > expired || next_sequence_.get_epoch() != expired.get_epoch()) {
+      return cross_epoch(now);
+    }
+    skip_next(SkipReason::deadline);
+    return true;
+  }
+  PendingChunk& chunk = entry->second;
+  if (chunk.header && play_pending(now, chunk, *chunk.header)) {
+    next_sequence_ = next_sequence_.get_next();
+  } else if (is_past_deadline(now, entry)) {
+    skip_next(chunk.was_corrupt   ? SkipReason::corrupt
+              : chunk.was_refused ? SkipReason::refused
+                                  : SkipReason::deadline);
+  } else {
+    return false;
+  }
+  remove_chunk(entry);
+  return true;
+}
+
+// Nothing is known of next_sequence_. Its epoch may have ended: the first chunk of a later epoch
+// names its predecessor, which tells a gap that never existed from one that must be filled.
+bool ChunkAssembler::cross_epoch(TimePoint now) {
+  const auto entry = std::ranges::find_if(
+      chunks_, [](const auto& candidate) { return candidate.second.is_known; });
+  if (entry == chunks_.end() || entry->first.get_epoch() == next_sequence_.get_epoch())
+    return false;
+  const std::optional<ChunkHeader>& header = entry->second.header;
+  const auto epoch_start = SequenceNumber::from_parts(entry->first.get_epoch(), 0);
+  if (header && entry->first == epoch_start && header->predecessor >= next_sequence_) {
+    const SequenceNumber predecessor = header->predecessor;
+    if (predecessor > stream_.get_expired_sequence() && chunks_.size() < max_pending_count) {
+      add_known_sequence(now, predecessor);
+      return true;
+    }
+    if (predecessor.get_epoch() != next_sequence_.get_epoch()) {
+      next_sequence_ = SequenceNumber::from_parts(predecessor.get_epoch(), 0);
+    }
+    while (next_sequence_ <= predecessor) skip_next(SkipReason::deadline);
+  } else if (!header && epoch_start > stream_.get_expired_sequence() &&
+             !is_past_deadline(now, entry)) {
+    return false;
+  }
+  next_sequence_ = epoch_start;
+  while (chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
+  return true;
+}
+
+bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
+  // The start chunk was lost, so playback starts at the next random access point.
+  if (counters_.played_count == 0 && !header.random_access_offset) return true;
+  const Key256* key = stream_.find_key(header.key_id);
+  thread_local Bytes buffer;
+  const auto content = key == nullptr ? std::nullopt : open_chunk(chunk.sealed_chunk, *key, buffer);
+  if (!content) return false;
+
+  const Duration delay =
+      now - std::min(stream_.get_origin_time(header).value_or(infinite_future), chunk.known_time);
+  const std::size_t size = content->payload.size();
+  const std::size_t fog_size = size * chunk.stripes.get_fog_count() / data_stripe_count;
+  output_.play_chunk({.sequence = header.sequence,
+                      .payload = content->payload,
+                      .random_access_offset = header.random_access_offset,
+                      .preamble = content->preamble,
+                      .is_discontinuity = header.is_discontinuity,
+                      .delay = delay,
+                      .fog_bytes = fog_size,
+                      .edge_bytes = size - fog_size});
+  // The first chunks are old by design.
+  if (static_cast<std::int64_t>(++counters_.played_count) * stream_.get_chunk_interval() >
+      config_.cluster->settings.playout_deadline) {
+    max_delay_ = std::max(max_delay_, delay);
+  }
+  counters_.fog_byte_count += fog_size;
+  counters_.edge_byte_count += size - fog_size;
+  return true;
+}
+
+// A missing chunk's origin time is unknown. Each bound here is no earlier than it.
+bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const {
+  const auto& [sequence, chunk] = *entry;
+  if (sequence <= stream_.get_expired_sequence()) return true;
+  if (!is_certain(sequence, chunk)) return false;
+  const TimePoint cutoff_time = now - config_.cluster->settings.playout_deadline;
+  if (chunk.known_time <= cutoff_time) return true;
+  if (sequence > verified_sequence_) return false;
+  for (; entry != chunks_.end(); ++entry) {
+    const std::optional<ChunkHeader>& header = entry->second.header;
+    if (!header) continue;
+    // Skipping slightly early lets that later chunk still play by its own deadline.
+    const Duration advance = std::min(max_skip_advance, stream_.get_clock_error());
+    return stream_.get_origin_time(*header).value_or(infinite_future) - advance <= cutoff_time;
+  }
+  return false;
+}
+
+// Two fog nodes can start repairs for a chunk that does not exist, but cannot make it skipped.
+bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chunk) const {
+  return chunk.is_known &&
+         (sequence <= std::max(stream_.get_latest_sequence(), verified_sequence_) ||
+          chunk.stripes.get_count() >= certain_stripe_count);
+}
+
+void ChunkAssembler::skip_next(SkipReason reason) {
+  if (counters_.played_count > 0) {
+    ++counters_.skipped_count;
+    output_.report_skip(next_sequence_, reason);
+  }
+  next_sequence_ = next_sequence_.get_next();
+}
+
+void ChunkAssembler::remove_chunk(ChunkMap::iterator entry) {
+  PendingChunk& chunk = entry->second;
+  if (chunk.is_known) {
+    due_count_ += chunk.is_counted ? 0 : 1;
+    released_chunks_.at(entry->first.value % released_chunks_.size()) = {entry->first,
+                                                                         chunk.reference_time};
+  }
+  chunk.stripes.clear_stripes();
+  if (get_spare_buffer().empty()) chunk.sealed_chunk.swap(get_spare_buffer());
+  chunk = {.stripes = std::move(chunk.stripes)};
+  ChunkMap::node_type node = chunks_.extract(entry);
+  if (unused_nodes_.size() < max_unused_count) unused_nodes_.push_back(std::move(node));
+}
+
+}  // namespace fogrelay

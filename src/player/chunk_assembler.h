@@ -1,0 +1,96 @@
+// Rebuilds and verifies chunks, releases them in order, and skips those that miss the deadline.
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "player/pending_chunk.h"
+#include "player/player.h"
+#include "player/stream_info.h"
+#include "protocol/stripe_packet.h"
+
+namespace fogrelay {
+
+struct PlaybackCounters {
+  std::uint64_t played_count = 0;
+  std::uint64_t skipped_count = 0;
+  std::uint64_t fog_byte_count = 0;
+  std::uint64_t edge_byte_count = 0;
+  std::uint64_t stripe_count = 0;
+  std::uint64_t corrupt_count = 0;  // Failed verifications.
+};
+
+// An edge may drop these queued stripes: the chunk no longer needs them.
+struct RepairCancellation {
+  std::size_t edge_index = 0;
+  SequenceNumber sequence;
+};
+
+class ChunkAssembler {
+ public:
+  using ChunkMap = std::map<SequenceNumber, PendingChunk>;
+
+  // The references must outlive *this.
+  ChunkAssembler(const PlayerConfig& config, StreamInfo& stream, PlayerOutput& output);
+
+  // Returns the chunk's reference time, if it has one.
+  std::optional<TimePoint> add_stripe(TimePoint now, const Stripe& stripe, StripeSender sender);
+  // Records that `sequence` and the earlier chunks of its epoch exist.
+  void add_known_sequence(TimePoint now, SequenceNumber sequence);
+  // Returns the fog nodes that sent corrupt stripes.
+  [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
+  void start_playback(TimePoint now, SequenceNumber start_sequence);
+  // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
+  void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
+  // Plays and skips what is due.
+  void release_chunks(TimePoint now);
+  void run_tick(TimePoint now);
+
+  [[nodiscard]] bool is_started() const { return next_sequence_.is_set(); }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
+  // How many chunks have passed their reference time.
+  [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
+  [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
+  [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
+  [[nodiscard]] std::vector<RepairCancellation>& get_cancellations() { return cancellations_; }
+
+ private:
+  struct ReleasedChunk {
+    SequenceNumber sequence;
+    TimePoint reference_time;
+  };
+
+  [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
+  [[nodiscard]] PendingChunk& get_chunk(TimePoint now, SequenceNumber sequence);
+  void mark_known(TimePoint now, PendingChunk& chunk);
+  void set_reference_time(TimePoint now, SequenceNumber sequence);
+  void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
+  // Each returns false if the player must wait.
+  [[nodiscard]] bool release_next(TimePoint now);
+  [[nodiscard]] bool cross_epoch(TimePoint now);
+  [[nodiscard]] bool play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header);
+  [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
+  [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
+  void skip_next(SkipReason reason);
+  void remove_chunk(ChunkMap::iterator entry);
+
+  const PlayerConfig& config_;
+  StreamInfo& stream_;
+  PlayerOutput& output_;
+  ChunkMap chunks_;
+  std::vector<ChunkMap::node_type> unused_nodes_;  // Keep their buffers.
+  std::array<ReleasedChunk, 32> released_chunks_{};
+  std::vector<RepairCancellation> cancellations_;
+  SequenceNumber next_sequence_;
+  SequenceNumber verified_sequence_;  // The highest.
+  bool has_fog_ = false;
+  std::uint64_t due_count_ = 0;
+  TimePoint progress_time_ = infinite_past;
+  Duration max_delay_{};
+  PlaybackCounters counters_;
+};
+
+}  // namespace fogrelay

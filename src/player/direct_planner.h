@@ -1,0 +1,37 @@
+// Decides which direct stripes a player requests from which edge.
+#pragma once
+
+#include <span>
+
+#include "player/edge_link.h"
+#include "player/fog_sources.h"
+
+namespace fogrelay {
+
+// Edges supply what fog nodes do not. The player asks each edge in turn, then each again as
+// urgent. If all refuse that too, it is starved: it releases its direct stripes, which are of no
+// use to an incomplete player, and asks again as each refusal ends.
+class DirectPlanner {
+ public:
+  using Masks = std::array<StripeMask, max_site_link_count>;
+
+  [[nodiscard]] Masks plan_stripes(TimePoint now, std::span<EdgeLink> edges,
+                                   const FogSupply& supply);
+  void record_refusal(bool was_urgent) { urgent_refusal_count_ += was_urgent ? 1 : 0; }
+
+  [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  [[nodiscard]] bool is_starved() const { return is_starved_; }
+  // True if live fog nodes and usable edges supply 20 stripes.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+
+ private:
+  // Returns the edge to ask for more stripes, if any.
+  [[nodiscard]] EdgeLink* choose_edge(TimePoint now, std::span<EdgeLink> edges, bool is_essential);
+
+  bool is_urgent_ = false;
+  bool is_starved_ = false;
+  bool is_complete_ = false;
+  std::size_t urgent_refusal_count_ = 0;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,282 @@
+#include "player/edge_client.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration renewal_interval = 2s;
+constexpr Duration failed_edge_interval = 1500ms;
+constexpr Duration denied_retry_interval = 10s;
+constexpr Duration stalled_probe_interval = 300ms;
+constexpr Duration supply_report_interval = 100ms;
+constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
+constexpr Duration max_retry_after = 5s;
+
+}  // namespace
+
+EdgeClient::EdgeClient(const PlayerConfig& config, std::vector<Site> sites,
+                       const ClientIdentity& identity, Network& network, Random& random,
+                       StreamInfo& stream, ChunkAssembler& assembler, PlayerOutput& output)
+    : config_(config),
+      sites_(std::move(sites)),
+      identity_(identity),
+      network_(network),
+      random_(random),
+      stream_(stream),
+      assembler_(assembler),
+      output_(output) {}
+
+void EdgeClient::connect_edges(TimePoint now, Transport transport) {
+  close_channels();
+  edges_.clear();
+  for (const Site& site : sites_) {
+    Address address = site.edge;
+    address.transport = transport;
+    edges_.push_back({.link = {identity_, network_, address}});
+  }
+  home_index_ = 0;
+  edges_.front().next_update_time = now;
+}
+
+std::optional<std::size_t> EdgeClient::find_edge(const Address& source) const {
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    if (edges_[index].link.get_channel().get_server_address() == source) return index;
+  }
+  return std::nullopt;
+}
+
+void EdgeClient::handle_stripe_packet(TimePoint now, std::size_t index,
+                                      const StripePacket& packet) {
+  EdgeLink& edge = edges_[index];
+  const ChannelClient& channel = edge.link.get_channel();
+  if (!channel.has_keys()) return;
+  edge.receiver.add_reference(assembler_.get_next_sequence());
+  edge.receiver.add_reference(stream_.get_latest_sequence());
+  const auto stripe = edge.receiver.receive_packet(packet, channel.get_keys().tag_key);
+  if (!stripe) return;
+  const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
+  if (stripe->header.is_repair) {
+    edge.link.record_response();
+    return;
+  }
+  edge.data_time = now;
+  edge.tracker.add_arrival(now, stripe->header.sequence, reference_time,
+                           stream_.get_chunk_interval());
+}
+
+std::optional<ControlMessage> EdgeClient::handle_control_packet(TimePoint now, std::size_t index,
+                                                                ByteView datagram) {
+  EdgeLink& edge = edges_[index];
+  const ChannelClient& channel = edge.link.get_channel();
+  const std::uint32_t generation = channel.get_generation();
+  std::optional<ControlMessage> message = edge.link.handle_datagram(now, datagram);
+  if (channel.get_generation() != generation) {
+    forget_session(edge);
+    edge.next_update_time = now;
+    if (channel.is_denied()) {
+      edge.is_unavailable = true;
+      edge.next_update_time = now + random_.add_jitter(denied_retry_interval);
+      if (!std::exchange(has_reported_denial_, true)) {
+        output_.report_notice(PlayerNotice::access_denied, "an edge refused the viewer token");
+      }
+    }
+  }
+  if (const auto* status = message ? std::get_if<EdgeStatus>(&*message) : nullptr) {
+    handle_status(now, index, *status);
+    return std::nullopt;
+  }
+  edge.is_lease_confirmed |= message.has_value();
+  return message;
+}
+
+void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatus& status) {
+  EdgeLink& edge = edges_[index];
+  const TimePoint send_time{status.echoed_send_time};
+  const bool is_reply = status.echoed_send_time != 0us;
+  if (is_reply) edge.link.add_rtt_sample(now - send_time);
+  if (is_reply && send_time < edge.change_time) return;  // It answers an earlier request.
+  edge.is_awaiting_status &= !is_reply;
+  edge.is_unavailable = status.is_unavailable;
+  edge.is_lease_confirmed = status.is_admitted;
+  if (!status.is_admitted) {
+    handle_wait(now, index, status);
+    return;
+  }
+  if (!is_admitted() && status.lease.empty()) return;
+
+  stream_.handle_status(now, status, is_reply ? now - send_time : edge.link.get_rtt());
+  handle_grant(now, edge, status);
+  const bool was_admitted = is_admitted();
+  if (!status.lease.empty()) lease_ = status.lease;
+  if (!was_admitted) accept_admission(index);
+  if (!assembler_.is_started() && status.start_sequence.is_set()) {
+    assembler_.start_playback(now, status.start_sequence);
+  }
+  assembler_.add_known_sequence(now, status.latest_sequence);
+  assembler_.release_chunks(now);
+}
+
+void EdgeClient::handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status) {
+  EdgeLink& edge = edges_[index];
+  edge.next_update_time = edge.refusal_end_time =
+      now + std::min(status.retry_after, max_retry_after);
+  if (is_admitted()) return;
+  if (!std::exchange(has_reported_wait_, true)) {
+    output_.report_notice(PlayerNotice::waiting, status.overflow_url);
+  }
+}
+
+void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status) {
+  const StripeMask mask = status.direct_mask & all_data_stripes_mask;
+  const bool is_reply = status.echoed_send_time != 0us;
+  const bool is_revoked = count_stripes(mask) < count_stripes(edge.granted_mask);
+  if (!is_reply && !(is_revoked && status.retry_after > 0us)) return;
+  if (count_stripes(mask) < count_stripes(edge.requested_mask)) {
+    edge.refusal_end_time = now + std::min(status.retry_after, max_retry_after);
+    edge.requested_mask = mask;
+    edge.change_time = std::max(edge.change_time, edge.update_time);
+    planner_.record_refusal(edge.is_urgent);
+  }
+  if (mask == edge.granted_mask) return;
+  edge.previous_mask = std::exchange(edge.granted_mask, mask);
+  edge.grant_sequence = status.latest_sequence;
+  edge.data_time = now;
+}
+
+void EdgeClient::accept_admission(std::size_t index) {
+  std::rotate(edges_.begin(), edges_.begin() + static_cast<std::ptrdiff_t>(index), edges_.end());
+  std::rotate(sites_.begin(), sites_.begin() + static_cast<std::ptrdiff_t>(index), sites_.end());
+  for (auto edge = edges_.begin() + 1; edge != edges_.end(); ++edge) {
+    edge->link.get_channel().close_channel();
+    *edge = {.link = edge->link};
+  }
+  edges_.front().refusal_end_time = infinite_past;
+  output_.report_notice(PlayerNotice::admitted, {});
+}
+
+TimePoint EdgeClient::run_join(TimePoint now) {
+  TimePoint next_time = infinite_future;
+  bool should_ask = true;
+  for (EdgeLink& edge : edges_) {
+    const bool is_first_request = !edge.is_home && should_ask;
+    if (is_first_request || (edge.is_home && is_update_due(now, edge))) {
+      if (is_first_request) edge.use_time = now;
+      edge.is_home = true;
+      send_update(now, edge);
+    }
+    if (edge.link.get_channel().is_denied()) edge.is_home = true;
+    if (!edge.is_home) break;
+    // The next edge is asked once this one has said to wait, or is slow to answer.
+    should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.link.get_retry_timeout();
+    next_time = std::min(next_time, edge.next_update_time);
+    if (edge.is_awaiting_status && !edge.link.is_silent(now)) {
+      next_time = std::min(next_time, edge.update_time + edge.link.get_retry_timeout());
+    }
+  }
+  return next_time;
+}
+
+void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settled) {
+  const bool has_just_settled = is_settled && !std::exchange(is_settled_, is_settled);
+  fog_stripe_count_ = static_cast<std::uint32_t>(supply.expected.count());
+  const auto usable =
+      std::ranges::find_if(edges_, [&](const EdgeLink& edge) { return edge.is_usable(now); });
+  const auto usable_index = static_cast<std::size_t>(usable - edges_.begin());
+  if (usable != edges_.end()) home_index_ = usable_index;
+  for (EdgeLink& edge : edges_) {
+    if (edge.link.is_silent(now) && now - edge.data_time > 3 * stream_.get_chunk_interval()) {
+      edge.granted_mask = edge.previous_mask = 0;
+    }
+  }
+  const DirectPlanner::Masks masks =
+      is_settled ? planner_.plan_stripes(now, edges_, supply) : DirectPlanner::Masks{};
+  std::uint32_t supply_count = std::min(fog_stripe_count_, data_stripe_count);
+  for (const EdgeLink& edge : edges_) supply_count += 32 * count_stripes(edge.granted_mask);
+
+  const Duration stall_timeout = 3 * stream_.get_chunk_interval() + 60ms;
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    EdgeLink& edge = edges_[index];
+    const bool is_home = index == home_index_;
+    const StripeMask mask = masks.at(index);
+    const bool has_changed = is_home != edge.is_home || mask != edge.requested_mask;
+    // Failed edges that rank above the home edge are polled, so that the player can return.
+    if (!has_changed && !is_home && mask == 0 && index >= usable_index &&
+        !edge.is_awaiting_status) {
+      if (edge.link.get_channel().has_keys() && now - edge.use_time > idle_close_timeout) {
+        edge.link.get_channel().close_channel();
+        forget_session(edge);
+      }
+      continue;
+    }
+    const Duration since_update = now - edge.update_time;
+    const bool is_stalled = (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
+                            (is_home && (now - assembler_.get_progress_time() > stall_timeout ||
+                                         !assembler_.is_started() || stream_.get_missing_key_id()));
+    const bool has_new_supply = is_home && is_settled && supply_count != edge.reported_supply;
+    if (has_changed || (is_home && has_just_settled) || is_update_due(now, edge) ||
+        (edge.is_usable(now) && ((is_stalled && since_update > stalled_probe_interval) ||
+                                 (has_new_supply && since_update > supply_report_interval)))) {
+      if (has_changed) edge.change_time = now;
+      edge.is_home = is_home;
+      edge.requested_mask = mask;
+      edge.is_urgent = planner_.is_urgent();
+      edge.reported_supply = supply_count;
+      edge.use_time = now;
+      send_update(now, edge);
+    }
+  }
+}
+
+void EdgeClient::probe_edge(TimePoint now, std::size_t index) {
+  EdgeLink& edge = edges_[index];
+  if (!edge.is_awaiting_status && now - edge.update_time > stalled_probe_interval) {
+    send_update(now, edge);
+  }
+}
+
+void EdgeClient::close_channels() {
+  for (EdgeLink& edge : edges_) edge.link.get_channel().close_channel();
+}
+
+bool EdgeClient::is_update_due(TimePoint now, const EdgeLink& edge) const {
+  return now >= edge.next_update_time || (edge.is_awaiting_status && !edge.link.is_silent(now) &&
+                                          now >= edge.update_time + edge.link.get_retry_timeout());
+}
+
+void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
+  PlayerUpdate update{.send_time = std::max(now.time_since_epoch(), Duration{1}),
+                      .is_home = edge.is_home,
+                      .lease = edge.is_lease_confirmed ? Bytes{} : lease_,
+                      .is_settled = is_settled_,
+                      .fog_stripe_count = fog_stripe_count_,
+                      .direct_mask = edge.requested_mask,
+                      .is_urgent = edge.is_urgent,
+                      .is_edge_only = config_.is_edge_only,
+                      .needs_start = !assembler_.is_started(),
+                      .missing_key_id = stream_.get_missing_key_id(),
+                      .newest_key_id = stream_.get_newest_key_id()};
+  for (const EdgeLink& other : edges_) {
+    if (&other != &edge) update.other_direct_count += count_stripes(other.granted_mask);
+  }
+  if (edge.is_home) {
+    const PlaybackCounters& counters = assembler_.get_counters();
+    const PlaybackCounters reported = std::exchange(reported_counters_, counters);
+    update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
+    update.skipped_count =
+        static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
+    update.max_delay = assembler_.take_max_delay();
+  }
+  edge.link.send_request(now, update);
+  edge.is_awaiting_status = true;
+  edge.update_time = now;
+  edge.next_update_time =
+      now + random_.add_jitter(edge.is_usable(now) ? renewal_interval : failed_edge_interval);
+}
+
+void EdgeClient::forget_session(EdgeLink& edge) {
+  edge.is_lease_confirmed = edge.is_awaiting_status = false;
+  edge.requested_mask = edge.granted_mask = edge.previous_mask = 0;
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,72 @@
+// A player's dealings with edges: admission, the lease, direct stripes and failover.
+#pragma once
+
+#include <vector>
+
+#include "player/chunk_assembler.h"
+#include "player/direct_planner.h"
+
+namespace fogrelay {
+
+// The home edge counts the player's lease. It is the edge that admitted the player, or the next
+// usable one while that edge is not.
+class EdgeClient {
+ public:
+  // The references must outlive *this.
+  EdgeClient(const PlayerConfig& config, std::vector<Site> sites, const ClientIdentity& identity,
+             Network& network, Random& random, StreamInfo& stream, ChunkAssembler& assembler,
+             PlayerOutput& output);
+
+  // Drops all sessions and connects anew. The lease stays valid.
+  void connect_edges(TimePoint now, Transport transport);
+  // Returns the index of the edge that `source` is, if any.
+  [[nodiscard]] std::optional<std::size_t> find_edge(const Address& source) const;
+  void handle_stripe_packet(TimePoint now, std::size_t index, const StripePacket& packet);
+  // Returns a message that is not a status.
+  [[nodiscard]] std::optional<ControlMessage> handle_control_packet(TimePoint now,
+                                                                    std::size_t index,
+                                                                    ByteView datagram);
+  // Asks for admission. Returns when to call again.
+  [[nodiscard]] TimePoint run_join(TimePoint now);
+  // `is_settled`: the first search for fog nodes has ended, so edges must supply the rest.
+  void run_tick(TimePoint now, const FogSupply& supply, bool is_settled);
+  // Checks soon whether the edge still answers.
+  void probe_edge(TimePoint now, std::size_t index);
+  void close_channels();
+
+  [[nodiscard]] bool is_admitted() const { return !lease_.empty(); }
+  [[nodiscard]] const Bytes& get_lease() const { return lease_; }
+  [[nodiscard]] std::vector<EdgeLink>& get_edges() { return edges_; }
+  [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }
+  [[nodiscard]] std::size_t get_home_index() const { return home_index_; }
+  [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
+
+ private:
+  void handle_status(TimePoint now, std::size_t index, const EdgeStatus& status);
+  void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
+  void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
+  void accept_admission(std::size_t index);
+  [[nodiscard]] bool is_update_due(TimePoint now, const EdgeLink& edge) const;
+  void send_update(TimePoint now, EdgeLink& edge);
+  static void forget_session(EdgeLink& edge);
+
+  const PlayerConfig& config_;
+  std::vector<Site> sites_;
+  const ClientIdentity& identity_;
+  Network& network_;
+  Random& random_;
+  StreamInfo& stream_;
+  ChunkAssembler& assembler_;
+  PlayerOutput& output_;
+  std::vector<EdgeLink> edges_;
+  DirectPlanner planner_;
+  Bytes lease_;
+  std::size_t home_index_ = 0;
+  std::uint32_t fog_stripe_count_ = 0;
+  bool is_settled_ = false;
+  bool has_reported_wait_ = false;
+  bool has_reported_denial_ = false;
+  PlaybackCounters reported_counters_;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,44 @@
+// A player's session at one edge.
+#pragma once
+
+#include "player/arrival_tracker.h"
+#include "protocol/server_link.h"
+
+namespace fogrelay {
+
+struct EdgeLink {
+  ServerLink link;
+  StripeReceiver receiver;
+  ArrivalTracker tracker;  // Of direct stripes.
+
+  bool is_unavailable = false;
+  bool is_lease_confirmed = false;
+
+  // What the player last told the edge.
+  bool is_home = false;
+  StripeMask requested_mask = 0;
+  bool is_urgent = false;
+  std::uint32_t reported_supply = 0;
+  TimePoint change_time;  // When requested_mask last changed.
+  TimePoint update_time = infinite_past;
+  TimePoint next_update_time = infinite_future;
+  bool is_awaiting_status = false;
+  TimePoint use_time = infinite_past;
+
+  // What the edge has granted: `granted_mask` after grant_sequence, and `previous_mask` until it.
+  StripeMask granted_mask = 0;
+  StripeMask previous_mask = 0;
+  SequenceNumber grant_sequence;
+  TimePoint data_time;
+  TimePoint refusal_end_time = infinite_past;
+  TimePoint repair_refusal_end_time = infinite_past;
+
+  [[nodiscard]] bool is_usable(TimePoint now) const {
+    return !is_unavailable && !link.is_silent(now);
+  }
+  [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
+    return sequence > grant_sequence ? granted_mask : previous_mask;
+  }
+};
+
+}  // namespace fogrelay

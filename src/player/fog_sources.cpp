@@ -1,0 +1,357 @@
+#include "player/fog_sources.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t max_source_count = 48;
+constexpr std::size_t max_exclusion_count = 48;
+constexpr Duration connect_retry_interval = 180ms;
+constexpr Duration connect_grace = 400ms;  // Until then, no edge needs to stand in.
+constexpr Duration connect_timeout = 900ms;
+constexpr std::uint64_t suspect_chunk_count = 3;
+// A node whose feed has stalled comes back with its backlog, so a suspect is kept for a while.
+constexpr Duration suspect_timeout = 2500ms;
+constexpr Duration suspect_update_interval = 500ms;
+constexpr Duration failure_exclusion = 6s;
+constexpr Duration lossy_exclusion = 60s;
+constexpr Duration corrupt_exclusion = 10min;
+constexpr Duration accusation_duration = 20s;
+constexpr Duration max_check_interval = 100ms;
+constexpr double max_excess_loss = 0.2;
+constexpr std::uint32_t min_judged_count = 20;
+constexpr float max_retransmit_credit = 3;
+constexpr float retransmit_cost = 2;  // Refunded, with 1 added, if the stripe arrives.
+constexpr float retransmit_recovery = 0.002F;
+
+}  // namespace
+
+FogSources::FogSources(Network& network, Random& random, const StreamInfo& stream,
+                       ChunkAssembler& assembler)
+    : network_(network), random_(random), stream_(stream), assembler_(assembler) {}
+
+void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
+                            const Address& own_address) {
+  if (sources_.size() == max_source_count) return;
+  // Session id 0 belongs to edges.
+  while (++last_session_id_ == 0 || std::ranges::count(session_ids_, last_session_id_) > 0) {
+  }
+  session_ids_.push_back(last_session_id_);
+  Source& source = sources_.emplace_back(Source{.session_id = last_session_id_,
+                                                .state_time = now,
+                                                .grant = grant,
+                                                .ticket_address = own_address,
+                                                .scheduler_index = scheduler_index});
+  source.receiver.add_reference(stream_.get_latest_sequence());
+  send_update(now, source);
+  update_supply(now);
+}
+
+void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet) {
+  const auto id = std::ranges::find(session_ids_, packet.header.session_id);
+  if (id == session_ids_.end()) return;
+  Source& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
+  if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
+  if (source.state != State::live) source.receiver.add_reference(stream_.get_latest_sequence());
+  const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
+  if (!stripe) return;
+
+  const auto reference_time = assembler_.add_stripe(now, *stripe, source.grant.node_id);
+  source.has_spare_capacity = stripe->header.has_spare_capacity;
+  source.retransmit_credit =
+      std::min(max_retransmit_credit,
+               source.retransmit_credit +
+                   (stripe->header.is_repair ? retransmit_cost + 1 : retransmit_recovery));
+  if (stripe->header.is_repair) return;
+  source.tracker.add_arrival(now, stripe->header.sequence, reference_time,
+                             stream_.get_chunk_interval());
+  source.due_count = assembler_.get_due_count();
+  source.doubt_time = infinite_future;
+  if (source.state != State::live) set_state(now, source, State::live);
+}
+
+void FogSources::handle_status_packet(TimePoint now, const Address& address, ByteView datagram) {
+  const auto packet = parse_subscription_packet(datagram);
+  if (!packet) return;
+  const auto source = std::ranges::find_if(sources_, [&](const Source& candidate) {
+    return candidate.grant.address.ip == address.ip &&
+           verify_subscription_packet(datagram, candidate.grant.key);
+  });
+  const auto message =
+      source == sources_.end() ? std::nullopt : decode_control_message(packet->message);
+  const auto* status = message ? std::get_if<SubscriptionStatus>(&*message) : nullptr;
+  if (status == nullptr) return;
+  network_.trace_message(Direction::received, address, packet->message);
+
+  switch (status->state) {
+    case SubscriptionState::accepted:
+      if (source->state != State::connecting) break;
+      source->rtt = now - source->update_time;
+      source->first_sequence = status->first_sequence;
+      source->due_count = assembler_.get_due_count();
+      set_state(now, *source, State::live);
+      break;
+    case SubscriptionState::challenged:
+      if (std::exchange(source->challenge, status->challenge) != status->challenge) {
+        send_update(now, *source);
+      }
+      break;
+    case SubscriptionState::ending:
+      mark_ending(*source);
+      break;
+    default:
+      failure_count_ += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
+      remove_source(static_cast<std::size_t>(source - sources_.begin()));
+      break;
+  }
+  check_time_ = now;
+}
+
+// The path to a node behind a NAT has just opened. A symmetric NAT gives it a new port.
+void FogSources::handle_punch(TimePoint now, const Address& address, ByteView datagram) {
+  if (datagram.size() != punch_packet_size) return;
+  for (Source& source : sources_) {
+    if (source.state == State::connecting && source.grant.address.ip == address.ip &&
+        source.grant.node_id == read_big_endian<std::uint64_t>(&datagram[1])) {
+      source.grant.address = address;
+      send_update(now, source);
+    }
+  }
+}
+
+void FogSources::run_tick(TimePoint now, bool is_complete) {
+  if (now < check_time_ && checked_due_count_ == assembler_.get_due_count()) return;
+  checked_due_count_ = assembler_.get_due_count();
+  check_time_ = now + max_check_interval;
+  for (std::size_t index = sources_.size(); index-- > 0;) {
+    if (check_source(now, sources_[index], is_complete)) {
+      send_update(now, sources_[index], {.is_leaving = true});
+      remove_source(index);
+    }
+  }
+  balance_redundancy(now);
+  update_supply(now);
+}
+
+bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
+  const Duration chunk_interval = stream_.get_chunk_interval();
+  if (source.state == State::live) {
+    const std::uint64_t missed_count = checked_due_count_ - source.due_count;
+    if (missed_count > 0) source.doubt_time = std::min(source.doubt_time, now);
+    if (missed_count >= suspect_chunk_count) {
+      const TimePoint suspect_time =
+          source.doubt_time + source.tracker.get_lag_bound(chunk_interval) + 2 * chunk_interval;
+      check_time_ = std::min(check_time_, suspect_time);
+      if (now >= suspect_time) set_state(now, source, State::suspect);
+    }
+  } else if (now - source.state_time >
+             (source.state == State::connecting ? connect_timeout : suspect_timeout)) {
+    failure_count_ += source.state == State::connecting ? 1 : 0;
+    exclude_node({.node_id = source.grant.node_id, .end_time = now + failure_exclusion});
+    return true;
+  }
+  if (source.is_ending && is_complete) return true;
+  if (now >= source.next_update_time) send_update(now, source);
+  if (source.state == State::connecting) check_time_ = std::min(check_time_, now + 30ms);
+  return false;
+}
+
+// Keeps exactly the first 20 distinct live stripes needed: a revocable one takes over from a
+// failed one, and a replaced source that has come back is released.
+void FogSources::balance_redundancy(TimePoint now) {
+  StripeSet needed;
+  for (std::size_t index = sources_.size(); index-- > 0;) {
+    Source& source = sources_[index];
+    if (source.state != State::live || source.is_ending || source.grant.is_revocable) continue;
+    const std::uint8_t stripe_index = source.grant.ticket.stripe_index;
+    if (needed[stripe_index] || needed.count() == data_stripe_count) {
+      source.grant.is_revocable = true;
+      source.is_ending = needed[stripe_index] || sources_.size() >= max_stripes_per_player;
+      source.next_update_time = now;
+    } else {
+      needed.set(stripe_index);
+    }
+  }
+  for (const Source& source : sources_) {
+    if (source.state == State::connecting && !source.grant.is_revocable) {
+      needed.set(source.grant.ticket.stripe_index);
+    }
+  }
+  for (Source& source : sources_) {
+    if (needed.count() >= data_stripe_count) return;
+    if (source.grant.is_revocable && source.state == State::live && !source.is_ending) {
+      source.grant.is_revocable = false;
+      needed.set(source.grant.ticket.stripe_index);
+      send_update(now, source);
+    }
+  }
+}
+
+void FogSources::update_supply(TimePoint now) {
+  supply_ = {};
+  std::optional<std::uint64_t> first_node_id;
+  bool has_second_node = false;
+  for (const Source& source : sources_) {
+    const std::uint8_t index = source.grant.ticket.stripe_index;
+    const bool is_live = source.state == State::live;
+    if (!is_live && (source.state == State::suspect || now - source.state_time > connect_grace)) {
+      continue;
+    }
+    supply_.delivering.set(index);
+    if (!source.is_ending) supply_.expected.set(index);
+    if (!source.is_ending && is_live) supply_.live.set(index);
+    has_second_node |= first_node_id.value_or(source.grant.node_id) != source.grant.node_id;
+    first_node_id = source.grant.node_id;
+  }
+  assembler_.set_has_fog(has_second_node);
+}
+
+void FogSources::leave_all() {
+  for (Source& source : sources_) send_update(source.update_time, source, {.is_leaving = true});
+  sources_.clear();
+  session_ids_.clear();
+  update_supply({});
+}
+
+void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
+  for (Source& source : sources_) {
+    if (source.grant.node_id != node_id || source.is_ending) continue;
+    mark_ending(source);
+    exclude_node({node_id, now + corrupt_exclusion, source.scheduler_index});
+    has_new_accusation_ = true;
+  }
+  update_supply(now);
+}
+
+void FogSources::add_expected(TimePoint now, SequenceNumber sequence, const PendingChunk& chunk,
+                              StripeSet& expected) const {
+  const Duration chunk_interval = stream_.get_chunk_interval();
+  for (const Source& source : sources_) {
+    const bool is_expected =
+        source.state == State::live
+            ? sequence >= source.first_sequence && !chunk.was_corrupt &&
+                  !source.tracker.is_overdue(now, sequence, chunk.reference_time, chunk_interval)
+            : source.state == State::connecting && chunk.known_time > source.state_time &&
+                  now - source.state_time < connect_retry_interval;
+    if (is_expected) expected.set(source.grant.ticket.stripe_index);
+  }
+}
+
+void FogSources::request_retransmissions(TimePoint now, SequenceNumber sequence,
+                                         PendingChunk& chunk, std::size_t count,
+                                         StripeSet& expected) {
+  for (Source& source : sources_) {
+    const std::uint8_t index = source.grant.ticket.stripe_index;
+    if (count == 0 || expected[index] || source.state != State::live || source.is_ending ||
+        !source.has_spare_capacity || source.retransmit_credit <= 0 ||
+        sequence < source.first_sequence) {
+      continue;
+    }
+    source.retransmit_credit -= retransmit_cost;
+    send_update(now, source, {.retransmit_sequence = sequence});
+    chunk.repairs.push_back(
+        {.fog_stripe_index = index, .expiry_time = now + source.rtt + source.rtt / 8 + 12ms});
+    expected.set(index);
+    --count;
+  }
+}
+
+void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
+  StripeSet held;
+  for (const Source& source : sources_) {
+    if (source.is_healthy()) {
+      held.set(source.grant.ticket.stripe_index);
+      request.held_stripe_indices.push_back(source.grant.ticket.stripe_index);
+      request.held_node_ids.push_back(source.grant.node_id);
+    } else {
+      request.excluded_node_ids.push_back(source.grant.node_id);
+    }
+  }
+  std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
+  for (const Exclusion& exclusion : exclusions_) {
+    request.excluded_node_ids.push_back(exclusion.node_id);
+  }
+  const auto held_count = static_cast<std::uint32_t>(held.count());
+  request.needed_count = data_stripe_count - std::min(data_stripe_count, held_count);
+  request.extra_count = held_count + request.needed_count - data_stripe_count;
+}
+
+Receipt FogSources::make_receipt(TimePoint now, std::uint32_t& scheduler_mask) {
+  Receipt receipt;
+  std::vector<double> losses;
+  for (Source& source : sources_) {
+    const auto [expected_count, lost_count] = source.tracker.take_counts();
+    receipt.sources.push_back({source.grant.node_id, expected_count, lost_count});
+    losses.push_back(expected_count < min_judged_count ? 0.0 : 1.0 * lost_count / expected_count);
+    scheduler_mask |= 1U << source.scheduler_index;
+  }
+  std::vector<double> sorted_losses = losses;
+  std::ranges::sort(sorted_losses);
+  for (std::size_t index = 0; index < losses.size(); ++index) {
+    if (losses[index] > 2 * sorted_losses[losses.size() / 2] + max_excess_loss) {
+      mark_ending(sources_[index]);
+      exclude_node({.node_id = sources_[index].grant.node_id, .end_time = now + lossy_exclusion});
+    }
+  }
+  for (const Exclusion& exclusion : exclusions_) {
+    if (exclusion.accused_scheduler_index &&
+        now < exclusion.end_time - corrupt_exclusion + accusation_duration) {
+      receipt.sources.push_back({.node_id = exclusion.node_id, .is_corrupt = true});
+      scheduler_mask |= 1U << *exclusion.accused_scheduler_index;
+    }
+  }
+  has_new_accusation_ = false;
+  return receipt;
+}
+
+void FogSources::send_update(TimePoint now, Source& source, SubscriptionUpdate update) {
+  update.is_revocable = source.grant.is_revocable;
+  // A suspect may have lost sight of the player behind a new NAT mapping, and then challenges it.
+  if (source.state != State::live && !update.is_leaving) {
+    update.session_id = source.session_id;
+    update.ticket = source.grant.ticket;
+    update.ticket_address = source.ticket_address;
+    update.challenge = source.challenge;
+  }
+  send_subscription_packet(network_, source.grant.address, PacketType::subscription_update,
+                           source.grant.key, ++source.counter, encode_control_message(update));
+  source.update_time = now;
+  source.next_update_time =
+      now + (source.state == State::connecting ? connect_retry_interval
+             : source.state == State::suspect  ? suspect_update_interval
+                                               : random_.add_jitter(subscription_renewal_interval));
+}
+
+void FogSources::set_state(TimePoint now, Source& source, State state) {
+  if (state == State::suspect && source.is_healthy()) ++failure_count_;
+  source.state = state;
+  source.state_time = now;
+  source.next_update_time =
+      state == State::live ? now + random_.add_jitter(subscription_renewal_interval) : now;
+  check_time_ = std::min(check_time_, now);
+}
+
+void FogSources::mark_ending(Source& source) {
+  failure_count_ += source.is_healthy() ? 1 : 0;
+  source.is_ending = true;
+}
+
+void FogSources::exclude_node(const Exclusion& exclusion) {
+  const auto existing = std::ranges::find(exclusions_, exclusion.node_id, &Exclusion::node_id);
+  if (existing != exclusions_.end()) {
+    if (exclusion.end_time > existing->end_time) *existing = exclusion;
+    return;
+  }
+  if (exclusions_.size() == max_exclusion_count) {
+    exclusions_.erase(std::ranges::min_element(exclusions_, {}, &Exclusion::end_time));
+  }
+  exclusions_.push_back(exclusion);
+}
+
+void FogSources::remove_source(std::size_t index) {
+  sources_.erase(sources_.begin() + static_cast<std::ptrdiff_t>(index));
+  session_ids_.erase(session_ids_.begin() + static_cast<std::ptrdiff_t>(index));
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,294 @@
+#include "player/player.h"
+
+#include <stdexcept>
+
+#include "player/edge_client.h"
+#include "player/repair_planner.h"
+#include "player/scheduler_client.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration min_tick_interval = 10ms;
+constexpr std::int64_t ticks_per_chunk = 6;
+constexpr Duration max_settle_duration = 1200ms;
+constexpr Duration udp_silence_timeout = 1500ms;
+constexpr Duration udp_probe_interval = 3s;
+constexpr Duration large_datagram_timeout = 2500ms;
+constexpr Duration min_accusation_interval = 200ms;
+constexpr double slow_downlink_loss = 0.15;
+
+class Player final : public Node {
+ public:
+  Player(PlayerConfig config, Network& network, PlayerOutput& output, TimePoint now)
+      : config_(std::move(config)),
+        settings_(config_.cluster->settings),
+        output_(output),
+        random_(config_.random_seed),
+        node_id_(random_.generate_integer()),
+        identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_),
+        assembler_(config_, stream_, output),
+        fog_(network, random_, stream_, assembler_),
+        edges_(config_, get_sites(SiteService::edge), identity_, network, random_, stream_,
+               assembler_, output),
+        schedulers_(config_, get_sites(SiteService::scheduler), identity_, network, random_, fog_),
+        repairs_(settings_, stream_, assembler_, fog_, edges_),
+        next_timeout_(now) {
+    edges_.connect_edges(now, Transport::udp);
+  }
+
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    if (source.transport == transport_) receive_time_ = now;
+    const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+    if (packet && packet->header.session_id != 0) {
+      fog_.handle_stripe_packet(now, *packet);
+    } else if (has_packet_type(datagram, PacketType::subscription_status)) {
+      fog_.handle_status_packet(now, source, datagram);
+    } else if (has_packet_type(datagram, PacketType::punch)) {
+      fog_.handle_punch(now, source, datagram);
+    } else if (const std::optional<std::size_t> edge_index = edges_.find_edge(source)) {
+      if (packet) {
+        edges_.handle_stripe_packet(now, *edge_index, *packet);
+      } else {
+        handle_edge_control(now, *edge_index, datagram);
+      }
+    } else if (schedulers_.handle_datagram(now, source, datagram)) {
+      if (transport_ == Transport::tcp && !drops_large_datagrams_)
+        set_transport(now, Transport::udp);
+      next_timeout_ = now;
+    }
+  }
+
+  void handle_timeout(TimePoint now) override {
+    if (now < next_timeout_) return;
+    // After its own pause, the player gives the network time to answer before judging it.
+    if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
+    check_transport(now);
+    if (!edges_.is_admitted()) {
+      next_timeout_ = std::min({edges_.run_join(now), now + udp_silence_timeout / 3});
+      return;
+    }
+    next_timeout_ =
+        now + std::max(min_tick_interval, stream_.get_chunk_interval() / ticks_per_chunk);
+    admission_time_ = std::min(admission_time_, now);
+    assembler_.run_tick(now);
+    if (uses_fog()) run_fog_tick(now);
+    const FogSupply& supply = fog_.get_supply();
+    const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
+    if (!is_settled_ &&
+        (!uses_fog() || has_connected || now - admission_time_ > max_settle_duration)) {
+      is_settled_ = true;
+      catch_up_end_time_ = now + 2 * stream_.get_chunk_interval();
+    }
+    // A slow downlink loses stripes from any source, so replacing sources would only add load.
+    if (!is_downlink_slow_) planned_supply_ = supply;
+    edges_.run_tick(now, planned_supply_, is_settled_);
+    report_starvation(now);
+    repairs_.run_tick(now, catch_up_end_time_);
+    if (now >= receipt_time_ + receipt_interval_ ||
+        (fog_.has_new_accusation() && now >= receipt_time_ + min_accusation_interval)) {
+      send_receipt(now);
+    }
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override { return next_timeout_; }
+
+  void shut_down(TimePoint /*now*/) override {
+    fog_.leave_all();
+    edges_.close_channels();
+    schedulers_.close_channels();
+  }
+
+  [[nodiscard]] bool is_ready() const override {
+    return assembler_.get_counters().played_count > 0;
+  }
+
+  void collect_metrics(MetricSink& sink) const override {
+    const auto add_count = [&](std::string_view name, std::string_view help, std::uint64_t count) {
+      sink.add_metric(name, help, static_cast<double>(count));
+    };
+    const PlaybackCounters& counters = assembler_.get_counters();
+    add_count("player_played_chunks_total", "Chunks played.", counters.played_count);
+    add_count("player_skipped_chunks_total", "Chunks skipped.", counters.skipped_count);
+    add_count("player_corrupt_chunks_total", "Failed verifications.", counters.corrupt_count);
+    add_count("player_fog_bytes_total", "Played bytes from fog nodes.", counters.fog_byte_count);
+    add_count("player_edge_bytes_total", "Played bytes from edges.", counters.edge_byte_count);
+    add_count("player_received_stripes_total", "Stripes received.", counters.stripe_count);
+    add_count("player_requested_stripes_total", "Stripes requested from edges as repairs.",
+              repairs_.get_requested_count());
+    add_count("player_source_failures_total", "Fog subscriptions that failed or were refused.",
+              fog_.get_failure_count());
+    add_count("player_fog_stripes", "Live fog stripes.", fog_.get_supply().live.count());
+    add_count("player_starved", "1 while edges refuse stripes that the player lacks.", is_starved_);
+  }
+
+ private:
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service) const {
+    if (config_.cluster->sites.empty()) throw std::invalid_argument("the site list is empty");
+    return rank_sites(*config_.cluster, service, node_id_, config_.location, max_site_link_count);
+  }
+
+  [[nodiscard]] bool uses_fog() const {
+    return !config_.is_edge_only && transport_ == Transport::udp;
+  }
+
+  void handle_edge_control(TimePoint now, std::size_t edge_index, ByteView datagram) {
+    next_timeout_ = now;
+    const auto message = edges_.handle_control_packet(now, edge_index, datagram);
+    if (edges_.is_admitted() && std::exchange(should_report_tcp_, false)) {
+      output_.report_notice(PlayerNotice::tcp_fallback,
+                            drops_large_datagrams_
+                                ? "small UDP packets arrive, but large ones do not (path MTU)"
+                                : "no UDP packet arrives, so UDP is probably blocked");
+    }
+    if (!message) return;
+    if (const auto* refusal = std::get_if<RepairRefusal>(&*message)) {
+      repairs_.handle_refusal(now, edge_index, *refusal);
+    } else if (const auto* reply = std::get_if<AuditReply>(&*message)) {
+      for (const std::uint64_t node_id : assembler_.handle_audit_reply(*reply)) {
+        fog_.mark_corrupt(now, node_id);
+      }
+    }
+  }
+
+  void run_fog_tick(TimePoint now) {
+    // The planner last saw planned_supply_, which is older if a source has been marked since.
+    fog_.run_tick(
+        now, edges_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
+    if (is_downlink_slow_) return;
+    schedulers_.run_search(now, edges_.get_lease(),
+                           edges_.get_edges()[edges_.get_home_index()].link.get_channel(),
+                           is_starved_);
+  }
+
+  // Falls back to TCP if UDP is silent or loses all large datagrams, and returns if UDP recovers.
+  void check_transport(TimePoint now) {
+    const bool is_udp = transport_ == Transport::udp;
+    if (now >= hello_time_ && !drops_large_datagrams_ && (!is_udp || !edges_.is_admitted())) {
+      schedulers_.send_hello();
+      hello_time_ = is_udp ? infinite_future : now + udp_probe_interval;
+    }
+    const bool are_edges_silent =
+        now - receive_time_ > udp_silence_timeout &&
+        std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
+          return edge.link.is_awaiting_response() && !edge.link.get_channel().is_denied();
+        });
+    const bool lacks_stripes = is_udp && assembler_.get_counters().stripe_count == 0 &&
+                               !is_starved_ && repairs_.get_requested_count() > data_stripe_count &&
+                               now - admission_time_ > large_datagram_timeout &&
+                               now - assembler_.get_progress_time() < udp_silence_timeout;
+    if (lacks_stripes) drops_large_datagrams_ = true;
+    if (lacks_stripes || (are_edges_silent && !drops_large_datagrams_)) {
+      set_transport(now, is_udp ? Transport::tcp : Transport::udp);
+    }
+  }
+
+  void set_transport(TimePoint now, Transport transport) {
+    transport_ = transport;
+    should_report_tcp_ = transport == Transport::tcp;
+    receive_time_ = hello_time_ = now;
+    if (transport == Transport::tcp) fog_.leave_all();
+    for (auto& [sequence, chunk] : assembler_.get_chunks()) chunk.repairs.clear();
+    edges_.connect_edges(now, transport);
+  }
+
+  void report_starvation(TimePoint now) {
+    if (is_starved_ == edges_.get_planner().is_starved()) return;
+    is_starved_ = !is_starved_;
+    was_starved_ = true;
+    if (!is_starved_) catch_up_end_time_ = now;
+    output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
+  }
+
+  void send_receipt(TimePoint now) {
+    std::uint32_t scheduler_mask = 0;
+    Receipt receipt = fog_.make_receipt(now, scheduler_mask);
+    check_downlink(receipt);
+    if (receipt_time_ != infinite_past) {
+      schedulers_.send_receipt(now, std::move(receipt), scheduler_mask);
+    }
+    receipt_time_ = now;
+    receipt_interval_ = random_.add_jitter(settings_.receipt_interval);
+  }
+
+  // The downlink is too slow if chunks are skipped while the sources together lose much.
+  void check_downlink(const Receipt& receipt) {
+    const PlaybackCounters& counters = assembler_.get_counters();
+    const PlaybackCounters before = std::exchange(receipt_counters_, counters);
+    double expected_count = 0;
+    double lost_count = 0;
+    for (const SourceReport& report : receipt.sources) {
+      expected_count += report.expected_count;
+      lost_count += report.lost_count;
+    }
+    const std::uint64_t due_count = assembler_.get_due_count();
+    const auto chunk_count =
+        static_cast<double>(due_count - std::exchange(receipt_due_count_, due_count));
+    if (edges_.get_planner().is_complete() &&
+        fog_.get_supply().live.count() < data_stripe_count / 2) {
+      expected_count = chunk_count * data_stripe_count;
+      lost_count =
+          expected_count - static_cast<double>(counters.stripe_count - before.stripe_count);
+    }
+    const auto played_count = static_cast<double>(counters.played_count - before.played_count);
+    const bool is_slow = !std::exchange(was_starved_, is_starved_) && chunk_count > 20 &&
+                         played_count < 0.7 * chunk_count && lost_count < 0.95 * expected_count &&
+                         lost_count > slow_downlink_loss * expected_count;
+    if (is_slow && !is_downlink_slow_) {
+      output_.report_notice(PlayerNotice::downlink_too_slow,
+                            "the connection delivers less than the stream's rate");
+    }
+    is_downlink_slow_ = is_slow;
+  }
+
+  PlayerConfig config_;
+  const Settings& settings_;
+  PlayerOutput& output_;
+  Random random_;
+  std::uint64_t node_id_;
+  ClientIdentity identity_;
+  StreamInfo stream_;
+  ChunkAssembler assembler_;
+  FogSources fog_;
+  EdgeClient edges_;
+  SchedulerClient schedulers_;
+  RepairPlanner repairs_;
+  FogSupply planned_supply_;
+  Transport transport_ = Transport::udp;
+  bool drops_large_datagrams_ = false;
+  bool should_report_tcp_ = false;
+  bool is_settled_ = false;
+  bool is_starved_ = false;
+  bool was_starved_ = false;  // Since the last receipt.
+  bool is_downlink_slow_ = false;
+  PlaybackCounters receipt_counters_;
+  std::uint64_t receipt_due_count_ = 0;
+  Duration receipt_interval_{};
+  TimePoint next_timeout_;
+  TimePoint receive_time_ = infinite_past;
+  TimePoint hello_time_ = infinite_past;
+  TimePoint receipt_time_ = infinite_past;
+  TimePoint admission_time_ = infinite_future;
+  TimePoint catch_up_end_time_ = infinite_future;
+};
+
+}  // namespace
+
+std::string_view get_skip_reason_name(SkipReason reason) {
+  constexpr std::array<std::string_view, 3> names{"deadline", "refused", "corrupt"};
+  return names.at(static_cast<std::size_t>(reason));
+}
+
+std::string_view get_notice_name(PlayerNotice notice) {
+  constexpr std::array<std::string_view, 7> names{
+      "waiting",           "admitted", "access_denied", "tcp_fallback",
+      "downlink_too_slow", "starved",  "restored"};
+  return names.at(static_cast<std::size_t>(notice));
+}
+
+std::unique_ptr<Node> create_player(PlayerConfig config, Network& network, PlayerOutput& output,
+                                    TimePoint now) {
+  return std::make_unique<Player>(std::move(config), network, output, now);
+}
+
+}  // namespace fogrelay

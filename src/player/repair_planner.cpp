@@ -1,0 +1,175 @@
+#include "player/repair_planner.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t max_requests_per_message = 40;
+constexpr std::uint32_t home_attempt_count = 2;
+constexpr std::uint32_t max_backoff_step = 4;
+constexpr Duration max_refusal_duration = 1s;
+
+}  // namespace
+
+RepairPlanner::RepairPlanner(const Settings& settings, StreamInfo& stream,
+                             ChunkAssembler& assembler, FogSources& fog, EdgeClient& edges)
+    : settings_(settings), stream_(stream), assembler_(assembler), fog_(fog), edges_(edges) {}
+
+void RepairPlanner::run_tick(TimePoint now, TimePoint catch_up_end_time) {
+  if (!assembler_.is_started()) return;
+  for (const auto& [edge_index, sequence] : assembler_.get_cancellations()) {
+    queued_requests_.push_back({.edge_index = edge_index, .request = {.sequence = sequence}});
+  }
+  assembler_.get_cancellations().clear();
+
+  for (auto& [sequence, chunk] : assembler_.get_chunks()) {
+    if (!chunk.is_known || chunk.header) continue;
+    if (chunk.needs_audit) {
+      plan_audit(now, sequence, chunk);
+    } else {
+      plan_repair(now, sequence, chunk, chunk.known_time < catch_up_end_time);
+    }
+  }
+  send_requests(now);
+}
+
+void RepairPlanner::handle_refusal(TimePoint now, std::size_t edge_index,
+                                   const RepairRefusal& refusal) {
+  stream_.add_expired_sequence(refusal.expired_sequence);
+  for (const SequenceNumber sequence : refusal.sequences) {
+    const auto entry = assembler_.get_chunks().find(sequence);
+    if (entry == assembler_.get_chunks().end() || sequence <= refusal.expired_sequence) continue;
+    entry->second.was_refused = true;
+    std::erase_if(entry->second.repairs,
+                  [&](const OutstandingRepair& repair) { return repair.edge_index == edge_index; });
+    edges_.get_edges()[edge_index].repair_refusal_end_time =
+        now + std::min(refusal.retry_after, max_refusal_duration);
+  }
+}
+
+void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                                bool is_catch_up) {
+  if (edges_.get_planner().is_starved()) {
+    for (const OutstandingRepair& repair : std::exchange(chunk.repairs, {})) {
+      if (repair.edge_index) queued_requests_.push_back({*repair.edge_index, false, {sequence}});
+    }
+    chunk.was_refused = true;
+    return;
+  }
+  StripeSet expected = get_expected(now, sequence, chunk);
+  if (expected.count() >= data_stripe_count) return;
+  if (settings_.repair_from_fog && !chunk.was_corrupt &&
+      !std::exchange(chunk.has_asked_fog, true)) {
+    fog_.request_retransmissions(now, sequence, chunk, data_stripe_count - expected.count(),
+                                 expected);
+    if (expected.count() >= data_stripe_count) return;
+  }
+  const std::optional<std::size_t> edge_index = choose_edge(now, chunk.attempt_count);
+  if (!edge_index) return;
+
+  // Naming its own late direct stripes lets an edge with a backlog drop the request as a duplicate.
+  const EdgeLink& edge = edges_.get_edges()[*edge_index];
+  const auto missing_count = static_cast<std::uint32_t>(data_stripe_count - expected.count());
+  const StripeMask candidates = all_data_stripes_mask & ~get_data_mask(expected);
+  StripeMask mask = take_stripes(candidates & edge.get_direct_mask(sequence), missing_count);
+  mask |= take_stripes(candidates & ~mask, missing_count - count_stripes(mask));
+
+  const Duration timeout = edge.link.get_retry_timeout();
+  chunk.repairs.push_back(
+      {.edge_index = edge_index,
+       .mask = mask,
+       .expiry_time = now + timeout +
+                      timeout * std::min(chunk.attempt_count, max_backoff_step) / 4 +
+                      (is_catch_up ? stream_.get_chunk_interval() : 0us)});
+  queued_requests_.push_back(
+      {*edge_index, is_catch_up && chunk.attempt_count == 0, {sequence, mask}});
+
+  const double chunk_rate = 1 / to_seconds(stream_.get_chunk_interval());
+  const double depth = data_stripe_count * chunk_rate * to_seconds(settings_.playout_deadline);
+  budget_.set_limits(now, (max_stripes_per_player - data_stripe_count) * chunk_rate, depth);
+  if (budget_.get_token_count(now) > -depth / 4) budget_.consume_tokens(now, missing_count);
+  requested_count_ += missing_count;
+}
+
+void RepairPlanner::plan_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {
+  if (now < chunk.audit_time) return;
+  if (chunk.audit_time != infinite_past) ++chunk.attempt_count;
+  const std::size_t edge_index =
+      choose_edge(now, chunk.attempt_count).value_or(edges_.get_home_index());
+  EdgeLink& edge = edges_.get_edges()[edge_index];
+  AuditRequest request = chunk.stripes.make_audit_request(sequence);
+  if (!edge.is_lease_confirmed) request.lease = edges_.get_lease();
+  chunk.audit_time = now + edge.link.get_retry_timeout();
+  edge.use_time = now;
+  edge.link.send_notification(now, request);
+  if (chunk.attempt_count > 0) edges_.probe_edge(now, edge_index);
+}
+
+StripeSet RepairPlanner::get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {
+  StripeSet expected = chunk.stripes.get_indices();
+  bool has_timed_out = false;
+  std::erase_if(chunk.repairs, [&](const OutstandingRepair& repair) {
+    if (now < repair.expiry_time) return false;
+    if (repair.edge_index && (repair.mask & ~get_data_mask(expected)) != 0) {
+      has_timed_out = true;
+      edges_.probe_edge(now, *repair.edge_index);
+    }
+    return true;
+  });
+  chunk.attempt_count += has_timed_out ? 1 : 0;
+  for (const OutstandingRepair& repair : chunk.repairs) {
+    if (!repair.edge_index) expected.set(repair.fog_stripe_index);
+    expected |= StripeSet{repair.mask};
+  }
+  fog_.add_expected(now, sequence, chunk, expected);
+  for (const EdgeLink& edge : edges_.get_edges()) {
+    const StripeMask mask = edge.get_direct_mask(sequence);
+    if (mask != 0 && !edge.tracker.is_overdue(now, sequence, chunk.reference_time,
+                                              stream_.get_chunk_interval())) {
+      expected |= StripeSet{mask};
+    }
+  }
+  return expected;
+}
+
+std::optional<std::size_t> RepairPlanner::choose_edge(TimePoint now,
+                                                      std::uint32_t attempt_count) const {
+  const std::vector<EdgeLink>& edges = edges_.get_edges();
+  const std::size_t home_index = edges_.get_home_index();
+  const bool has_usable_edge = edges[home_index].is_usable(now);
+  const bool is_home_only =
+      budget_.get_token_count(now) <= 0 && !edges[home_index].is_awaiting_status;
+  const std::size_t offset = attempt_count < home_attempt_count || is_home_only
+                                 ? 0
+                                 : attempt_count - home_attempt_count + 1;
+  for (std::size_t step = 0; step < (is_home_only ? 1 : edges.size()); ++step) {
+    const std::size_t index = (home_index + offset + step) % edges.size();
+    if (now >= edges[index].repair_refusal_end_time &&
+        (edges[index].is_usable(now) || !has_usable_edge)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+void RepairPlanner::send_requests(TimePoint now) {
+  while (!queued_requests_.empty()) {
+    const QueuedRequest first = queued_requests_.front();
+    RepairRequest message{.is_catch_up = first.is_catch_up};
+    std::erase_if(queued_requests_, [&](const QueuedRequest& queued) {
+      if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
+          message.requests.size() == max_requests_per_message) {
+        return false;
+      }
+      message.requests.push_back(queued.request);
+      return true;
+    });
+    EdgeLink& edge = edges_.get_edges()[first.edge_index];
+    if (!edge.is_lease_confirmed) message.lease = edges_.get_lease();
+    edge.use_time = now;
+    edge.link.send_notification(now, message);
+  }
+}
+
+}  // namespace fogrelay

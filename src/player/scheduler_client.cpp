@@ -1,0 +1,123 @@
+#include "player/scheduler_client.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration min_backoff = 150ms;
+constexpr Duration max_backoff = 8s;
+constexpr Duration starved_search_interval = 1s;
+constexpr Duration extra_search_interval = 20s;
+constexpr Duration silent_retry_interval = 3s;
+
+}  // namespace
+
+SchedulerClient::SchedulerClient(const PlayerConfig& config, const std::vector<Site>& sites,
+                                 const ClientIdentity& identity, Network& network, Random& random,
+                                 FogSources& fog)
+    : config_(config), random_(random), fog_(fog) {
+  for (const Site& site : sites) {
+    schedulers_.push_back({.link = {identity, network, site.scheduler}});
+  }
+}
+
+void SchedulerClient::send_hello() { schedulers_.front().link.get_channel().send_hello(); }
+
+bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  const auto scheduler = std::ranges::find_if(schedulers_, [&](const SchedulerState& candidate) {
+    return candidate.link.get_channel().is_from_server(source, datagram);
+  });
+  if (scheduler == schedulers_.end()) return false;
+  const auto index = static_cast<std::size_t>(scheduler - schedulers_.begin());
+  const ChannelClient& channel = scheduler->link.get_channel();
+  const std::uint32_t generation = channel.get_generation();
+  const auto message = scheduler->link.handle_datagram(now, datagram);
+  const bool is_asked = asked_index_ == index && is_awaiting_answer_;
+  should_repeat_ |= is_asked && channel.get_generation() != generation && !channel.is_denied();
+
+  const auto* assignment = message ? std::get_if<Assignment>(&*message) : nullptr;
+  const std::optional<Address>& own_address = channel.get_observed_address();
+  // A late answer may name nodes that have failed since.
+  if (assignment == nullptr || !own_address || !is_asked || assignment->request_id != request_id_ ||
+      now - scheduler->request_time > 1s) {
+    return true;
+  }
+  for (const FogGrant& grant : assignment->grants) fog_.add_source(now, grant, index, *own_address);
+  received_grant_count_ += static_cast<std::uint32_t>(assignment->grants.size());
+  if (assignment->is_last) expected_grant_count_ = assignment->grant_count;
+  if (expected_grant_count_ == received_grant_count_) {
+    is_awaiting_answer_ = false;
+    scheduler->link.add_rtt_sample(now - scheduler->request_time);
+  }
+  return true;
+}
+
+void SchedulerClient::run_search(TimePoint now, const Bytes& lease,
+                                 const ChannelClient& edge_channel, bool is_starved) {
+  std::size_t index = 0;
+  if (asked_index_) {
+    const SchedulerState& asked = schedulers_[*asked_index_];
+    if (is_awaiting_answer_ && !should_repeat_ &&
+        now - asked.request_time < 2 * asked.link.get_retry_timeout()) {
+      return;
+    }
+    index = *asked_index_ + (std::exchange(should_repeat_, false) ? 0 : 1);
+  } else {
+    if (std::exchange(failure_count_, fog_.get_failure_count()) != fog_.get_failure_count()) {
+      backoff_ /= 4;
+      next_search_time_ = std::min(next_search_time_, end_time_ + std::max(min_backoff, backoff_));
+    }
+    if (now < next_search_time_ && !(is_starved && now > end_time_ + starved_search_interval))
+      return;
+  }
+
+  AssignmentRequest request{.lease = lease, .site_id = config_.location.site_id};
+  fog_.fill_request(now, request);
+  const bool lacks_extras = request.extra_count < config_.cluster->settings.max_extra_stripes;
+  while (index < schedulers_.size() && schedulers_[index].link.is_silent(now) &&
+         now - schedulers_[index].request_time < silent_retry_interval) {
+    ++index;
+  }
+  if (index == schedulers_.size() ||
+      (request.needed_count == 0 && (asked_index_ || !lacks_extras))) {
+    end_search(now, request.needed_count == 0);
+    return;
+  }
+  const auto observer = std::ranges::find_if(schedulers_, [](const SchedulerState& scheduler) {
+    return scheduler.link.get_channel().has_keys();
+  });
+  if (observer != schedulers_.end()) {
+    nat_type_ = classify_nat(edge_channel, observer->link.get_channel());
+  }
+  request.nat_type = nat_type_;
+  request.request_id = ++request_id_;
+  asked_index_ = index;
+  is_awaiting_answer_ = true;
+  received_grant_count_ = 0;
+  expected_grant_count_.reset();
+  schedulers_[index].request_time = now;
+  schedulers_[index].link.send_request(now, request);
+}
+
+void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
+  asked_index_.reset();
+  has_searched_ = true;
+  end_time_ = now;
+  backoff_ = is_satisfied ? 0us : std::clamp<Duration>(3 * backoff_, 2 * min_backoff, max_backoff);
+  next_search_time_ = now + random_.add_jitter(is_satisfied ? extra_search_interval : backoff_);
+}
+
+void SchedulerClient::send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask) {
+  if (config_.edit_receipt) config_.edit_receipt(receipt);
+  for (std::size_t index = 0; index < schedulers_.size(); ++index) {
+    if (((scheduler_mask >> index) & 1) == 0) continue;
+    schedulers_[index].link.send_notification(now, receipt);
+  }
+}
+
+void SchedulerClient::close_channels() {
+  for (SchedulerState& scheduler : schedulers_) scheduler.link.get_channel().close_channel();
+}
+
+}  // namespace fogrelay

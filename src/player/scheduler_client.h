@@ -1,0 +1,57 @@
+// A player's dealings with schedulers: finds fog nodes, and reports on them.
+#pragma once
+
+#include <vector>
+
+#include "player/fog_sources.h"
+#include "protocol/server_link.h"
+
+namespace fogrelay {
+
+// A search asks the player's own pool first, and then the next pools for what is still missing.
+class SchedulerClient {
+ public:
+  // The references must outlive *this.
+  SchedulerClient(const PlayerConfig& config, const std::vector<Site>& sites,
+                  const ClientIdentity& identity, Network& network, Random& random,
+                  FogSources& fog);
+
+  // Starts the handshake with the first scheduler, which also reveals the player's NAT type and
+  // whether UDP works.
+  void send_hello();
+  // Returns false if the datagram is from none of the schedulers.
+  [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  // `edge_channel` leads to the home edge. A starved player searches more often.
+  void run_search(TimePoint now, const Bytes& lease, const ChannelClient& edge_channel,
+                  bool is_starved);
+  void send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask);
+  void close_channels();
+
+  [[nodiscard]] bool has_searched() const { return has_searched_; }
+
+ private:
+  struct SchedulerState {
+    ServerLink link;
+    TimePoint request_time = infinite_past;
+  };
+  void end_search(TimePoint now, bool is_satisfied);
+
+  const PlayerConfig& config_;
+  Random& random_;
+  FogSources& fog_;
+  std::vector<SchedulerState> schedulers_;
+  std::optional<std::size_t> asked_index_;  // Set during a search.
+  bool is_awaiting_answer_ = false;
+  bool should_repeat_ = false;
+  std::uint32_t request_id_ = 0;
+  std::uint32_t received_grant_count_ = 0;
+  std::optional<std::uint32_t> expected_grant_count_;
+  std::uint32_t failure_count_ = 0;
+  NatType nat_type_{};
+  bool has_searched_ = false;
+  Duration backoff_{};
+  TimePoint end_time_ = infinite_past;
+  TimePoint next_search_time_ = infinite_past;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,61 @@
+#include "protocol/paced_network.h"
+
+#include <limits>
+
+#include "protocol/stripe_packet.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr double burst_seconds = 0.010;
+constexpr double depth_seconds = 0.008;
+constexpr double debt_seconds = 0.0019;
+constexpr double batch_fraction = 0.6;
+constexpr double min_depth = 3100;  // A stripe of two datagrams.
+constexpr double min_debt = 400;
+constexpr double handshake_share = 0.03;
+constexpr double unlimited = std::numeric_limits<float>::max();
+
+bool is_handshake_reply(ByteView header) {
+  return has_packet_type(header, PacketType::cookie) ||
+         has_packet_type(header, PacketType::reset) || has_packet_type(header, PacketType::denial);
+}
+
+}  // namespace
+
+PacedNetwork::PacedNetwork(Network& network, Bitrate limit, TimePoint now)
+    : network_(network), now_(now), bucket_(0, unlimited), handshake_bucket_(0, unlimited) {
+  set_limit(limit);
+}
+
+void PacedNetwork::set_limit(Bitrate limit) {
+  const double rate = limit.get_bytes_per_second();
+  const double depth = std::max(min_depth, rate * depth_seconds);
+  max_debt_ = std::max(min_debt, rate * debt_seconds);
+  const double excess_burst = std::max(0.0, depth + max_debt_ - rate * burst_seconds);
+  bucket_.set_limits(now_, std::max(0.0, rate - excess_burst), depth);
+  handshake_bucket_.set_limits(now_, rate * handshake_share, rate * handshake_share);
+}
+
+TimePoint PacedNetwork::get_batch_time() const {
+  const double batch_size = bucket_.get_depth() * batch_fraction;
+  // can_send was false for the next stripe, which may exceed a small batch.
+  return std::max(bucket_.get_refill_time(batch_size), now_ + 500us);
+}
+
+void PacedNetwork::send(const Address& destination, ByteView header, ByteView payload) {
+  const std::size_t size = header.size() + payload.size() + destination.get_wire_overhead();
+  const auto token_count = static_cast<double>(size);
+  if (!is_stripe_packet(header)) {
+    if (bucket_.get_token_count(now_) - token_count < -max_debt_) return;
+    if (is_handshake_reply(header) && !handshake_bucket_.try_consume_tokens(now_, token_count)) {
+      return;
+    }
+    control_byte_count_ += size;
+  }
+  bucket_.consume_tokens(now_, token_count);
+  sent_byte_count_ += size;
+  network_.send(destination, header, payload);
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,45 @@
+// Keeps everything that a node sends within its upload limit.
+#pragma once
+
+#include "core/node.h"
+#include "core/token_bucket.h"
+
+namespace fogrelay {
+
+// Over any second, the wire bytes stay within the limit plus a 10 ms burst. The caller sends
+// stream data only when can_send allows it. Control packets pass at once and borrow from later
+// data, and are dropped if the debt is too large.
+class PacedNetwork final : public Network {
+ public:
+  // `network` must outlive *this.
+  PacedNetwork(Network& network, Bitrate limit, TimePoint now);
+
+  // Call before anything is sent at `now`.
+  void advance_time(TimePoint now) { now_ = now; }
+  void set_limit(Bitrate limit);
+  [[nodiscard]] bool can_send(std::size_t wire_size) const {
+    return bucket_.get_token_count(now_) >= static_cast<double>(wire_size);
+  }
+  // When a batch of data can follow. Waking up to 3 ms later loses no capacity.
+  [[nodiscard]] TimePoint get_batch_time() const;
+  // The sustained rate in bytes per second. Below the limit only if 10 ms is less than a packet.
+  [[nodiscard]] double get_rate() const { return bucket_.get_rate(); }
+  [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  [[nodiscard]] std::uint64_t get_control_byte_count() const { return control_byte_count_; }
+
+  void send(const Address& destination, ByteView header, ByteView payload) override;
+  void trace_message(Direction direction, const Address& peer, ByteView plaintext) override {
+    network_.trace_message(direction, peer, plaintext);
+  }
+
+ private:
+  Network& network_;
+  TimePoint now_;
+  TokenBucket bucket_;
+  TokenBucket handshake_bucket_;  // Replies to senders that are not yet authenticated.
+  double max_debt_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
+  std::uint64_t control_byte_count_ = 0;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,56 @@
+// A channel to one edge or scheduler, with its round-trip time and its responsiveness.
+#pragma once
+
+#include "protocol/channel.h"
+#include "protocol/messages.h"
+
+namespace fogrelay {
+
+// How many of its ranked sites a fog node or a player uses.
+inline constexpr std::size_t max_site_link_count = 4;
+
+class ServerLink {
+ public:
+  ServerLink(const ClientIdentity& identity, Network& network, const Address& address)
+      : channel_(identity, network, address) {}
+
+  // Sends a message that the server answers.
+  template <typename Message>
+  void send_request(TimePoint now, const Message& message) {
+    record_request(now);
+    channel_.send_message(now, encode_control_message(message));
+  }
+  template <typename Message>
+  void send_notification(TimePoint now, const Message& message) {
+    channel_.send_message(now, encode_control_message(message));
+  }
+  [[nodiscard]] std::optional<ControlMessage> handle_datagram(TimePoint now, ByteView datagram);
+  // Call for an authenticated packet that did not pass through handle_datagram.
+  void record_response() { unanswered_count_ = 0; }
+  void add_rtt_sample(Duration rtt);
+
+  // True after several requests without any response. It lasts until the next response.
+  [[nodiscard]] bool is_silent(TimePoint now) const;
+  [[nodiscard]] bool is_awaiting_response() const { return unanswered_count_ > 0; }
+  [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
+  // How long to wait for an answer before repeating a request.
+  [[nodiscard]] Duration get_retry_timeout() const;
+  [[nodiscard]] ChannelClient& get_channel() { return channel_; }
+  [[nodiscard]] const ChannelClient& get_channel() const { return channel_; }
+
+ private:
+  void record_request(TimePoint now);
+
+  ChannelClient channel_;
+  TimePoint first_unanswered_time_;
+  TimePoint last_unanswered_time_;
+  std::uint32_t unanswered_count_ = 0;
+  bool has_rtt_ = false;
+  Duration smoothed_rtt_ = 80ms;
+  Duration rtt_variation_ = 15ms;
+};
+
+// Classifies the node's NAT from its channels to two servers, the second of them a scheduler.
+[[nodiscard]] NatType classify_nat(const ChannelClient& edge, const ChannelClient& scheduler);
+
+}  // namespace fogrelay

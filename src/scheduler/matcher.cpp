@@ -1,0 +1,116 @@
+#include "scheduler/matcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fogrelay {
+namespace {
+
+// Keeps the cost of a request independent of the pool's size.
+constexpr std::size_t max_scanned_count = 160;
+
+// Hole punching fails only between a symmetric NAT and a symmetric or port-restricted one.
+std::size_t get_first_reachability(NatType player_nat) {
+  switch (player_nat) {
+    case NatType::open:
+    case NatType::cone:
+      return static_cast<std::size_t>(Reachability::symmetric);
+    case NatType::port_restricted:
+      return static_cast<std::size_t>(Reachability::port_restricted);
+    default:
+      return static_cast<std::size_t>(Reachability::easy);
+  }
+}
+
+}  // namespace
+
+Matcher::Matcher(const Settings& settings, FogPool& pool, TimePoint now,
+                 const AssignmentRequest& request)
+    : settings_(settings),
+      pool_(pool),
+      now_(now),
+      request_(request),
+      first_reachability_(get_first_reachability(request.nat_type)) {
+  for (const std::uint8_t index : request.held_stripe_indices) held_indices_.set(index);
+  for (const std::uint64_t node_id : request.held_node_ids) {
+    if (const FogEntry* entry = pool.find_node(node_id)) {
+      held_nodes_.emplace_back(node_id, entry->location);
+    }
+  }
+}
+
+std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
+  const auto needed_count =
+      std::min<std::size_t>({request_.needed_count, data_stripe_count, max_count});
+  match_needed(needed_count, true);
+  match_needed(needed_count, false);
+  if (matches_.size() < needed_count) return std::move(matches_);
+
+  const std::uint32_t extra_target = pool_.get_extra_target();
+  const std::size_t target_count = std::min(
+      max_count, needed_count + extra_target - std::min(extra_target, request_.extra_count));
+  for (const bool should_spread : {true, false}) {
+    for (std::size_t reach = first_reachability_; reach < reachability_count; ++reach) {
+      match_from(pool_.get_extra_candidates(reach), target_count, should_spread, true);
+    }
+  }
+  return std::move(matches_);
+}
+
+void Matcher::match_needed(std::size_t target_count, bool should_spread) {
+  const FogPool::CandidateSets* site_candidates = pool_.find_site_candidates(request_.site_id);
+  for (std::size_t tier = 0; tier < 2; ++tier) {
+    for (std::size_t reach = first_reachability_; reach < reachability_count; ++reach) {
+      for (const auto* sets : {site_candidates, &pool_.get_candidates()}) {
+        if (sets == nullptr) continue;
+        match_from(sets->needed.at(tier).at(reach), target_count, should_spread, false);
+      }
+    }
+  }
+}
+
+// Each round takes at most one stripe from each node.
+void Matcher::match_from(const CandidateSet& candidates, std::size_t target_count,
+                         bool should_spread, bool is_revocable) {
+  std::vector<std::pair<FogEntry*, std::uint8_t>> choices;
+  while (matches_.size() < target_count) {
+    std::size_t scanned_count = 0;
+    for (const Candidate& candidate : candidates) {
+      if (matches_.size() + choices.size() == target_count || ++scanned_count > max_scanned_count) {
+        break;
+      }
+      FogEntry& entry = *candidate.entry;
+      const auto index = std::ranges::find_if(
+          entry.ready_stripe_indices, [&](std::uint8_t stripe) { return !held_indices_[stripe]; });
+      if (index == entry.ready_stripe_indices.end() ||
+          now_ - entry.alive_time >= FogPool::liveness_timeout ||
+          (should_spread && !keeps_spread(entry)) ||
+          std::ranges::count(request_.excluded_node_ids, entry.node_id) > 0) {
+        continue;
+      }
+      held_indices_.set(*index);
+      held_nodes_.emplace_back(entry.node_id, entry.location);
+      choices.emplace_back(&entry, *index);
+    }
+    if (choices.empty()) return;
+    // A ticket reorders `candidates`, so none is issued during the scan.
+    for (const auto& [entry, index] : choices) {
+      matches_.push_back(
+          {entry, pool_.issue_ticket(now_, *entry, index, is_revocable), is_revocable});
+    }
+    choices.clear();
+  }
+}
+
+bool Matcher::keeps_spread(const FogEntry& entry) const {
+  std::uint32_t node_count = 0;
+  std::uint32_t domain_count = 0;
+  for (const auto& [node_id, location] : held_nodes_) {
+    node_count += node_id == entry.node_id ? 1 : 0;
+    domain_count += location == entry.location ? 1 : 0;
+  }
+  return domain_count < settings_.max_stripes_per_domain &&
+         node_count < std::max(1.0, std::round(pool_.get_stripe_share(entry)));
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,44 @@
+// Chooses the fog nodes for one player's request.
+#pragma once
+
+#include <bitset>
+#include <vector>
+
+#include "scheduler/fog_pool.h"
+
+namespace fogrelay {
+
+struct Match {
+  const FogEntry* entry = nullptr;
+  Ticket ticket;
+  bool is_revocable = false;
+};
+
+// Prefers, in this order: nodes that are not demoted; nodes that are hard to reach, which saves
+// the others for players who can use no other; nodes at the player's site; the emptiest nodes.
+class Matcher {
+ public:
+  // The references must outlive *this.
+  Matcher(const Settings& settings, FogPool& pool, TimePoint now, const AssignmentRequest& request);
+
+  // Issues at most `max_count` tickets.
+  [[nodiscard]] std::vector<Match> match_stripes(std::size_t max_count);
+
+ private:
+  // With `should_spread`, a node supplies only its share and a failure domain only its limit.
+  void match_needed(std::size_t target_count, bool should_spread);
+  void match_from(const CandidateSet& candidates, std::size_t target_count, bool should_spread,
+                  bool is_revocable);
+  [[nodiscard]] bool keeps_spread(const FogEntry& entry) const;
+
+  const Settings& settings_;
+  FogPool& pool_;
+  TimePoint now_;
+  const AssignmentRequest& request_;
+  std::size_t first_reachability_;
+  std::bitset<stripe_index_count> held_indices_;
+  std::vector<std::pair<std::uint64_t, Location>> held_nodes_;
+  std::vector<Match> matches_;
+};
+
+}  // namespace fogrelay
