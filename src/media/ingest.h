@@ -6,12 +6,11 @@
 #include <string>
 
 #include "core/units.h"
+#include "media/ts/ts_packet.h"
 #include "origin/origin.h"
 
 namespace fogrelay {
 
-// The value of OriginConfig::payload_alignment for ingested streams.
-inline constexpr std::size_t ts_packet_size = 188;
 // The source that generates a match clock.
 inline constexpr std::string_view match_clock_source = "clock";
 

@@ -1,0 +1,62 @@
+#include "media/ffmpeg/ffmpeg_api.h"
+
+#include <algorithm>
+#include <cstdio>
+#include <utility>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::size_t max_log_size = 65536;
+
+std::string& get_thread_log() {
+  thread_local std::string log;
+  return log;
+}
+
+void record_log_message(void* /*context*/, int level, const char* format, va_list arguments) {
+  if (level <= AV_LOG_WARNING && get_thread_log().size() < max_log_size) {
+    std::array<char, 256> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    get_thread_log() += message.data();
+  }
+}
+
+}  // namespace
+
+const FfmpegApi& get_ffmpeg() {
+  static const FfmpegApi api = [] {
+    FfmpegApi loaded_api;
+    loaded_api.av_log_set_callback(record_log_message);
+    return loaded_api;
+  }();
+  return api;
+}
+
+void check_ffmpeg_result(int result, std::string_view operation) {
+  if (result < 0) {
+    std::array<char, AV_ERROR_MAX_STRING_SIZE> message{};
+    get_ffmpeg().av_strerror(result, message.data(), message.size());
+    throw std::runtime_error(fmt::format("{} failed: {}", operation, message.data()));
+  }
+}
+
+std::string take_ffmpeg_log() { return std::exchange(get_thread_log(), {}); }
+
+FfmpegOptions::FfmpegOptions(std::initializer_list<std::pair<const char*, std::string>> options) {
+  for (const auto& [key, value] : options) {
+    check_ffmpeg_result(get_ffmpeg().av_dict_set(&dictionary_, key, value.c_str(), 0), key);
+  }
+}
+
+FfmpegOptions::~FfmpegOptions() { get_ffmpeg().av_dict_free(&dictionary_); }
+
+void set_extradata(AVCodecParameters& parameters, ByteView extradata) {
+  get_ffmpeg().av_freep(&parameters.extradata);
+  parameters.extradata = static_cast<std::uint8_t*>(
+      get_ffmpeg().av_mallocz(extradata.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  parameters.extradata_size = static_cast<int>(extradata.size());
+  std::ranges::copy(extradata, parameters.extradata);
+}
+
+}  // namespace fogrelay
