@@ -3,6 +3,7 @@ add_executable(fogrelay ${sources})
 target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fogrelay PRIVATE
   fogrelay_admin
+  fogrelay_bench
   fogrelay_config
 
   fogrelay_core

@@ -13,6 +13,7 @@ namespace fogrelay {
 // Playback.
 
 // Measurement and planning.
+void add_bench_command(CLI::App& app, int& exit_code);
 
 // Operations.
 void add_status_command(CLI::App& app, int& exit_code);

@@ -19,6 +19,7 @@ int run_command(int argument_count, char** arguments) {
   // Playback.
 
   // Measurement and planning.
+  add_bench_command(app, exit_code);
 
   // Operations.
   add_status_command(app, exit_code);

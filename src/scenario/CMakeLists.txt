@@ -1,1 +1,1 @@
-add_fogrelay_library(scenario fogrelay_core)
+add_fogrelay_library(scenario fogrelay_config)

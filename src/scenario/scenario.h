@@ -20,6 +20,8 @@ struct UniformRange {
 enum class NatKind : std::uint8_t { open, cone, port_restricted, symmetric };
 enum class JoinShape : std::uint8_t { uniform, front_loaded };
 
+inline constexpr std::uint32_t frames_per_second = 50;
+
 struct StreamSpec {
   double bitrate_kbps = 4000;
   double peak_ratio = 1;

@@ -1,0 +1,12 @@
+add_fogrelay_library(bench
+  fogrelay_check
+  fogrelay_edge
+  fogrelay_election
+  fogrelay_fog
+  fogrelay_origin
+  fogrelay_player
+  fogrelay_runtime
+  fogrelay_scenario
+  fogrelay_scheduler
+  fogrelay_storage
+)

@@ -1,0 +1,220 @@
+#include "bench/host/node_host.h"
+
+#include <utility>
+
+#include "bench/host/origin_harness.h"
+
+namespace fogrelay::bench {
+namespace {
+
+// A role whose timeout stays in the past is called at this interval, as a real loop would.
+constexpr Duration busy_timeout_interval = 20us;
+constexpr std::size_t home_socket_buffer_size = 208 << 10;
+constexpr std::size_t server_socket_buffer_size = 4 << 20;
+
+void falsify_receipt(Receipt& receipt) {
+  for (SourceReport& source : receipt.sources) {
+    source.lost_count = std::max(source.lost_count, (source.expected_count + 1) / 2);
+    source.is_corrupt = true;
+  }
+}
+
+}  // namespace
+
+NodeHost::NodeHost(HostServices& services, NodeIndex node)
+    : services_(services),
+      recorder_(services.recorder.add_node(node)),
+      counters_(
+          services
+              .link_counters[static_cast<std::size_t>(services.plan.world.get_node(node).role)]),
+      node_(node),
+      node_role_(services.plan.world.get_node(node).role),
+      link_(services.plan.world, node, counters_) {}
+
+void NodeHost::update_process() {
+  if (!is_switched_on_ || faults_.is_down) {
+    stop_process(false);
+  } else if (!role_) {
+    start_process();
+  }
+  wake_time_ = infinite_future;
+  if (!is_responsive()) return;
+  for (const BufferedDatagram& datagram : std::exchange(socket_buffer_, {})) {
+    hand_over_datagram(now_, services_.plan.world.find_node(datagram.source).value_or(node_),
+                       datagram.source, datagram.bytes);
+  }
+  socket_buffer_size_ = 0;
+  call_role(now_, [](Node&, TimePoint) {});
+}
+
+void NodeHost::apply_action(TimePoint now, const Action& action) {
+  now_ = std::max({now_, now, services_.earliest_time});
+  switch (action.kind) {
+    case ActionKind::leave_silently:
+    case ActionKind::leave_politely:
+      stop_process(action.kind == ActionKind::leave_politely);
+      ++session_index_;
+      is_switched_on_ = false;
+      break;
+    case ActionKind::stop:
+      is_switched_on_ = false;
+      break;
+    case ActionKind::join:
+    case ActionKind::start:
+      is_switched_on_ = true;
+      break;
+    case ActionKind::begin_event:
+    case ActionKind::end_event:
+      apply_event(action);
+      break;
+  }
+  update_process();
+}
+
+void NodeHost::apply_event(const Action& action) {
+  const Scenario& scenario = services_.plan.get_scenario();
+  const Event& event = scenario.events[action.event_index];
+  if (action.kind == ActionKind::end_event) {
+    std::erase(active_events_, action.event_index);
+  } else {
+    active_events_.push_back(action.event_index);
+  }
+  faults_ = combine_events(scenario, active_events_);
+  link_.apply_faults(faults_);
+  FastRandom random(scenario.seed, RandomPurpose::fault,
+                    (std::uint64_t{action.event_index} << 32) | node_);
+  if (!faults_.tampers_with_stripes()) {
+    tamperer_.reset();
+  } else if (!tamperer_) {
+    tamperer_ = std::make_unique<StripeTamperer>(random.generate_integer());
+  }
+  if (event.kind == EventKind::leave) {
+    const PlayerGroup& group = scenario.players[services_.plan.world.get_node(node_).group];
+    stop_process(!random.generate_boolean(group.silent_leave_fraction));
+  }
+  if (node_role_ == NodeRole::origin) {
+    if (faults_.is_down) stop_process(false);
+    services_.origins->apply_fault(action, faults_);
+  }
+}
+
+void NodeHost::start_process() {
+  const Incarnation incarnation{node_, start_count_++, session_index_};
+  clock_origin_ = get_clock_origin(services_.plan, incarnation);
+  link_.open_socket(get_socket_port(services_.plan, incarnation));
+  if (node_role_ == NodeRole::player) recorder_.record_join(get_run_time());
+  role_ = create_role(incarnation);
+}
+
+void NodeHost::stop_process(bool says_goodbye) {
+  if (!role_) return;
+  if (node_role_ == NodeRole::player) recorder_.record_leave(get_run_time());
+  if (says_goodbye && is_responsive()) role_->shut_down(now_ + clock_origin_);
+  role_.reset();
+  socket_buffer_.clear();
+  socket_buffer_size_ = 0;
+}
+
+std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation) {
+  const RunPlan& plan = services_.plan;
+  const TimePoint now = now_ + clock_origin_;
+  Network& network = *this;
+  switch (node_role_) {
+    case NodeRole::origin:
+      return services_.origins->start_origin(create_origin_config(plan, incarnation), network, now);
+    case NodeRole::edge:
+      return create_edge(create_edge_config(plan, incarnation), network, now);
+    case NodeRole::scheduler:
+      return create_scheduler(create_scheduler_config(plan, incarnation), network, now);
+    case NodeRole::fog:
+      return create_fog_node(create_fog_config(plan, incarnation), network, now);
+    case NodeRole::player:
+      break;
+  }
+  PlayerConfig config = create_player_config(plan, incarnation);
+  config.edit_receipt = [this](Receipt& receipt) {
+    if (faults_.is_lying) falsify_receipt(receipt);
+  };
+  return create_player(std::move(config), network, *this, now);
+}
+
+void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
+  if (!role_) return counters_.count_packet(LinkOutcome::receiver_down);
+  if (!link_.pass_firewall(envelope)) return;
+  Address source = World::get_address(envelope.source, envelope.source_port);
+  source.transport = envelope.transport;
+  if (!faults_.is_paused) {
+    return hand_over_datagram(envelope.time, envelope.source, source, datagram);
+  }
+  const bool is_server = services_.plan.world.is_server(node_);
+  if (socket_buffer_size_ >= (is_server ? server_socket_buffer_size : home_socket_buffer_size)) {
+    return counters_.count_packet(LinkOutcome::socket_overflow);
+  }
+  socket_buffer_size_ += datagram.size() + source.get_wire_overhead();
+  socket_buffer_.push_back({source, {datagram.begin(), datagram.end()}});
+}
+
+void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Address& source,
+                                  ByteView datagram) {
+  counters_.count_packet(LinkOutcome::delivered);
+  call_role(now, [&](Node& role, TimePoint role_time) {
+    if (node_role_ == NodeRole::player && services_.plan.world.is_server(source_node)) {
+      recorder_.record_receive(get_run_time(), source_node);
+    }
+    role.handle_datagram(role_time, source, datagram);
+  });
+}
+
+void NodeHost::run_timeouts(TimePoint end) {
+  while (wake_time_ < end) {
+    call_role(wake_time_, [](Node& role, TimePoint now) { role.handle_timeout(now); });
+    if (wake_time_ == now_) wake_time_ += busy_timeout_interval;
+  }
+}
+
+void NodeHost::send(const Address& destination, ByteView header, ByteView payload) {
+  if (tamperer_) {
+    const std::optional<ByteView> result =
+        tamperer_->tamper_with_datagram(faults_, header, payload);
+    if (!result) return counters_.count_packet(LinkOutcome::tampered_drop);
+    payload = *result;
+  }
+  transmit_datagram(destination, header, payload, false);
+}
+
+void NodeHost::send_from_alternate_port(const Address& destination, ByteView datagram) {
+  transmit_datagram(destination, datagram, {}, true);
+}
+
+void NodeHost::transmit_datagram(const Address& destination, ByteView header, ByteView payload,
+                                 bool uses_alternate_port) {
+  const std::size_t size = header.size() + payload.size();
+  if (size == 0) return;
+  const std::optional<NodeIndex> remote_node = services_.plan.world.find_node(destination);
+  recorder_.record_send(get_run_time(), remote_node, header.empty() ? payload : header,
+                        size + destination.get_wire_overhead());
+  if (!remote_node) return counters_.count_packet(LinkOutcome::unroutable);
+  std::optional<Envelope> envelope =
+      link_.pass_uplink(now_, {*remote_node, destination.port}, destination.transport, size);
+  if (!envelope) return;
+  if (uses_alternate_port) envelope->source_port = alternate_port;
+  services_.carrier.carry_packet(*envelope, header, payload);
+}
+
+void NodeHost::trace_message(Direction direction, const Address& peer, ByteView plaintext) {
+  recorder_.record_message(get_run_time(), direction, peer, plaintext);
+}
+
+void NodeHost::play_chunk(const PlayedChunk& chunk) {
+  recorder_.record_play(get_run_time(), chunk);
+}
+
+void NodeHost::report_skip(SequenceNumber sequence, SkipReason reason) {
+  recorder_.record_skip(get_run_time(), sequence, reason);
+}
+
+void NodeHost::report_notice(PlayerNotice notice, std::string_view /*detail*/) {
+  recorder_.record_notice(get_run_time(), notice);
+}
+
+}  // namespace fogrelay::bench

@@ -1,0 +1,33 @@
+// Configures each role as an operator would: it learns nothing else about the scenario.
+#pragma once
+
+#include "bench/run/run_plan.h"
+#include "edge/edge.h"
+#include "fog/fog_node.h"
+#include "origin/origin.h"
+#include "player/player.h"
+#include "scheduler/scheduler.h"
+
+namespace fogrelay::bench {
+
+// One run of a node's process.
+struct Incarnation {
+  NodeIndex node = 0;
+  std::uint32_t start_index = 0;    // Earlier starts of the node.
+  std::uint32_t session_index = 0;  // Players: earlier viewers on the node.
+};
+
+// The node's clock is the harness's clock plus this value, which differs at every start.
+[[nodiscard]] Duration get_clock_origin(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] std::uint16_t get_socket_port(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] std::uint64_t get_fog_node_id(const World& world, NodeIndex node);
+// The site whose scheduler a fog node, or a player in its first session, asks first.
+[[nodiscard]] std::uint32_t predict_pool_site(const RunPlan& plan, NodeIndex node);
+
+[[nodiscard]] OriginConfig create_origin_config(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] EdgeConfig create_edge_config(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] SchedulerConfig create_scheduler_config(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] FogConfig create_fog_config(const RunPlan& plan, Incarnation incarnation);
+[[nodiscard]] PlayerConfig create_player_config(const RunPlan& plan, Incarnation incarnation);
+
+}  // namespace fogrelay::bench

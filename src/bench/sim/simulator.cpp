@@ -1,0 +1,208 @@
+#include "bench/sim/simulator.h"
+
+#include <algorithm>
+
+#include "bench/host/shard.h"
+#include "bench/run/core_count.h"
+#include "bench/sim/task_pool.h"
+#include "election/simulated_election.h"
+#include "storage/virtual_disk.h"
+
+namespace fogrelay::bench {
+namespace {
+
+constexpr NodeIndex homes_per_shard = 128;
+constexpr NodeIndex max_home_shard_count = 48;
+constexpr std::size_t max_default_thread_count = 16;
+constexpr NodeIndex max_site_shard_count = 16;
+
+class SimulatedOriginBackend final : public OriginBackend {
+ public:
+  SimulatedOriginBackend(std::uint64_t seed, SimulatedEtcd& etcd) : disk_(seed), election_(etcd) {}
+
+  Storage& open_storage() override { return disk_; }
+  Election& open_election() override { return election_; }
+  void crash_machine(DiskState disk) override {
+    disk_.crash(static_cast<fogrelay::DiskState>(disk));
+  }
+  void set_etcd_reachable(bool is_reachable) override { election_.set_reachable(is_reachable); }
+
+ private:
+  VirtualDisk disk_;
+  SimulatedElection election_;
+};
+
+// Shard 0 holds all origins, because they share the modelled etcd. The sites come next, because
+// the longest tasks of a window should start first.
+Placement place_nodes(const World& world) {
+  const NodeIndex first_home = world.get_first_node(NodeRole::fog);
+  const NodeIndex site_shard_count =
+      std::min(world.get_scenario().edges.site_count, max_site_shard_count);
+  const NodeIndex home_shard_count = std::clamp(
+      (world.get_node_count() - first_home) / homes_per_shard, NodeIndex{1}, max_home_shard_count);
+  Placement placement;
+  for (NodeIndex node = 0; node < world.get_node_count(); ++node) {
+    const NodeSpec& spec = world.get_node(node);
+    if (spec.role == NodeRole::origin) {
+      placement.place_node(node, 0);
+    } else if (node < first_home) {
+      placement.place_node(node, 1 + spec.site % site_shard_count);
+    } else {
+      placement.place_node(node, 1 + site_shard_count + (node - first_home) % home_shard_count);
+    }
+  }
+  return placement;
+}
+
+std::size_t choose_thread_count(const RunPlan& plan, std::size_t shard_count) {
+  if (plan.options.thread_count != 0)
+    return std::min<std::size_t>(plan.options.thread_count, shard_count);
+  return std::clamp<std::size_t>(plan.world.get_node_count() / homes_per_shard, 1,
+                                 std::min(get_core_count(), max_default_thread_count));
+}
+
+// Packets that one thread has sent in one window, by destination shard.
+struct alignas(64) Mailbox {
+  std::vector<Packet> packets;
+};
+
+// Carries one shard's packets. A fog node sends one stripe to many players, so packets with equal
+// payloads share one copy.
+class MemoryCarrier final : public PacketCarrier {
+ public:
+  explicit MemoryCarrier(const Placement& placement) : placement_(placement) {}
+
+  void begin_window(TimePoint start, std::span<Mailbox> mailboxes) {
+    arena_.recycle_blocks(start);
+    mailboxes_ = mailboxes;
+  }
+
+  void carry_packet(const Envelope& envelope, ByteView header, ByteView payload) override {
+    Packet& packet =
+        mailboxes_[placement_.shard_indices[envelope.destination]].packets.emplace_back();
+    packet.envelope = envelope;
+    packet.order = packet_count_++;
+    if (header.size() > Packet::max_prefix_size || payload.size() < min_shared_size) {
+      packet.body = arena_.store_bytes(envelope.time, header, payload).data;
+      packet.body_size = static_cast<std::uint16_t>(header.size() + payload.size());
+      return;
+    }
+    std::ranges::copy(header, packet.prefix.begin());
+    packet.prefix_size = static_cast<std::uint8_t>(header.size());
+    packet.body = share_payload(envelope.time, payload);
+    packet.body_size = static_cast<std::uint16_t>(payload.size());
+  }
+
+ private:
+  static constexpr std::size_t min_shared_size = 256;
+  struct SharedPayload {
+    PacketArena::Allocation allocation;
+    std::uint64_t generation = 0;
+    std::size_t size = 0;
+  };
+
+  const std::uint8_t* share_payload(TimePoint packet_time, ByteView payload) {
+    const auto hash = mix_bits(read_big_endian<std::uint64_t>(&payload[payload.size() / 2]));
+    SharedPayload& entry = shared_payloads_[hash % shared_payloads_.size()];
+    if (entry.size == payload.size() && entry.generation == entry.allocation.block->generation &&
+        std::equal(payload.begin(), payload.end(), entry.allocation.data)) {
+      entry.allocation.block->keep_until(packet_time);
+    } else {
+      entry.allocation = arena_.store_bytes(packet_time, payload);
+      entry.generation = entry.allocation.block->generation;
+      entry.size = payload.size();
+    }
+    return entry.allocation.data;
+  }
+
+  const Placement& placement_;
+  std::span<Mailbox> mailboxes_;
+  PacketArena arena_;
+  std::array<SharedPayload, 512> shared_payloads_{};
+  std::uint32_t packet_count_ = 0;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(const RunPlan& plan)
+      : plan_(plan),
+        placement_(place_nodes(plan.world)),
+        shard_count_(placement_.shard_nodes.size()),
+        thread_count_(choose_thread_count(plan, shard_count_)),
+        window_(plan.world.get_min_path_delay()),
+        progress_(shard_count_),
+        mailboxes_(2 * thread_count_ * shard_count_) {
+    for (ShardIndex index = 0; index < shard_count_; ++index) {
+      ShardSetup setup{index, window_, carriers_.emplace_back(placement_), progress_[index],
+                       *origin_ledger_};
+      if (index == 0) setup.origin_backends = create_origin_backends();
+      shards_.emplace_back(plan, placement_, std::move(setup));
+    }
+  }
+
+  std::vector<ShardResult> run_windows() {
+    TaskPool pool(thread_count_, shard_count_);
+    TimePoint progress_time = plan_.to_harness_time(0s);
+    for (; window_start_ < plan_.get_end_time(); window_start_ += window_, ++window_index_) {
+      pool.run_tasks([this](std::size_t thread, std::size_t shard) { run_shard(thread, shard); });
+      if (window_start_ >= progress_time) {
+        print_progress(plan_, progress_time, progress_);
+        progress_time += 1s;
+      }
+    }
+    std::vector<ShardResult> results(shard_count_);
+    pool.run_tasks(
+        [&](std::size_t, std::size_t shard) { results[shard] = shards_[shard].finish_run(); });
+    return results;
+  }
+
+ private:
+  OriginHarness::Backends create_origin_backends() {
+    OriginHarness::Backends backends;
+    for (const NodeIndex node : plan_.world.get_nodes(NodeRole::origin)) {
+      backends[node] = std::make_unique<SimulatedOriginBackend>(
+          derive_seed(plan_.get_scenario().seed, RandomPurpose::disk, node), etcd_);
+    }
+    return backends;
+  }
+
+  // Even and odd windows write to separate mailboxes.
+  std::span<Mailbox> get_mailboxes(std::size_t window_index, std::size_t thread) {
+    return std::span{mailboxes_}.subspan((window_index % 2 * thread_count_ + thread) * shard_count_,
+                                         shard_count_);
+  }
+
+  void run_shard(std::size_t thread, std::size_t index) {
+    Shard& shard = shards_[index];
+    for (std::size_t sender = 0; sender < thread_count_; ++sender) {
+      std::vector<Packet>& packets = get_mailboxes(window_index_ + 1, sender)[index].packets;
+      if (packets.empty()) continue;
+      for (const Packet& packet : packets) shard.add_packet(packet);
+      packets.clear();
+    }
+    carriers_[index].begin_window(window_start_, get_mailboxes(window_index_, thread));
+    shard.advance_to(std::min(window_start_ + window_, plan_.get_end_time()));
+  }
+
+  const RunPlan& plan_;
+  Placement placement_;
+  std::size_t shard_count_;
+  std::size_t thread_count_;
+  Duration window_;
+  TimePoint window_start_;
+  std::size_t window_index_ = 0;
+  SimulatedEtcd etcd_;
+  std::unique_ptr<OriginLedger> origin_ledger_ = std::make_unique<OriginLedger>();
+  std::vector<ShardProgress> progress_;
+  std::vector<Mailbox> mailboxes_;
+  std::deque<MemoryCarrier> carriers_;
+  std::deque<Shard> shards_;
+};
+
+}  // namespace
+
+std::vector<ShardResult> run_simulation(const RunPlan& plan) {
+  return Simulation(plan).run_windows();
+}
+
+}  // namespace fogrelay::bench

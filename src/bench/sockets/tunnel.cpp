@@ -1,0 +1,63 @@
+#include "bench/sockets/tunnel.h"
+
+namespace fogrelay::bench {
+namespace {
+
+constexpr std::size_t max_udp_payload_size = 1 << 16;
+
+}  // namespace
+
+void Tunnel::carry_packet(const Envelope& envelope, ByteView header, ByteView payload) {
+  const Deployment& deployment = host_.deployment;
+  const ShardIndex destination = deployment.placement.shard_indices[envelope.destination];
+  const std::size_t size = header.size() + payload.size();
+  if (is_counted(envelope.time)) ++sent_count_;
+  sent_size_ += size;
+  if (deployment.shard_hosts[destination] != deployment.options.host_index)
+    cross_host_size_ += size;
+  const auto tunnel_header = encode_tunnel_header(envelope, size);
+  header_.assign(tunnel_header.begin(), tunnel_header.end());
+  header_.insert(header_.end(), header.begin(), header.end());
+  send_record(destination, header_, payload);
+}
+
+MutableByteView Tunnel::get_receive_buffer(const Shard& shard) {
+  if (receive_block_ == nullptr ||
+      receive_block_->used_size + max_udp_payload_size > PacketArena::Block::capacity) {
+    arena_.recycle_blocks(shard.get_time());
+    receive_block_ = &arena_.reserve_space(max_udp_payload_size);
+  }
+  return MutableByteView{receive_block_->bytes}.subspan(receive_block_->used_size,
+                                                        max_udp_payload_size);
+}
+
+void Tunnel::accept_bundle(Shard& shard, std::size_t size) {
+  const std::vector<ShardIndex>& shard_indices = host_.deployment.placement.shard_indices;
+  const TimePoint now = shard.get_time();
+  ByteView bundle = ByteView{receive_block_->bytes}.subspan(receive_block_->used_size, size);
+  receive_block_->used_size += size;
+  while (std::optional<Packet> packet = take_tunnel_record(bundle, now)) {
+    Envelope& envelope = packet->envelope;
+    if (std::max(envelope.source, envelope.destination) >= shard_indices.size() ||
+        shard_indices[envelope.destination] != index_) {
+      return;
+    }
+    if (is_counted(envelope.time)) ++received_count_;
+    if (envelope.time < now) {
+      shard.get_recorder().record_lateness(now - envelope.time);
+      envelope.time = now;
+    }
+    packet->order = next_order_++;
+    receive_block_->keep_until(envelope.time);
+    shard.add_packet(*packet);
+  }
+}
+
+void Tunnel::add_counters(Totals& counters) const {
+  counters["socket_packets_sent"] = static_cast<double>(sent_count_);
+  counters["socket_packets_received"] = static_cast<double>(received_count_);
+  counters["socket_bytes_sent"] = static_cast<double>(sent_size_);
+  counters["socket_bytes_sent_across_hosts"] = static_cast<double>(cross_host_size_);
+}
+
+}  // namespace fogrelay::bench

@@ -1,0 +1,13 @@
+#include "config/config_table.h"
+#include "core/bytes.h"
+#include "scenario/scenario_reader.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  try {
+    static_cast<void>(
+        fogrelay::bench::parse_scenario(fogrelay::to_string_view({data, size}), "fuzz.toml"));
+  } catch (const fogrelay::ConfigError&) {
+    return 0;
+  }
+  return 0;
+}
