@@ -108,7 +108,7 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
   write_big_endian(&chunk[offsets::preamble_size], static_cast<std::uint16_t>(preamble.size()));
 
   std::uint8_t* body = &chunk[chunk_header_size];
-  std::ranges::copy(payload, std::ranges::copy(preamble, body).out);
+  copy_bytes(payload, copy_bytes(preamble, body));
   apply_keystream(content_key, header.sequence, {body, body_size}, body);
 
   const std::size_t signed_size = chunk.size() - chunk_signature_size;

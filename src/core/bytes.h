@@ -1,6 +1,7 @@
 // Byte buffers and big-endian integers.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -20,6 +21,12 @@ inline ByteView to_byte_view(std::string_view text) {
 }
 inline std::string_view to_string_view(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// Returns the end of the copy. Use it for payloads: g++ 12 compiles std::ranges::copy of a ByteView
+// to a loop over single bytes, and std::copy to memmove.
+inline std::uint8_t* copy_bytes(ByteView source, std::uint8_t* destination) {
+  return std::copy(source.begin(), source.end(), destination);
 }
 
 // `source` must hold sizeof(Integer) bytes.

@@ -62,7 +62,7 @@ void append_log_record(Bytes& segment, Duration wall_time, ByteView sealed_chunk
   record[version_offset] = record_version;
   write_big_endian(&record[size_offset], static_cast<std::uint32_t>(sealed_chunk.size()));
   write_big_endian(&record[wall_time_offset], std::max(wall_time, 0us).count());
-  std::ranges::copy(sealed_chunk, &record[chunk_offset]);
+  copy_bytes(sealed_chunk, &record[chunk_offset]);
   write_big_endian(record.last(checksum_size).data(),
                    compute_checksum(record.first(record.size() - checksum_size)));
 }

@@ -201,8 +201,7 @@ void OriginClient::handle_stripe(TimePoint now, std::size_t link_index, const St
       download.sealed_chunk.size() != stripe.data.size() * data_stripe_count) {
     return;
   }
-  std::ranges::copy(stripe.data,
-                    &download.sealed_chunk[stripe.data.size() * stripe.header.stripe_index]);
+  copy_bytes(stripe.data, &download.sealed_chunk[stripe.data.size() * stripe.header.stripe_index]);
   download.received_mask |= stripe_bit;
   download.link_index = link_index;
   download.attempt_count = 0;

@@ -90,7 +90,7 @@ class UdpSender::Queue {
       descriptor_ = socket.get_descriptor();
     }
     std::uint8_t* data = &bytes_[used_size_];
-    std::ranges::copy(payload, std::ranges::copy(header, data).out);
+    copy_bytes(payload, copy_bytes(header, data));
     used_size_ += size;
     const auto segment_index = static_cast<std::uint16_t>(segments_.size());
     segments_.push_back({.data = data, .size = static_cast<std::uint16_t>(size)});

@@ -18,7 +18,7 @@ PacketArena::Allocation PacketArena::store_bytes(TimePoint packet_time, ByteView
   const std::size_t size = first.size() + second.size();
   Block& block = reserve_space(size);
   std::uint8_t* data = block.bytes.data() + block.used_size;
-  std::ranges::copy(second, std::ranges::copy(first, data).out);
+  copy_bytes(second, copy_bytes(first, data));
   block.used_size += size;
   block.keep_until(packet_time);
   return {data, &block};
