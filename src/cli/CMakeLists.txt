@@ -9,5 +9,6 @@ target_link_libraries(fogrelay PRIVATE
   fogrelay_core
 
   fogrelay_origin
+  fogrelay_playback
   fogrelay_runtime
 )

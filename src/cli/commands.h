@@ -11,6 +11,7 @@ namespace fogrelay {
 // Roles and the local cluster.
 
 // Playback.
+void add_play_command(CLI::App& app, int& exit_code);
 
 // Measurement and planning.
 void add_bench_command(CLI::App& app, int& exit_code);

@@ -17,6 +17,7 @@ int run_command(int argument_count, char** arguments) {
   // Roles and the local cluster.
 
   // Playback.
+  add_play_command(app, exit_code);
 
   // Measurement and planning.
   add_bench_command(app, exit_code);

@@ -23,8 +23,9 @@ std::string to_lower_case(std::string_view text) {
   return result;
 }
 
-// Also accepts the forms of FFmpeg and VLC: "@HOST:PORT", and ":PORT" for all interfaces.
-std::optional<Address> parse_authority(std::string_view authority) {
+}  // namespace
+
+std::optional<Address> parse_listen_address(std::string_view authority) {
   std::string text = to_lower_case(authority.substr(authority.starts_with('@') ? 1 : 0));
   if (text.starts_with("localhost:")) {
     text.replace(0, text.find(':'), "127.0.0.1");
@@ -33,8 +34,6 @@ std::optional<Address> parse_authority(std::string_view authority) {
   }
   return parse_address(text);
 }
-
-}  // namespace
 
 std::optional<SourceUrl> parse_source_url(std::string_view source) {
   const std::size_t scheme_size = source.find("://");
@@ -55,7 +54,7 @@ std::optional<SourceUrl> parse_source_url(std::string_view source) {
   if (!protocols.contains(scheme)) {
     throw create_error("the scheme must be udp, srt or rtmp");
   }
-  const auto address = parse_authority(authority);
+  const auto address = parse_listen_address(authority);
   if (!address || address->port == 0) {
     throw create_error("expected an IP address and a port from 1 to 65535, such as 127.0.0.1:9000");
   }

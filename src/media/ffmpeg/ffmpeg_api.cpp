@@ -43,7 +43,7 @@ void check_ffmpeg_result(int result, std::string_view operation) {
 
 std::string take_ffmpeg_log() { return std::exchange(get_thread_log(), {}); }
 
-FfmpegOptions::FfmpegOptions(std::initializer_list<std::pair<const char*, std::string>> options) {
+FfmpegOptions::FfmpegOptions(List options) {
   for (const auto& [key, value] : options) {
     check_ffmpeg_result(get_ffmpeg().av_dict_set(&dictionary_, key, value.c_str(), 0), key);
   }

@@ -29,6 +29,7 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_freep);
   FOGRELAY_IMPORT(av_log_set_callback);
   FOGRELAY_IMPORT(av_mallocz);
+  FOGRELAY_IMPORT(av_new_packet);
   FOGRELAY_IMPORT(av_packet_alloc);
   FOGRELAY_IMPORT(av_packet_free);
   FOGRELAY_IMPORT(av_packet_get_side_data);
@@ -87,7 +88,9 @@ using PacketPointer = FfmpegPointer<AVPacket, &FfmpegApi::av_packet_free>;
 
 class FfmpegOptions {
  public:
-  FfmpegOptions(std::initializer_list<std::pair<const char*, std::string>> options);
+  using List = std::initializer_list<std::pair<const char*, std::string>>;
+
+  FfmpegOptions(List options);
   ~FfmpegOptions();
   FfmpegOptions(const FfmpegOptions&) = delete;
   FfmpegOptions& operator=(const FfmpegOptions&) = delete;

@@ -64,13 +64,12 @@ Bytes Muxer::take_output() {
 
 std::unique_ptr<Muxer> create_ts_muxer(const std::vector<const AVCodecParameters*>& streams,
                                        int table_version) {
-  // NOLINTNEXTLINE(modernize-make-unique): the options cannot be moved.
-  return std::unique_ptr<Muxer>(
-      new Muxer("mpegts", streams,
-                {{"pes_payload_size", "0"},
-                 {"max_delay", "0"},
-                 {"omit_video_pes_length", "0"},
-                 {"tables_version", std::to_string(table_version % 32)}}));
+  return std::make_unique<Muxer>(
+      "mpegts", streams,
+      FfmpegOptions::List{{"pes_payload_size", "0"},
+                          {"max_delay", "0"},
+                          {"omit_video_pes_length", "0"},
+                          {"tables_version", std::to_string(table_version % 32)}});
 }
 
 }  // namespace fogrelay

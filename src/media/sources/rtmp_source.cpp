@@ -2,9 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <utility>
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "media/ffmpeg/muxer.h"
 #include "media/sources/source.h"

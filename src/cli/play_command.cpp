@@ -1,0 +1,105 @@
+// `fogrelay play`: receives the stream and writes or serves it.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+
+#include "cli/commands.h"
+#include "media/source_url.h"
+#include "playback/play_output.h"
+#include "playback/player_session.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration output_poll_interval = 100ms;
+constexpr std::string_view default_listen_address = "127.0.0.1:8080";
+
+std::atomic<bool> is_stop_signalled = false;
+
+struct PlayArguments {
+  std::string config_path;
+  std::string output_path;
+  std::string listen_address;
+  std::string events_path;
+};
+
+bool is_same_file(const std::string& first_path, const std::string& second_path) {
+  return !first_path.empty() && !second_path.empty() && first_path != "/dev/null" &&
+         std::filesystem::weakly_canonical(std::filesystem::absolute(first_path)) ==
+             std::filesystem::weakly_canonical(std::filesystem::absolute(second_path));
+}
+
+PlayOutputOptions get_output_options(const PlayArguments& arguments) {
+  if (is_same_file(arguments.output_path, arguments.events_path) ||
+      is_same_file(arguments.output_path, arguments.config_path) ||
+      is_same_file(arguments.events_path, arguments.config_path)) {
+    throw std::runtime_error("--config, --output and --events must name different files");
+  }
+  if (arguments.output_path == "-" && isatty(STDOUT_FILENO) != 0) {
+    throw std::runtime_error("--output - would write video to the terminal; pipe it to a player");
+  }
+  PlayOutputOptions options{.stream_path = arguments.output_path,
+                            .events_path = arguments.events_path};
+  std::string listen_text = arguments.listen_address;
+  if (listen_text.empty() && options.stream_path.empty() && options.events_path.empty()) {
+    listen_text = default_listen_address;
+  }
+  if (!listen_text.empty()) {
+    options.listen_address = parse_listen_address(listen_text);
+    if (!options.listen_address) {
+      throw std::runtime_error(
+          fmt::format("--listen {} is invalid: expected an IP address and a port, such as {}",
+                      listen_text, default_listen_address));
+    }
+  }
+  return options;
+}
+
+void run_play(const PlayArguments& arguments) {
+  PlayerFile file = read_player_config(ConfigTable::read_file(arguments.config_path));
+  PlayOutput output(get_output_options(arguments));
+  PlayerSession session(std::move(file), output);
+  EventLoop& loop = session.get_loop();
+  loop.add_periodic_task(output_poll_interval, [&](TimePoint now) {
+    if (is_stop_signalled) {
+      output.request_end(now);
+    }
+    if (!output.poll_outputs(now)) {
+      loop.request_stop();
+    }
+  });
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    std::signal(signal_number, [](int) { is_stop_signalled = true; });
+  }
+  session.run_player();
+  output.finish_output();
+}
+
+}  // namespace
+
+void add_play_command(CLI::App& app, int& /*exit_code*/) {
+  auto arguments = std::make_shared<PlayArguments>();
+  CLI::App* command = app.add_subcommand("play", "Receive the stream, and write or serve it");
+  command->add_option("--config", arguments->config_path, "Player configuration (TOML)")
+      ->required()
+      ->type_name("FILE");
+  command
+      ->add_option("--output", arguments->output_path,
+                   "Write MPEG-TS to this file, or with - to standard output")
+      ->type_name("FILE");
+  command
+      ->add_option("--listen", arguments->listen_address,
+                   fmt::format("Serve a page at /, MPEG-TS at /stream.ts and Low-Latency HLS at "
+                               "/stream.m3u8. Without any output option: {}",
+                               default_listen_address))
+      ->type_name("HOST:PORT");
+  command
+      ->add_option("--events", arguments->events_path,
+                   "Write each played and skipped chunk to this file as JSON Lines")
+      ->type_name("FILE");
+  command->callback([arguments] { run_play(*arguments); });
+}
+
+}  // namespace fogrelay

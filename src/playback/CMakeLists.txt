@@ -1,0 +1,1 @@
+add_fogrelay_library(playback fogrelay_config fogrelay_http fogrelay_media fogrelay_player)

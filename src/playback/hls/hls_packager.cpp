@@ -1,0 +1,171 @@
+#include "playback/hls/hls_packager.h"
+
+#include <spdlog/spdlog.h>
+
+namespace fogrelay {
+namespace {
+
+// A keyframe ends a segment of at least this length.
+constexpr std::int64_t min_segment_ticks = ticks_per_second * 45 / 100;
+// Without a keyframe, a segment ends before its rounded duration exceeds the target duration.
+constexpr std::int64_t max_segment_ticks =
+    hls_target_duration_seconds * ticks_per_second + ticks_per_second * 49 / 100;
+// Audio is queued until a part covers it. Audio further ahead belongs to another timeline.
+constexpr std::int64_t max_audio_lead_ticks = 3 * ticks_per_second;
+constexpr std::size_t max_audio_frame_count = 512;
+
+Duration ticks_to_duration(std::int64_t ticks) {
+  return Duration{ticks * 1'000'000 / ticks_per_second};
+}
+
+}  // namespace
+
+void HlsPackager::add_packets(Duration wall_time, ByteView packets) {
+  wall_time_ = wall_time;
+  try {
+    demuxer_.demux_packets(packets);
+  } catch (const std::runtime_error& error) {
+    if (last_error_ != error.what()) {
+      last_error_ = error.what();
+      spdlog::error("HLS packaging restarts at the next keyframe: {}", last_error_);
+    }
+    handle_gap();
+  }
+}
+
+void HlsPackager::handle_gap() {
+  period_.reset();  // With the frames of the incomplete part, of which the last may be truncated.
+  playlist_.end_segment();
+  demuxer_ = TsDemuxer(*this);
+  audio_frames_.clear();
+}
+
+std::string HlsPackager::explain_missing_output() const {
+  const Program& program = demuxer_.get_program();
+  if (program.get_primary_stream() &&
+      (!program.video || program.video->codec == Codec::other_video)) {
+    return "HLS needs H.264 or HEVC video";
+  }
+  return last_error_.empty() ? "no new video has arrived" : last_error_;
+}
+
+void HlsPackager::handle_video_frame(Codec codec, std::int64_t pts, std::int64_t dts,
+                                     ByteView bytes) {
+  const AccessUnitStart start = parse_access_unit_start(codec, bytes);
+  if (parameter_sets_.get_codec() != codec) {
+    parameter_sets_ = ParameterSetStore(codec);
+  }
+  parameter_sets_.add_parameter_sets(start.parameter_sets);
+  if (!start.has_slice) {
+    return;
+  }
+  VideoFrame frame{.bytes = Bytes(bytes.begin(), bytes.end()),
+                   .composition_offset = subtract_timestamps(pts, dts),
+                   .is_keyframe = start.is_keyframe};
+  std::optional<TrackConfig> config;
+  if (frame.is_keyframe && parameter_sets_.is_complete()) {
+    const auto& audio = demuxer_.get_program().audio;
+    config = {.video_codec = codec,
+              .parameter_sets = parameter_sets_.to_annex_b(),
+              .audio = audio && audio->codec == Codec::aac ? audio_config_ : std::nullopt};
+  }
+  if (period_) {
+    const std::int64_t duration = subtract_timestamps(dts, period_->last_stream_dts);
+    if (duration <= 0 || duration > hls_part_target_ticks) {
+      end_period();
+    } else {
+      continue_period(*period_, frame, dts);
+      if (config && *config != period_->config) {
+        end_period();
+      }
+    }
+  }
+  if (!period_ && config) {
+    start_period(std::move(*config), std::move(frame), dts);
+  }
+}
+
+void HlsPackager::handle_audio_frame(const AacConfig& config, std::int64_t pts, ByteView bytes) {
+  if (audio_config_ != config) {
+    audio_config_ = config;
+    audio_frames_.clear();
+  }
+  if (audio_frames_.size() == max_audio_frame_count) {
+    audio_frames_.pop_front();
+  }
+  audio_frames_.push_back({pts, Bytes(bytes.begin(), bytes.end())});
+  // The first keyframe usually precedes the first audio frame. Starting again at the next keyframe
+  // spares clients a change of tracks, which many cannot follow.
+  if (period_ && !period_->config.audio && playlist_.get_part_count() == 0) {
+    period_.reset();
+  }
+}
+
+void HlsPackager::start_period(TrackConfig config, VideoFrame keyframe, std::int64_t stream_dts) {
+  period_ = std::make_unique<Period>(std::move(config), keyframe.bytes);
+  playlist_.start_period(period_->fragmenter.take_output());
+  keyframe.dts = period_->start_time = period_->segment_start_time = period_->part_start_time =
+      end_time_;
+  period_->start_wall_time = std::max(wall_time_, end_wall_time_);
+  period_->last_frame = std::move(keyframe);
+  period_->last_stream_dts = stream_dts;
+}
+
+void HlsPackager::continue_period(Period& period, VideoFrame frame, std::int64_t stream_dts) {
+  const std::int64_t duration = subtract_timestamps(stream_dts, period.last_stream_dts);
+  frame.dts = period.last_frame.dts + duration;
+  if (frame.dts - period.part_start_time > hls_part_target_ticks) {  // The frame rate fell.
+    end_part(period);
+  }
+  period.fragmenter.write_video_frame(period.last_frame, duration);
+  period.last_frame = std::move(frame);
+  period.last_stream_dts = stream_dts;
+
+  const std::int64_t time = period.last_frame.dts;
+  const bool is_keyframe_boundary =
+      period.last_frame.is_keyframe && time - period.segment_start_time >= min_segment_ticks;
+  if (is_keyframe_boundary || time + duration - period.part_start_time > hls_part_target_ticks) {
+    end_part(period);
+  }
+  if (is_keyframe_boundary) {
+    playlist_.end_segment();
+    period.segment_start_time = time;
+  }
+}
+
+// Ends the part before period.last_frame.
+void HlsPackager::end_part(Period& period) {
+  const std::int64_t time = period.last_frame.dts;
+  if (time == period.part_start_time) {
+    return;
+  }
+  for (; !audio_frames_.empty(); audio_frames_.pop_front()) {
+    const AudioFrame& frame = audio_frames_.front();
+    const std::int64_t lead = subtract_timestamps(frame.stream_pts, period.last_stream_dts);
+    if (lead >= period.last_frame.composition_offset && lead <= max_audio_lead_ticks) {
+      break;
+    }
+    if (period.config.audio == audio_config_ && lead <= max_audio_lead_ticks &&
+        time + lead >= period.start_time) {
+      period.fragmenter.write_audio_frame(frame.bytes, time + lead);
+    }
+  }
+  playlist_.add_part(
+      period.fragmenter.take_output(), time - period.part_start_time, period.is_part_independent,
+      period.start_wall_time + ticks_to_duration(period.part_start_time - period.start_time));
+  end_time_ = period.part_start_time = time;
+  end_wall_time_ = period.start_wall_time + ticks_to_duration(time - period.start_time);
+  period.is_part_independent = period.last_frame.is_keyframe;
+  if (time + hls_part_target_ticks - period.segment_start_time > max_segment_ticks) {
+    playlist_.end_segment();
+    period.segment_start_time = time;
+  }
+}
+
+void HlsPackager::end_period() {
+  end_part(*period_);
+  playlist_.end_segment();
+  period_.reset();
+}
+
+}  // namespace fogrelay

@@ -1,0 +1,141 @@
+#include "playback/hls/hls_playlist.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+constexpr std::int64_t target_ticks = hls_target_duration_seconds * ticks_per_second;
+// Each limit applies to the distance from a segment's end to the playlist's end.
+constexpr std::int64_t max_part_list_age = 3 * target_ticks;
+constexpr std::int64_t max_segment_list_age = 4 * target_ticks;
+// A removed segment must stay available for its own duration plus that of the playlist.
+constexpr std::int64_t max_segment_age = 2 * max_segment_list_age + 3 * target_ticks;
+
+double ticks_to_seconds(std::int64_t ticks) {
+  return static_cast<double>(ticks) / ticks_per_second;
+}
+
+}  // namespace
+
+void HlsPlaylist::start_period(Bytes initialization) {
+  end_segment();
+  next_initialization_ = std::make_shared<const Bytes>(std::move(initialization));
+}
+
+void HlsPlaylist::add_part(Bytes bytes, std::int64_t duration_ticks, bool is_independent,
+                           Duration start_wall_time) {
+  if (!is_segment_open_) {
+    Segment segment{.index = complete_segment_count_,
+                    .period_index = 0,
+                    .initialization = next_initialization_,
+                    .start_time = end_time_,
+                    .wall_time = start_wall_time};
+    if (!segments_.empty()) {
+      const Segment& previous = segments_.back();
+      const bool is_same_period = previous.initialization == segment.initialization;
+      segment.period_index = previous.period_index + (is_same_period ? 0 : 1);
+    }
+    segments_.push_back(std::move(segment));
+    is_segment_open_ = true;
+  }
+  end_time_ += duration_ticks;
+  segments_.back().end_time = end_time_;
+  segments_.back().parts.push_back({.index = part_count_++,
+                                    .bytes = std::make_shared<const Bytes>(std::move(bytes)),
+                                    .duration = duration_ticks,
+                                    .is_independent = is_independent});
+  while (end_time_ - segments_.front().end_time > max_segment_age) {
+    segments_.pop_front();
+  }
+}
+
+void HlsPlaylist::end_segment() {
+  complete_segment_count_ += is_segment_open_ ? 1 : 0;
+  is_segment_open_ = false;
+}
+
+std::string HlsPlaylist::format_playlist() const {
+  const auto first = std::ranges::find_if(segments_, [this](const Segment& segment) {
+    return end_time_ - segment.end_time <= max_segment_list_age;
+  });
+  std::string text = fmt::format(
+      "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n"
+      "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
+      "#EXT-X-PART-INF:PART-TARGET={:.3f}\n",
+      hls_target_duration_seconds, ticks_to_seconds(3 * hls_part_target_ticks),
+      ticks_to_seconds(hls_part_target_ticks));
+  for (auto segment = first; segment != segments_.end(); ++segment) {
+    const bool starts_period =
+        segment == first || segment->period_index != std::prev(segment)->period_index;
+    if (segment == first) {
+      text += fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
+                          segment->index, segment->period_index);
+    } else if (starts_period) {
+      text += "#EXT-X-DISCONTINUITY\n";
+    }
+    if (starts_period) {
+      text += fmt::format("#EXT-X-MAP:URI=\"hls/init/{}.mp4\"\n", segment->period_index);
+    }
+    format_segment(text, *segment);
+  }
+  return text + fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"hls/part/{}.m4s\"\n", part_count_);
+}
+
+void HlsPlaylist::format_segment(std::string& text, const Segment& segment) const {
+  text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
+                      fmt::gmtime(static_cast<std::time_t>(segment.wall_time / 1s)),
+                      segment.wall_time / 1ms % 1000);
+  if (end_time_ - segment.end_time <= max_part_list_age) {
+    for (const Part& part : segment.parts) {
+      text += fmt::format("#EXT-X-PART:DURATION={:.5f},URI=\"hls/part/{}.m4s\"{}\n",
+                          ticks_to_seconds(part.duration), part.index,
+                          part.is_independent ? ",INDEPENDENT=YES" : "");
+    }
+  }
+  if (segment.index < complete_segment_count_) {
+    text += fmt::format("#EXTINF:{:.5f},\nhls/segment/{}.m4s\n",
+                        ticks_to_seconds(segment.end_time - segment.start_time), segment.index);
+  }
+}
+
+bool HlsPlaylist::has_reached(std::uint64_t segment_index,
+                              std::optional<std::uint64_t> part_offset) const {
+  if (!part_offset || segments_.empty() || segment_index > segments_.back().index) {
+    return segment_index < complete_segment_count_;
+  }
+  // An offset past the end of a complete segment means the first part of the next one.
+  return segment_index < segments_.back().index || *part_offset < segments_.back().parts.size();
+}
+
+SharedBytes HlsPlaylist::find_initialization(std::uint64_t period_index) const {
+  const auto segment = std::ranges::find(segments_, period_index, &Segment::period_index);
+  return segment == segments_.end() ? nullptr : segment->initialization;
+}
+
+SharedBytes HlsPlaylist::find_segment(std::uint64_t segment_index) const {
+  const auto segment = std::ranges::find(segments_, segment_index, &Segment::index);
+  if (segment == segments_.end() || segment_index >= complete_segment_count_) {
+    return nullptr;
+  }
+  auto bytes = std::make_shared<Bytes>();
+  for (const Part& part : segment->parts) {
+    append_bytes(*bytes, *part.bytes);
+  }
+  return bytes;
+}
+
+SharedBytes HlsPlaylist::find_part(std::uint64_t part_index) const {
+  for (const Segment& segment : segments_) {
+    if (const auto part = std::ranges::find(segment.parts, part_index, &Part::index);
+        part != segment.parts.end()) {
+      return part->bytes;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace fogrelay

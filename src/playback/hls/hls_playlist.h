@@ -1,0 +1,69 @@
+// The segments and parts of a Low-Latency HLS media playlist (RFC 8216, second edition).
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "http/output_queue.h"
+#include "media/ts/ts_packet.h"
+
+namespace fogrelay {
+
+inline constexpr std::int64_t hls_target_duration_seconds = 2;
+// 334 ms: whole frames at all common rates fill the required 85% of it.
+inline constexpr std::int64_t hls_part_target_ticks = ticks_per_second * 334 / 1000;
+
+// The resources are hls/init/<index>.mp4, hls/segment/<index>.m4s and hls/part/<index>.m4s. Part
+// indices count across segments, so the preload hint is right wherever a segment ends.
+class HlsPlaylist {
+ public:
+  // Ends the current segment. The next one starts a discontinuity and uses `initialization`.
+  void start_period(Bytes initialization);
+  // `start_wall_time` is the time since the Unix epoch. The first part after end_segment() or
+  // start_period() starts a segment.
+  void add_part(Bytes bytes, std::int64_t duration_ticks, bool is_independent,
+                Duration start_wall_time);
+  void end_segment();
+
+  [[nodiscard]] std::string format_playlist() const;
+  // The index of the incomplete segment, or of the next one.
+  [[nodiscard]] std::uint64_t get_complete_segment_count() const { return complete_segment_count_; }
+  [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }
+  // True if the playlist has reached that part of the segment, or without one, the segment's end.
+  [[nodiscard]] bool has_reached(std::uint64_t segment_index,
+                                 std::optional<std::uint64_t> part_offset) const;
+
+  // Each returns null if the resource does not exist yet, or no longer exists.
+  [[nodiscard]] SharedBytes find_initialization(std::uint64_t period_index) const;
+  [[nodiscard]] SharedBytes find_segment(std::uint64_t segment_index) const;
+  [[nodiscard]] SharedBytes find_part(std::uint64_t part_index) const;
+
+ private:
+  struct Part {
+    std::uint64_t index;
+    SharedBytes bytes;
+    std::int64_t duration;
+    bool is_independent;
+  };
+  struct Segment {
+    std::uint64_t index;
+    std::uint64_t period_index;
+    SharedBytes initialization;
+    std::int64_t start_time;  // The duration of all earlier segments, in ticks.
+    std::int64_t end_time;
+    Duration wall_time;
+    std::vector<Part> parts;
+  };
+
+  void format_segment(std::string& text, const Segment& segment) const;
+
+  std::deque<Segment> segments_;
+  SharedBytes next_initialization_;
+  std::uint64_t complete_segment_count_ = 0;
+  std::uint64_t part_count_ = 0;
+  std::int64_t end_time_ = 0;
+  bool is_segment_open_ = false;
+};
+
+}  // namespace fogrelay

@@ -1,0 +1,43 @@
+// What a viewer is told about each PlayerNotice.
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "player/player.h"
+
+namespace fogrelay {
+
+inline std::string_view get_notice_sentence(PlayerNotice notice) {
+  switch (notice) {
+    case PlayerNotice::waiting:
+      return "The service is full. Waiting for admission.";
+    case PlayerNotice::admitted:
+      return "Admitted.";
+    case PlayerNotice::access_denied:
+      return "Access is denied: the viewer token is invalid, expired or in use.";
+    case PlayerNotice::tcp_fallback:
+      return "UDP does not work on this network. Using TCP.";
+    case PlayerNotice::downlink_too_slow:
+      return "This connection is too slow for the stream.";
+    case PlayerNotice::starved:
+      return "The service lacks capacity. Playback resumes automatically.";
+    case PlayerNotice::restored:
+      return "The service has recovered.";
+  }
+  return {};
+}
+
+// The result is printable ASCII, although `detail` can come from the network.
+inline std::string describe_notice(PlayerNotice notice, std::string_view detail) {
+  std::string text(get_notice_sentence(notice));
+  if (!detail.empty()) {
+    text.append(notice == PlayerNotice::waiting ? " Also available at: " : " Cause: ")
+        .append(detail);
+  }
+  std::ranges::replace_if(
+      text, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return text;
+}
+
+}  // namespace fogrelay

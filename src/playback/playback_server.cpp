@@ -1,0 +1,65 @@
+#include "playback/playback_server.h"
+
+#include <nlohmann/json.hpp>
+
+#include "http/web_assets.h"
+#include "playback/notice_text.h"
+#include "runtime/clock.h"
+
+namespace fogrelay {
+
+PlaybackServer::PlaybackServer(const Address& address) : server_({.address = address}) {
+  add_asset_routes(server_, "player/index.html");
+  server_.add_route("GET", "/status.json", [this](const auto&) { return get_status_response(); });
+  server_.add_async_route("GET", "/stream.ts", [this](const auto& request, const auto& responder) {
+    broadcaster_.add_reader(get_monotonic_time(), *responder, request.query.contains("end_at_gap"));
+  });
+  server_.add_async_route("GET", "/stream.m3u8", [this](const auto& request, auto responder) {
+    hls_service_.handle_playlist_request(get_monotonic_time(), request, std::move(responder));
+  });
+  server_.add_async_route("GET", "/hls/*", [this](const auto& request, auto responder) {
+    hls_service_.handle_media_request(get_monotonic_time(), request, std::move(responder));
+  });
+  server_.start();
+}
+
+void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
+  server_.post([this, stored_chunk = std::make_shared<const StoredChunk>(chunk, follows_skip_)] {
+    add_chunk(stored_chunk);
+  });
+  follows_skip_ = false;
+}
+
+void PlaybackServer::report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) {
+  follows_skip_ = true;
+  server_.post([this] { ++status_.skipped_count; });
+}
+
+void PlaybackServer::report_notice(PlayerNotice notice, std::string_view detail) {
+  server_.post([this, message = describe_notice(notice, detail)] { status_.message = message; });
+}
+
+void PlaybackServer::expire_requests() {
+  server_.post([this] { hls_service_.answer_blocked_requests(get_monotonic_time()); });
+}
+
+void PlaybackServer::add_chunk(const std::shared_ptr<const StoredChunk>& chunk) {
+  broadcaster_.add_chunk(get_monotonic_time(), chunk);
+  hls_service_.add_chunk(get_monotonic_time(), get_wall_time(), *chunk);
+  ++status_.played_count;
+  status_.fog_bytes += chunk->get_view().fog_bytes;
+  status_.edge_bytes += chunk->get_view().edge_bytes;
+  status_.delay = chunk->get_view().delay;
+}
+
+HttpResponse PlaybackServer::get_status_response() const {
+  const nlohmann::json document = {{"message", status_.message},
+                                   {"played_count", status_.played_count},
+                                   {"skipped_count", status_.skipped_count},
+                                   {"fog_bytes", status_.fog_bytes},
+                                   {"edge_bytes", status_.edge_bytes},
+                                   {"delay_ms", status_.delay / 1ms}};
+  return {.content_type = "application/json", .body = document.dump()};
+}
+
+}  // namespace fogrelay

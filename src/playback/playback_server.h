@@ -1,0 +1,45 @@
+// The HTTP output of a player: MPEG-TS, Low-Latency HLS, a status document and a page.
+#pragma once
+
+#include "http/http_server.h"
+#include "playback/hls/hls_service.h"
+#include "playback/ts_broadcaster.h"
+
+namespace fogrelay {
+
+// Call the methods from one thread. They pass their work to the server's thread and never block.
+class PlaybackServer final : public PlayerOutput {
+ public:
+  // Throws std::runtime_error if `address` cannot be bound.
+  explicit PlaybackServer(const Address& address);
+  ~PlaybackServer() override { server_.stop(); }
+
+  void play_chunk(const PlayedChunk& chunk) override;
+  void report_skip(SequenceNumber sequence, SkipReason reason) override;
+  void report_notice(PlayerNotice notice, std::string_view detail) override;
+  // Call it several times a second, so that blocked HLS requests time out.
+  void expire_requests();
+  [[nodiscard]] Address get_address() const { return server_.get_address(); }
+
+ private:
+  struct Status {
+    std::string message = "Connecting.";
+    std::uint64_t played_count = 0;
+    std::uint64_t skipped_count = 0;
+    std::uint64_t fog_bytes = 0;
+    std::uint64_t edge_bytes = 0;
+    Duration delay{};
+  };
+
+  void add_chunk(const std::shared_ptr<const StoredChunk>& chunk);
+  [[nodiscard]] HttpResponse get_status_response() const;
+
+  HttpServer server_;
+  bool follows_skip_ = false;
+  // For the server's thread.
+  TsBroadcaster broadcaster_;
+  HlsService hls_service_;
+  Status status_;
+};
+
+}  // namespace fogrelay

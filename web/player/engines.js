@@ -1,0 +1,63 @@
+// The libraries that feed the video element. Each start function returns a stop function.
+/* global Hls, mpegts */
+
+/**
+ * @param {HTMLVideoElement} video
+ * @param {(error?: string) => void} handleEnd Called when the engine must be restarted.
+ * @returns {() => void}
+ */
+export function startMpegTs(video, handleEnd) {
+  if (!mpegts.isSupported()) {
+    return startHls(video, handleEnd);
+  }
+  mpegts.LoggingControl.enableAll = false;
+  const player = mpegts.createPlayer(
+    { type: "mpegts", isLive: true, url: new URL("stream.ts?end_at_gap", location.href).href },
+    {
+      enableStashBuffer: false,
+      lazyLoad: false,
+      autoCleanupSourceBuffer: true,
+      autoCleanupMaxBackwardDuration: 20,
+      autoCleanupMinBackwardDuration: 10,
+      // A small excess of buffered video is played faster, and a large one is skipped.
+      liveSync: true,
+      liveSyncMaxLatency: 0.65,
+      liveSyncTargetLatency: 0.5,
+      liveSyncPlaybackRate: 1.1,
+      liveBufferLatencyChasing: true,
+      liveBufferLatencyMaxLatency: 0.9,
+      liveBufferLatencyMinRemain: 0.45,
+    },
+  );
+  player.on(mpegts.Events.ERROR, (_type, detail) => handleEnd(String(detail)));
+  player.on(mpegts.Events.LOADING_COMPLETE, () => handleEnd());
+  player.attachMediaElement(video);
+  player.load();
+  return () => player.destroy();
+}
+
+/**
+ * @param {HTMLVideoElement} video
+ * @param {(error?: string) => void} handleEnd Called when the engine must be restarted.
+ * @returns {() => void}
+ */
+export function startHls(video, handleEnd) {
+  if (!Hls.isSupported()) {
+    video.src = "stream.m3u8"; // Safari on iPhone plays HLS itself.
+    return () => video.removeAttribute("src");
+  }
+  const player = new Hls({
+    lowLatencyMode: true,
+    maxLiveSyncPlaybackRate: 1.2,
+    liveSyncOnStallIncrease: 0,
+    backBufferLength: 10,
+  });
+  player.on(Hls.Events.ERROR, (_event, data) => {
+    if (data.fatal) {
+      handleEnd(data.details);
+    }
+  });
+  player.loadSource("stream.m3u8");
+  player.attachMedia(video);
+  return () => player.destroy();
+}

@@ -1,0 +1,89 @@
+// Plays the stream, restarts playback when it fails or falls behind, and shows the player's status.
+import { startHls, startMpegTs } from "./engines.js";
+
+const CHECK_INTERVAL_MS = 250;
+const STATUS_INTERVAL_MS = 1000;
+const ERROR_RETRY_MS = 500;
+const STALL_TIMEOUT_MS = 2000;
+const START_TIMEOUT_MS = 12000; // Longer than a keyframe interval.
+const MAX_BUFFERED_SECONDS = 2.2;
+const BUFFERED_SECONDS_AFTER_SEEK = 1;
+
+const parameters = new URLSearchParams(location.search);
+const format = parameters.get("format") === "hls" ? "hls" : "ts";
+const video = /** @type {HTMLVideoElement} */ (getElement("video"));
+
+let stopEngine = () => {};
+let restartTimer = 0;
+let progressDeadline = 0;
+let lastMediaTime = 0;
+let isPlaying = false;
+let lastError = "";
+
+/** @param {string} id */
+function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+function restartEngine() {
+  clearTimeout(restartTimer);
+  stopEngine();
+  isPlaying = false;
+  lastMediaTime = 0;
+  progressDeadline = performance.now() + START_TIMEOUT_MS;
+  stopEngine = (format === "hls" ? startHls : startMpegTs)(video, scheduleRestart);
+}
+
+/** @param {string} [error] */
+function scheduleRestart(error) {
+  lastError = error ?? "";
+  clearTimeout(restartTimer);
+  restartTimer = setTimeout(restartEngine, error ? ERROR_RETRY_MS : 0);
+}
+
+function checkProgress() {
+  const isPausedByViewer = video.paused && video.readyState >= video.HAVE_CURRENT_DATA;
+  const hasAdvanced = video.currentTime !== lastMediaTime && video.played.length > 0;
+  lastMediaTime = video.currentTime;
+  if (hasAdvanced || isPausedByViewer) {
+    isPlaying = true;
+    lastError = "";
+    getElement("message").textContent = "";
+    progressDeadline = performance.now() + STALL_TIMEOUT_MS;
+  } else if (performance.now() > progressDeadline) {
+    restartEngine();
+  }
+  const bufferedEnd = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
+  if (isPlaying && !video.paused && bufferedEnd - video.currentTime > MAX_BUFFERED_SECONDS) {
+    video.currentTime = bufferedEnd - BUFFERED_SECONDS_AFTER_SEEK;
+  }
+}
+
+async function updateStatus() {
+  let message;
+  try {
+    const status = await (await fetch("status.json")).json();
+    const totalBytes = status.fog_bytes + status.edge_bytes;
+    if (totalBytes > 0) {
+      getElement("delay").textContent = `${status.delay_ms} ms`;
+      getElement("fog-share").textContent = `${Math.round((100 * status.fog_bytes) / totalBytes)}%`;
+    }
+    getElement("skips").textContent = String(status.skipped_count);
+    getElement("notice").textContent = status.message;
+    message = totalBytes > 0 ? "Waiting for video." : status.message;
+    if (lastError) {
+      message = `This browser could not play the stream (${lastError}). Retrying.`;
+    }
+  } catch {
+    message = "fogrelay play is not reachable. Retrying.";
+  }
+  getElement("message").textContent = isPlaying ? "" : message;
+  setTimeout(updateStatus, STATUS_INTERVAL_MS);
+}
+
+document.body.classList.toggle("embedded", parameters.has("embed"));
+getElement(`format-${format}`).setAttribute("aria-current", "page");
+video.addEventListener("error", () => scheduleRestart(video.error?.message || "decoding error"));
+restartEngine();
+setInterval(checkProgress, CHECK_INTERVAL_MS);
+updateStatus();
