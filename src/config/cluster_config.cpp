@@ -61,10 +61,13 @@ std::shared_ptr<const ClusterInfo> read_cluster_info(
   return cluster;
 }
 
+std::string format_public_keys(const ClusterInfo& cluster) {
+  return fmt::format("origin_public_key = \"{}\"\nserver_public_key = \"{}\"\n",
+                     format_key(cluster.origin_public_key), format_key(cluster.server_public_key));
+}
+
 std::string format_cluster_info(const ClusterInfo& cluster) {
-  std::string text =
-      fmt::format("origin_public_key = \"{}\"\nserver_public_key = \"{}\"\n",
-                  format_key(cluster.origin_public_key), format_key(cluster.server_public_key));
+  std::string text = format_public_keys(cluster);
   for (const Site& site : cluster.sites) {
     text += fmt::format("\n[[sites]]\nid = {}\nedge = \"{}\"\nscheduler = \"{}\"\n", site.id,
                         format_address(site.edge), format_address(site.scheduler));

@@ -22,6 +22,7 @@ namespace fogrelay {
     const ConfigTable& table, const std::vector<std::string>& setting_assignments = {});
 // The inverse of read_cluster_info. Top-level keys of a file must precede this text.
 [[nodiscard]] std::string format_cluster_info(const ClusterInfo& cluster);
+[[nodiscard]] std::string format_public_keys(const ClusterInfo& cluster);
 
 // Returns the site that `site_id` names.
 [[nodiscard]] Site read_site(const ConfigTable& table, const ClusterInfo& cluster);

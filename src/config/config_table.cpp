@@ -117,6 +117,7 @@ struct ConfigTable::Implementation {
   std::string prefix;  // The path of this table, with a trailing dot.
 
   [[nodiscard]] std::string format_position(const toml::node& node) const {
+    if (!node.source().begin) return "command line";
     return fmt::format("{}:{}", document->path.string(), node.source().begin.line);
   }
 
@@ -137,6 +138,15 @@ struct ConfigTable::Implementation {
     const toml::node* node = find_node(key);
     if (node != nullptr) document->read_nodes.insert(node);
     return node;
+  }
+
+  template <typename Value>
+  void override_value(std::string_view key, Value value) const {
+    toml::table& root = document->root;
+    for (auto entry = root.begin(); entry != root.end();) {
+      entry = to_lowercase(entry->first.str()) == key ? root.erase(entry) : std::next(entry);
+    }
+    root.insert(key, std::move(value));
   }
 
   [[noreturn]] void reject_node(std::string_view key, const toml::node& node,
@@ -230,6 +240,14 @@ ConfigTable ConfigTable::parse_text(std::string_view text,
   }
   return ConfigTable{
       std::make_shared<Implementation>(Implementation{document, &document->root, ""})};
+}
+
+void ConfigTable::override_string(std::string_view key, const std::string& value) {
+  implementation_->override_value(key, value);
+}
+
+void ConfigTable::override_number(std::string_view key, double value) {
+  implementation_->override_value(key, value);
 }
 
 bool ConfigTable::has_key(std::string_view key) const {

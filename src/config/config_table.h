@@ -31,6 +31,10 @@ class ConfigTable {
   [[nodiscard]] static ConfigTable parse_text(std::string_view text,
                                               const std::filesystem::path& source_path);
 
+  // Replaces a top-level key with the value of a command-line flag. Call it before any read.
+  void override_string(std::string_view key, const std::string& value);
+  void override_number(std::string_view key, double value);
+
   [[nodiscard]] bool has_key(std::string_view key) const;
   [[nodiscard]] bool is_string(std::string_view key) const;
   [[nodiscard]] bool is_array(std::string_view key) const;

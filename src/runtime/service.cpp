@@ -1,0 +1,47 @@
+#include "runtime/service.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <cstdlib>
+
+#include "runtime/unix_socket.h"
+
+namespace fogrelay {
+namespace {
+
+// Returns false if the supervisor's queue is full.
+bool notify_supervisor() {
+  const char* address = std::getenv("NOTIFY_SOCKET");
+  return address == nullptr ||
+         UnixSocket{}.send_message(address, fmt::format("READY=1\nMAINPID={}", getpid())) ||
+         errno != EAGAIN;
+}
+
+}  // namespace
+
+void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready) {
+  loop.stop_on_signals();
+  loop.add_periodic_task(250ms, [&node, &handle_ready, has_notified = false](TimePoint) mutable {
+    if (has_notified || !node.is_ready() || !notify_supervisor()) return;
+    has_notified = true;
+    handle_ready();
+  });
+  loop.run_node(node);
+}
+
+FileDescriptor lock_directory(const std::filesystem::path& directory) {
+  if (std::filesystem::create_directories(directory)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
+  }
+  FileDescriptor descriptor{
+      check_system_call(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                        "cannot open the directory " + directory.string())};
+  if (flock(descriptor.get_value(), LOCK_EX | LOCK_NB) < 0) {
+    throw std::runtime_error("another process uses the directory " + directory.string());
+  }
+  return descriptor;
+}
+
+}  // namespace fogrelay
