@@ -7,6 +7,8 @@
 #include <limits>
 #include <set>
 
+#include "runtime/address_scope.h"
+
 namespace fogrelay {
 namespace {
 
@@ -15,8 +17,7 @@ constexpr std::int64_t max_id = std::numeric_limits<std::uint32_t>::max();
 Address read_service_address(const ConfigTable& table, std::string_view key,
                              std::set<Address>& used_addresses) {
   const Address address = table.get_address(key);
-  const bool is_wildcard = address.is_ipv4() ? address.get_ipv4() == 0 : address.ip == Address{}.ip;
-  if (address.port == 0 || is_wildcard) {
+  if (address.port == 0 || is_wildcard_address(address)) {
     table.reject_value(key, "expected the address and port to which other nodes send");
   }
   if (!used_addresses.insert(address).second) {
@@ -104,12 +105,6 @@ Address read_home_bind_address(const ConfigTable& table, const ClusterInfo& clus
   };
   if (holds_for_all(is_loopback_address)) return {.ip = cluster.sites[0].edge.ip};
   return holds_for_all(&Address::is_ipv4) ? Address::from_ipv4(0, 0) : Address{};
-}
-
-bool is_loopback_address(const Address& address) {
-  Address ipv6_loopback;
-  ipv6_loopback.ip.back() = 1;
-  return address.is_ipv4() ? address.get_ipv4() >> 24 == 127 : address.ip == ipv6_loopback.ip;
 }
 
 std::string quote_string(std::string_view text) {

@@ -32,7 +32,6 @@ namespace fogrelay {
 // on loopback, and otherwise on all interfaces.
 [[nodiscard]] Address read_home_bind_address(const ConfigTable& table, const ClusterInfo& cluster);
 
-[[nodiscard]] bool is_loopback_address(const Address& address);
 // Returns `text` as a TOML string.
 [[nodiscard]] std::string quote_string(std::string_view text);
 

@@ -88,7 +88,12 @@ class EventLoop::Implementation final : public Network {
     descriptors_.push_back({.fd = descriptor, .events = POLLIN});
   }
 
+  void add_metric_source(std::function<void(MetricSink&)> source) {
+    metric_sources_.push_back(std::move(source));
+  }
+
   void collect_metrics(MetricSink& sink) const {
+    for (const auto& collect_source_metrics : metric_sources_) collect_source_metrics(sink);
     const auto add_count = [&sink](std::string_view name, std::string_view help, auto count) {
       sink.add_metric(name, help, static_cast<double>(count));
     };
@@ -194,6 +199,7 @@ class EventLoop::Implementation final : public Network {
   std::vector<pollfd> descriptors_;  // The UDP socket first.
   std::list<Watch> watches_;         // Lists, because a task may add an element.
   std::list<PeriodicTask> periodic_tasks_;
+  std::vector<std::function<void(MetricSink&)>> metric_sources_;
   TimePoint now_ = get_monotonic_time();
   std::uint64_t received_count_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
@@ -231,6 +237,10 @@ void EventLoop::add_periodic_task(Duration interval, Task task) {
 
 void EventLoop::watch_descriptor(int descriptor, Task task) {
   implementation_->watch_descriptor(descriptor, std::move(task));
+}
+
+void EventLoop::add_metric_source(std::function<void(MetricSink&)> collect_metrics) {
+  implementation_->add_metric_source(std::move(collect_metrics));
 }
 
 void EventLoop::collect_metrics(MetricSink& sink) const { implementation_->collect_metrics(sink); }

@@ -75,7 +75,8 @@ class EventLoop {
   void add_periodic_task(Duration interval, Task task);
   // Runs `task` while `descriptor` is readable. The descriptor must outlive run_node.
   void watch_descriptor(int descriptor, Task task);
-  // The driver's own counters.
+  void add_metric_source(std::function<void(MetricSink& sink)> collect_metrics);
+  // The driver's own counters, and those of each added source.
   void collect_metrics(MetricSink& sink) const;
 
  private:

@@ -22,7 +22,6 @@ bool notify_supervisor() {
 }  // namespace
 
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready) {
-  loop.stop_on_signals();
   loop.add_periodic_task(250ms, [&node, &handle_ready, has_notified = false](TimePoint) mutable {
     if (has_notified || !node.is_ready() || !notify_supervisor()) return;
     has_notified = true;

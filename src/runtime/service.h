@@ -8,7 +8,7 @@
 
 namespace fogrelay {
 
-// Runs `node` until SIGINT or SIGTERM. When the node first is ready, calls `handle_ready` and
+// Calls loop.run_node(node). When the node first is ready, calls `handle_ready` and
 // sends READY=1 to $NOTIFY_SOCKET, as systemd's Type=notify and `fogrelay up` expect.
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "runtime/address_scope.h"
 #include "runtime/file_descriptor.h"
 
 namespace fogrelay {
@@ -42,6 +43,19 @@ Address bind_socket(int descriptor, const Address& address) {
   check_system_call(bind(descriptor, &socket_address.generic, size), operation);
   check_system_call(getsockname(descriptor, &socket_address.generic, &size), operation);
   return from_socket_address(socket_address, address.transport);
+}
+
+Address get_source_address(Address local_address, const Address& destination) {
+  if (!is_wildcard_address(local_address)) return local_address;
+  const int family = get_address_family(destination);
+  const FileDescriptor probe{socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  SocketAddress address = to_socket_address(destination, family);
+  socklen_t size = address.get_size();
+  if (connect(probe.get_value(), &address.generic, size) == 0 &&
+      getsockname(probe.get_value(), &address.generic, &size) == 0) {
+    local_address.ip = from_socket_address(address, Transport::udp).ip;
+  }
+  return local_address;
 }
 
 bool set_socket_option(int descriptor, int level, int name, int value) {

@@ -26,6 +26,9 @@ union SocketAddress {
 [[nodiscard]] Address from_socket_address(const SocketAddress& address, Transport transport);
 // Binds `descriptor` and returns its address. Throws std::system_error, naming `address`.
 Address bind_socket(int descriptor, const Address& address);
+// Replaces a wildcard IP address in `local_address` with the source address of the route to
+// `destination`, if there is a route. Sends nothing.
+[[nodiscard]] Address get_source_address(Address local_address, const Address& destination);
 // Returns false if the kernel refuses the option.
 bool set_socket_option(int descriptor, int level, int name, int value);
 

@@ -1,0 +1,91 @@
+#include "launcher/local_cluster.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "config/text_file.h"
+#include "launcher/cluster_files.h"
+#include "runtime/service.h"
+#include "server/server_config.h"
+
+namespace fogrelay {
+namespace {
+
+constexpr Duration readiness_timeout = 90s;
+
+std::string format_url(const Address& address) {
+  return fmt::format("http://{}/", format_address(address));
+}
+
+void validate_input(const LocalClusterOptions& options) {
+  IngestOptions ingest{.source = options.input};
+  if (!options.input_passphrase_path.empty()) {
+    ingest.srt_passphrase = read_secret_file(options.input_passphrase_path);
+  }
+  validate_ingest_options(ingest);
+}
+
+std::string format_cluster_json(const ProcessGroup& group, const ClusterLayout& layout) {
+  nlohmann::ordered_json document{{"player_url", format_url(layout.player_page_address)}};
+  for (const ChildProcess& process : group.get_processes()) {
+    const ProcessSpecification& specification = process.specification;
+    nlohmann::ordered_json entry{{"role", specification.role},
+                                 {"name", specification.name},
+                                 {"pid", process.pid},
+                                 {"argv", specification.arguments},
+                                 {"log", process.log_path}};
+    if (!specification.admin_address.empty()) entry["admin"] = specification.admin_address;
+    document["processes"].push_back(std::move(entry));
+  }
+  return document.dump(2) + '\n';
+}
+
+void print_summary(const LocalClusterOptions& options, const ClusterLayout& layout) {
+  fmt::print("The cluster is ready. Ctrl-C stops it.\n  Video:        {}\n",
+             format_url(layout.player_page_address));
+  fmt::print("  More players: fogrelay play --config {} --output FILE\n",
+             (options.state_directory / "player.toml").string());
+  fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());
+  if (options.origin_count > 1 && options.input != get_origin_source(options.input, 1)) {
+    fmt::print("  Send the stream to the input's port and to the next {} ports.\n",
+               options.origin_count - 1);
+  }
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+void run_local_cluster(LocalClusterOptions options) {
+  options.state_directory = std::filesystem::absolute(options.state_directory);
+  options.input = make_source_absolute(options.input);
+  if (!options.input_passphrase_path.empty()) {
+    options.input_passphrase_path = std::filesystem::absolute(options.input_passphrase_path);
+  }
+  Settings settings;
+  for (const std::string& assignment : options.setting_assignments) {
+    apply_setting_assignment(settings, assignment);
+  }
+  validate_input(options);
+
+  const FileDescriptor lock = lock_directory(options.state_directory);
+  const std::filesystem::path json_path = options.state_directory / "cluster.json";
+  std::filesystem::remove(json_path);
+  const ClusterLayout layout = allocate_cluster_layout(options);
+  const std::vector<ProcessSpecification> specifications =
+      write_cluster_files(options, settings, layout);
+
+  ProcessGroup group{options.state_directory / "logs"};
+  fmt::print("Starting {} processes.\n", specifications.size());
+  std::fflush(stdout);
+  for (const ProcessSpecification& specification : specifications) {
+    group.start_process(specification);
+  }
+  if (!group.wait_until_ready(readiness_timeout)) return;
+  write_text_file(json_path, format_cluster_json(group, layout), FileAccess::everyone);
+  print_summary(options, layout);
+  group.wait_for_stop_signal();
+  std::filesystem::remove(json_path);
+}
+
+}  // namespace fogrelay
