@@ -15,3 +15,6 @@ foreach(test_directory ${test_directories})
   endif()
   gtest_discover_tests(${component}_tests DISCOVERY_MODE PRE_TEST)
 endforeach()
+
+add_subdirectory(e2e)
+add_subdirectory(fuzz)

@@ -101,12 +101,11 @@ SignatureCheck create_signature_check(const std::string& key, TokenAlgorithm alg
                               : Bytes{signature.begin(), signature.end()};
     const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context{EVP_MD_CTX_new(),
                                                                           EVP_MD_CTX_free};
-    const bool is_valid =
-        !encoded.empty() &&
-        EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, public_key.get()) ==
-            1 &&
-        EVP_DigestVerify(context.get(), encoded.data(), encoded.size(), message.data(),
-                         message.size()) == 1;
+    const bool is_valid = !encoded.empty() &&
+                          EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                               public_key.get()) == 1 &&
+                          EVP_DigestVerify(context.get(), encoded.data(), encoded.size(),
+                                           message.data(), message.size()) == 1;
     ERR_clear_error();
     return is_valid;
   };
@@ -142,27 +141,28 @@ ViewerTokenVerifier create_viewer_token_verifier(const ViewerTokenPolicy& policy
   for (const std::string& key : policy.keys) {
     checks.push_back(create_signature_check(key, policy.algorithm));
   }
-  return [policy, checks](std::string_view token,
-                          Duration wall_time) -> std::optional<std::string> {
-    if (token.size() > max_token_size || std::ranges::count(token, '.') != 2) return std::nullopt;
-    // The signature comes first, so the JSON parser sees only what the login service wrote.
-    const std::string_view message = token.substr(0, token.rfind('.'));
-    const Bytes signature = decode_base64(token.substr(message.size() + 1));
-    if (std::ranges::none_of(checks, [&](const SignatureCheck& is_valid) {
-          return is_valid(to_byte_view(message), signature);
-        })) {
-      return std::nullopt;
-    }
-    Json header = decode_object(message.substr(0, message.find('.')));
-    Json claims = decode_object(message.substr(message.find('.') + 1));
-    const Json subject = claims["sub"];
-    if (header["alg"] != algorithm_names.at(static_cast<std::size_t>(policy.algorithm)) ||
-        header.contains("crit") || !has_valid_claims(claims, policy, wall_time) ||
-        !subject.is_string() || subject.get_ref<const std::string&>().empty()) {
-      return std::nullopt;
-    }
-    return subject.get<std::string>();
-  };
+  return
+      [policy, checks](std::string_view token, Duration wall_time) -> std::optional<std::string> {
+        if (token.size() > max_token_size || std::ranges::count(token, '.') != 2)
+          return std::nullopt;
+        // The signature comes first, so the JSON parser sees only what the login service wrote.
+        const std::string_view message = token.substr(0, token.rfind('.'));
+        const Bytes signature = decode_base64(token.substr(message.size() + 1));
+        if (std::ranges::none_of(checks, [&](const SignatureCheck& is_valid) {
+              return is_valid(to_byte_view(message), signature);
+            })) {
+          return std::nullopt;
+        }
+        Json header = decode_object(message.substr(0, message.find('.')));
+        Json claims = decode_object(message.substr(message.find('.') + 1));
+        const Json subject = claims["sub"];
+        if (header["alg"] != algorithm_names.at(static_cast<std::size_t>(policy.algorithm)) ||
+            header.contains("crit") || !has_valid_claims(claims, policy, wall_time) ||
+            !subject.is_string() || subject.get_ref<const std::string&>().empty()) {
+          return std::nullopt;
+        }
+        return subject.get<std::string>();
+      };
 }
 
 std::string issue_viewer_token(const ViewerTokenPolicy& policy, const std::string& subject,

@@ -7,6 +7,8 @@ target_link_libraries(fogrelay PRIVATE
   fogrelay_config
 
   fogrelay_core
+  fogrelay_fog_service
+  fogrelay_launcher
 
   fogrelay_origin
   fogrelay_playback

@@ -1,20 +1,20 @@
-#include <fmt/format.h>
-
-#include <CLI/CLI.hpp>
-#include <csignal>
-
 #include "cli/commands.h"
+#include "config/program.h"
 
 namespace fogrelay {
 namespace {
 
-int run_command(int argument_count, char** arguments) {
-  CLI::App app{"Relays one live stream through edges and home fog nodes.", "fogrelay"};
-  app.set_version_flag("--version", "fogrelay " FOGRELAY_VERSION);
+void add_commands(CLI::App& app, int& exit_code) {
   app.require_subcommand(1);
-  int exit_code = 0;
 
   // Roles and the local cluster.
+  add_up_command(app, exit_code);
+  add_origin_command(app, exit_code);
+  add_edge_command(app, exit_code);
+  add_scheduler_command(app, exit_code);
+  add_fog_command(app, exit_code);
+  add_keygen_command(app, exit_code);
+  add_token_command(app, exit_code);
 
   // Playback.
   add_play_command(app, exit_code);
@@ -27,24 +27,13 @@ int run_command(int argument_count, char** arguments) {
   add_control_command(app, exit_code);
   add_drain_command(app, exit_code);
   add_fetch_command(app, exit_code);
-
-  try {
-    app.parse(argument_count, arguments);
-  } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
-  }
-  return exit_code;
 }
 
 }  // namespace
 }  // namespace fogrelay
 
 int main(int argument_count, char** arguments) {
-  std::signal(SIGPIPE, SIG_IGN);  // A write to a closed pipe or socket reports EPIPE instead.
-  try {
-    return fogrelay::run_command(argument_count, arguments);
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "fogrelay: error: {}\n", error.what());
-    return 1;
-  }
+  return fogrelay::run_program("fogrelay",
+                               "Relays one live stream through edges and home fog nodes.",
+                               argument_count, arguments, fogrelay::add_commands);
 }

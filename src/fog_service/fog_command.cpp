@@ -40,7 +40,8 @@ class OwnerService {
           return fmt::format("port_mapping: {}\n{}", port_mapper.get_status(), metrics.get_text());
         }) {
     loop.add_periodic_task(250ms, [this](TimePoint) { controls_.update_usage(get_wall_time()); });
-    loop.watch_descriptor(socket_.get_descriptor(), [this](TimePoint) { socket_.handle_request(); });
+    loop.watch_descriptor(socket_.get_descriptor(),
+                          [this](TimePoint) { socket_.handle_request(); });
   }
 
   void store_exact_usage() { controls_.store_exact_usage(); }
@@ -53,8 +54,9 @@ class OwnerService {
 
 void run_fog_node(FogFile file, const FogHooks& hooks) {
   // The send buffer holds one chunk's burst. The node paces, so more would only hide a backlog.
-  EventLoop loop({.bind_address = file.bind_address,
-                  .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20}});
+  EventLoop loop(
+      {.bind_address = file.bind_address,
+       .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20}});
   loop.stop_on_signals();
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
   file.config.local_address =

@@ -56,9 +56,9 @@ std::chrono::seconds request_nat_pmp_mapping(std::uint16_t port, std::chrono::se
   int result = initnatpmp(&client, 0, 0);
   const std::unique_ptr<natpmp_t, decltype(&closenatpmp)> client_owner{&client, closenatpmp};
   if (result == 0) {
-    result = sendnewportmappingrequest(&client, NATPMP_PROTOCOL_UDP, port,
-                                       lifetime == 0s ? 0 : port,
-                                       static_cast<std::uint32_t>(lifetime.count()));
+    result =
+        sendnewportmappingrequest(&client, NATPMP_PROTOCOL_UDP, port, lifetime == 0s ? 0 : port,
+                                  static_cast<std::uint32_t>(lifetime.count()));
   }
   natpmpresp_t response{};
   if (result >= 0) result = NATPMP_TRYAGAIN;

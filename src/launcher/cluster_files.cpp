@@ -30,9 +30,9 @@ class ClusterWriter {
       : options_(options),
         layout_(layout),
         key_directory_(options.state_directory / "keys"),
-        origins_line_(fmt::format(
-            "origins = {}\n", format_address_list(layout.origins, &ClusterLayout::Server::address))) {
-  }
+        origins_line_(
+            fmt::format("origins = {}\n",
+                        format_address_list(layout.origins, &ClusterLayout::Server::address))) {}
 
   std::vector<ProcessSpecification> write_files(const Settings& settings) {
     generate_missing_keys(key_directory_);

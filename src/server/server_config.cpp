@@ -92,9 +92,9 @@ OriginFile read_origin_config(const ConfigTable& table,
   }
   config.origins = read_origins(table);
   const bool is_replicated = config.origins.size() > 1;
-  config.origin_index =
-      static_cast<std::size_t>(is_replicated ? table.get_integer("origin_index", 0, 2)
-                                             : table.find_integer("origin_index", 0, 0).value_or(0));
+  config.origin_index = static_cast<std::size_t>(
+      is_replicated ? table.get_integer("origin_index", 0, 2)
+                    : table.find_integer("origin_index", 0, 0).value_or(0));
   const double mean_kbps = table.get_number("mean_rate_kbps", 50, 1e6);
   const double peak_kbps = table.find_number("peak_rate_kbps", mean_kbps, 10 * mean_kbps)
                                .value_or(default_peak_ratio * mean_kbps);

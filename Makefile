@@ -1,0 +1,64 @@
+# Each target first installs the Debian 12 packages that it lacks.
+
+# A compiler process needs up to 1.5 GiB.
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
+          print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
+# End-to-end tests run in real time, so each gets about four cores.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 4 )))
+FUZZ_RUNS ?= 20000
+export JOBS
+
+CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
+CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
+PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup
+SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
+
+.PHONY: build test demo lint sanitize fuzz routers test-routers configure packages ci-packages clean
+
+build: configure
+	ninja -C build -j $(JOBS) fogrelay fogrelay-fog
+
+test: configure
+	ninja -C build -j $(JOBS)
+	$(CTEST) build
+	$(PYTEST) -m 'not routers'
+
+demo: configure
+	ninja -C build -j $(JOBS) fogrelay
+	exec build/bin/fogrelay up --state-dir state/demo
+
+lint: configure ci-packages
+	tools/run-linters
+
+# The unit tests and some end-to-end tests, under ASan and UBSan.
+sanitize: packages
+	$(CONFIGURE) -B build/sanitize -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS='-O1 -g1 $(SANITIZERS)'
+	ninja -C build/sanitize -j $(JOBS)
+	$(CTEST) build/sanitize
+	FOGRELAY_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(PYTEST) -m sanitize
+
+# A seeded libFuzzer run of each file in tests/fuzz.
+fuzz: packages ci-packages
+	$(CONFIGURE) -B build/fuzz -DCMAKE_BUILD_TYPE=Fuzz -DCMAKE_CXX_COMPILER=clang++-19 \
+	  -DCMAKE_CXX_FLAGS='-O1 -g1 $(SANITIZERS) -fsanitize=fuzzer-no-link' -DFUZZ_RUNS=$(FUZZ_RUNS)
+	ninja -C build/fuzz -j $(JOBS) fuzzers
+	$(CTEST) build/fuzz -L fuzz
+
+# The static fog node for each router architecture, in build/routers/<architecture>/.
+routers: packages ci-packages
+	for architecture in amd64 arm64 armhf; do tools/build-static-fog $$architecture || exit; done
+
+test-routers: build routers
+	$(PYTEST) -m routers
+
+configure: packages
+	$(CONFIGURE) -B build
+
+packages:
+	@tools/install-packages packaging/debian-packages.txt
+
+ci-packages:
+	@tools/install-packages packaging/debian-packages-ci.txt
+
+clean:
+	rm -rf build

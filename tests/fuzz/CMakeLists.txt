@@ -1,0 +1,38 @@
+# Each <name>_fuzzer.cpp becomes a libFuzzer program in the build type Fuzz (`make fuzz`), with the
+# seeds in corpus/<name> if that exists. Other build types only compile the files.
+file(GLOB component_directories LIST_DIRECTORIES true RELATIVE ${PROJECT_SOURCE_DIR}/src
+     ${PROJECT_SOURCE_DIR}/src/*)
+add_library(fuzzer_dependencies INTERFACE)
+target_include_directories(fuzzer_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/tests)
+foreach(component ${component_directories})
+  if(TARGET fogrelay_${component})
+    target_link_libraries(fuzzer_dependencies INTERFACE fogrelay_${component})
+  endif()
+endforeach()
+
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+if(NOT CMAKE_BUILD_TYPE STREQUAL Fuzz)
+  add_library(fuzzers OBJECT EXCLUDE_FROM_ALL ${sources})
+  target_link_libraries(fuzzers PRIVATE fuzzer_dependencies)
+  return()
+endif()
+
+add_custom_target(fuzzers)
+foreach(source ${sources})
+  get_filename_component(target ${source} NAME_WE)
+  add_executable(${target} ${source})
+  target_link_libraries(${target} PRIVATE fuzzer_dependencies -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${target})
+
+  # libFuzzer writes new inputs into the first directory.
+  string(REGEX REPLACE "_fuzzer$" "" name ${target})
+  set(corpora ${CMAKE_CURRENT_BINARY_DIR}/corpus/${name})
+  file(REMOVE_RECURSE ${corpora})
+  file(MAKE_DIRECTORY ${corpora})
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+    list(APPEND corpora ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
+  endif()
+  add_test(NAME ${target} COMMAND ${target} -seed=1 -runs=${FUZZ_RUNS} -max_total_time=30
+                                  -timeout=20 -verbosity=0 ${corpora})
+  set_tests_properties(${target} PROPERTIES LABELS fuzz)
+endforeach()

@@ -1,0 +1,21 @@
+#include <cstdlib>
+
+#include "access/viewer_token.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fogrelay;
+  static const ViewerTokenPolicy policy{.keys = {std::string(min_token_secret_size, 'k')}};
+  static const ViewerTokenVerifier verify_token = create_viewer_token_verifier(policy);
+  static const std::string valid_token = issue_viewer_token(policy, "viewer", 1h);
+
+  // The input itself, and the valid token with the input as a mask.
+  const std::string_view input = to_string_view({data, size});
+  std::string changed_token = valid_token;
+  for (std::size_t index = 0; index < std::min(size, valid_token.size()); ++index) {
+    changed_token[index] = static_cast<char>(changed_token[index] ^ input[index]);
+  }
+  for (const std::string_view token : {input, std::string_view{changed_token}}) {
+    if (verify_token(token, 0s).has_value() != (token == valid_token)) std::abort();
+  }
+  return 0;
+}

@@ -1,0 +1,12 @@
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  js.configs.recommended,
+  { rules: { eqeqeq: ["error", "smart"], "no-var": "error", "prefer-const": "error" } },
+  {
+    files: ["web/**"],
+    languageOptions: { globals: { ...globals.browser, mpegts: "readonly", Hls: "readonly" } },
+  },
+  { ignores: ["web/**"], languageOptions: { globals: { ...globals.browser, ...globals.node } } },
+];
