@@ -136,10 +136,13 @@ class ClusterWriter {
 
   void add_fog_node(std::uint32_t index) {
     const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
-    add_node("fog", index,
-             fmt::format("token = \"{}\"\nsite_id = {}\ndomain_id = {}\nupload_mbps = {}\n",
-                         issue_fog_token(secret, index + 1), index % options_.site_count,
-                         index / options_.site_count, options_.fog_mbps));
+    ProcessSpecification& process =
+        add_node("fog", index,
+                 fmt::format("token = \"{}\"\nsite_id = {}\ndomain_id = {}\nupload_mbps = {}\n",
+                             issue_fog_token(secret, index + 1), index % options_.site_count,
+                             index / options_.site_count, options_.fog_mbps));
+    // A fog node is ready once it has its feed, and an encoder may connect much later.
+    process.reports_readiness = options_.input.find("://") == std::string::npos;
   }
 
   // The files name no other file, so a viewer can copy one to another machine.

@@ -1,0 +1,38 @@
+"""Fixtures for tests with real processes. See cluster.py for what a cluster offers."""
+
+import itertools
+
+import pytest
+from cluster import Cluster
+from processes import ProcessPool
+
+pytest.register_assert_rewrite("stream_checks")
+
+
+@pytest.fixture(scope="session")
+def stream_path():
+    from stream_checks import create_test_stream
+
+    return create_test_stream()
+
+
+@pytest.fixture
+def pool(tmp_path):
+    """Stops its processes after the test, and fails it if a sanitizer reported an error."""
+    process_pool = ProcessPool(tmp_path)
+    yield process_pool
+    process_pool.stop_processes()
+    for log_path in tmp_path.rglob("*.log"):
+        log = log_path.read_text(errors="replace") if log_path.is_file() else ""
+        assert "Sanitizer" not in log and "runtime error:" not in log, f"{log_path}: {log}"
+
+
+@pytest.fixture
+def start_cluster(pool, tmp_path):
+    """start_cluster(*arguments of `fogrelay up`) returns a Cluster once it is ready."""
+    indices = itertools.count()
+
+    def start(*arguments, prefix=(), directory=None):
+        return Cluster(pool, directory or tmp_path / f"cluster-{next(indices)}", arguments, prefix)
+
+    return start

@@ -1,0 +1,120 @@
+"""`fogrelay up`, keys and the command line."""
+
+import os
+import signal
+import socket
+import stat
+import urllib.request
+from pathlib import Path
+
+import pytest
+from cluster import wait_for_playback
+from processes import REPOSITORY, is_running, run_command, run_fogrelay, stop_process, wait_until
+
+SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 2]
+
+
+def find_free_udp_port():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+@pytest.mark.sanitize
+def test_default_cluster_serves_video_keeps_secrets_and_stops(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    url = cluster.description["player_url"]
+    wait_until(lambda: url in cluster.process.log_path.read_text(), "the printed URL")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    assert b"<video" in opener.open(url, timeout=10).read()
+    wait_for_playback([cluster.start_player()], 1)
+
+    pids = [member.pid for member in cluster.members]
+    sockets = [
+        line.split()[4]
+        for line in run_command("ss", "-Hlntup").stdout.splitlines()
+        if any(f"pid={pid}," in line for pid in pids)
+    ]
+    assert sockets and all(address.startswith("127.0.0.1:") for address in sockets)
+
+    key_paths = list((cluster.directory / "keys").iterdir())
+    token_paths = [cluster.directory / name for name in ("player.toml", "fog-0.toml")]
+    assert all(stat.S_IMODE(path.stat().st_mode) == 0o600 for path in key_paths + token_paths)
+    secrets = [path.read_text().strip() for path in key_paths]
+    secrets += [path.read_text().split('token = "')[1].split('"')[0] for path in token_paths]
+    public_text = str(cluster.description) + (cluster.directory / "cluster.toml").read_text()
+
+    second = run_fogrelay("up", "--state-dir", cluster.directory, check=False)
+    assert second.returncode == 1 and "another process uses" in second.stderr
+
+    dead_node, frozen_node = cluster.get_members("fog")
+    cluster.kill_member(dead_node)
+    os.kill(frozen_node.pid, signal.SIGSTOP)
+    assert stop_process(cluster.process, signal.SIGINT) == 0
+    assert not any(map(is_running, pids))
+    for member in cluster.members:
+        log = Path(member.log).read_text()
+        assert member is dead_node or member.role not in ("edge", "fog") or "stopped" in log
+        public_text += log
+    assert not any(secret in public_text for secret in secrets)
+
+
+def test_children_end_when_up_is_killed_and_the_next_run_keeps_the_keys(start_cluster, stream_path):
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path)
+    token = cluster.issue_token("viewer", "--subject", "returning viewer")
+    cluster.process.kill()
+    wait_until(lambda: not any(is_running(m.pid) for m in cluster.members), "the children's end")
+
+    (cluster.directory / "cluster.json").unlink()
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path, directory=cluster.directory)
+    wait_for_playback([cluster.start_player(token=token)], 1)
+
+
+def test_srt_input_needs_the_passphrase(start_cluster, pool, stream_path, tmp_path):
+    (tmp_path / "passphrase").write_text("correct passphrase\r\n")
+    url = f"srt://127.0.0.1:{find_free_udp_port()}"
+    cluster = start_cluster(
+        *SMALL_CLUSTER, "--input", url, "--input-passphrase-file", tmp_path / "passphrase"
+    )
+    encoder = [*"ffmpeg -nostdin -v error -re -i".split(), stream_path, "-c", "copy", "-f", "mpegts"]
+    assert run_command(*encoder, "-passphrase", "another passphrase", url, check=False).returncode
+    pool.start_process("encoder", [*encoder, "-passphrase", "correct passphrase", url])
+    wait_for_playback([cluster.start_player()], 2)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_message"),
+    [
+        (["--input", "absent.ts"], "absent.ts"),
+        (["--input", REPOSITORY / "LICENSE"], "LICENSE"),
+        (["--set", "playout_deadline_ms=soon"], 'playout_deadline_ms = "soon"'),
+        (["--set", "playout_deadline_ms"], "KEY=VALUE"),
+        (["--site-count", 0], "--site-count"),
+        (["--origin-count", 2], "--origin-count"),
+        (["--host", "0.0.0.0"], "--host"),
+        (["--base-port", 65534], "--base-port 65534"),
+    ],
+)
+def test_invalid_arguments_name_their_cause(tmp_path, arguments, expected_message):
+    result = run_fogrelay("up", "--state-dir", tmp_path, *arguments, check=False)
+    assert result.returncode != 0 and expected_message in result.stderr
+
+
+def test_port_in_use_is_named(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        result = run_fogrelay("up", "--state-dir", tmp_path, "--base-port", port, check=False)
+    assert result.returncode == 1 and f"127.0.0.1:{port}" in result.stderr
+
+
+def test_keygen_never_replaces_a_key(tmp_path):
+    first = run_fogrelay("keygen", "--key-dir", tmp_path / "keys")
+    second = run_fogrelay("keygen", "--key-dir", tmp_path / "keys")
+    assert "origin_public_key" in first.stdout and second.stdout == first.stdout
+    assert first.stderr.count("created") == 3 and second.stderr == ""
+
+
+def test_version_and_help():
+    assert run_fogrelay("--version").stdout.startswith("fogrelay ")
+    for command in ("up", "origin", "edge", "scheduler", "fog", "play", "keygen", "token"):
+        assert "Usage" in run_fogrelay(command, "--help").stdout
