@@ -12,5 +12,6 @@ target_link_libraries(fogrelay PRIVATE
 
   fogrelay_origin
   fogrelay_playback
+  fogrelay_plan
   fogrelay_runtime
 )

@@ -21,6 +21,7 @@ void add_token_command(CLI::App& app, int& exit_code);
 void add_play_command(CLI::App& app, int& exit_code);
 
 // Measurement and planning.
+void add_plan_command(CLI::App& app, int& exit_code);
 void add_bench_command(CLI::App& app, int& exit_code);
 
 // Operations.

@@ -20,6 +20,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_play_command(app, exit_code);
 
   // Measurement and planning.
+  add_plan_command(app, exit_code);
   add_bench_command(app, exit_code);
 
   // Operations.

@@ -72,13 +72,15 @@ Value from_varint(std::uint64_t varint) {
   }
 }
 
+// Returns false if it wrote nothing.
 template <typename Value>
-void write_field(protozero::pbf_writer& writer, std::uint32_t number, const Value& value,
+bool write_field(protozero::pbf_writer& writer, std::uint32_t number, const Value& value,
                  bool omit_default = true) {
   if constexpr (is_varint<Value>) {
-    if (to_varint(value) != 0 || !omit_default) writer.add_uint64(number, to_varint(value));
+    if (to_varint(value) == 0 && omit_default) return false;
+    writer.add_uint64(number, to_varint(value));
   } else if constexpr (is_byte_string<Value> || is_byte_array<Value>) {
-    if (value.empty() && omit_default) return;
+    if (value.empty() && omit_default) return false;
     writer.add_bytes(number, reinterpret_cast<const char*>(value.data()), value.size());
   } else if constexpr (std::is_same_v<Value, Address>) {
     // The IP address (4 or 16 bytes), then the port.
@@ -86,17 +88,22 @@ void write_field(protozero::pbf_writer& writer, std::uint32_t number, const Valu
     const std::size_t offset = value.is_ipv4() ? 12 : 0;
     writer.add_bytes(number, reinterpret_cast<const char*>(&bytes[offset]), 18 - offset);
   } else if constexpr (is_optional<Value>) {
-    if (value) write_field(writer, number, *value, false);
+    return value && write_field(writer, number, *value, false);
   } else if constexpr (is_repeated<Value>) {
     for (const auto& element : value) write_field(writer, number, element, false);
+    return !value.empty();
   } else {
-    // protozero omits a submessage without fields, so the first field is always written.
-    protozero::pbf_writer nested_writer{writer, number};
-    bool is_first = true;
-    Value::visit_fields(value, [&](std::uint32_t field_number, const auto& field) {
-      write_field(nested_writer, field_number, field, !std::exchange(is_first, false));
-    });
+    bool has_field = false;
+    {
+      protozero::pbf_writer nested_writer{writer, number};
+      Value::visit_fields(value, [&](std::uint32_t field_number, const auto& field) {
+        has_field |= write_field(nested_writer, field_number, field);
+      });
+    }
+    // protozero omits a submessage without fields.
+    if (!has_field) writer.add_bytes(number, "", 0);
   }
+  return true;
 }
 
 // Throws protozero::exception if the field is malformed.

@@ -1,0 +1,26 @@
+// Feeds arbitrary bytes to the parsers of control messages, stripe packets and chunks.
+#include "coding/chunk.h"
+#include "protocol/credentials.h"
+#include "protocol/subscription_packet.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fogrelay;
+  const ByteView bytes{data, size};
+  if (const auto message = decode_control_message(bytes)) {
+    const ByteView encoded =
+        std::visit([](const auto& value) { return encode_control_message(value); }, *message);
+    if (!decode_control_message(encoded)) __builtin_trap();
+  }
+  if (const auto packet = parse_stripe_packet(bytes)) {
+    StripeReceiver receiver;
+    receiver.add_reference(SequenceNumber::from_parts(1, 100));
+    (void)receiver.receive_packet(*packet, {});
+  }
+  if (parse_subscription_packet(bytes)) (void)verify_subscription_packet(bytes, {});
+  Bytes buffer;
+  (void)open_chunk(bytes, {}, buffer);
+  (void)parse_address(to_string_view(bytes));
+  (void)parse_fog_token(to_string_view(bytes));
+  (void)verify_lease({}, 0, bytes, {});
+  return 0;
+}
