@@ -27,12 +27,12 @@ struct Settings {
   bool pack_chunks = false;
 
   // Layout.
-  bool parity_stripes = false;
-  std::uint32_t stripes_per_node = 18;
-  std::uint32_t max_extra_stripes = 0;
+  bool parity_stripes = true;
+  std::uint32_t stripes_per_node = 0;
+  std::uint32_t max_extra_stripes = 2;
   PoolPolicy pool_policy = PoolPolicy::hashed;
   std::uint32_t region_size = 16;
-  bool prefer_same_site = false;
+  bool prefer_same_site = true;
   std::uint32_t max_stripes_per_domain = 3;
   bool repair_from_fog = true;
 
