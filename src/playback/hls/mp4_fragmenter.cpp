@@ -53,7 +53,7 @@ PacketPointer create_packet(ByteView bytes, std::int64_t dts, std::int64_t durat
   PacketPointer packet(get_ffmpeg().av_packet_alloc());
   check_ffmpeg_result(get_ffmpeg().av_new_packet(packet.get(), static_cast<int>(bytes.size())),
                       "allocating a packet");
-  std::ranges::copy(bytes, packet->data);
+  copy_bytes(bytes, packet->data);
   packet->dts = dts;
   packet->pts = dts;
   packet->duration = duration;

@@ -1,0 +1,57 @@
+// Feeds arbitrary bytes to the aligner, the scanner and the demuxer. The scanner must deliver
+// exactly the packets that it received.
+#include <cstdlib>
+
+#include "coding/chunk.h"
+#include "media/ts/packet_aligner.h"
+#include "media/ts/ts_demuxer.h"
+#include "media/ts/ts_scanner.h"
+#include "unit/media/recorded_input.h"
+#include "unit/media/ts_builder.h"
+
+namespace fogrelay {
+namespace {
+
+struct FrameParser final : FrameOutput {
+  void handle_video_frame(Codec codec, std::int64_t /*pts*/, std::int64_t /*dts*/,
+                          ByteView bytes) override {
+    ParameterSetStore(codec).add_parameter_sets(
+        parse_access_unit_start(codec, bytes).parameter_sets);
+  }
+  void handle_audio_frame(const AacConfig& config, std::int64_t /*pts*/, ByteView bytes) override {
+    if (config.get_sample_rate() <= 0 || bytes.empty()) std::abort();
+  }
+};
+
+void check_packets(const Bytes& packets) {
+  RecordedInput output;
+  TsScanner scanner(output.get_handler());
+  scanner.scan_packets(packets);
+  scanner.flush_packets();
+  if (output.bytes != packets) std::abort();
+  for (const Bytes& preamble : output.preambles) {
+    if (preamble.size() > max_preamble_size || preamble.size() % ts_packet_size != 0) std::abort();
+  }
+  FrameParser parser;
+  TsDemuxer(parser).demux_packets(packets);
+}
+
+}  // namespace
+}  // namespace fogrelay
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fogrelay;
+  const Bytes bytes(data, data + size);
+  std::ignore = describe_invalid_input(bytes);
+  for (const PacketRun& run : PacketAligner().align_bytes(bytes)) check_packets(run.packets);
+
+  // A checksum protects the tables, so the bytes also serve as a PMT body and as PES payloads.
+  const Bytes payload(data, data + std::min<std::size_t>(size, 1000));
+  check_packets(TsBuilder().build_tables(payload));
+  for (const std::uint8_t stream_type : {0x1b, 0x24, 0x02}) {
+    TsBuilder builder{.video_stream_type = stream_type};
+    check_packets(join_bytes({builder.build_tables(), builder.build_video(0, payload),
+                              builder.build_audio(0, payload), builder.build_video(1, payload)}));
+  }
+  return 0;
+}

@@ -1,0 +1,184 @@
+#include "media/ts/ts_scanner.h"
+
+#include <gmock/gmock.h>
+
+#include "coding/chunk.h"
+#include "unit/media/recorded_input.h"
+#include "unit/media/ts_builder.h"
+
+namespace fogrelay {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TsScannerTest : public testing::Test {
+ protected:
+  // Returns the offset of `packets` in the stream.
+  std::size_t scan_packets(const Bytes& packets) {
+    const std::size_t offset = input.size();
+    append_bytes(input, packets);
+    for_each_packet(packets, [this](ByteView packet) { scanner.scan_packets(packet); });
+    return offset;
+  }
+  std::size_t scan_video(const Bytes& payload) {
+    return scan_packets(builder.build_video(pts += 3000, payload));
+  }
+
+  TsBuilder builder;
+  std::int64_t pts = 0;
+  Bytes input;
+  RecordedInput output;
+  TsScanner scanner{output.get_handler()};
+};
+
+TEST_F(TsScannerTest, MarksKeyframesAndSuppliesTheLatestTables) {
+  scan_packets(builder.build_tables());
+  scan_video(h264_predicted_slice);
+  const Bytes tables = builder.build_tables();
+  scan_packets(tables);
+  const std::size_t keyframe_offset = scan_video(h264_keyframe);
+  scan_packets(builder.build_audio(pts));
+  scan_video(h264_predicted_slice);
+
+  EXPECT_EQ(output.bytes, input);
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(keyframe_offset));
+  EXPECT_THAT(output.preambles, ElementsAre(tables));
+  EXPECT_THAT(output.discontinuity_offsets, IsEmpty());
+}
+
+TEST_F(TsScannerTest, RetainsAFrameOnlyUntilItsSliceHeader) {
+  const std::size_t tables_size = builder.build_tables().size();
+  scan_packets(builder.build_tables());
+  const Bytes long_sei = join_bytes({{0, 0, 1, 6, 5, 0xff, 0xff, 90}, Bytes(601, 0x80)});
+  const Bytes packets =
+      builder.build_video(0, join_bytes({long_sei, h264_keyframe, Bytes(1000, 0x55)}));
+  scanner.scan_packets(ByteView(packets).first(3 * ts_packet_size));
+  EXPECT_EQ(output.bytes.size(), tables_size);
+
+  scanner.scan_packets(ByteView(packets).subspan(3 * ts_packet_size, ts_packet_size));
+  EXPECT_EQ(output.bytes.size(), tables_size + 4 * ts_packet_size);
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(tables_size));
+}
+
+TEST_F(TsScannerTest, SuppliesCodecHeadersWithTheContinuityCounterBeforeTheKeyframe) {
+  scan_packets(builder.build_tables());
+  scan_video(h264_keyframe);
+  const std::size_t offset = scan_video(h264_idr_slice);
+
+  ASSERT_EQ(output.preambles.size(), 2);
+  ASSERT_EQ(output.preambles[1].size(), 3 * ts_packet_size);
+  const TsPacket packet = parse_ts_packet(ByteView(output.preambles[1]).last(ts_packet_size));
+  EXPECT_EQ(packet.pid, builder.video_pid);
+  EXPECT_EQ(packet.continuity_counter + 1,
+            parse_ts_packet(ByteView(input).subspan(offset)).continuity_counter);
+  const PesHeader header = parse_pes_header(packet.payload).value();
+  EXPECT_EQ(header.pts, pts);
+  EXPECT_EQ(header.packet_size, packet.payload.size());
+  EXPECT_THAT(h264_parameter_sets, testing::ElementsAreArray(packet.payload.subspan(header.header_size)));
+}
+
+TEST_F(TsScannerTest, LearnsCodecHeadersFromAPesPacketWithoutASlice) {
+  scan_packets(builder.build_tables());
+  scan_video(h264_parameter_sets);
+  const std::size_t offset = scan_video(h264_idr_slice);
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(offset));
+}
+
+TEST_F(TsScannerTest, ExplainsWhyKeyframesWithoutAnyCodecHeadersAreNotMarked) {
+  EXPECT_THAT(scanner.explain_missing_random_access(), HasSubstr("PMT"));
+  scan_packets(builder.build_tables());
+  scan_video(h264_idr_slice);
+  EXPECT_THAT(output.random_access_offsets, IsEmpty());
+  EXPECT_THAT(scanner.explain_missing_random_access(), HasSubstr("SPS"));
+}
+
+TEST_F(TsScannerTest, MarksRecoveryPointsAndIntraPicturesAfterAnSps) {
+  const Bytes intra_slice = {0, 0, 1, 0x41, 0x88, 0x84, 0x3a};
+  const Bytes sei_with_recovery_point = {0, 0, 1, 6, 1, 3, 0, 0, 3, 1, 6, 1, 0xc4, 0x80};
+  scan_packets(builder.build_tables());
+  const std::size_t open_gop_offset = scan_video(join_bytes({h264_parameter_sets, intra_slice}));
+  scan_video(intra_slice);
+  const std::size_t recovery_offset =
+      scan_video(join_bytes({sei_with_recovery_point, h264_predicted_slice}));
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(open_gop_offset, recovery_offset));
+}
+
+TEST_F(TsScannerTest, MarksHevcRandomAccessPictures) {
+  const auto build_unit = [](std::uint8_t type) {
+    return Bytes{0, 0, 1, static_cast<std::uint8_t>(type << 1), 1, 0xc1, 0x80};
+  };
+  builder.video_stream_type = 0x24;
+  scan_packets(builder.build_tables());
+  const std::size_t idr_offset =
+      scan_video(join_bytes({build_unit(32), build_unit(33), build_unit(34), build_unit(19)}));
+  scan_video(build_unit(1));
+  const std::size_t cra_offset = scan_video(build_unit(21));
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(idr_offset, cra_offset));
+  EXPECT_EQ(output.preambles.at(1).size(), 3 * ts_packet_size);
+}
+
+TEST_F(TsScannerTest, MarksAudioTwiceASecondInAProgramWithoutVideo) {
+  builder.video_stream_type = 0;
+  scan_packets(builder.build_tables());
+  for (std::int64_t time = 0; time < 2 * ticks_per_second; time += 1920) {
+    scan_packets(builder.build_audio(time));
+  }
+  EXPECT_EQ(output.random_access_offsets.size(), 4);
+}
+
+TEST_F(TsScannerTest, FollowsNewPidsAndAPmtThatSpansPackets) {
+  scan_packets(builder.build_tables());
+  scan_video(h264_keyframe);
+  builder = {.pmt_pid = 0x30, .video_pid = 0x31, .audio_pid = 0x32, .descriptor_size = 400};
+  const Bytes tables = builder.build_tables();
+  scan_packets(tables);
+  const std::size_t offset = scan_video(h264_keyframe);
+
+  EXPECT_EQ(output.random_access_offsets.back(), offset);
+  EXPECT_EQ(output.preambles.back(), tables);
+  EXPECT_EQ(output.discontinuity_offsets.size(), 1);
+}
+
+TEST_F(TsScannerTest, IgnoresATableWithAWrongChecksum) {
+  scan_packets(builder.build_tables());
+  Bytes damaged_tables = builder.build_tables();
+  damaged_tables[ts_packet_size + 19] ^= 1;  // The video PID.
+  scan_packets(damaged_tables);
+  const std::size_t offset = scan_video(h264_keyframe);
+  EXPECT_THAT(output.random_access_offsets, ElementsAre(offset));
+}
+
+TEST_F(TsScannerTest, MarksATimestampRestartButNotAWraparound) {
+  scan_packets(builder.build_tables());
+  pts = (std::int64_t{1} << 33) - 10000;
+  for (int index = 0; index < 60; ++index) scan_video(h264_predicted_slice);
+  EXPECT_THAT(output.discontinuity_offsets, IsEmpty());
+
+  pts = 0;
+  const std::size_t offset = scan_video(h264_keyframe);
+  EXPECT_THAT(output.discontinuity_offsets, ElementsAre(offset));
+}
+
+TEST_F(TsScannerTest, MarksALostVideoPacket) {
+  scan_packets(builder.build_tables());
+  scan_video(h264_keyframe);
+  builder.build_video(pts += 3000, h264_predicted_slice);
+  const std::size_t offset = scan_video(h264_predicted_slice);
+  EXPECT_THAT(output.discontinuity_offsets, ElementsAre(offset));
+}
+
+TEST_F(TsScannerTest, BoundsThePreambleWhateverTheParameterSets) {
+  builder.descriptor_size = 990;
+  scan_packets(builder.build_tables());
+  scan_video(h264_keyframe);
+  for (std::uint8_t id_bits = 1; id_bits < 128; ++id_bits) {
+    scan_video(join_bytes({{0, 0, 1, 0x68, id_bits}, Bytes(300, 0x55), h264_idr_slice}));
+  }
+  EXPECT_EQ(output.preambles.size(), 128);
+  for (const Bytes& preamble : output.preambles) EXPECT_LE(preamble.size(), max_preamble_size);
+}
+
+}  // namespace
+}  // namespace fogrelay
