@@ -1,0 +1,148 @@
+"""Three origins and a real etcd, fed over UDP and judged by tools/failover/check_record.py."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import sys
+
+from check_record import PACKET_SIZE, check_record
+from audit_origins import audit_origin
+from cluster import wait_for_playback
+from processes import FOGRELAY, REPOSITORY, run_fogrelay, wait_until
+
+MAX_GAP_MS = 3000
+
+
+def find_free_ports(count):
+    """Returns consecutive UDP ports below the ephemeral range."""
+    for first_port in range(30_000 + os.getpid() % 2000, 32_700):
+        probes = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(count)]
+        try:
+            for index, probe in enumerate(probes):
+                probe.bind(("127.0.0.1", first_port + index))
+            return range(first_port, first_port + count)
+        except OSError:
+            continue
+        finally:
+            for probe in probes:
+                probe.close()
+    raise AssertionError("no free UDP ports")
+
+
+def wait_for_leader(origins):
+    def find_leader():
+        return next((origin for origin in origins if origin.get_metrics()["origin_active"]), None)
+
+    return wait_until(find_leader, "an active origin")
+
+
+def audit_origins(cluster):
+    config_path = cluster.directory / "origin-0.toml"
+    for index in range(3):
+        wait_until(
+            lambda index=index: audit_origin(FOGRELAY, config_path, index, cluster.directory),
+            f"a fetch from origin {index}",
+        )
+
+
+def start_fed_cluster(pool, start_cluster, stream_path):
+    ports = find_free_ports(3)
+    feeder = [sys.executable, REPOSITORY / "tools/failover/feed_stream.py", stream_path]
+    pool.start_process("feeder", [*feeder, *(f"127.0.0.1:{port}" for port in ports)])
+    source = f"udp://127.0.0.1:{ports[0]}"
+    return start_cluster("--origin-count", 3, "--fog-count", 4, "--input", source)
+
+
+def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(pool, start_cluster, stream_path):
+    cluster = start_fed_cluster(pool, start_cluster, stream_path)
+    origins, etcd_members = cluster.get_members("origin"), cluster.get_members("etcd")
+    players = [cluster.start_player() for _ in range(2)]
+    wait_for_playback(players, 4)
+
+    # The leader's machine fails with its etcd member, and the origin returns with an empty disk.
+    leader = wait_for_leader(origins)
+    etcd_member = etcd_members[origins.index(leader)]
+    cluster.kill_member(leader)
+    cluster.kill_member(etcd_member)
+    shutil.rmtree(cluster.directory / "data" / leader.name)
+    wait_for_playback(players, 3)
+    cluster.restart_member(leader)
+    cluster.restart_member(etcd_member)
+    audit_origins(cluster)
+
+    leader = wait_for_leader(origins)
+    os.kill(leader.pid, signal.SIGSTOP)
+    wait_for_playback(players, 3)
+    os.kill(leader.pid, signal.SIGCONT)
+    wait_until(lambda: not leader.get_metrics()["origin_active"], "the fencing of the old leader")
+    wait_for_playback(players, 2)
+
+    for member in etcd_members:
+        cluster.kill_member(member)
+    cluster.kill_member(leader)
+    wait_for_playback(players, 2)
+    cluster.restart_member(leader)
+    wait_for_playback(players, 2)
+    for player in players:
+        player.stop()
+    audit_origins(cluster)
+
+    result = check_record(stream_path, cluster.directory)
+    assert result["first_violations"] == []
+    assert result["skipped_count"] == 0
+    assert result["epoch_count"] >= 3
+    assert len(result["origin_gaps_ms"]) >= 2 and max(result["origin_gaps_ms"]) <= MAX_GAP_MS
+    assert_planted_faults_are_detected(stream_path, cluster.directory, players[0])
+
+
+def assert_planted_faults_are_detected(stream_path, directory, player):
+    def find_violations(path, edit_contents):
+        original = path.read_bytes()
+        path.write_bytes(edit_contents(original))
+        violations = check_record(stream_path, directory)["violation_counts"]
+        path.write_bytes(original)
+        return set(violations)
+
+    def edit_lines(edit):
+        return lambda data: b"".join(edit(data.splitlines(keepends=True)))
+
+    def edit_audit(edit):
+        def edit_contents(data):
+            audit = json.loads(data)
+            edit(audit["chunks"])
+            return json.dumps(audit).encode()
+
+        return edit_contents
+
+    def flip_bit(data, index=5000 * PACKET_SIZE + 100):
+        return data[:index] + bytes([data[index] ^ 1]) + data[index + 1 :]
+
+    assert find_violations(player.output_path, flip_bit) == {"integrity"}
+    assert "order" in find_violations(player.events_path, edit_lines(lambda x: x[:9] + x[8:]))
+    assert "skip" in find_violations(player.events_path, edit_lines(lambda x: x[:8] + x[9:]))
+    audit_path = max(directory.glob("audit-*.json"))
+    assert find_violations(audit_path, edit_audit(lambda x: x.pop(-150))) == {"durability"}
+    assert find_violations(audit_path, edit_audit(lambda x: x[-150].update(sha256=""))) == {"reuse"}
+
+
+def test_sole_survivor_answers_only_a_fetch_that_accepts_an_incomplete_log(
+    pool, start_cluster, stream_path
+):
+    cluster = start_fed_cluster(pool, start_cluster, stream_path)
+    origins = cluster.get_members("origin")
+    wait_until(lambda: origins[0].get_metrics()["origin_stored_chunks"] > 20, "stored chunks")
+    for origin in origins:
+        cluster.kill_member(origin)
+    cluster.restart_member(origins[0])
+    output_path = cluster.directory / "fetched.ts"
+    arguments = ["fetch", "--config", cluster.directory / "edge-0.toml", "--origin-index", 0]
+    arguments += ["--output", output_path]
+
+    result = run_fogrelay(*arguments, check=False)
+    assert result.returncode == 1 and "has not caught up" in result.stderr
+    assert not output_path.exists()
+    run_fogrelay(*arguments, "--allow-incomplete")
+    fetched = output_path.read_bytes()
+    assert len(fetched) > 20 * 10_000 and fetched[-100 * PACKET_SIZE :] in stream_path.read_bytes()
