@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <bitset>
 #include <unordered_map>
 
 #include "check/sender_recorder.h"
@@ -122,7 +123,7 @@ class EdgeRecorder final : public GrantRecorder<DirectGrant> {
 };
 
 struct SubscriptionGrant {
-  bool is_needed = false;
+  std::bitset<256> needed_sessions;  // A player may hold several stripes of one node.
 };
 
 class FogRecorder final : public GrantRecorder<SubscriptionGrant> {
@@ -134,10 +135,11 @@ class FogRecorder final : public GrantRecorder<SubscriptionGrant> {
     const auto message = decode_selected_message<SubscriptionUpdate, SubscriptionStatus>(plaintext);
     if (!message) return;
     if (const auto* update = std::get_if<SubscriptionUpdate>(&*message)) {
-      get_grant(now, direction, peer).is_needed = !update->is_revocable && !update->is_leaving;
+      get_grant(now, direction, peer).needed_sessions[update->session_id] =
+          !update->is_revocable && !update->is_leaving;
     } else if (const auto* status = std::get_if<SubscriptionStatus>(&*message)) {
       if (status->state == SubscriptionState::revoked &&
-          get_grant(now, direction, peer).is_needed) {
+          get_grant(now, direction, peer).needed_sessions[status->session_id]) {
         add_eviction(now, peer, "fog_stripe_revoked");
       }
     }

@@ -166,7 +166,7 @@ bool SubscriberTable::validate_address(const Address& source, const Key128& key,
 }
 
 void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionState state) {
-  SubscriptionStatus status{.state = state};
+  SubscriptionStatus status{.state = state, .session_id = subscriber.session_id};
   if (state == SubscriptionState::accepted) status.first_sequence = subscriber.first_sequence;
   send_subscription_packet(network_, subscriber.address, PacketType::subscription_status,
                            subscriber.key, subscriber.counter, encode_control_message(status));

@@ -31,7 +31,7 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
   const std::uint32_t shortfall = get_deficit(supply.expected, kept_mask);
   const bool is_essential = shortfall > 0 && get_deficit(supply.delivering, granted_mask) > 0;
   if (!is_essential) {
-    is_urgent_ = false;
+    is_urgent_ = is_refused_ = false;
     is_starved_ = is_starved_ && get_deficit(supply.live, granted_mask) > 0 && shortfall == 0;
     urgent_refusal_count_ = 0;
   }

@@ -17,10 +17,15 @@ class DirectPlanner {
 
   [[nodiscard]] Masks plan_stripes(TimePoint now, std::span<EdgeLink> edges,
                                    const FogSupply& supply);
-  void record_refusal(bool was_urgent) { urgent_refusal_count_ += was_urgent ? 1 : 0; }
+  void record_refusal(bool was_urgent) {
+    is_refused_ = true;
+    urgent_refusal_count_ += was_urgent ? 1 : 0;
+  }
 
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
   [[nodiscard]] bool is_starved() const { return is_starved_; }
+  // True from the first refusal of stripes that the player cannot do without, until it has them.
+  [[nodiscard]] bool is_refused() const { return is_refused_ || is_starved_; }
   // True if live fog nodes and usable edges supply 20 stripes.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
@@ -29,6 +34,7 @@ class DirectPlanner {
   [[nodiscard]] EdgeLink* choose_edge(TimePoint now, std::span<EdgeLink> edges, bool is_essential);
 
   bool is_urgent_ = false;
+  bool is_refused_ = false;
   bool is_starved_ = false;
   bool is_complete_ = false;
   std::size_t urgent_refusal_count_ = 0;

@@ -306,10 +306,10 @@ Receipt FogSources::make_receipt(TimePoint now, std::uint32_t& scheduler_mask) {
 }
 
 void FogSources::send_update(TimePoint now, Source& source, SubscriptionUpdate update) {
+  update.session_id = source.session_id;
   update.is_revocable = source.grant.is_revocable;
   // A suspect may have lost sight of the player behind a new NAT mapping, and then challenges it.
   if (source.state != State::live && !update.is_leaving) {
-    update.session_id = source.session_id;
     update.ticket = source.grant.ticket;
     update.ticket_address = source.ticket_address;
     update.challenge = source.challenge;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t max_requests_per_message = 40;
 constexpr std::uint32_t home_attempt_count = 2;
+constexpr std::uint32_t responsive_home_attempt_count = 6;
 constexpr std::uint32_t max_backoff_step = 4;
 constexpr Duration max_refusal_duration = 1s;
 
@@ -50,7 +51,8 @@ void RepairPlanner::handle_refusal(TimePoint now, std::size_t edge_index,
 
 void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                                 bool is_catch_up) {
-  if (edges_.get_planner().is_starved()) {
+  // Repairs for a player that may end up starved would only delay those who can be completed.
+  if (edges_.get_planner().is_refused()) {
     for (const OutstandingRepair& repair : std::exchange(chunk.repairs, {})) {
       if (repair.edge_index) queued_requests_.push_back({*repair.edge_index, false, {sequence}});
     }
@@ -82,8 +84,7 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
        .expiry_time = now + timeout +
                       timeout * std::min(chunk.attempt_count, max_backoff_step) / 4 +
                       (is_catch_up ? stream_.get_chunk_interval() : 0us)});
-  queued_requests_.push_back(
-      {*edge_index, is_catch_up && chunk.attempt_count == 0, {sequence, mask}});
+  queued_requests_.push_back({*edge_index, is_catch_up, {sequence, mask}});
 
   const double chunk_rate = 1 / to_seconds(stream_.get_chunk_interval());
   const double depth = data_stripe_count * chunk_rate * to_seconds(settings_.playout_deadline);
@@ -138,11 +139,13 @@ std::optional<std::size_t> RepairPlanner::choose_edge(TimePoint now,
   const std::vector<EdgeLink>& edges = edges_.get_edges();
   const std::size_t home_index = edges_.get_home_index();
   const bool has_usable_edge = edges[home_index].is_usable(now);
-  const bool is_home_only =
-      budget_.get_token_count(now) <= 0 && !edges[home_index].is_awaiting_status;
-  const std::size_t offset = attempt_count < home_attempt_count || is_home_only
-                                 ? 0
-                                 : attempt_count - home_attempt_count + 1;
+  const bool is_home_responsive = !edges[home_index].link.has_missed_response();
+  const bool is_home_only = budget_.get_token_count(now) <= 0 && is_home_responsive;
+  // An edge that answers has the request in its queue, and asking another would duplicate it.
+  const std::uint32_t first_count =
+      is_home_responsive ? responsive_home_attempt_count : home_attempt_count;
+  const std::size_t offset =
+      attempt_count < first_count || is_home_only ? 0 : attempt_count - first_count + 1;
   for (std::size_t step = 0; step < (is_home_only ? 1 : edges.size()); ++step) {
     const std::size_t index = (home_index + offset + step) % edges.size();
     if (now >= edges[index].repair_refusal_end_time &&

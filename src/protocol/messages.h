@@ -394,11 +394,13 @@ struct SubscriptionStatus {
   SubscriptionState state{};
   std::uint64_t challenge = 0;
   SequenceNumber first_sequence;  // The first chunk that the node will send.
+  std::uint8_t session_id = 0;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.state);
     visit(2, self.challenge);
     visit(3, self.first_sequence);
+    visit(4, self.session_id);
   }
 };
 

@@ -32,6 +32,7 @@ class ServerLink {
   // True after several requests without any response. It lasts until the next response.
   [[nodiscard]] bool is_silent(TimePoint now) const;
   [[nodiscard]] bool is_awaiting_response() const { return unanswered_count_ > 0; }
+  [[nodiscard]] bool has_missed_response() const { return unanswered_count_ > 1; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   // How long to wait for an answer before repeating a request.
   [[nodiscard]] Duration get_retry_timeout() const;
