@@ -34,6 +34,8 @@ endforeach()
 
 add_subdirectory(benchmarks)
 
+add_subdirectory(packaging)
+
 include(CTest)
 if(BUILD_TESTING)
   add_subdirectory(tests)

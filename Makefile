@@ -13,7 +13,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
-.PHONY: build test demo lint sanitize fuzz routers test-routers configure packages ci-packages clean
+.PHONY: build test demo package lint sanitize fuzz routers test-routers configure packages ci-packages clean
 
 build: configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog
@@ -25,7 +25,12 @@ test: configure
 
 demo: configure
 	ninja -C build -j $(JOBS) fogrelay
-	exec build/bin/fogrelay up --state-dir state/demo
+	exec build/bin/fogrelay up --demo --state-dir state/demo
+
+# build/*.deb: fogrelay, fogrelay-fog and libfogrelay.
+package: configure
+	ninja -C build -j $(JOBS) fogrelay fogrelay-fog libfogrelay
+	cd build && cpack
 
 lint: configure ci-packages
 	tools/run-linters

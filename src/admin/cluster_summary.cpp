@@ -114,26 +114,27 @@ nlohmann::json describe_cluster(const std::vector<ServerReply>& replies) {
     server["health"] = get_health_name(get_health(reply));
     servers.push_back(std::move(server));
   }
-  const ClusterSummary summary = summarize_cluster(replies);
+  return {{"summary", summarize_cluster(replies)}, {"servers", std::move(servers)}};
+}
+
+void to_json(nlohmann::json& json, const ClusterSummary& summary) {
   const auto to_integer = [](double value) { return std::llround(value); };
-  return {{"summary",
-           {{"playing", to_integer(summary.playing_count)},
-            {"waiting", to_integer(summary.waiting_count)},
-            {"starved", to_integer(summary.starved_count)},
-            {"played_chunks", to_integer(summary.played_chunk_count)},
-            {"skipped_chunks", to_integer(summary.skipped_chunk_count)},
-            {"delay_p99_ms", summary.delay_p99_seconds * 1000},
-            {"fog_share", summary.fog_share},
-            {"egress_cap_mbps", summary.egress_cap / 1e6},
-            {"reserve_needed_mbps", summary.reserve_needed / 1e6},
-            {"spare_egress_mbps", summary.spare_egress / 1e6},
-            {"fog_nodes", to_integer(summary.fog_node_count)},
-            {"slots", to_integer(summary.slot_count)},
-            {"needed_slots", to_integer(summary.needed_slot_count)},
-            {"demoted_nodes", to_integer(summary.demoted_node_count)},
-            {"banned_nodes", to_integer(summary.banned_node_count)},
-            {"controls", summary.control_notes}}},
-          {"servers", std::move(servers)}};
+  json = {{"playing", to_integer(summary.playing_count)},
+          {"waiting", to_integer(summary.waiting_count)},
+          {"starved", to_integer(summary.starved_count)},
+          {"played_chunks", to_integer(summary.played_chunk_count)},
+          {"skipped_chunks", to_integer(summary.skipped_chunk_count)},
+          {"delay_p99_ms", summary.delay_p99_seconds * 1000},
+          {"fog_share", summary.fog_share},
+          {"egress_cap_mbps", summary.egress_cap / 1e6},
+          {"reserve_needed_mbps", summary.reserve_needed / 1e6},
+          {"spare_egress_mbps", summary.spare_egress / 1e6},
+          {"fog_nodes", to_integer(summary.fog_node_count)},
+          {"slots", to_integer(summary.slot_count)},
+          {"needed_slots", to_integer(summary.needed_slot_count)},
+          {"demoted_nodes", to_integer(summary.demoted_node_count)},
+          {"banned_nodes", to_integer(summary.banned_node_count)},
+          {"controls", summary.control_notes}};
 }
 
 }  // namespace fogrelay

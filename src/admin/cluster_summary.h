@@ -31,6 +31,7 @@ struct ClusterSummary {
 };
 
 [[nodiscard]] ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies);
+void to_json(nlohmann::json& json, const ClusterSummary& summary);
 // {"summary": {...}, "servers": [{"role", "id", "address", "health", "error" or a status}]}
 [[nodiscard]] nlohmann::json describe_cluster(const std::vector<ServerReply>& replies);
 

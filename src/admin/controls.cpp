@@ -20,8 +20,8 @@ constexpr std::array<std::string_view, 12> action_names{
     "set-rate",     "reset-rate",    "exclude-sites", "include-sites",
     "revoke-nodes", "restore-nodes", "start-drain",   "cancel-drain"};
 
-constexpr Bitrate min_declared_rate{10'000};
-constexpr Bitrate max_declared_rate{100'000'000};
+constexpr Bitrate min_declared_rate{50'000};
+constexpr Bitrate max_declared_rate{1'000'000'000};
 
 double validate_reserve(double fraction) {
   if (fraction >= 0 && fraction <= 1) return fraction;

@@ -5,6 +5,7 @@ target_link_libraries(fogrelay PRIVATE
   fogrelay_admin
   fogrelay_bench
   fogrelay_config
+  fogrelay_dashboard
 
   fogrelay_core
   fogrelay_fog_service

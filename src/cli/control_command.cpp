@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cli/operator_options.h"
+#include "server/server_config.h"
 
 namespace fogrelay {
 namespace {
@@ -30,11 +31,14 @@ void check_sites_exist(const OperatorConfig& config, const std::set<std::uint64_
 
 int run_control(const ControlOptions& options, ControlAction action) {
   OperatorConfig config = read_operator_config(ConfigTable::read_file(options.config_path));
-  const auto from_kbps = [](std::uint64_t kbps) { return Bitrate{kbps * 1000}; };
+  const auto from_kbps = [](double kbps) {
+    return Bitrate{static_cast<std::uint64_t>(kbps * 1000)};
+  };
+  const double peak_kbps =
+      options.peak_kbps ? *options.peak_kbps : default_peak_ratio * options.mean_kbps;
   const ControlRequest request{.action = action,
                                .fraction = options.fraction,
-                               .rates = {from_kbps(options.mean_kbps),
-                                         from_kbps(options.peak_kbps.value_or(options.mean_kbps))},
+                               .rates = {from_kbps(options.mean_kbps), from_kbps(peak_kbps)},
                                .ids = parse_id_ranges(options.id_ranges)};
   static_cast<void>(apply_request({}, request));  // Rejects a bad argument once, not per server.
   if (action == ControlAction::exclude_sites) check_sites_exist(config, request.ids);
@@ -83,7 +87,9 @@ void add_control_command(CLI::App& app, int& exit_code) {
   add_action(ControlAction::reset_reserve, "Return to the configured reserve");
   CLI::App* set_rate = add_action(ControlAction::set_rate, "Change the declared stream rate");
   set_rate->add_option("--mean-kbps", options->mean_kbps, "Mean payload rate")->required();
-  set_rate->add_option("--peak-kbps", options->peak_kbps, "Peak payload rate; default: the mean");
+  set_rate->add_option(
+      "--peak-kbps", options->peak_kbps,
+      fmt::format("Peak payload rate; default: {} times the mean", default_peak_ratio));
   add_action(ControlAction::reset_rate, "Return to the configured stream rate");
   add_id_action(ControlAction::exclude_sites, "Stop using the fog nodes nearest to these sites");
   add_id_action(ControlAction::include_sites, "Use the fog nodes nearest to these sites again");

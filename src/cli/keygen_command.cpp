@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "access/key_directory.h"
+#include "admin/control_authentication.h"
 #include "cli/commands.h"
 #include "config/cluster_config.h"
 #include "config/text_file.h"
@@ -61,7 +62,8 @@ void add_keygen_command(CLI::App& app, int& /*exit_code*/) {
 
 void add_token_command(CLI::App& app, int& /*exit_code*/) {
   auto options = std::make_shared<TokenOptions>();
-  CLI::App* command = app.add_subcommand("token", "Issue a token for a fog node or a viewer");
+  CLI::App* command =
+      app.add_subcommand("token", "Issue a token for a fog node, a viewer or an operator");
   command->require_subcommand(1);
 
   CLI::App* fog = add_token_kind(*command, "fog", "Enrol one fog node", *options);
@@ -72,6 +74,12 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
     const Key256 secret = read_key_file(options->key_directory / cluster_secret_file_name);
     write_token(*options, issue_fog_token(secret, options->node_id));
   });
+
+  add_token_kind(*command, "operator", "Derive the secret for `control` and `drain`", *options)
+      ->callback([options] {
+        const Key256 secret = read_key_file(options->key_directory / cluster_secret_file_name);
+        write_token(*options, format_key(derive_control_secret(secret)));
+      });
 
   CLI::App* viewer = add_token_kind(*command, "viewer", "Sign an HS256 viewer token", *options);
   viewer->add_option("--subject", options->subject, "The viewer's account")->required();

@@ -5,8 +5,9 @@
 #include <atomic>
 #include <csignal>
 
+#include "admin/admin_server.h"
 #include "cli/commands.h"
-#include "media/source_url.h"
+#include "cli/listen_flag.h"
 #include "playback/play_output.h"
 #include "playback/player_session.h"
 
@@ -23,6 +24,7 @@ struct PlayArguments {
   std::string output_path;
   std::string listen_address;
   std::string events_path;
+  std::string admin_address;
 };
 
 bool is_same_file(const std::string& first_path, const std::string& second_path) {
@@ -47,12 +49,7 @@ PlayOutputOptions get_output_options(const PlayArguments& arguments) {
     listen_text = default_listen_address;
   }
   if (!listen_text.empty()) {
-    options.listen_address = parse_listen_address(listen_text);
-    if (!options.listen_address) {
-      throw std::runtime_error(
-          fmt::format("--listen {} is invalid: expected an IP address and a port, such as {}",
-                      listen_text, default_listen_address));
-    }
+    options.listen_address = parse_listen_flag("--listen", listen_text);
   }
   return options;
 }
@@ -72,6 +69,12 @@ void run_play(const PlayArguments& arguments) {
   });
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { is_stop_signalled = true; });
+  }
+  std::unique_ptr<AdminServer> admin_server;
+  if (!arguments.admin_address.empty()) {
+    admin_server =
+        start_admin_server({parse_listen_flag("--admin-listen", arguments.admin_address)},
+                           &session.get_player(), loop);
   }
   session.run_player();
   output.finish_output();
@@ -99,6 +102,8 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
       ->add_option("--events", arguments->events_path,
                    "Write each played and skipped chunk to this file as JSON Lines")
       ->type_name("FILE");
+  command->add_option("--admin-listen", arguments->admin_address, "Serve metrics and health")
+      ->type_name("HOST:PORT");
   command->callback([arguments] { run_play(*arguments); });
 }
 

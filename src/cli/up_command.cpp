@@ -42,7 +42,16 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
   command->add_option("--set", options->setting_assignments, "Override a system setting")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  command->callback([options] { run_local_cluster(*options); });
+  command->add_flag("--demo", options->is_demo,
+                    "A small supply, with viewers and failures that the operations page starts");
+  command->callback([options, command] {
+    if (options->is_demo) {
+      if (command->count("--site-count") == 0) options->site_count = 3;
+      if (command->count("--fog-count") == 0) options->fog_count = 0;
+      if (command->count("--edge-mbps") == 0) options->edge_mbps = 18;
+    }
+    run_local_cluster(*options);
+  });
 }
 
 }  // namespace fogrelay

@@ -5,6 +5,8 @@
 #include <regex>
 
 #include "access/key_directory.h"
+#include "admin/control_authentication.h"
+#include "admin/operator_config.h"
 #include "config/cluster_config.h"
 #include "config/text_file.h"
 #include "protocol/credentials.h"
@@ -15,6 +17,14 @@ namespace fogrelay {
 namespace {
 
 constexpr Duration viewer_token_lifetime = 365 * 24h;
+// With the edges of `up --demo`, the surge exceeds the supply. See journal/demo-audience.md.
+constexpr std::string_view demo_config_text = R"(cluster_file = "cluster.toml"
+key_directory = "keys"
+fog_node_count = 60
+fog_upload_mbps = 2
+base_viewer_count = 8
+surge_viewer_count = 28
+)";
 
 template <typename Item>
 std::string format_address_list(const std::vector<Item>& items, Address Item::*member) {
@@ -49,6 +59,7 @@ class ClusterWriter {
     for (const Site& site : cluster.sites) add_site(site.id);
     for (std::uint32_t index = 0; index < options_.fog_count; ++index) add_fog_node(index);
     add_players(cluster);
+    add_dashboard();
     return std::move(processes_);
   }
 
@@ -73,13 +84,14 @@ class ClusterWriter {
                     role_text));
   }
 
-  void add_server(const std::string& role, std::size_t index, const ClusterLayout::Server& server,
+  void add_server(Role role, std::size_t index, const ClusterLayout::Server& server,
                   const std::string& role_text) {
     const std::string admin_address = format_address(server.admin_address);
-    add_node(role, index,
+    add_node(std::string{get_role_name(role)}, index,
              fmt::format("cluster_secret_file = \"keys/{}\"\nadmin_listen = \"{}\"\n{}",
                          cluster_secret_file_name, admin_address, role_text))
         .admin_address = admin_address;
+    admin_endpoints_.push_back({{role, static_cast<std::uint32_t>(index)}, server.admin_address});
   }
 
   void add_etcd(std::size_t index) {
@@ -121,16 +133,16 @@ class ClusterWriter {
           "etcd_endpoints = {}\n",
           format_address_list(layout_.etcd_members, &ClusterLayout::EtcdMember::client_address));
     }
-    add_server("origin", index, layout_.origins[index], text);
+    add_server(Role::origin, index, layout_.origins[index], text);
   }
 
   void add_site(std::uint32_t id) {
     const std::string viewer_tokens =
         fmt::format("\n[viewer_tokens]\nkey_file = \"keys/{}\"\n", viewer_token_secret_file_name);
-    add_server("edge", id, layout_.edges[id],
+    add_server(Role::edge, id, layout_.edges[id],
                fmt::format("site_id = {}\n{}egress_mbps = {}\n{}", id, origins_line_,
                            options_.edge_mbps, viewer_tokens));
-    add_server("scheduler", id, layout_.schedulers[id],
+    add_server(Role::scheduler, id, layout_.schedulers[id],
                fmt::format("site_id = {}\n{}", id, viewer_tokens));
   }
 
@@ -162,10 +174,28 @@ class ClusterWriter {
     process.reports_readiness = false;
   }
 
+  void add_dashboard() {
+    const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
+    write_text_file(key_directory_ / "control_secret",
+                    format_key(derive_control_secret(secret)) + '\n', FileAccess::owner_only);
+    std::vector<std::string>& arguments =
+        add_process("dashboard", "operator", "dashboard",
+                    format_operator_config(admin_endpoints_, "keys/control_secret"))
+            .arguments;
+    arguments.insert(arguments.end(),
+                     {"--listen", format_address(layout_.operations_page_address), "--video-url",
+                      fmt::format("http://{}/", format_address(layout_.player_page_address))});
+    if (!options_.is_demo) return;
+    const std::filesystem::path path = options_.state_directory / "demo.toml";
+    write_text_file(path, demo_config_text, FileAccess::owner_only);
+    arguments.insert(arguments.end(), {"--demo-config", path});
+  }
+
   const LocalClusterOptions& options_;
   const ClusterLayout& layout_;
   std::filesystem::path key_directory_;
   std::string origins_line_;
+  std::vector<AdminEndpoint> admin_endpoints_;
   std::vector<ProcessSpecification> processes_;
 };
 

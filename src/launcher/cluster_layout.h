@@ -14,6 +14,7 @@ struct LocalClusterOptions {
   std::string input = "clock";
   std::filesystem::path input_passphrase_path;
   bool loops_input = false;
+  bool is_demo = false;  // The operations page runs fog nodes and viewers, and can make them fail.
   std::string host = "127.0.0.1";  // The IP address of origins, edges and schedulers.
   std::uint16_t base_port = 0;     // 0 selects a free range.
   std::uint32_t origin_count = 1;

@@ -27,7 +27,8 @@ void validate_input(const LocalClusterOptions& options) {
 }
 
 std::string format_cluster_json(const ProcessGroup& group, const ClusterLayout& layout) {
-  nlohmann::ordered_json document{{"player_url", format_url(layout.player_page_address)}};
+  nlohmann::ordered_json document{{"player_url", format_url(layout.player_page_address)},
+                                  {"operations_url", format_url(layout.operations_page_address)}};
   for (const ChildProcess& process : group.get_processes()) {
     const ProcessSpecification& specification = process.specification;
     nlohmann::ordered_json entry{{"role", specification.role},
@@ -44,6 +45,9 @@ std::string format_cluster_json(const ProcessGroup& group, const ClusterLayout& 
 void print_summary(const LocalClusterOptions& options, const ClusterLayout& layout) {
   fmt::print("The cluster is ready. Ctrl-C stops it.\n  Video:        {}\n",
              format_url(layout.player_page_address));
+  fmt::print("  Operations:   {}\n", format_url(layout.operations_page_address));
+  fmt::print("  Status:       fogrelay status --config {}\n",
+             (options.state_directory / "operator.toml").string());
   fmt::print("  More players: fogrelay play --config {} --output FILE\n",
              (options.state_directory / "player.toml").string());
   fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());

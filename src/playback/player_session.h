@@ -15,6 +15,7 @@ class PlayerSession {
                               get_monotonic_time())) {}
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
+  [[nodiscard]] Node& get_player() { return *player_; }
   // Returns after EventLoop::request_stop().
   void run_player() { loop_.run_node(*player_); }
 

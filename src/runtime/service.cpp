@@ -9,17 +9,13 @@
 #include "runtime/unix_socket.h"
 
 namespace fogrelay {
-namespace {
 
-// Returns false if the supervisor's queue is full.
 bool notify_supervisor() {
   const char* address = std::getenv("NOTIFY_SOCKET");
   return address == nullptr ||
          UnixSocket{}.send_message(address, fmt::format("READY=1\nMAINPID={}", getpid())) ||
          errno != EAGAIN;
 }
-
-}  // namespace
 
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready) {
   loop.add_periodic_task(250ms, [&node, &handle_ready, has_notified = false](TimePoint) mutable {

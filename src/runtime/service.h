@@ -8,6 +8,9 @@
 
 namespace fogrelay {
 
+// Sends READY=1 to $NOTIFY_SOCKET. Returns false if the supervisor's queue is full.
+bool notify_supervisor();
+
 // Calls loop.run_node(node). When the node first is ready, calls `handle_ready` and
 // sends READY=1 to $NOTIFY_SOCKET, as systemd's Type=notify and `fogrelay up` expect.
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready);

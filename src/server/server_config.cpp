@@ -11,8 +11,6 @@
 namespace fogrelay {
 namespace {
 
-constexpr double default_peak_ratio = 1.25;
-
 // Names the key that holds a secret, for an error.
 std::string get_secret_key(const ConfigTable& table, const std::string& key) {
   return table.has_key(key) ? key : key + "_file";

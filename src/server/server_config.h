@@ -10,6 +10,9 @@
 
 namespace fogrelay {
 
+// Of the declared peak rate to the mean rate, where an operator gives only the mean.
+inline constexpr double default_peak_ratio = 1.25;
+
 struct ServerHostOptions {
   EventLoopOptions loop_options;
   std::optional<Address> admin_address;

@@ -138,7 +138,7 @@ TEST_F(AdminServerTest, RefusesToStartWithDamagedControls) {
 
 TEST_F(AdminServerTest, AppliesAControlThatItCannotStoreAndSaysSo) {
   const RunningEdge running{directory};
-  fs::create_directories(directory / "edge-3-controls.json.new");
+  fs::create_directories(directory / "edge-3-controls.json");
   EXPECT_THAT(running.send_request({ControlAction::freeze_joins}),
               HasSubstr("a restart would undo it"));
   EXPECT_TRUE(running.edge.is_frozen);

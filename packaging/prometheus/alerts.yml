@@ -1,0 +1,94 @@
+# Alert rules for a fogrelay cluster. docs/runbook.md says what to do about each.
+groups:
+  - name: fogrelay
+    rules:
+      - alert: FogrelayViewersSkipChunks
+        expr: >-
+          sum(rate(fogrelay_edge_player_skipped_chunks_total[30s]))
+          > 0.001 * sum(rate(fogrelay_edge_player_played_chunks_total[30s]))
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: Viewers skip more than 0.1% of chunks.
+      - alert: FogrelayViewersStarved
+        expr: sum(fogrelay_edge_players_starved) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: Admitted viewers lack stripes that no edge can supply.
+      - alert: FogrelayDelayHigh
+        expr: fogrelay_edge_player_delay_p99_seconds > 1.5
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 delay at this edge is near the playout deadline.
+      - alert: FogrelayViewersWaiting
+        expr: sum(fogrelay_edge_players_waiting) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: New viewers wait for admission.
+      - alert: FogrelayReserveLow
+        expr: >-
+          sum(fogrelay_edge_spare_bytes_per_second)
+          < sum(fogrelay_edge_reserve_bytes_per_second)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The edges could not absorb the configured fog loss now.
+      - alert: FogrelayFogNodesLost
+        expr: >-
+          sum(fogrelay_scheduler_fog_nodes)
+          < 0.97 * sum(fogrelay_scheduler_fog_nodes offset 1m)
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: More than 3% of the fog nodes vanished within a minute.
+      - alert: FogrelayFogNodesCorrupt
+        expr: sum(fogrelay_scheduler_banned_nodes) > 0
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: Fog nodes were banned for sending corrupt stripes.
+      - alert: FogrelayServerDown
+        expr: up{job="fogrelay"} == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: This server does not answer.
+      - alert: FogrelayServerNotReady
+        expr: fogrelay_ready == 0 unless fogrelay_draining == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: This server is running but not ready.
+      - alert: FogrelayControlLeftOn
+        expr: fogrelay_edge_joins_frozen == 1 or fogrelay_draining == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: This server has been drained or closed to joins for 15 minutes.
+      - alert: FogrelayNoActiveOrigin
+        expr: absent(fogrelay_origin_active == 1)
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: No origin publishes the stream.
+      - alert: FogrelayInputStopped
+        expr: rate(fogrelay_origin_input_bytes_total[15s]) == 0
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: This origin receives nothing from the encoder.
+      - alert: FogrelayInputAboveDeclaredRate
+        expr: fogrelay_origin_input_rate_alarm == 1
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: The encoder exceeds the rate that viewers were admitted against.
+      - alert: FogrelayOriginStorageFailing
+        expr: fogrelay_origin_storage_healthy == 0
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: Writes to the log of this origin fail or stall.

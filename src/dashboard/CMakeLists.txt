@@ -1,0 +1,1 @@
+add_fogrelay_library(dashboard fogrelay_admin fogrelay_fog fogrelay_player)

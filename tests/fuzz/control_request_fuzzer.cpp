@@ -1,0 +1,29 @@
+// Fuzzes the parsers of control requests and of the statuses that servers answer with.
+#include <cstdlib>
+
+#include "admin/json_parser.h"
+#include "admin/server_status.h"
+#include "core/bytes.h"
+
+namespace {
+
+// Whatever parses must survive a round trip.
+template <typename Value>
+void check_round_trip(std::string_view text) {
+  nlohmann::json json;
+  try {
+    json = fogrelay::parse_json(text).get<Value>();
+  } catch (const std::exception&) {
+    return;
+  }
+  if (nlohmann::json(json.get<Value>()) != json) std::abort();
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view text = fogrelay::to_string_view({data, size});
+  check_round_trip<fogrelay::ControlRequest>(text);
+  check_round_trip<fogrelay::ServerStatus>(text);
+  return 0;
+}

@@ -1,0 +1,170 @@
+# `promtool test rules`. Each series is healthy for 2 minutes and then shows the fault.
+rule_files:
+  - ../../packaging/prometheus/alerts.yml
+evaluation_interval: 5s
+tests:
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_player_played_chunks_total{job="fogrelay"}', values: 0+100000x48 }
+      - { series: 'fogrelay_edge_player_skipped_chunks_total{job="fogrelay"}', values: 0+50x24 2200+1000x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayViewersSkipChunks, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayViewersSkipChunks
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Viewers skip more than 0.1% of chunks.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_players_starved{job="fogrelay"}', values: 0x24 7x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayViewersStarved, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayViewersStarved
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Admitted viewers lack stripes that no edge can supply.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_player_delay_p99_seconds{job="fogrelay"}', values: 0.3x24 1.8x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayDelayHigh, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayDelayHigh
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: The p99 delay at this edge is near the playout deadline.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_players_waiting{job="fogrelay"}', values: 0x24 90x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayViewersWaiting, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayViewersWaiting
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: New viewers wait for admission.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_spare_bytes_per_second{job="fogrelay"}', values: 9000x24 1000x23 }
+      - { series: 'fogrelay_edge_reserve_bytes_per_second{job="fogrelay"}', values: 5000x24 5000x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayReserveLow, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayReserveLow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The edges could not absorb the configured fog loss now.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_scheduler_fog_nodes{job="fogrelay"}', values: 4000x24 3800x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayFogNodesLost, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayFogNodesLost
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: More than 3% of the fog nodes vanished within a minute.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_scheduler_banned_nodes{job="fogrelay"}', values: 0x24 2x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayFogNodesCorrupt, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayFogNodesCorrupt
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: Fog nodes were banned for sending corrupt stripes.
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="fogrelay"}', values: 1x24 0x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayServerDown, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayServerDown
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This server does not answer.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_ready{job="fogrelay"}', values: 1x24 0x23 }
+      - { series: 'fogrelay_draining{job="fogrelay"}', values: 0x24 0x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayServerNotReady, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayServerNotReady
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This server is running but not ready.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_edge_joins_frozen{job="fogrelay"}', values: 0x24 0x200 }
+      - { series: 'fogrelay_draining{job="fogrelay"}', values: 0x24 1x200 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: FogrelayControlLeftOn, exp_alerts: [] }
+      - eval_time: 18m
+        alertname: FogrelayControlLeftOn
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This server has been drained or closed to joins for 15 minutes.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_active{job="fogrelay"}', values: 1x24 0x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayNoActiveOrigin, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayNoActiveOrigin
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No origin publishes the stream.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_input_bytes_total{job="fogrelay"}', values: 0+2500000x24 60000000x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayInputStopped, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayInputStopped
+        exp_alerts:
+          - exp_labels: { severity: critical, job: fogrelay }
+            exp_annotations:
+              summary: This origin receives nothing from the encoder.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_input_rate_alarm{job="fogrelay"}', values: 0x24 1x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayInputAboveDeclaredRate, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayInputAboveDeclaredRate
+        exp_alerts:
+          - exp_labels: { severity: critical, job: fogrelay }
+            exp_annotations:
+              summary: The encoder exceeds the rate that viewers were admitted against.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_storage_healthy{job="fogrelay"}', values: 1x24 0x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayOriginStorageFailing, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayOriginStorageFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, job: fogrelay }
+            exp_annotations:
+              summary: Writes to the log of this origin fail or stall.
+  # A drained server is not ready on purpose.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_ready{job="fogrelay"}', values: 0x48 }
+      - { series: 'fogrelay_draining{job="fogrelay"}', values: 1x48 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: FogrelayServerNotReady, exp_alerts: [] }
