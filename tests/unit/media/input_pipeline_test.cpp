@@ -19,7 +19,8 @@ Bytes build_stream(std::uint8_t fill_byte) {
   Bytes stream = builder.build_tables();
   for (int index = 0; index < 20; ++index) {
     const Bytes& frame = index % 10 == 0 ? h264_keyframe : h264_predicted_slice;
-    append_bytes(stream, builder.build_video(index * 3000, join_bytes({frame, Bytes(900, fill_byte)})));
+    append_bytes(stream,
+                 builder.build_video(index * 3000, join_bytes({frame, Bytes(900, fill_byte)})));
   }
   return stream;
 }
@@ -51,7 +52,8 @@ TEST_F(InputPipelineTest, OutputDoesNotDependOnHowTheInputIsSplit) {
 }
 
 TEST_F(InputPipelineTest, ResynchronizesAfterInvalidBytes) {
-  pipeline.add_bytes({}, "encoder", join_bytes({Bytes(100, 0x47), first_stream, Bytes(77, 1), second_stream}));
+  pipeline.add_bytes({}, "encoder",
+                     join_bytes({Bytes(100, 0x47), first_stream, Bytes(77, 1), second_stream}));
   EXPECT_EQ(output.bytes, join_bytes({first_stream, second_stream}));
   EXPECT_THAT(output.discontinuity_offsets, ElementsAre(first_stream.size()));
 }

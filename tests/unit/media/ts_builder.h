@@ -16,8 +16,8 @@ inline Bytes join_bytes(std::initializer_list<Bytes> parts) {
 
 // The NAL units of a 64x48 H.264 stream from x264.
 inline const Bytes h264_parameter_sets = {
-    0,    0, 0, 1,    0x67, 0x42, 0xc0, 0x0a, 0xda, 0x11, 0xec, 0x04, 0x40, 0, 0, 3,    0,    0x40,
-    0x00, 0, 0x0f, 3, 0xc4, 0x89, 0xa8, 0,    0,    0,    1,    0x68, 0xce, 0x0f, 0xc8};
+    0,    0,    0, 1,    0x67, 0x42, 0xc0, 0x0a, 0xda, 0x11, 0xec, 0x04, 0x40, 0,    0,    3,   0,
+    0x40, 0x00, 0, 0x0f, 3,    0xc4, 0x89, 0xa8, 0,    0,    0,    1,    0x68, 0xce, 0x0f, 0xc8};
 inline const Bytes h264_idr_slice = {0, 0, 1, 0x65, 0x88, 0x84, 0x3a, 0x26, 0x28, 0, 9, 2, 0xc9};
 inline const Bytes h264_predicted_slice = {0, 0, 0, 1, 0x41, 0x9a, 0x20, 0x3e, 0x86, 0xc0};
 inline const Bytes h264_keyframe = join_bytes({h264_parameter_sets, h264_idr_slice});
@@ -66,8 +66,8 @@ struct TsBuilder {
   }
 
   Bytes build_section(std::uint16_t pid, std::uint8_t table_id, const Bytes& body) {
-    Bytes section =
-        join_bytes({{table_id}, encode_field(0xb000 | (body.size() + 9)), {0, 1, 0xc1, 0, 0}, body});
+    Bytes section = join_bytes(
+        {{table_id}, encode_field(0xb000 | (body.size() + 9)), {0, 1, 0xc1, 0, 0}, body});
     append_bytes(section, to_big_endian<std::uint32_t>(
                               boost::crc<32, 0x04c11db7, 0xffffffff, 0, false, false>(
                                   section.data(), section.size())));
@@ -76,13 +76,15 @@ struct TsBuilder {
     return packets;
   }
 
-  Bytes build_pes(std::uint16_t pid, std::uint8_t stream_id, std::int64_t pts, const Bytes& payload) {
-    const Bytes unit = join_bytes({{0, 0, 1, stream_id},
-                                   encode_field(pid == video_pid ? 0 : payload.size() + 8),
-                                   {0x80, 0x80, 5, static_cast<std::uint8_t>(0x21 | ((pts >> 29) & 0x0e))},
-                                   encode_field((pts >> 14) | 1),
-                                   encode_field((static_cast<std::uint64_t>(pts) << 1) | 1),
-                                   payload});
+  Bytes build_pes(std::uint16_t pid, std::uint8_t stream_id, std::int64_t pts,
+                  const Bytes& payload) {
+    const Bytes unit =
+        join_bytes({{0, 0, 1, stream_id},
+                    encode_field(pid == video_pid ? 0 : payload.size() + 8),
+                    {0x80, 0x80, 5, static_cast<std::uint8_t>(0x21 | ((pts >> 29) & 0x0e))},
+                    encode_field((pts >> 14) | 1),
+                    encode_field((static_cast<std::uint64_t>(pts) << 1) | 1),
+                    payload});
     Bytes packets;
     append_pes_packets(packets, pid, advance_counter(pid, unit.size()), unit);
     return packets;

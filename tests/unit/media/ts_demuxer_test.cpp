@@ -42,7 +42,8 @@ TEST(TsDemuxerTest, TimesAdtsFramesThatShareOrSpanPesPackets) {
   demuxer.demux_packets(builder.build_audio(1000, {stream.begin(), stream.begin() + 18}));
   demuxer.demux_packets(builder.build_audio(5000, {stream.begin() + 18, stream.end()}));
   const Bytes payload{1, 2, 3};
-  EXPECT_THAT(frames.audio, ElementsAre(Pair(1000, payload), Pair(2920, payload), Pair(5000, payload)));
+  EXPECT_THAT(frames.audio,
+              ElementsAre(Pair(1000, payload), Pair(2920, payload), Pair(5000, payload)));
 }
 
 }  // namespace

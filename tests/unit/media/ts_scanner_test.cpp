@@ -76,7 +76,8 @@ TEST_F(TsScannerTest, SuppliesCodecHeadersWithTheContinuityCounterBeforeTheKeyfr
   const PesHeader header = parse_pes_header(packet.payload).value();
   EXPECT_EQ(header.pts, pts);
   EXPECT_EQ(header.packet_size, packet.payload.size());
-  EXPECT_THAT(h264_parameter_sets, testing::ElementsAreArray(packet.payload.subspan(header.header_size)));
+  EXPECT_THAT(h264_parameter_sets,
+              testing::ElementsAreArray(packet.payload.subspan(header.header_size)));
 }
 
 TEST_F(TsScannerTest, LearnsCodecHeadersFromAPesPacketWithoutASlice) {

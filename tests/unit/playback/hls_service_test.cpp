@@ -30,14 +30,17 @@ class HlsServiceTest : public testing::Test {
       for (; has_audio && audio_pts <= pts; audio_pts += 1920) {
         append_bytes(packets, builder.build_audio(audio_pts));
       }
-      append_bytes(packets, builder.build_video(pts, is_keyframe ? h264_keyframe : h264_predicted_slice));
-      const PlayedChunk chunk{.payload = packets,
-                              .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt};
+      append_bytes(packets,
+                   builder.build_video(pts, is_keyframe ? h264_keyframe : h264_predicted_slice));
+      const PlayedChunk chunk{
+          .payload = packets,
+          .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt};
       service.add_chunk({}, 1800000000s, StoredChunk(chunk, follows_skip && index == 0));
     }
   }
 
-  std::shared_ptr<RecordingResponder> request_playlist(std::map<std::string, std::string> query = {}) {
+  std::shared_ptr<RecordingResponder> request_playlist(
+      std::map<std::string, std::string> query = {}) {
     auto responder = std::make_shared<RecordingResponder>();
     service.handle_playlist_request({}, {.query = std::move(query)}, responder);
     return responder;
@@ -48,7 +51,9 @@ class HlsServiceTest : public testing::Test {
     return responder;
   }
   std::string get_playlist() { return request_playlist()->response.value().body; }
-  std::string get_media(const std::string& name) { return request_media(name)->response.value().body; }
+  std::string get_media(const std::string& name) {
+    return request_media(name)->response.value().body;
+  }
 
   // The duration rules of the specification, sections 4.4.3.1 and 4.4.4.9.
   void check_durations() {

@@ -8,8 +8,9 @@ namespace fogrelay {
 namespace {
 
 const PlayedChunk plain_chunk{.payload = to_byte_view("plain")};
-const PlayedChunk keyframe_chunk{
-    .payload = to_byte_view("tail,key"), .random_access_offset = 5, .preamble = to_byte_view("tables,")};
+const PlayedChunk keyframe_chunk{.payload = to_byte_view("tail,key"),
+                                 .random_access_offset = 5,
+                                 .preamble = to_byte_view("tables,")};
 
 TEST(StreamCursorTest, StartsWithThePreambleAndThenPassesEveryByte) {
   StreamCursor cursor;
@@ -29,7 +30,8 @@ TEST(StreamCursorTest, RepeatsThePreambleOnceAfterASkipAndDiscardsNothing) {
 }
 
 TEST(NoticeTextTest, ReplacesControlCharactersInTheDetail) {
-  EXPECT_THAT(describe_notice(PlayerNotice::waiting, "a\n\x1b[2J\xff"), testing::EndsWith("a??[2J?"));
+  EXPECT_THAT(describe_notice(PlayerNotice::waiting, "a\n\x1b[2J\xff"),
+              testing::EndsWith("a??[2J?"));
 }
 
 }  // namespace
