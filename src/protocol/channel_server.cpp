@@ -208,8 +208,7 @@ std::optional<std::uint64_t> ChannelServer::authenticate_peer(TimePoint now, Pee
   if (role == PeerRole::viewer && config_.verify_viewer_token) {
     const Duration wall_time = now.time_since_epoch() + config_.wall_clock_offset;
     if (const auto subject = config_.verify_viewer_token(token, wall_time)) {
-      return read_big_endian<std::uint64_t>(
-          derive_key(secret, "viewer id", {to_byte_view(*subject)}).data());
+      return derive_viewer_id(secret, *subject);
     }
   }
   return std::nullopt;

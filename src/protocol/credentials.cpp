@@ -72,6 +72,11 @@ std::optional<std::uint64_t> parse_fog_token(std::string_view token) {
   return is_valid ? std::optional{node_id} : std::nullopt;
 }
 
+std::uint64_t derive_viewer_id(const Key256& cluster_secret, std::string_view subject) {
+  return read_big_endian<std::uint64_t>(
+      derive_key(cluster_secret, "viewer id", {to_byte_view(subject)}).data());
+}
+
 Bytes issue_lease(const Key256& cluster_secret, std::uint64_t viewer_id, Duration expiry) {
   const auto expiry_bytes = to_big_endian(expiry.count());
   const Key128 mac =

@@ -28,6 +28,10 @@ namespace fogrelay {
 // Returns the node id that `token` claims, without verifying it.
 [[nodiscard]] std::optional<std::uint64_t> parse_fog_token(std::string_view token);
 
+// The id under which servers know the viewer whose token has `subject`.
+[[nodiscard]] std::uint64_t derive_viewer_id(const Key256& cluster_secret,
+                                             std::string_view subject);
+
 // A lease proves admission to any edge or scheduler until `expiry`, a wall-clock time.
 [[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, std::uint64_t viewer_id,
                                 Duration expiry);

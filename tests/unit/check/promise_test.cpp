@@ -152,8 +152,10 @@ TEST_F(PromiseTest, AdmissionDetectsAnEndedSession) {
 
 TEST_F(PromiseTest, AdmissionDetectsTheRevocationOfANeededFogStripeOnly) {
   for (const NodeIndex node : {player, second_player}) {
+    // The second player turns its one subscription into a needed one. The first has two.
+    trace_message(fog, 1s, Direction::received, node, SubscriptionUpdate{.is_revocable = true});
     trace_message(fog, 1s, Direction::received, node,
-                  SubscriptionUpdate{.is_revocable = node == player});
+                  SubscriptionUpdate{.session_id = static_cast<std::uint8_t>(node == player)});
     trace_message(fog, 2s, Direction::sent, node,
                   SubscriptionStatus{.state = SubscriptionState::revoked});
   }
