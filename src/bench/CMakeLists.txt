@@ -1,4 +1,5 @@
 add_fogrelay_library(bench
+  fogrelay_access
   fogrelay_check
   fogrelay_edge
   fogrelay_election

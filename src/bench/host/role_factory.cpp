@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "access/viewer_token.h"
 #include "bench/world/fast_random.h"
 #include "core/random.h"
 #include "protocol/credentials.h"
@@ -13,6 +14,7 @@ namespace {
 
 // The servers' wall time at the launch. It is fixed, so that a seed reproduces a run.
 constexpr Duration launch_wall_time = 1'800'000'000s;
+constexpr Duration token_lifetime = 48h;
 constexpr Duration min_clock_origin = 1'000'000s;  // The most negative clock_offset_ms.
 constexpr std::uint16_t first_player_port = 10'000;
 constexpr std::uint16_t player_port_count = 20'000;
@@ -21,6 +23,11 @@ constexpr std::uint32_t private_ip = 0xc0a80102;
 std::uint64_t get_incarnation_seed(const RunPlan& plan, Incarnation incarnation) {
   return derive_seed(plan.get_scenario().seed, RandomPurpose::node_seed,
                      (std::uint64_t{incarnation.start_index} << 32) | incarnation.node);
+}
+
+ViewerTokenPolicy create_token_policy(const RunPlan& plan) {
+  const Key256 secret = derive_key(plan.cluster_secret, "viewer tokens");
+  return {.keys = {std::string{to_string_view(secret)}}};
 }
 
 template <typename Config>
@@ -36,9 +43,7 @@ Config create_server_config(const RunPlan& plan, Incarnation incarnation) {
   auto config = create_node_config<Config>(plan, incarnation);
   config.cluster_secret = plan.cluster_secret;
   config.wall_clock_offset = launch_wall_time - get_clock_origin(plan, incarnation);
-  config.verify_viewer_token = [](std::string_view token, Duration) {
-    return std::optional<std::string>{token};
-  };
+  config.verify_viewer_token = create_viewer_token_verifier(create_token_policy(plan));
   return config;
 }
 
@@ -143,7 +148,8 @@ PlayerConfig create_player_config(const RunPlan& plan, Incarnation incarnation) 
   auto config = create_node_config<PlayerConfig>(plan, incarnation);
   const std::string subject = fmt::format(
       "viewer-{}-{}", plan.world.get_role_index(incarnation.node), incarnation.session_index);
-  config.token = subject;
+  config.token =
+      issue_viewer_token(create_token_policy(plan), subject, launch_wall_time + token_lifetime);
   config.location = get_location(spec);
   config.is_edge_only = plan.get_scenario().players[spec.group].edge_only;
   if (plan.options.mode == RunMode::sim) {

@@ -1,6 +1,7 @@
 #include "bench/sim/simulator.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "bench/host/shard.h"
 #include "bench/run/core_count.h"
@@ -11,8 +12,10 @@
 namespace fogrelay::bench {
 namespace {
 
-constexpr NodeIndex homes_per_shard = 128;
-constexpr NodeIndex max_home_shard_count = 48;
+constexpr NodeIndex homes_per_shard = 48;
+constexpr NodeIndex max_home_shard_count = 96;
+constexpr NodeIndex nodes_per_default_thread = 150;
+constexpr std::int64_t max_window_period = 16;
 constexpr std::size_t max_default_thread_count = 16;
 constexpr NodeIndex max_site_shard_count = 16;
 
@@ -33,31 +36,48 @@ class SimulatedOriginBackend final : public OriginBackend {
 };
 
 // Shard 0 holds all origins, because they share the modelled etcd. The sites come next, because
-// the longest tasks of a window should start first.
+// the longest tasks of a window should start first. Homes with similar access delays share a shard.
 Placement place_nodes(const World& world) {
   const NodeIndex first_home = world.get_first_node(NodeRole::fog);
+  const NodeIndex home_count = world.get_node_count() - first_home;
   const NodeIndex site_shard_count =
       std::min(world.get_scenario().edges.site_count, max_site_shard_count);
-  const NodeIndex home_shard_count = std::clamp(
-      (world.get_node_count() - first_home) / homes_per_shard, NodeIndex{1}, max_home_shard_count);
+  const std::uint64_t home_shard_count =
+      std::clamp(home_count / homes_per_shard, NodeIndex{1}, max_home_shard_count);
+  std::vector<NodeIndex> homes(home_count);
+  std::iota(homes.begin(), homes.end(), first_home);
+  std::ranges::stable_sort(homes, {},
+                           [&](NodeIndex node) { return world.get_node(node).access_delay_us; });
+  std::vector<ShardIndex> shard_indices(world.get_node_count());
+  for (NodeIndex rank = 0; rank < home_count; ++rank) {
+    shard_indices[homes[rank]] = 1 + site_shard_count + rank * home_shard_count / home_count;
+  }
+  for (NodeIndex node = world.get_first_node(NodeRole::edge); node < first_home; ++node) {
+    shard_indices[node] = 1 + world.get_node(node).site % site_shard_count;
+  }
   Placement placement;
   for (NodeIndex node = 0; node < world.get_node_count(); ++node) {
-    const NodeSpec& spec = world.get_node(node);
-    if (spec.role == NodeRole::origin) {
-      placement.place_node(node, 0);
-    } else if (node < first_home) {
-      placement.place_node(node, 1 + spec.site % site_shard_count);
-    } else {
-      placement.place_node(node, 1 + site_shard_count + (node - first_home) % home_shard_count);
-    }
+    placement.place_node(node, shard_indices[node]);
   }
   return placement;
+}
+
+// What a node sends is under way for at least its access delay, so its shard can lag by that much
+// and run only once in several windows. A node then handles several packets while it is in the
+// cache.
+std::size_t get_window_period(const World& world, std::span<const NodeIndex> nodes) {
+  std::size_t period = max_window_period;
+  for (const NodeIndex node : nodes) {
+    period = std::min<std::size_t>(
+        period, Duration{world.get_node(node).access_delay_us} / world.get_min_path_delay());
+  }
+  return std::max<std::size_t>(period, 1);
 }
 
 std::size_t choose_thread_count(const RunPlan& plan, std::size_t shard_count) {
   if (plan.options.thread_count != 0)
     return std::min<std::size_t>(plan.options.thread_count, shard_count);
-  return std::clamp<std::size_t>(plan.world.get_node_count() / homes_per_shard, 1,
+  return std::clamp<std::size_t>(plan.world.get_node_count() / nodes_per_default_thread, 1,
                                  std::min(get_core_count(), max_default_thread_count));
 }
 
@@ -72,8 +92,9 @@ class MemoryCarrier final : public PacketCarrier {
  public:
   explicit MemoryCarrier(const Placement& placement) : placement_(placement) {}
 
-  void begin_window(TimePoint start, std::span<Mailbox> mailboxes) {
-    arena_.recycle_blocks(start);
+  // Every shard has passed `common_time`.
+  void begin_window(TimePoint common_time, std::span<Mailbox> mailboxes) {
+    arena_.recycle_blocks(common_time);
     mailboxes_ = mailboxes;
   }
 
@@ -87,7 +108,7 @@ class MemoryCarrier final : public PacketCarrier {
       packet.body_size = static_cast<std::uint16_t>(header.size() + payload.size());
       return;
     }
-    std::ranges::copy(header, packet.prefix.begin());
+    copy_bytes(header, packet.prefix.data());
     packet.prefix_size = static_cast<std::uint8_t>(header.size());
     packet.body = share_payload(envelope.time, payload);
     packet.body_size = static_cast<std::uint16_t>(payload.size());
@@ -133,8 +154,9 @@ class Simulation {
         progress_(shard_count_),
         mailboxes_(2 * thread_count_ * shard_count_) {
     for (ShardIndex index = 0; index < shard_count_; ++index) {
-      ShardSetup setup{index, window_, carriers_.emplace_back(placement_), progress_[index],
-                       *origin_ledger_};
+      periods_.push_back(get_window_period(plan.world, placement_.shard_nodes[index]));
+      ShardSetup setup{index, window_ * static_cast<std::int64_t>(periods_.back()),
+                       carriers_.emplace_back(placement_), progress_[index], *origin_ledger_};
       if (index == 0) setup.origin_backends = create_origin_backends();
       shards_.emplace_back(plan, placement_, std::move(setup));
     }
@@ -180,8 +202,11 @@ class Simulation {
       for (const Packet& packet : packets) shard.add_packet(packet);
       packets.clear();
     }
-    carriers_[index].begin_window(window_start_, get_mailboxes(window_index_, thread));
-    shard.advance_to(std::min(window_start_ + window_, plan_.get_end_time()));
+    const TimePoint end = std::min(window_start_ + window_, plan_.get_end_time());
+    if ((window_index_ + index) % periods_[index] != 0 && end != plan_.get_end_time()) return;
+    carriers_[index].begin_window(window_start_ - max_window_period * window_,
+                                  get_mailboxes(window_index_, thread));
+    shard.advance_to(end);
   }
 
   const RunPlan& plan_;
@@ -195,6 +220,7 @@ class Simulation {
   std::unique_ptr<OriginLedger> origin_ledger_ = std::make_unique<OriginLedger>();
   std::vector<ShardProgress> progress_;
   std::vector<Mailbox> mailboxes_;
+  std::vector<std::size_t> periods_;  // By shard.
   std::deque<MemoryCarrier> carriers_;
   std::deque<Shard> shards_;
 };

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
 #include "bench/sockets/real_origin_backend.h"
 #include "bench/sockets/tunnel.h"
 #include "runtime/event_loop.h"
@@ -52,7 +50,7 @@ class ServerProcess final : public Node {
   }
 
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/, ByteView datagram) override {
-    std::ranges::copy(datagram, tunnel_.get_receive_buffer(shard_).begin());
+    copy_bytes(datagram, tunnel_.get_receive_buffer(shard_).data());
     tunnel_.accept_bundle(shard_, datagram.size());
   }
 
