@@ -65,10 +65,10 @@ void run_dashboard(const DashboardOptions& options) {
   fmt::print("operations page: http://{}/\n", format_address(server.get_local_address()));
   std::fflush(stdout);
   bool has_notified = false;
-  constexpr timespec update_interval{.tv_nsec = 100'000'000};
-  while (sigtimedwait(&stop_signals, nullptr, &update_interval) < 0) {
+  const timespec poll_interval{.tv_nsec = (demo ? 3ms : 100ms) / 1ns};
+  while (sigtimedwait(&stop_signals, nullptr, &poll_interval) < 0) {
     has_notified = has_notified || notify_supervisor();
-    if (demo) demo->update_homes(get_monotonic_time());
+    if (demo) demo->run_homes(get_monotonic_time());
   }
 }
 

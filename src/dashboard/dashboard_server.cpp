@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "http/web_assets.h"
+#include "runtime/clock.h"
 
 namespace fogrelay {
 namespace {

@@ -35,9 +35,14 @@ constexpr std::uint64_t first_fog_node_id = 1'000'000;  // Above those that `fog
 DemoAudience::DemoAudience(DemoConfig config)
     : config_(std::move(config)), fog_nodes_(config_.fog_node_count) {}
 
-void DemoAudience::update_homes(TimePoint now) {
+void DemoAudience::run_homes(TimePoint now) {
   update_fog_nodes(now);
   update_viewers(now);
+  for (const auto* homes : {&fog_nodes_, &viewers_}) {
+    for (const std::unique_ptr<DemoHome>& home : *homes) {
+      if (home) home->poll_node(receiver_);
+    }
+  }
 }
 
 bool DemoAudience::start_event(TimePoint now, std::string_view name) {
@@ -99,15 +104,16 @@ void DemoAudience::update_fog_nodes(TimePoint now) {
       continue;
     }
     if (!home) {
-      home = std::make_unique<DemoHome>([&](Network& network, const Address& local_address) {
-        const FogConfig fog_config{
-            {config_.cluster, generate_system_seed()},
-            issue_fog_token(config_.cluster_secret, first_fog_node_id + index),
-            get_location(index, fog_nodes_.size()),
-            config_.fog_upload_cap,
-            local_address};
-        return create_fog_node(fog_config, network, get_monotonic_time());
-      });
+      home =
+          std::make_unique<DemoHome>(sender_, [&](Network& network, const Address& local_address) {
+            const FogConfig fog_config{
+                {config_.cluster, generate_system_seed()},
+                issue_fog_token(config_.cluster_secret, first_fog_node_id + index),
+                get_location(index, fog_nodes_.size()),
+                config_.fog_upload_cap,
+                local_address};
+            return create_fog_node(fog_config, network, now);
+          });
     }
     home->set_loss_rate(index % lossy_node_interval == 0 ? loss_rate : 0);
   }
@@ -126,8 +132,8 @@ void DemoAudience::update_viewers(TimePoint now) {
     const PlayerConfig player_config{{config_.cluster, generate_system_seed()},
                                      config_.issue_viewer_token(fmt::format("demo-{}", index)),
                                      get_location(index % site_count, site_count)};
-    viewers_.push_back(std::make_unique<DemoHome>([&](Network& network, const Address&) {
-      return create_player(player_config, network, *this, get_monotonic_time());
+    viewers_.push_back(std::make_unique<DemoHome>(sender_, [&](Network& network, const Address&) {
+      return create_player(player_config, network, *this, now);
     }));
   }
 }

@@ -28,8 +28,9 @@ class DemoAudience final : private PlayerOutput {
  public:
   explicit DemoAudience(DemoConfig config);
 
-  // Starts or stops homes as the active events require. Call it several times a second.
-  void update_homes(TimePoint now);
+  // Starts or stops homes as the active events require, and runs each. Call it every few
+  // milliseconds.
+  void run_homes(TimePoint now);
   // Thread-safe. Returns false if no event has that name. No effect on an active event.
   [[nodiscard]] bool start_event(TimePoint now, std::string_view name);
   // Thread-safe. [{"name", "title", "description", "remaining_s"}]
@@ -49,6 +50,8 @@ class DemoAudience final : private PlayerOutput {
   void update_viewers(TimePoint now);
 
   DemoConfig config_;
+  UdpSender sender_;
+  UdpReceiver receiver_;
   mutable std::mutex mutex_;
   std::array<TimePoint, 3> event_start_times_{infinite_past, infinite_past, infinite_past};
   std::vector<std::unique_ptr<DemoHome>> fog_nodes_;  // Null during a power cut.

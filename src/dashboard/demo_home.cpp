@@ -1,20 +1,32 @@
 #include "dashboard/demo_home.h"
 
+#include "runtime/clock.h"
+
 namespace fogrelay {
 
-DemoHome::DemoHome(const NodeFactory& create_node)
-    : node_(create_node(*this, loop_.get_local_address())),
-      thread_([this] { loop_.run_node(*node_); }) {}
+DemoHome::DemoHome(UdpSender& sender, const NodeFactory& create_node)
+    : sender_(sender), node_(create_node(*this, socket_.get_local_address())) {}
 
 DemoHome::~DemoHome() {
-  loop_.request_stop();
-  thread_.join();
+  node_->shut_down(get_monotonic_time());
+  sender_.flush_datagrams();
+}
+
+void DemoHome::poll_node(UdpReceiver& receiver) {
+  const TimePoint now = get_monotonic_time();
+  const DatagramHandler handle_datagram = [&](const Address& source, ByteView datagram) {
+    node_->handle_datagram(now, source, datagram);
+  };
+  while (receiver.receive_datagrams(socket_, handle_datagram)) continue;
+  if (node_->get_next_timeout() <= now) node_->handle_timeout(now);
+  sender_.flush_datagrams();
 }
 
 void DemoHome::send(const Address& destination, ByteView header, ByteView payload) {
-  const double loss_rate = loss_rate_;
-  if (loss_rate > 0 && random_.generate_fraction() < loss_rate) return;
-  loop_.get_network().send(destination, header, payload);
+  const bool is_lost = loss_rate_ > 0 && random_.generate_fraction() < loss_rate_;
+  if (!is_lost && destination.transport == Transport::udp) {
+    sender_.queue_datagram(socket_, destination, header, payload);
+  }
 }
 
 }  // namespace fogrelay

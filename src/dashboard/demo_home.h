@@ -1,13 +1,13 @@
-// One home of the demo: a real fog node or player, on its own socket and thread.
+// One home of the demo: a real fog node or player on its own socket. All homes share one thread,
+// which polls them in turn. See journal/demo-audience.md.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
-#include <thread>
 
+#include "core/node.h"
 #include "core/random.h"
-#include "runtime/event_loop.h"
+#include "runtime/udp_socket.h"
 
 namespace fogrelay {
 
@@ -16,21 +16,24 @@ class DemoHome final : private Network {
   using NodeFactory =
       std::function<std::unique_ptr<Node>(Network& network, const Address& local_address)>;
 
-  explicit DemoHome(const NodeFactory& create_node);
-  // The node says goodbye to its peers, unless the loss rate is 1.
+  // `sender` must outlive *this.
+  DemoHome(UdpSender& sender, const NodeFactory& create_node);
+  // The node tells its peers that it leaves, unless the loss rate is 1.
   ~DemoHome() override;
 
+  // Gives the node its queued datagrams and its timeout. Does not block.
+  void poll_node(UdpReceiver& receiver);
   // Drops this share of the datagrams that the node sends.
   void set_loss_rate(double loss_rate) { loss_rate_ = loss_rate; }
 
  private:
   void send(const Address& destination, ByteView header, ByteView payload) override;
 
-  EventLoop loop_{{}};
+  UdpSender& sender_;
+  UdpSocket socket_{Address::from_ipv4(0x7f000001, 0)};
   Random random_{generate_system_seed()};
-  std::atomic<double> loss_rate_ = 0;
+  double loss_rate_ = 0;
   std::unique_ptr<Node> node_;
-  std::jthread thread_;
 };
 
 }  // namespace fogrelay
