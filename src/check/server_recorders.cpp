@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <bitset>
 #include <unordered_map>
 
 #include "check/sender_recorder.h"
@@ -121,11 +122,8 @@ class EdgeRecorder final : public GrantRecorder<DirectGrant> {
   SequenceNumber latest_sequence_;
 };
 
-// A player may hold several stripes of one node, and a status does not say which it ends.
 struct SubscriptionGrant {
-  bool is_known = false;
-  // The session id of each revocable subscription, and the time of its last update.
-  std::vector<std::pair<std::uint8_t, RunTime>> revocable_sessions;
+  std::bitset<256> needed_sessions;  // A player may hold several stripes of one node.
 };
 
 class FogRecorder final : public GrantRecorder<SubscriptionGrant> {
@@ -136,23 +134,14 @@ class FogRecorder final : public GrantRecorder<SubscriptionGrant> {
                       ByteView plaintext) override {
     const auto message = decode_selected_message<SubscriptionUpdate, SubscriptionStatus>(plaintext);
     if (!message) return;
-    const auto* update = std::get_if<SubscriptionUpdate>(&*message);
-    const auto* status = std::get_if<SubscriptionStatus>(&*message);
-    if (update == nullptr && (status == nullptr || status->state != SubscriptionState::revoked)) {
-      return;
-    }
-    SubscriptionGrant& grant = get_grant(now, direction, peer);
-    std::erase_if(grant.revocable_sessions, [&](const auto& session) {
-      return now - session.second > 2 * player_silence_timeout ||
-             (update != nullptr && session.first == update->session_id);
-    });
-    if (update != nullptr) {
-      grant.is_known = true;
-      if (update->is_revocable && !update->is_leaving) {
-        grant.revocable_sessions.emplace_back(update->session_id, now);
+    if (const auto* update = std::get_if<SubscriptionUpdate>(&*message)) {
+      get_grant(now, direction, peer).needed_sessions[update->session_id] =
+          !update->is_revocable && !update->is_leaving;
+    } else if (const auto* status = std::get_if<SubscriptionStatus>(&*message)) {
+      if (status->state == SubscriptionState::revoked &&
+          get_grant(now, direction, peer).needed_sessions[status->session_id]) {
+        add_eviction(now, peer, "fog_stripe_revoked");
       }
-    } else if (grant.is_known && grant.revocable_sessions.empty()) {
-      add_eviction(now, peer, "fog_stripe_revoked");
     }
   }
 };
