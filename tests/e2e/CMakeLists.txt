@@ -1,3 +1,6 @@
-add_executable(faulty_fog faulty_fog.cpp)
-target_compile_definitions(faulty_fog PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
-target_link_libraries(faulty_fog PRIVATE fogrelay_fog_service)
+# Faulty peers for the end-to-end tests.
+foreach(program faulty_fog repair_flooder)
+  add_executable(${program} ${program}.cpp)
+  target_compile_definitions(${program} PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
+  target_link_libraries(${program} PRIVATE fogrelay_fog_service)
+endforeach()

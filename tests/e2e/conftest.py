@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from cluster import Cluster
+from namespaces import SERVER_IPV4, Internet, can_create_namespaces
 from processes import ProcessPool
 
 pytest.register_assert_rewrite("stream_checks")
@@ -34,5 +35,23 @@ def start_cluster(pool, tmp_path):
 
     def start(*arguments, prefix=(), directory=None):
         return Cluster(pool, directory or tmp_path / f"cluster-{next(indices)}", arguments, prefix)
+
+    return start
+
+
+@pytest.fixture
+def internet(pool):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces needs root")
+    return Internet(pool)
+
+
+@pytest.fixture
+def start_servers(internet, start_cluster, stream_path):
+    """Starts a cluster in `internet` that streams the test file, by default without fog nodes."""
+
+    def start(*arguments, host=SERVER_IPV4, fog_count=0):
+        options = ["--input", stream_path, "--host", host, "--fog-count", fog_count]
+        return start_cluster(*options, *arguments, prefix=internet.prefix)
 
     return start

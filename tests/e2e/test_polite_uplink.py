@@ -1,0 +1,73 @@
+"""A fog node shares a slow uplink with a deep queue, and its owner has declared far too much."""
+
+import socket
+import struct
+import threading
+import time
+
+from cluster import wait_for_playback
+from namespaces import SERVER_IPV4
+from processes import wait_until
+from stream_checks import assert_flawless_playback, get_percentile
+
+LINK_MBPS = 8
+FLOW_MBPS = 5
+PLAYER_COUNT = 24  # One stripe each: 5.2 Mbps.
+PACKET_SIZE = 1200
+SO_TIMESTAMPNS = 35
+
+
+def measure_household_flow(internet, home, duration_s):
+    """Sends a constant rate, like a video call. Returns (send time, one-way delay) in seconds."""
+    samples = []
+    with internet.create_socket() as receiver, home.create_socket() as sender:
+        receiver.bind((SERVER_IPV4, 0))
+        receiver.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        receiver.settimeout(2)
+        start_time = time.time()
+        interval_s = 8 * (PACKET_SIZE + 42) / (FLOW_MBPS * 1e6)
+
+        def send_packets():
+            for index in range(round(duration_s / interval_s)):
+                time.sleep(max(0, start_time + index * interval_s - time.time()))
+                packet = struct.pack("d", time.time()).ljust(PACKET_SIZE)
+                sender.sendto(packet, receiver.getsockname())
+
+        thread = threading.Thread(target=send_packets)
+        thread.start()
+        try:
+            while True:
+                packet, control, _, _ = receiver.recvmsg(PACKET_SIZE, 64)
+                seconds, nanoseconds = struct.unpack("qq", control[0][2])
+                (send_time,) = struct.unpack_from("d", packet)
+                samples.append((send_time - start_time, seconds + nanoseconds / 1e9 - send_time))
+        except TimeoutError:
+            thread.join()
+    return samples
+
+
+def test_fog_node_yields_to_the_household_within_three_seconds(
+    internet, start_servers, stream_path
+):
+    cluster = start_servers("--site-count", 1, fog_count=17)
+    home = internet.add_home()
+    home.router.run_script(f"tc qdisc add dev wan root tbf rate {LINK_MBPS}mbit burst 4k limit 2m")
+    (node,) = cluster.start_fog_nodes(1, prefix=home.prefix, upload_mbps=36)
+    players = [cluster.start_player() for _ in range(PLAYER_COUNT)]
+    wait_for_playback(players, 3)
+    # Together the two must exceed the link, or the test would show nothing.
+    wait_until(lambda: node.get_metric("fog_subscribers") >= 20, "a loaded fog node")
+
+    samples = measure_household_flow(internet, home, duration_s=13)
+    for second in range(13):
+        delays = [delay for send_time, delay in samples if second <= send_time < second + 1]
+        print(f"second {second}: p95 {1000 * get_percentile(delays, 0.95):.1f} ms")
+    delay_s = get_percentile([delay for send_time, delay in samples if send_time >= 3], 0.95)
+    subscriber_count = node.get_metric("fog_subscribers")
+    print(f"p95 after 3 s: {1000 * delay_s:.1f} ms, with {subscriber_count} subscribers")
+
+    assert delay_s < 0.025
+    assert subscriber_count > 0
+    for player in players:
+        assert_flawless_playback(player, stream_path)
