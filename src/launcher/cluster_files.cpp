@@ -60,6 +60,12 @@ class ClusterWriter {
     for (std::uint32_t index = 0; index < options_.fog_count; ++index) add_fog_node(index);
     add_players(cluster);
     add_dashboard();
+    // Edges and fog nodes are ready once they have the stream, and an encoder may start much later.
+    if (options_.input.find("://") != std::string::npos) {
+      for (ProcessSpecification& process : processes_) {
+        process.reports_readiness &= process.role != "edge" && process.role != "fog";
+      }
+    }
     return std::move(processes_);
   }
 
@@ -113,7 +119,8 @@ class ClusterWriter {
          .name = name,
          .arguments = {"etcd", "--name", name, "--data-dir", data_directory, "--listen-client-urls",
                        client_url, "--advertise-client-urls", client_url, "--listen-peer-urls",
-                       peer_url, "--initial-advertise-peer-urls", peer_url, "--initial-cluster",
+                       peer_url, "--initial-advertise-peer-urls", peer_url, "--heartbeat-interval",
+                       "50", "--election-timeout", "500", "--initial-cluster",
                        fmt::to_string(fmt::join(peers, ","))},
          .reports_readiness = false});
   }
@@ -148,13 +155,10 @@ class ClusterWriter {
 
   void add_fog_node(std::uint32_t index) {
     const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
-    ProcessSpecification& process =
-        add_node("fog", index,
-                 fmt::format("token = \"{}\"\nsite_id = {}\ndomain_id = {}\nupload_mbps = {}\n",
-                             issue_fog_token(secret, index + 1), index % options_.site_count,
-                             index / options_.site_count, options_.fog_mbps));
-    // A fog node is ready once it has its feed, and an encoder may connect much later.
-    process.reports_readiness = options_.input.find("://") == std::string::npos;
+    add_node("fog", index,
+             fmt::format("token = \"{}\"\nsite_id = {}\ndomain_id = {}\nupload_mbps = {}\n",
+                         issue_fog_token(secret, index + 1), index % options_.site_count,
+                         index / options_.site_count, options_.fog_mbps));
   }
 
   // The files name no other file, so a viewer can copy one to another machine.

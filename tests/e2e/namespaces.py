@@ -82,7 +82,8 @@ class Home(Namespace):
             ip link add name home{index} up type veth peer name wan netns {self.router.pid}
             ip address add 203.0.113.{4 * index + 1}/30 dev home{index}
             ip address add {subnet}::1/64 dev home{index}
-            ip route add {subnet}:1::/64 via {subnet}::2""")
+            ip route replace 203.0.113.{4 * index}/30 dev home{index} src {SERVER_IPV4}
+            ip route add {subnet}:1::/64 via {subnet}::2 src {SERVER_IPV6}""")
         self.router.run_script(f"""
             ip link set wan up
             ip address add 203.0.113.{4 * index + 2}/30 dev wan

@@ -1,5 +1,5 @@
 // An admitted viewer that asks its edge for every stripe of the recent chunks, a thousand times a
-// second. On SIGTERM it prints the requests that it sent and the bytes that it received.
+// second. On SIGTERM it prints the requests that it sent and the stream bytes that it received.
 #include "config/player_config.h"
 #include "config/program.h"
 #include "protocol/server_link.h"
@@ -16,7 +16,7 @@ class RepairFlooder final : public Node {
         link_(identity_, network, config.cluster->sites[0].edge) {}
 
   void handle_datagram(TimePoint now, const Address& /*source*/, ByteView datagram) override {
-    received_byte_count_ += datagram.size();
+    if (is_stripe_packet(datagram)) received_byte_count_ += datagram.size();
     const auto message = link_.handle_datagram(now, datagram);
     if (const auto* status = message ? std::get_if<EdgeStatus>(&*message) : nullptr) {
       if (status->is_admitted) latest_sequence_ = status->latest_sequence;

@@ -68,7 +68,8 @@ def test_players_without_usable_udp_play_over_tcp_and_are_told_why(
     for home in (black_hole, small_mtu):
         home.router.run_script("ip link set lan mtu 1280")
         home.run_script("ip link set eth0 mtu 1280")
-    black_hole.add_rule("output", "icmp type destination-unreachable drop")
+    # This router neither fragments large datagrams nor reports them.
+    black_hole.add_rule("forward", "udp length > 1260 drop")
     homes = (blocked, black_hole, small_mtu, blocked_later)
     players = [cluster.start_player(prefix=home.prefix) for home in homes]
     wait_for_playback(players, 3)
