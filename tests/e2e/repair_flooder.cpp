@@ -3,6 +3,7 @@
 #include "config/player_config.h"
 #include "config/program.h"
 #include "protocol/server_link.h"
+#include "protocol/stripe_packet.h"
 #include "runtime/event_loop.h"
 
 namespace fogrelay {
