@@ -12,7 +12,8 @@ namespace {
 constexpr Duration min_tick_interval = 10ms;
 constexpr std::int64_t ticks_per_chunk = 6;
 constexpr Duration max_settle_duration = 1200ms;
-constexpr Duration udp_silence_timeout = 1500ms;
+constexpr Duration first_silence_timeout = 600ms;
+constexpr Duration silence_timeout = 1500ms;
 constexpr Duration udp_probe_interval = 3s;
 constexpr Duration large_datagram_timeout = 2500ms;
 constexpr Duration min_accusation_interval = 200ms;
@@ -65,7 +66,7 @@ class Player final : public Node {
     if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
     check_transport(now);
     if (!edges_.is_admitted()) {
-      next_timeout_ = std::min({edges_.run_join(now), now + udp_silence_timeout / 3});
+      next_timeout_ = std::min(edges_.run_join(now), now + first_silence_timeout / 4);
       return;
     }
     next_timeout_ =
@@ -169,14 +170,15 @@ class Player final : public Node {
       hello_time_ = is_udp ? infinite_future : now + udp_probe_interval;
     }
     const bool are_edges_silent =
-        now - receive_time_ > udp_silence_timeout &&
+        now - receive_time_ >
+            (has_tried_tcp_ || edges_.is_admitted() ? silence_timeout : first_silence_timeout) &&
         std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
           return edge.link.is_awaiting_response() && !edge.link.get_channel().is_denied();
         });
     const bool lacks_stripes = is_udp && assembler_.get_counters().stripe_count == 0 &&
                                !is_starved_ && repairs_.get_requested_count() > data_stripe_count &&
                                now - admission_time_ > large_datagram_timeout &&
-                               now - assembler_.get_progress_time() < udp_silence_timeout;
+                               now - assembler_.get_progress_time() < silence_timeout;
     if (lacks_stripes) drops_large_datagrams_ = true;
     if (lacks_stripes || (are_edges_silent && !drops_large_datagrams_)) {
       set_transport(now, is_udp ? Transport::tcp : Transport::udp);
@@ -185,6 +187,7 @@ class Player final : public Node {
 
   void set_transport(TimePoint now, Transport transport) {
     transport_ = transport;
+    has_tried_tcp_ = true;
     should_report_tcp_ = transport == Transport::tcp;
     receive_time_ = hello_time_ = now;
     if (transport == Transport::tcp) fog_.leave_all();
@@ -256,6 +259,7 @@ class Player final : public Node {
   FogSupply planned_supply_;
   Transport transport_ = Transport::udp;
   bool drops_large_datagrams_ = false;
+  bool has_tried_tcp_ = false;
   bool should_report_tcp_ = false;
   bool is_settled_ = false;
   bool is_starved_ = false;

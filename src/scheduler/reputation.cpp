@@ -11,7 +11,10 @@ constexpr std::size_t min_compared_count = 5;
 constexpr double max_voter_loss = 0.05;  // Above it, the player's own link hides the differences.
 constexpr double min_excess_loss = 0.015;
 constexpr double min_excess_count = 1.5;
-constexpr double vote_gain = 1.0 / 32;
+// A packet lost on a node's feed makes all its players vote alike, so the average spans several
+// receipts from each of them.
+constexpr double averaged_receipt_count = 3;
+constexpr double min_averaged_vote_count = 32;
 constexpr double demotion_share = 0.55;
 constexpr double restoration_share = 0.3;
 
@@ -42,16 +45,18 @@ void Reputation::count_loss_votes(std::uint64_t viewer_id, const Receipt& receip
   if (*median > max_voter_loss) return;
 
   for (const SourceReport& report : receipt.sources) {
-    if (report.expected_count < min_expected_count || pool_.find_node(report.node_id) == nullptr) {
-      continue;
-    }
+    const FogEntry* entry = pool_.find_node(report.node_id);
+    if (report.expected_count < min_expected_count || entry == nullptr) continue;
     Record& record = records_[report.node_id];
     if (std::ranges::count(record.recent_voters, viewer_id) > 0) continue;
     record.recent_voters.at(record.vote_count++ % record.recent_voters.size()) = viewer_id;
     const double excess_count = report.lost_count - *median * report.expected_count;
     const bool is_lossy =
         excess_count >= std::max(min_excess_count, min_excess_loss * report.expected_count);
-    record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) * vote_gain;
+    const double vote_count =
+        std::max(min_averaged_vote_count,
+                 averaged_receipt_count * (entry->needed_count + entry->revocable_count));
+    record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) / vote_count;
     record.is_demoted =
         record.lossy_share > (record.is_demoted ? restoration_share : demotion_share);
   }
