@@ -16,6 +16,7 @@ void add_scheduler_command(CLI::App& app, int& exit_code);
 void add_fog_command(CLI::App& app, int& exit_code);
 void add_keygen_command(CLI::App& app, int& exit_code);
 void add_token_command(CLI::App& app, int& exit_code);
+void add_settings_command(CLI::App& app, int& exit_code);
 
 // Playback.
 void add_play_command(CLI::App& app, int& exit_code);

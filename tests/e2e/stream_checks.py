@@ -16,7 +16,7 @@ def create_test_stream():
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not path.exists():
             # The noise makes the encoder use its rate, so no two runs of packets are equal.
-            options = """-nostdin -y -v error -f lavfi -i testsrc2=s=480x270:r=25,noise=alls=40:allf=t
+            options = """-nostdin -y -v error -f lavfi -i testsrc2=s=480x270,noise=alls=40:allf=t
                 -f lavfi -i sine=f=440:r=48000 -t 120 -c:v libx264 -preset ultrafast -g 25
                 -b:v 3700k -maxrate 3700k -bufsize 1000k -pix_fmt yuv420p -c:a aac -b:a 128k
                 -f mpegts"""
@@ -52,11 +52,13 @@ def assert_decodes(path):
 
 
 def assert_flawless_playback(player, source_path):
-    """Stops the player. It must have played a contiguous run of the source, in order and in time."""
+    """Stops the player. It must have played a contiguous run of the source, in time."""
     player.stop()
     assert player.read_events("skip") == []
     events = player.read_events("play")
     sequences = [event["sequence"] for event in events]
     assert sequences == list(range(sequences[0], sequences[0] + len(sequences)))
     assert get_percentile([event["delay_ms"] for event in events], 0.99) < 3000
-    assert find_contiguous_run(player.output_path.read_bytes(), source_path.read_bytes()) is not None
+    assert (
+        find_contiguous_run(player.output_path.read_bytes(), source_path.read_bytes()) is not None
+    )

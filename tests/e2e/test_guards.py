@@ -136,7 +136,7 @@ def test_replayed_tickets_and_handshakes_get_no_stream(internet, start_servers, 
 
 
 def flood_with_joins(addresses, stop_event, sent_counts):
-    """Completes the cookie exchange from 64 loopback addresses, so each join costs a key exchange."""
+    """Gets cookies for 64 loopback addresses, so that each join asks for a key exchange."""
     generator = random.Random(1)
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(64)]

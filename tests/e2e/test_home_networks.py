@@ -19,7 +19,9 @@ def wait_for_fog_delivery(players, minimum_fraction=0.95):
 
 
 @pytest.mark.parametrize("host", [SERVER_IPV4, SERVER_IPV6], ids=["ipv4_nat", "ipv6_firewall"])
-def test_holes_are_punched_between_port_restricted_homes(internet, start_servers, stream_path, host):
+def test_holes_are_punched_between_port_restricted_homes(
+    internet, start_servers, stream_path, host
+):
     cluster = start_servers("--site-count", 1, host=host)
     for _ in range(3):
         cluster.start_fog_nodes(8, prefix=internet.add_home().prefix)

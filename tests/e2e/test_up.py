@@ -76,7 +76,14 @@ def test_srt_input_needs_the_passphrase(start_cluster, pool, stream_path, tmp_pa
     cluster = start_cluster(
         *SMALL_CLUSTER, "--input", url, "--input-passphrase-file", tmp_path / "passphrase"
     )
-    encoder = [*"ffmpeg -nostdin -v error -re -i".split(), stream_path, "-c", "copy", "-f", "mpegts"]
+    encoder = [
+        *"ffmpeg -nostdin -v error -re -i".split(),
+        stream_path,
+        "-c",
+        "copy",
+        "-f",
+        "mpegts",
+    ]
     assert run_command(*encoder, "-passphrase", "another passphrase", url, check=False).returncode
     pool.start_process("encoder", [*encoder, "-passphrase", "correct passphrase", url])
     wait_for_playback([cluster.start_player()], 2)

@@ -6,7 +6,7 @@ export default [
   { rules: { eqeqeq: ["error", "smart"], "no-var": "error", "prefer-const": "error" } },
   {
     files: ["web/**"],
-    languageOptions: { globals: { ...globals.browser, mpegts: "readonly", Hls: "readonly" } },
+    languageOptions: { globals: globals.browser },
   },
   { ignores: ["web/**"], languageOptions: { globals: { ...globals.browser, ...globals.node } } },
 ];

@@ -1,0 +1,73 @@
+"""The configuration reference, and errors in the files of each role."""
+
+import re
+
+import pytest
+from processes import REPOSITORY, run_fogrelay
+
+READER_PATHS = [
+    "config/cluster_config.cpp",
+    "config/player_config.cpp",
+    "fog_service/fog_config.cpp",
+    "server/server_config.cpp",
+]
+CLUSTER = """
+[[sites]]
+id = 0
+edge = "127.0.0.1:7000"
+scheduler = "127.0.0.1:7001"
+"""
+SERVER = """
+cluster_file = "cluster.toml"
+cluster_secret_file = "keys/cluster_secret"
+state_directory = "state"
+"""
+VIEWER_TOKENS = 'viewer_tokens.key_file = "keys/viewer_token_secret"\n'
+CONFIGS = {
+    "origin": SERVER
+    + 'signing_seed_file = "keys/signing_seed"\norigins = ["127.0.0.1:7002"]\n'
+    + "mean_rate_kbps = 4000\n",
+    "edge": SERVER + VIEWER_TOKENS + 'site_id = 0\norigins = ["127.0.0.1:7002"]\negress_mbps = 9\n',
+    "scheduler": SERVER + VIEWER_TOKENS + "site_id = 0\n",
+    "fog": f'cluster_file = "cluster.toml"\ntoken = "1.{"0" * 32}"\nupload_mbps = 9\n',
+}
+
+
+def test_reference_covers_every_key_and_setting():
+    source = "".join((REPOSITORY / "src" / path).read_text() for path in READER_PATHS)
+    keys = set(re.findall(r'(?:\.(?:find|get)_\w+\(|read_\w+\(\w*table, )\s*"(\w+)"', source))
+    settings = set(re.findall(r"^(\w+) =", run_fogrelay("settings").stdout, re.MULTILINE))
+    assert {"egress_mbps", "signing_seed", "edge"} <= keys and "max_packet_size" in settings
+
+    reference = (REPOSITORY / "docs" / "configuration.md").read_text()
+    assert keys - set(re.findall(r"`(\w+)`", reference)) == set()
+    setting_table = reference.partition("## System settings")[2].partition("\n## ")[0]
+    assert set(re.findall(r"^\| `(\w+)`", setting_table, re.MULTILINE)) == settings
+
+
+@pytest.mark.parametrize(
+    ("role", "old_text", "new_text", "expected_message"),
+    [
+        ("edge", "egress_mbps = 9", 'egress_mbps = "9 Mbps"', 'egress_mbps = "9 Mbps" is invalid'),
+        ("edge", "127.0.0.1:7002", "origin.example:7002", 'origins[0] = "origin.example:7002"'),
+        ("edge", "keys/cluster_secret", "keys/signing_seed", "does not belong to the cluster"),
+        ("edge", "site_id = 0", "site_id = 0\nsite = 1", "unknown key site = 1"),
+        ("scheduler", "site_id = 0", "site_id = 3", "site_id = 3 is invalid"),
+        ("scheduler", "site_id", 'viewer_tokens.algorithm = "es256"\nsite_id', "P-256 public key"),
+        ("scheduler", "site_id", 'viewer_tokens.algorithm = "none"\nsite_id', '"none" is invalid'),
+        ("origin", "keys/signing_seed", "keys/absent", "keys/absent: No such file"),
+        ("origin", "4000", "4000\npeak_rate_kbps = 3000", "peak_rate_kbps = 3000 is invalid"),
+        ("origin", '2"]', '2", "[::1]:1", "[::1]:2"]\norigin_index = 0', "three origins need etcd"),
+        ("fog", '"1.', '"1:', "token = (not shown) is invalid"),
+        ("fog", "= 9", "= 9\nmonthly_quota_gb = 5", "it needs state_directory"),
+    ],
+)
+def test_error_names_the_file_and_the_cause(tmp_path, role, old_text, new_text, expected_message):
+    public_keys = run_fogrelay("keygen", "--key-dir", tmp_path / "keys").stdout
+    (tmp_path / "cluster.toml").write_text(public_keys + CLUSTER)
+    config_path = tmp_path / f"{role}.toml"
+    config_path.write_text(CONFIGS[role].replace(old_text, new_text, 1))
+
+    result = run_fogrelay(role, "--config", config_path, check=False, timeout_s=10)
+    assert result.returncode == 1
+    assert str(config_path) in result.stderr and expected_message in result.stderr
