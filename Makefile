@@ -13,7 +13,7 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
-.PHONY: build test demo package lint sanitize fuzz routers test-routers configure packages ci-packages clean
+.PHONY: bench build test demo package lint sanitize fuzz routers test-routers configure packages ci-packages clean
 
 build: configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog
@@ -31,6 +31,12 @@ demo: configure
 package: configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog libfogrelay
 	cd build && cpack
+
+# Each role beside nginx; writes build/bench.json. docs/performance.md lists the BENCH_FLAGS.
+bench: configure
+	@tools/install-packages packaging/debian-packages-bench.txt
+	ninja -C build -j $(JOBS) fogrelay fogrelay-fog fogrelay-load fogrelay-library-player
+	benchmarks/run_benchmarks.py $(BENCH_FLAGS)
 
 lint: configure ci-packages
 	tools/run-linters

@@ -1,0 +1,110 @@
+#include "load/measurement.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <fstream>
+#include <span>
+#include <thread>
+
+#include "runtime/clock.h"
+#include "runtime/file_descriptor.h"
+
+namespace fogrelay::load {
+namespace {
+
+std::vector<int> list_cores() {
+  cpu_set_t set;
+  check_system_call(sched_getaffinity(0, sizeof(set), &set), "sched_getaffinity");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void select_cores(std::span<const int> cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(0, sizeof(set), &set);
+}
+
+double get_cpu_seconds(pid_t pid) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &time) != 0) {
+    throw std::runtime_error(fmt::format("the measured process {} has exited", pid));
+  }
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+}
+
+double get_peak_resident_mib(pid_t pid) {
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
+  }
+  double kibibytes = 0;
+  if (!(status >> kibibytes)) throw std::runtime_error(fmt::format("process {} has exited", pid));
+  return kibibytes / 1024;
+}
+
+}  // namespace
+
+void Tally::add_tally(const Tally& other) {
+  payload_bytes += other.payload_bytes;
+  wire_bytes += other.wire_bytes;
+  corrupt_count += other.corrupt_count;
+  request_count += other.request_count;
+  delays_us.add_histogram(other.delays_us);
+}
+
+double Tally::get_delay_ms(std::uint64_t per_mille) const {
+  const std::optional<std::uint64_t> delay = delays_us.get_quantile(per_mille);
+  return delay ? static_cast<double>(*delay) / 1e3 : std::numeric_limits<double>::infinity();
+}
+
+ServerCores::ServerCores(std::size_t server_core_count) {
+  static const std::vector<int> cores = list_cores();
+  const std::size_t count = std::min(server_core_count, cores.size());
+  client_cores_ = cores;
+  if (count < cores.size()) client_cores_.resize(cores.size() - count);
+  select_cores(std::span{cores}.last(count));
+}
+
+ServerCores::~ServerCores() { select_cores(client_cores_); }
+
+Usage measure_process(pid_t pid, Window& window, Duration duration) {
+  const TimePoint start = get_monotonic_time();
+  window.set_interval(start, start + duration);
+  const double start_cpu_seconds = get_cpu_seconds(pid);
+  std::this_thread::sleep_for(duration);
+  const double cpu_seconds = get_cpu_seconds(pid) - start_cpu_seconds;
+  return {.seconds = to_seconds(duration),
+          .core_count = cpu_seconds / to_seconds(get_monotonic_time() - start),
+          .peak_resident_mib = get_peak_resident_mib(pid)};
+}
+
+Json describe_delivery(const Usage& usage, const Tally& tally, double viewer_count) {
+  const double served_count =
+      static_cast<double>(tally.payload_bytes) / usage.seconds / stream_rate.get_bytes_per_second();
+  return {{"cores", usage.core_count},
+          {"resident_mib", usage.peak_resident_mib},
+          {"payload_gbps", static_cast<double>(tally.payload_bytes) * 8 / usage.seconds / 1e9},
+          {"viewers_per_core", served_count / usage.core_count},
+          {"delivered_fraction", served_count / viewer_count},
+          {"corrupt_count", tally.corrupt_count}};
+}
+
+void wait_until(const std::string& description, Duration timeout,
+                const std::function<bool()>& predicate) {
+  for (const TimePoint deadline = get_monotonic_time() + timeout; !predicate();) {
+    if (get_monotonic_time() > deadline) {
+      throw std::runtime_error(
+          fmt::format("timeout after {} s waiting until {}", to_seconds(timeout), description));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+}  // namespace fogrelay::load

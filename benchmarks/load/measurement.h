@@ -1,0 +1,76 @@
+// The measured interval of a benchmark, and the resources that a process uses in it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "check/histogram.h"
+#include "core/units.h"
+
+namespace fogrelay::load {
+
+using Json = nlohmann::ordered_json;
+
+inline constexpr Bitrate stream_rate{4'000'000};
+inline constexpr std::uint64_t payload_seed = 1;
+
+// Set by the main thread and read by all.
+class Window {
+ public:
+  void set_interval(TimePoint start, TimePoint end) {
+    end_ = end;
+    start_ = start;
+  }
+  [[nodiscard]] bool contains_time(TimePoint time) const {
+    return time >= start_.load() && time < end_.load();
+  }
+  [[nodiscard]] TimePoint get_start() const { return start_; }
+
+ private:
+  std::atomic<TimePoint> start_ = infinite_future;
+  std::atomic<TimePoint> end_ = infinite_future;
+};
+
+// What the clients of one thread saw.
+struct Tally {
+  std::uint64_t payload_bytes = 0;  // Compared with the source.
+  std::uint64_t wire_bytes = 0;
+  std::uint64_t corrupt_count = 0;  // Also outside the window.
+  std::uint64_t request_count = 0;
+  check::Histogram delays_us;
+
+  void add_tally(const Tally& other);
+  void add_delay(Duration delay) { delays_us.add_value(std::max(delay, 0us).count()); }
+  [[nodiscard]] double get_delay_ms(std::uint64_t per_mille) const;
+};
+
+// Restricts the calling thread, and the threads and processes that it starts, to the last
+// `server_core_count` cores for its lifetime, and afterwards to the other cores, if there are any.
+class ServerCores {
+ public:
+  explicit ServerCores(std::size_t server_core_count);
+  ~ServerCores();
+
+ private:
+  std::vector<int> client_cores_;
+};
+
+struct Usage {
+  double seconds = 0;
+  double core_count = 0;  // CPU time / elapsed time. It includes loopback delivery.
+  double peak_resident_mib = 0;
+};
+
+// Opens `window` for `duration`, and returns once it has closed.
+[[nodiscard]] Usage measure_process(pid_t pid, Window& window, Duration duration);
+// The figures of a server that sends the stream to `viewer_count` viewers, which need not be whole.
+[[nodiscard]] Json describe_delivery(const Usage& usage, const Tally& tally, double viewer_count);
+// Throws std::runtime_error, naming `description`, if `predicate` is still false after `timeout`.
+void wait_until(const std::string& description, Duration timeout,
+                const std::function<bool()>& predicate);
+
+}  // namespace fogrelay::load

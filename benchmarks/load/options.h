@@ -1,0 +1,38 @@
+// The command line of fogrelay-load, and its benchmarks. Each uses the options that apply to it.
+#pragma once
+
+#include <filesystem>
+
+#include "load/measurement.h"
+
+namespace fogrelay::load {
+
+struct Options {
+  std::filesystem::path program_directory;
+  std::filesystem::path work_directory;
+  std::vector<std::pair<std::string, std::string>> settings;
+  double seconds = 5;
+  double stream_mbps = 4;
+  std::size_t client_count = 0;
+  std::size_t fog_count = 0;
+  std::size_t server_thread_count = 0;  // 0: the server's default.
+  std::size_t client_thread_count = 2;
+  double join_rate = 5000;
+  bool has_receive_offload = true;
+  bool uses_tls = false;
+  std::uint16_t port = 0;  // Of a peer that is already running.
+  pid_t pid = 0;
+
+  [[nodiscard]] Duration get_duration() const { return from_seconds(seconds); }
+};
+
+[[nodiscard]] Json run_edge_benchmark(const Options& options);
+[[nodiscard]] Json run_site_benchmark(const Options& options);
+[[nodiscard]] Json run_fog_benchmark(const Options& options);
+[[nodiscard]] Json run_player_benchmark(const Options& options);
+[[nodiscard]] Json run_scheduler_benchmark(const Options& options);
+[[nodiscard]] Json run_origin_benchmark(const Options& options);
+[[nodiscard]] Json run_http_benchmark(const Options& options);
+[[nodiscard]] Json run_rtmp_benchmark(const Options& options);
+
+}  // namespace fogrelay::load

@@ -1,0 +1,111 @@
+#include "load/test_cluster.h"
+
+#include <fmt/format.h>
+
+#include "access/key_directory.h"
+#include "config/cluster_config.h"
+#include "config/text_file.h"
+#include "protocol/credentials.h"
+
+namespace fogrelay::load {
+namespace {
+
+constexpr Duration start_timeout = 30s;
+
+Address find_free_address() { return EventLoop{{.tcp_mode = TcpMode::listen}}.get_local_address(); }
+
+double to_mbps(Bitrate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
+
+}  // namespace
+
+TestCluster::TestCluster(const Options& options)
+    : options_(options), directory_(options.work_directory / fmt::format("cluster-{}", getpid())) {
+  generate_missing_keys(directory_);
+  cluster_secret_ = read_key_file(directory_ / cluster_secret_file_name);
+  token_policy_ = read_viewer_token_policy(directory_);
+  ClusterInfo info = derive_public_keys(directory_);
+  info.sites = {{.id = 0, .edge = find_free_address(), .scheduler = find_free_address()}};
+  for (const auto& [key, value] : options.settings) apply_setting(info.settings, key, value);
+  write_text_file(directory_ / "cluster.toml", format_cluster_info(info), FileAccess::owner_only);
+  info_ = std::make_shared<const ClusterInfo>(std::move(info));
+  processes_ = std::make_unique<ProcessGroup>(directory_);
+
+  OriginConfig config;
+  config.cluster = info_;
+  config.random_seed = generate_system_seed();
+  config.cluster_secret = cluster_secret_;
+  config.wall_clock_offset = get_wall_clock_offset();
+  config.signing_seed = read_key_file(directory_ / signing_seed_file_name);
+  config.declared_mean_rate = config.declared_peak_rate = Bitrate::from_mbps(options.stream_mbps);
+  origin_ = std::make_unique<TestOrigin>(std::move(config), directory_ / "log");
+}
+
+TestCluster::~TestCluster() {
+  processes_.reset();
+  origin_.reset();
+  std::error_code error;
+  if (std::uncaught_exceptions() == 0) std::filesystem::remove_all(directory_, error);
+}
+
+pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count) {
+  return start_process(
+      {"fogrelay", "edge", "--config"},
+      fmt::format(
+          "origins = [\"{}\"]\negress_mbps = {}\n{}{}", format_address(origin_->get_address()),
+          to_mbps(egress_cap),
+          thread_count == 0 ? "" : fmt::format("send_thread_count = {}\n", thread_count - 1),
+          format_server_config("edge")));
+}
+
+pid_t TestCluster::start_scheduler() {
+  return start_process({"fogrelay", "scheduler", "--config"}, format_server_config("scheduler"));
+}
+
+pid_t TestCluster::start_fog(Bitrate upload_cap) {
+  return start_process({"fogrelay-fog", "--config"},
+                       fmt::format("token = \"{}\"\nupload_mbps = {}\nstate_directory = \"fog\"\n",
+                                   create_token(PeerRole::fog, 1), to_mbps(upload_cap)));
+}
+
+pid_t TestCluster::start_player() {
+  return start_process({"fogrelay-library-player"},
+                       fmt::format("token = \"{}\"\n", create_token(PeerRole::viewer, 1)), false);
+}
+
+std::string TestCluster::create_token(PeerRole role, std::uint64_t id) const {
+  if (role == PeerRole::server) return derive_server_token(cluster_secret_);
+  if (role == PeerRole::fog) return issue_fog_token(cluster_secret_, id);
+  return issue_viewer_token(token_policy_, std::to_string(id), get_wall_time() + 1h);
+}
+
+ClientIdentity TestCluster::create_identity(PeerRole role, std::uint64_t id) const {
+  Random random(generate_system_seed());
+  return {role, create_token(role, id), info_->server_public_key, random};
+}
+
+Bytes TestCluster::create_lease(std::uint64_t id) const {
+  return issue_lease(cluster_secret_, derive_viewer_id(cluster_secret_, std::to_string(id)),
+                     get_wall_time() + 1h);
+}
+
+std::string TestCluster::format_server_config(const std::string& role) const {
+  return fmt::format(
+      "site_id = 0\nstate_directory = \"{}\"\ncluster_secret_file = \"{}\"\n"
+      "[viewer_tokens]\nkey_file = \"{}\"\n",
+      role, cluster_secret_file_name, viewer_token_secret_file_name);
+}
+
+pid_t TestCluster::start_process(std::vector<std::string> arguments, const std::string& config,
+                                 bool reports_readiness) {
+  const std::string name = fmt::format("process-{}", processes_->get_processes().size());
+  const std::filesystem::path path = directory_ / (name + ".toml");
+  write_text_file(path, "cluster_file = \"cluster.toml\"\n" + config, FileAccess::owner_only);
+  arguments[0] = options_.program_directory / arguments[0];
+  arguments.push_back(path);
+  processes_->start_process(
+      {.name = name, .arguments = std::move(arguments), .reports_readiness = reports_readiness});
+  if (!processes_->wait_until_ready(start_timeout)) throw std::runtime_error("interrupted");
+  return processes_->get_processes().back().pid;
+}
+
+}  // namespace fogrelay::load

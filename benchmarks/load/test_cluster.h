@@ -1,0 +1,46 @@
+// The keys, files and processes of a one-site cluster on loopback.
+#pragma once
+
+#include "access/viewer_token.h"
+#include "launcher/process_group.h"
+#include "load/options.h"
+#include "load/test_origin.h"
+#include "protocol/channel.h"
+
+namespace fogrelay::load {
+
+// Create it before any thread.
+class TestCluster {
+ public:
+  explicit TestCluster(const Options& options);
+  ~TestCluster();
+
+  // Each returns once the process is ready.
+  pid_t start_edge(Bitrate egress_cap, std::size_t thread_count);
+  pid_t start_scheduler();
+  pid_t start_fog(Bitrate upload_cap);
+  pid_t start_player();
+
+  [[nodiscard]] const std::shared_ptr<const ClusterInfo>& get_info() const { return info_; }
+  [[nodiscard]] const Site& get_site() const { return info_->sites[0]; }
+  [[nodiscard]] TestOrigin& get_origin() const { return *origin_; }
+  [[nodiscard]] std::string create_token(PeerRole role, std::uint64_t id) const;
+  [[nodiscard]] ClientIdentity create_identity(PeerRole role, std::uint64_t id) const;
+  // The lease that an edge would give the viewer `id`.
+  [[nodiscard]] Bytes create_lease(std::uint64_t id) const;
+
+ private:
+  pid_t start_process(std::vector<std::string> arguments, const std::string& config,
+                      bool reports_readiness = true);
+  [[nodiscard]] std::string format_server_config(const std::string& role) const;
+
+  const Options& options_;
+  std::filesystem::path directory_;
+  Key256 cluster_secret_{};
+  ViewerTokenPolicy token_policy_;
+  std::shared_ptr<const ClusterInfo> info_;
+  std::unique_ptr<ProcessGroup> processes_;
+  std::unique_ptr<TestOrigin> origin_;
+};
+
+}  // namespace fogrelay::load

@@ -1,0 +1,155 @@
+#include "load/udp_clients.h"
+
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "runtime/file_descriptor.h"
+#include "runtime/socket_address.h"
+
+namespace fogrelay::load {
+namespace {
+
+constexpr std::uint32_t first_client_ip = 0x7f010001;
+constexpr std::size_t batch_size = 8;
+
+struct alignas(cmsghdr) ControlBuffer {
+  std::array<char, CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(int))> bytes;
+};
+
+// Sends from one client's address.
+class ClientNetwork final : public Network {
+ public:
+  ClientNetwork(int descriptor, std::uint32_t source_ip)
+      : descriptor_(descriptor), source_ip_(source_ip) {}
+
+  void send(const Address& destination, ByteView header, ByteView payload) override {
+    SocketAddress address = to_socket_address(destination, AF_INET);
+    std::array vectors{iovec{const_cast<std::uint8_t*>(header.data()), header.size()},
+                       iovec{const_cast<std::uint8_t*>(payload.data()), payload.size()}};
+    ControlBuffer buffer{};
+    const msghdr message{.msg_name = &address,
+                         .msg_namelen = address.get_size(),
+                         .msg_iov = vectors.data(),
+                         .msg_iovlen = vectors.size(),
+                         .msg_control = buffer.bytes.data(),
+                         .msg_controllen = CMSG_SPACE(sizeof(in_pktinfo))};
+    auto* control = reinterpret_cast<cmsghdr*>(buffer.bytes.data());
+    *control = {CMSG_LEN(sizeof(in_pktinfo)), IPPROTO_IP, IP_PKTINFO};
+    const in_pktinfo source{.ipi_spec_dst = {htonl(source_ip_)}};
+    std::memcpy(CMSG_DATA(control), &source, sizeof(source));
+    sendmsg(descriptor_, &message, 0);
+  }
+
+ private:
+  int descriptor_;
+  std::uint32_t source_ip_;
+};
+
+// One socket on the loopback device, for clients with consecutive IP addresses.
+class ClientSocket final : public Endpoint {
+ public:
+  ClientSocket(std::uint32_t first_ip, bool has_receive_offload)
+      : descriptor_(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                                      "cannot create a client socket")),
+        first_ip_(first_ip) {
+    check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 3),
+                      "SO_BINDTODEVICE");
+    set_socket_option(get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
+    set_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, 4 << 20);
+    set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, has_receive_offload ? 1 : 0);
+    port_ = bind_socket(get_descriptor(), Address::from_ipv4(0, 0)).port;
+  }
+
+  void add_client(std::size_t index, Tally& tally, const auto& create_client) {
+    const auto ip = static_cast<std::uint32_t>(first_ip_ + clients_.size());
+    Network& network = networks_.emplace_back(get_descriptor(), ip);
+    clients_.push_back(create_client({index, Address::from_ipv4(ip, port_), network, tally}));
+  }
+
+  [[nodiscard]] int get_descriptor() const override { return descriptor_.get_value(); }
+
+  TimePoint handle_readable(TimePoint now) override {
+    struct Slot {
+      SocketAddress source;
+      iovec vector;
+      ControlBuffer control;
+      std::array<std::uint8_t, 1 << 16> bytes;
+    };
+    thread_local std::vector<Slot> slots(batch_size);
+    std::array<mmsghdr, batch_size> messages{};
+    for (std::size_t index = 0; index < batch_size; ++index) {
+      Slot& slot = slots[index];
+      slot.vector = {slot.bytes.data(), slot.bytes.size()};
+      messages.at(index).msg_hdr = {&slot.source,  sizeof(slot.source), &slot.vector, 1,
+                                    &slot.control, sizeof(slot.control)};
+    }
+    const int count = recvmmsg(get_descriptor(), messages.data(), batch_size, 0, nullptr);
+    for (int index = 0; index < count; ++index) {
+      deliver_buffer(now, messages.at(index).msg_hdr,
+                     from_socket_address(slots[index].source, Transport::udp),
+                     ByteView{slots[index].bytes}.first(messages.at(index).msg_len));
+    }
+    return next_timeout_;
+  }
+
+  TimePoint handle_timeout(TimePoint now) override {
+    next_timeout_ = infinite_future;
+    for (const auto& client : clients_) {
+      if (client->get_next_timeout() <= now) client->handle_timeout(now);
+      next_timeout_ = std::min(next_timeout_, client->get_next_timeout());
+    }
+    return next_timeout_;
+  }
+
+ private:
+  void deliver_buffer(TimePoint now, msghdr& message, const Address& source, ByteView buffer) {
+    in_pktinfo destination{};
+    auto segment_size = static_cast<int>(buffer.size());
+    for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+         control = CMSG_NXTHDR(&message, control)) {
+      if (control->cmsg_level == SOL_UDP) {
+        std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
+      } else {
+        std::memcpy(&destination, CMSG_DATA(control), sizeof(destination));
+      }
+    }
+    const std::size_t index = ntohl(destination.ipi_addr.s_addr) - first_ip_;
+    if (index >= clients_.size()) return;
+    while (!buffer.empty()) {
+      const std::size_t size = std::min<std::size_t>(segment_size, buffer.size());
+      clients_[index]->handle_datagram(now, source, buffer.first(size));
+      buffer = buffer.subspan(size);
+    }
+    next_timeout_ = std::min(next_timeout_, clients_[index]->get_next_timeout());
+  }
+
+  FileDescriptor descriptor_;
+  std::uint32_t first_ip_;
+  std::uint16_t port_ = 0;
+  std::deque<ClientNetwork> networks_;
+  std::vector<std::unique_ptr<Node>> clients_;
+  TimePoint next_timeout_ = infinite_past;
+};
+
+}  // namespace
+
+std::unique_ptr<Poller> create_udp_clients(
+    const UdpClientOptions& options,
+    const std::function<std::unique_ptr<Node>(const ClientContext&)>& create_client) {
+  static std::uint32_t next_ip = first_client_ip;
+  auto poller = std::make_unique<Poller>(options.thread_count);
+  const std::size_t socket_count = std::min(options.client_count, options.max_socket_count);
+  for (std::size_t socket_index = 0; socket_index < socket_count; ++socket_index) {
+    auto socket = std::make_unique<ClientSocket>(next_ip, options.has_receive_offload);
+    for (std::size_t index = socket_index; index < options.client_count; index += socket_count) {
+      socket->add_client(index, poller->get_tally(socket_index), create_client);
+      ++next_ip;
+    }
+    poller->add_endpoint(socket_index, std::move(socket));
+  }
+  return poller;
+}
+
+}  // namespace fogrelay::load

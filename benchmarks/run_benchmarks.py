@@ -1,0 +1,230 @@
+#!/usr/bin/python3
+"""Measures each role beside its peers and writes bench.json. docs/performance.md has the method."""
+
+import argparse
+import json
+import os
+import resource
+import statistics
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import peers
+
+Figures = dict[str, float]
+Case = Callable[[], Figures]
+
+FULL_SIZE_CORE_COUNT = 24
+MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
+
+
+class Runner:
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        self.arguments = arguments
+        self.directory: Path = arguments.build_directory.resolve() / "benchmark-files"
+        self.core_count = len(os.sched_getaffinity(0))
+        self.scale = min(1.0, self.core_count / FULL_SIZE_CORE_COUNT)
+
+    def scale_count(self, count: int) -> int:
+        return max(1, round(count * self.scale))
+
+    def run_load(self, benchmark: str, **options: object) -> Figures:
+        command = [str(self.directory.parent / "bin/fogrelay-load"), benchmark]
+        options = {"seconds": self.arguments.seconds, "work_directory": self.directory} | options
+        if self.arguments.program_directory:
+            options["program_directory"] = self.arguments.program_directory
+        for name, value in options.items():
+            command += ["--" + name.replace("_", "-"), str(value)]
+        for setting in self.arguments.set:
+            command += ["--set", *setting.split("=", 1)]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise RuntimeError(result.stderr.strip())
+        figures: Figures = json.loads(result.stdout)
+        if figures.get("corrupt_count", 0) > 0:
+            raise RuntimeError(f"wrong data was delivered: {figures}")
+        if figures.get("delivered_fraction", 1) < MIN_DELIVERED_FRACTION:
+            raise RuntimeError(f"the server did not deliver the whole load: {figures}")
+        return figures
+
+    def run_edge(self, thread_count: int, has_receive_offload: bool) -> Figures:
+        return self.run_load(
+            "edge",
+            client_count=self.scale_count(4000),
+            server_thread_count=self.scale_count(thread_count),
+            client_thread_count=self.scale_count(8),
+            receive_offload=has_receive_offload,
+        )
+
+    def run_site(self, fog_count: int, thread_count: int) -> Figures:
+        return self.run_load(
+            "site",
+            fog_count=self.scale_count(fog_count),
+            server_thread_count=self.scale_count(thread_count),
+            client_thread_count=self.scale_count(thread_count),
+        )
+
+    def run_scheduler(self, fog_count: int, join_rate: int) -> Figures:
+        return self.run_load(
+            "scheduler", fog_count=max(40, self.scale_count(fog_count)), join_rate=join_rate
+        )
+
+    def run_origin(self, stream_mbps: int) -> Figures:
+        return self.run_load(
+            "origin",
+            client_count=self.scale_count(300),
+            stream_mbps=stream_mbps,
+            client_thread_count=self.scale_count(20),
+        )
+
+    def run_http(self, uses_tls: bool, uses_wrk: bool) -> Figures:
+        count = self.scale_count(4000)
+        with peers.start_nginx(
+            self.directory, peers.HTTP_CONFIG, tls_flag="ssl" * uses_tls
+        ) as peer:
+            if uses_wrk:
+                scheme = "https" if uses_tls else "http"
+                return peers.measure_with_wrk(peer, scheme, count, self.arguments.seconds)
+            return self.run_load(
+                "http",
+                port=peer.port,
+                pid=peer.worker_pid,
+                tls=uses_tls,
+                client_count=count,
+                client_thread_count=self.scale_count(8),
+            )
+
+    def run_rtmp(self, chunk_size: int, client_count: int, thread_count: int) -> Figures:
+        with peers.start_nginx(self.directory, peers.RTMP_CONFIG, chunk_size=chunk_size) as peer:
+            return self.run_load(
+                "rtmp",
+                port=peer.port,
+                pid=peer.worker_pid,
+                client_count=client_count,
+                client_thread_count=self.scale_count(thread_count),
+            )
+
+    def list_cases(self) -> dict[str, Case]:
+        return {
+            "edge": lambda: self.run_edge(1, has_receive_offload=True),
+            "nginx_tls": lambda: self.run_http(uses_tls=True, uses_wrk=False),
+            "nginx_tls_wrk": lambda: self.run_http(uses_tls=True, uses_wrk=True),
+            "edge_without_gro": lambda: self.run_edge(5, has_receive_offload=False),
+            "nginx_http": lambda: self.run_http(uses_tls=False, uses_wrk=False),
+            "nginx_http_wrk": lambda: self.run_http(uses_tls=False, uses_wrk=True),
+            "nginx_rtmp_tuned": lambda: self.run_rtmp(60_000, self.scale_count(1000), 8),
+            "site": lambda: self.run_site(4000, 8),
+            "site_eighth": lambda: self.run_site(500, 1),
+            "fog": lambda: self.run_load("fog", client_count=175),
+            "nginx_rtmp": lambda: self.run_rtmp(4096, 9, 1),
+            "player": lambda: self.run_load("player", fog_count=24),
+            "scheduler": lambda: self.run_scheduler(4000, 5500),
+            "scheduler_tenth": lambda: self.run_scheduler(400, 5500),
+            "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),
+            "origin": lambda: self.run_origin(4),
+            "origin_40_mbps": lambda: self.run_origin(40),
+        }
+
+
+def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]:
+    """Uses each case's median. A headline is None if one of its cases has no result."""
+
+    def get_median(case: str, key: str) -> float:
+        return statistics.median(run[key] for run in runs[case])
+
+    def get_capacity(case: str) -> float:
+        return get_median(case, "viewers_per_core")
+
+    def compare_with_nginx(case: str, peer: str) -> float:
+        return get_capacity(case) / max(get_capacity(peer), get_capacity(peer + "_wrk"))
+
+    formulas: dict[str, Callable[[], float]] = {
+        "edge_ratio_to_nginx_tls": lambda: compare_with_nginx("edge", "nginx_tls"),
+        "edge_ratio_to_nginx_tls_without_gro": lambda: compare_with_nginx(
+            "edge_without_gro", "nginx_tls"
+        ),
+        "edge_ratio_to_nginx_http": lambda: compare_with_nginx("edge", "nginx_http"),
+        "edge_ratio_to_nginx_rtmp": lambda: get_capacity("edge") / get_capacity("nginx_rtmp_tuned"),
+        "edge_viewers_per_core": lambda: get_capacity("edge"),
+        "site_gbps": lambda: get_median("site", "wire_gbps"),
+        "site_cores": lambda: get_median("site", "cores"),
+        "site_thread_efficiency": lambda: get_capacity("site") / get_capacity("site_eighth"),
+        "site_added_feed_delay_p99_ms": lambda: (
+            get_median("site", "feed_delay_storm_p99_ms")
+            - get_median("site", "feed_delay_before_p99_ms")
+        ),
+        "fog_cpu_ratio_to_nginx_rtmp": lambda: (
+            get_median("fog", "cores") / get_median("nginx_rtmp", "cores")
+        ),
+        "fog_resident_mib": lambda: get_median("fog", "resident_mib"),
+        "player_cores": lambda: get_median("player", "cores"),
+        "player_resident_mib": lambda: get_median("player", "resident_mib"),
+        "scheduler_joins_per_s": lambda: get_median("scheduler", "joins_per_s"),
+        "scheduler_join_p99_ms": lambda: get_median("scheduler", "join_p99_ms"),
+        "scheduler_join_cost_ratio_at_10x_pool": lambda: (
+            get_median("scheduler", "join_cost_us") / get_median("scheduler_tenth", "join_cost_us")
+        ),
+        "scheduler_overload_answered_heartbeats": lambda: get_median(
+            "scheduler_overload", "answered_heartbeat_fraction"
+        ),
+        "origin_delay_p99_ms": lambda: get_median("origin", "delay_p99_ms"),
+        "origin_40_mbps_delay_p99_ms": lambda: get_median("origin_40_mbps", "delay_p99_ms"),
+    }
+    headlines: dict[str, float | None] = {}
+    for name, formula in formulas.items():
+        try:
+            headlines[name] = formula()
+        except (KeyError, TypeError):  # TypeError: an infinite delay is null.
+            headlines[name] = None
+    return headlines
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help="default: all")
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("--program-directory", help="measure the programs of another build")
+    parser.add_argument("--repeat-count", type=int, default=1, help="rounds over all cases")
+    parser.add_argument("--seconds", type=int, default=5, help="measured time of each case")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    runner = Runner(arguments)
+    cases = runner.list_cases()
+    if unknown_names := set(arguments.cases) - set(cases):
+        sys.exit(f"unknown cases {sorted(unknown_names)}; expected some of {list(cases)}")
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    peers.prepare_files(runner.directory)
+    if runner.scale < 1:
+        print(f"{runner.core_count} cores: the loads are scaled by {runner.scale:.2f}")
+
+    runs: dict[str, list[Figures]] = {}
+    errors: list[str] = []
+    for name in (arguments.cases or list(cases)) * arguments.repeat_count:
+        try:
+            figures = cases[name]()
+        except RuntimeError as error:
+            errors.append(f"{name}: {error}")
+            print(f"FAILED {errors[-1]}", flush=True)
+            continue
+        runs.setdefault(name, []).append(figures)
+        values = (f"{key} {value:.4g}" for key, value in figures.items() if value is not None)
+        print(f"{name}: {', '.join(values)}", flush=True)
+
+    headlines = compute_headlines(runs)
+    report = headlines | {"scale": runner.scale, "errors": errors, "runs": runs}
+    (arguments.build_directory / "bench.json").write_text(json.dumps(report, indent=2) + "\n")
+    for name, value in headlines.items():
+        if value is not None:
+            print(f"{name:42} {value:.4g}")
+    return 1 if errors else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
