@@ -107,6 +107,11 @@ void Shard::wake_nodes(TimePoint now) {
   }
 }
 
+TimePoint Shard::get_next_event_time() const {
+  return std::min({get_next_control_time(), calendar_.get_next_bucket_time(),
+                   std::ranges::min(wake_times_), plan_.get_end_time()});
+}
+
 TimePoint Shard::get_next_control_time() const {
   TimePoint time = next_sample_time_;
   if (!actions_.empty()) time = std::min(time, plan_.to_harness_time(actions_.front().time));

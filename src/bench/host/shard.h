@@ -44,6 +44,8 @@ class Shard {
   void wake_nodes(TimePoint now);
 
   [[nodiscard]] TimePoint get_time() const { return time_; }
+  // No later than the next packet, timeout or action, or the end of the run.
+  [[nodiscard]] TimePoint get_next_event_time() const;
   [[nodiscard]] check::Recorder& get_recorder() { return recorder_; }
   [[nodiscard]] Totals& get_counters() { return result_.counters; }
   // Call once, after advancing to RunPlan::get_end_time().

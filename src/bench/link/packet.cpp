@@ -48,4 +48,11 @@ void PacketCalendar::take_packets(TimePoint end, std::vector<Packet>& packets) {
   first_bucket_number_ = get_bucket_number(end);
 }
 
+TimePoint PacketCalendar::get_next_bucket_time() const {
+  std::size_t number = first_bucket_number_;
+  while (number < first_bucket_number_ + bucket_count && buckets_[number % bucket_count].empty())
+    ++number;
+  return TimePoint{bucket_width_ * static_cast<std::int64_t>(number)};
+}
+
 }  // namespace fogrelay::bench

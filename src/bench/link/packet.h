@@ -84,6 +84,8 @@ class PacketCalendar {
   }
   // Replaces `packets` with those before `end`, in no particular order.
   void take_packets(TimePoint end, std::vector<Packet>& packets);
+  // No packet is earlier.
+  [[nodiscard]] TimePoint get_next_bucket_time() const;
 
  private:
   static constexpr std::size_t bucket_count = 128;

@@ -10,7 +10,8 @@
 namespace fogrelay::bench {
 namespace {
 
-constexpr double stream_mbps_per_thread = 900;
+constexpr double stream_mbps_per_thread = 500;
+constexpr std::uint32_t threads_per_fog_thread = 6;
 
 std::uint32_t choose_thread_count(const RunPlan& plan, HostIndex host_count) {
   if (plan.options.thread_count != 0) return plan.options.thread_count;
@@ -22,7 +23,7 @@ std::uint32_t choose_thread_count(const RunPlan& plan, HostIndex host_count) {
   const double load =
       std::max(stream_mbps / stream_mbps_per_thread, plan.world.get_node_count() / 2500.0);
   return static_cast<std::uint32_t>(
-      std::clamp(std::ceil(load), 1.0, std::ceil(0.75 * static_cast<double>(get_core_count()))));
+      std::clamp(std::ceil(load), 1.0, std::ceil(0.9 * static_cast<double>(get_core_count()))));
 }
 
 }  // namespace
@@ -55,13 +56,20 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
 
   // A pool's homes share a host, because nearly all bytes flow within a pool.
   const bool has_pool_per_host = host_count <= plan.get_scenario().edges.site_count;
+  // Fog nodes have threads of their own. Their pacing then never waits for the bursts in which
+  // players verify a chunk, and fewer pairs of threads exchange larger bundles.
+  const std::uint32_t fog_thread_count =
+      world.get_nodes(NodeRole::fog).empty() ? 0 : (thread_count + 1) / threads_per_fog_thread;
   std::vector<std::uint32_t> home_counts(host_count);
   for (NodeIndex node = server_count; node < world.get_node_count(); ++node) {
     const HostIndex host = host_count > 1 && has_pool_per_host
                                ? get_pool_host(predict_pool_site(plan, node))
                                : node % host_count;
-    placement.place_node(node,
-                         server_count + host * thread_count + home_counts[host]++ % thread_count);
+    const std::uint32_t rank = home_counts[host]++;
+    const std::uint32_t thread = world.get_node(node).role == NodeRole::fog && fog_thread_count > 0
+                                     ? rank % fog_thread_count
+                                     : fog_thread_count + rank % (thread_count - fog_thread_count);
+    placement.place_node(node, server_count + host * thread_count + thread);
   }
 
   // A host's first port answers clock requests, and its shards take the next ones.

@@ -61,7 +61,7 @@ class ServerProcess final : public Node {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return shard_.get_time() + launch_ + server_step;
+    return std::max(shard_.get_time() + server_step, shard_.get_next_event_time()) + launch_;
   }
   void shut_down(TimePoint /*now*/) override {}
   [[nodiscard]] bool is_ready() const override { return true; }

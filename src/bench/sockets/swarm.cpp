@@ -1,6 +1,7 @@
 #include "bench/sockets/swarm.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -19,6 +20,8 @@ namespace {
 constexpr Duration full_rate_step = 2ms;
 constexpr Duration max_step = 5ms;
 constexpr Duration max_lag = 10s;  // A thread that is further behind gives up.
+constexpr std::size_t heap_size_per_shard = 24 << 20;
+constexpr std::size_t heap_size_per_node = 192 << 10;
 constexpr int socket_buffer_size = 32 << 20;
 
 // Sends one bundle per destination shard and step, or more if it is full.
@@ -84,6 +87,19 @@ class BundlingTunnel final : public Tunnel {
   std::vector<ShardIndex> pending_destinations_;
 };
 
+// The first access to a page costs up to 20 us in a virtual machine, and growing a heap blocks the
+// page faults of every thread. So each thread's heap is made resident before the launch, and stays.
+void keep_heaps_resident() {
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+}
+
+void touch_heap(std::size_t size) {
+  constexpr std::size_t block_size = 1 << 20;
+  const std::vector<Bytes> blocks(size / block_size, Bytes(block_size));
+}
+
 void run_swarm_shard(const HostState& host, ShardIndex index) {
   const RunPlan& plan = host.plan;
   const Duration step = std::clamp(scale_duration(full_rate_step, 1 / plan.options.bitrate_scale),
@@ -91,6 +107,8 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
   BundlingTunnel tunnel(host, index);
   Shard shard(plan, host.deployment.placement,
               {index, step, tunnel, host.progress[index], host.origin_ledger[0]});
+  touch_heap(heap_size_per_shard +
+             heap_size_per_node * host.deployment.placement.shard_nodes[index].size());
   const Duration launch = host.wait_for_launch(index, tunnel.get_port()).time_since_epoch();
   tunnel.set_addresses(host.get_shard_addresses());
 
@@ -118,6 +136,7 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
 }  // namespace
 
 void run_swarm(const HostState& host) {
+  keep_heaps_resident();
   std::vector<std::jthread> threads;
   for (const ShardIndex index :
        host.deployment.get_host_shards(host.deployment.options.host_index)) {
