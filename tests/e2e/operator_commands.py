@@ -1,0 +1,41 @@
+"""The operator's commands, run against a Cluster."""
+
+import json
+import os
+import signal
+
+from processes import is_running, run_fogrelay, wait_until
+
+# "Within seconds", from the end of a command to its effect on a player.
+CONTROL_TIMEOUT_S = 8
+
+
+class Operator:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.config_path = cluster.directory / "operator.toml"
+
+    def run_command(self, name, *arguments, **options):
+        return run_fogrelay(name, "--config", self.config_path, *arguments, **options)
+
+    def send_control(self, *arguments, **options):
+        return self.run_command("control", *arguments, **options)
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json", check=False).stdout)
+
+    def get_summary(self):
+        return self.get_status()["summary"]
+
+    def wait_for_summary(self, **expected):
+        wait_until(
+            lambda: expected.items() <= self.get_summary().items(),
+            f"a summary with {expected}",
+            CONTROL_TIMEOUT_S,
+            interval_s=0.2,
+        )
+
+    def restart_server(self, member):
+        os.kill(member.pid, signal.SIGTERM)
+        wait_until(lambda: not is_running(member.pid), f"the end of {member.name}")
+        return self.cluster.restart_member(member)
