@@ -16,7 +16,7 @@ namespace {
 constexpr Duration role_call_timeout = 1s;
 // Requests share a status for this long, which bounds the time that they take from the role.
 constexpr Duration status_lifetime = 100ms;
-constexpr std::size_t max_control_size = 1 << 18;  // Holds max_control_id_count ids.
+constexpr std::size_t max_control_size = 1 << 18;  // Holds max_control_id_count ids or a site list.
 
 HttpResponse make_text_response(unsigned status_code, std::string_view text) {
   return {.status = status_code, .body = fmt::format("{}\n", text)};
@@ -61,15 +61,23 @@ class HttpAdminServer final : public AdminServer {
 
   void enable_controls() {
     controls_ = read_controls(get_controls_path());
-    if (controls_ != Controls{}) {
-      spdlog::warn("operator controls from {} are in force", get_controls_path().string());
-      apply_controls(target_, controls_, config_);
-    }
+    if (controls_ != Controls{}) restore_controls();
     server_.add_route("GET", "/challenge", [this](const HttpRequest&) {
       return HttpResponse{.body = authenticator_.get_challenge()};
     });
     server_.add_route("POST", "/control",
                       [this](const HttpRequest& request) { return handle_control(request); });
+  }
+
+  void restore_controls() {
+    spdlog::warn("operator controls from {} are in force", get_controls_path().string());
+    try {
+      apply_controls(target_, controls_, config_);
+    } catch (const std::invalid_argument& error) {
+      spdlog::warn("the cluster file replaces the stored site list: {}", error.what());
+      controls_.site_list.clear();
+      apply_controls(target_, controls_, config_);
+    }
   }
 
   void add_status_route(std::string path, std::function<HttpResponse(const ServerStatus&)> format) {
@@ -116,22 +124,21 @@ class HttpAdminServer final : public AdminServer {
   }
 
   HttpResponse execute_control(std::string_view body) {
-    ControlRequest request;
-    Controls controls;
     try {
-      request = parse_json(body).get<ControlRequest>();
-      controls = apply_request(controls_, request);
+      const auto request = parse_json(body).get<ControlRequest>();
+      const std::string_view action_name = get_action_name(request.action);
+      if (!is_action_for_role(request.action, name_.role)) {
+        return make_text_response(
+            400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
+      }
+      // Applied before it is stored: a full disk must not stop an operator from freezing joins.
+      if (!update_status(apply_request(controls_, request))) {
+        return make_text_response(503, "the role does not respond");
+      }
+      spdlog::info("applied the control {}", action_name);
     } catch (const std::exception& error) {
       return make_text_response(400, error.what());
     }
-    const std::string_view action_name = get_action_name(request.action);
-    if (!is_action_for_role(request.action, name_.role)) {
-      return make_text_response(
-          400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
-    }
-    // Applied before it is stored: a full disk must not stop an operator from freezing joins.
-    if (!update_status(controls)) return make_text_response(503, "the role does not respond");
-    spdlog::info("applied the control {}", action_name);
     try {
       write_controls(get_controls_path(), controls_);
     } catch (const std::system_error& error) {

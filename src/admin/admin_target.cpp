@@ -42,6 +42,7 @@ void apply_controls(const AdminTarget& target, const Controls& controls,
         DeclaredRates{config.configured_mean_rate, config.configured_peak_rate});
     origin->set_declared_rates(mean_rate, peak_rate);
   } else if (auto* edge = find_role<Edge>(target)) {
+    if (!controls.site_list.empty()) edge->set_site_list(controls.site_list);
     edge->set_joins_frozen(controls.are_joins_frozen);
     edge->set_fog_loss_reserve(
         controls.fog_loss_reserve.value_or(config.configured_fog_loss_reserve));

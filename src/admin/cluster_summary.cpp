@@ -9,7 +9,8 @@
 namespace fogrelay {
 namespace {
 
-std::vector<std::string> describe_controls(const Controls& controls) {
+std::vector<std::string> describe_controls(const ServerStatus& status) {
+  const Controls& controls = status.controls;
   std::vector<std::string> notes;
   if (controls.are_joins_frozen) notes.emplace_back("joins frozen");
   if (controls.fog_loss_reserve) {
@@ -27,6 +28,9 @@ std::vector<std::string> describe_controls(const Controls& controls) {
   if (!controls.revoked_node_ids.empty()) {
     notes.push_back(fmt::format("revoked fog nodes: {}", controls.revoked_node_ids.size()));
   }
+  if (const double version = status.get_metric("edge_site_list_version"); version > 0) {
+    notes.push_back(fmt::format("site list version {:.0f}", version));
+  }
   return notes;
 }
 
@@ -37,7 +41,7 @@ std::vector<std::string> collect_control_notes(const std::vector<ServerReply>& r
     if (!reply.status) continue;
     const Role role = reply.status->name.role;
     ++server_counts[role];
-    for (const std::string& note : describe_controls(reply.status->controls)) {
+    for (const std::string& note : describe_controls(*reply.status)) {
       ++note_counts[{role, note}];
     }
   }

@@ -1,6 +1,7 @@
 #include "admin/controls.h"
 
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <array>
@@ -15,10 +16,10 @@ namespace {
 using nlohmann::json;
 
 // In the order of ControlAction.
-constexpr std::array<std::string_view, 12> action_names{
-    "freeze-joins", "resume-joins",  "set-reserve",   "reset-reserve",
-    "set-rate",     "reset-rate",    "exclude-sites", "include-sites",
-    "revoke-nodes", "restore-nodes", "start-drain",   "cancel-drain"};
+constexpr std::array<std::string_view, 13> action_names{
+    "freeze-joins", "resume-joins",  "set-reserve",   "reset-reserve", "set-rate",
+    "reset-rate",   "exclude-sites", "include-sites", "revoke-nodes",  "restore-nodes",
+    "start-drain",  "cancel-drain",  "set-sites"};
 
 constexpr Bitrate min_declared_rate{50'000};
 constexpr Bitrate max_declared_rate{1'000'000'000};
@@ -63,6 +64,20 @@ std::set<std::uint64_t> read_ids(const json& values) {
   return ids;
 }
 
+void write_site_list(json& object, const Bytes& site_list) {
+  if (!site_list.empty()) object["site_list"] = fmt::format("{:02x}", fmt::join(site_list, ""));
+}
+
+Bytes read_site_list(const json& object) {
+  const std::string text = object.value("site_list", "");
+  Bytes bytes(text.size() / 2);
+  if (!text.empty() && sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr,
+                                      nullptr, nullptr) != 0) {
+    throw std::invalid_argument("site_list is not hexadecimal");
+  }
+  return bytes;
+}
+
 json write_rates(DeclaredRates rates) {
   return {{"mean_bits_per_second", rates.mean_rate.bits_per_second},
           {"peak_bits_per_second", rates.peak_rate.bits_per_second}};
@@ -85,6 +100,7 @@ bool is_action_for_role(ControlAction action, Role role) {
     case ControlAction::resume_joins:
     case ControlAction::set_reserve:
     case ControlAction::reset_reserve:
+    case ControlAction::set_sites:
       return role == Role::edge;
     case ControlAction::set_rate:
     case ControlAction::reset_rate:
@@ -160,6 +176,10 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
     case ControlAction::cancel_drain:
       controls.is_draining = request.action == ControlAction::start_drain;
       break;
+    case ControlAction::set_sites:
+      if (request.site_list.empty()) throw std::invalid_argument("the site list is empty");
+      controls.site_list = request.site_list;
+      break;
   }
   const std::size_t id_count =
       std::max(controls.excluded_site_ids.size(), controls.revoked_node_ids.size());
@@ -180,12 +200,14 @@ void to_json(json& json, const Controls& controls) {
           {"draining", controls.is_draining}};
   if (controls.fog_loss_reserve) json["fog_loss_reserve"] = *controls.fog_loss_reserve;
   if (controls.declared_rates) json["declared_rates"] = write_rates(*controls.declared_rates);
+  write_site_list(json, controls.site_list);
 }
 
 void from_json(const json& json, Controls& controls) {
   controls = {.are_joins_frozen = json.at("joins_frozen").get<bool>(),
               .revoked_node_ids = read_ids(json.at("revoked_nodes")),
-              .is_draining = json.at("draining").get<bool>()};
+              .is_draining = json.at("draining").get<bool>(),
+              .site_list = read_site_list(json)};
   if (const auto& reserve = json.at("fog_loss_reserve"); !reserve.is_null()) {
     controls.fog_loss_reserve = validate_reserve(reserve.get<double>());
   }
@@ -202,6 +224,7 @@ void to_json(json& json, const ControlRequest& request) {
           {"fraction", request.fraction},
           {"rates", write_rates(request.rates)},
           {"ids", request.ids}};
+  write_site_list(json, request.site_list);
 }
 
 void from_json(const json& json, ControlRequest& request) {
@@ -213,7 +236,8 @@ void from_json(const json& json, ControlRequest& request) {
   request = {.action = static_cast<ControlAction>(found - action_names.begin()),
              .fraction = json.at("fraction").get<double>(),
              .rates = read_rates(json.at("rates")),
-             .ids = read_ids(json.at("ids"))};
+             .ids = read_ids(json.at("ids")),
+             .site_list = read_site_list(json)};
 }
 
 }  // namespace fogrelay

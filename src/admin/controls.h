@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "admin/role.h"
+#include "core/bytes.h"
 #include "core/units.h"
 
 namespace fogrelay {
@@ -30,6 +31,7 @@ struct Controls {
   std::set<std::uint32_t> excluded_site_ids;
   std::set<std::uint64_t> revoked_node_ids;
   bool is_draining = false;
+  Bytes site_list;  // From sign_site_list. Empty: the configured sites.
   bool operator==(const Controls&) const = default;
 };
 
@@ -46,6 +48,7 @@ enum class ControlAction : std::uint8_t {
   restore_nodes,
   start_drain,
   cancel_drain,
+  set_sites,
 };
 
 // Every request is idempotent, so an operator can repeat one that reached only some servers.
@@ -54,6 +57,7 @@ struct ControlRequest {
   double fraction = 0;          // For set_reserve.
   DeclaredRates rates;          // For set_rate.
   std::set<std::uint64_t> ids;  // Site ids or fog node ids.
+  Bytes site_list;              // For set_sites.
   bool operator==(const ControlRequest&) const = default;
 };
 

@@ -42,6 +42,7 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
           {"banned_nodes", status.banned_node_ids},
           {"demoted_nodes", status.demoted_node_ids},
           {"metrics", nlohmann::json::object()}};
+  json["controls"].erase("site_list");  // The metric edge_site_list_version stands for it.
   for (const auto& [name, metric] : status.metrics) json["metrics"][name] = metric.value;
 }
 

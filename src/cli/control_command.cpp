@@ -4,7 +4,12 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "access/key_directory.h"
+#include "admin/cluster_summary.h"
 #include "cli/operator_options.h"
+#include "coding/chunk.h"
+#include "config/cluster_config.h"
+#include "protocol/site_list.h"
 #include "server/server_config.h"
 
 namespace fogrelay {
@@ -16,6 +21,8 @@ struct ControlOptions {
   std::uint32_t mean_kbps = 0;
   std::optional<std::uint32_t> peak_kbps;
   std::vector<std::string> id_ranges;
+  std::filesystem::path cluster_path;
+  std::filesystem::path signing_seed_path;
 };
 
 void check_sites_exist(const OperatorConfig& config, const std::set<std::uint64_t>& site_ids) {
@@ -29,6 +36,30 @@ void check_sites_exist(const OperatorConfig& config, const std::set<std::uint64_
   }
 }
 
+// A home that has a list without a working edge cannot receive a corrected one.
+void check_edge_is_ready(const OperatorConfig& config, const ClusterInfo& cluster) {
+  const auto replies = fetch_statuses(config.endpoints, admin_request_timeout);
+  const auto is_ready = [&](ServerName name) {
+    return std::ranges::any_of(replies, [&](const ServerReply& reply) {
+      return reply.endpoint.name == name && get_health(reply) == Health::ready;
+    });
+  };
+  if (std::ranges::none_of(cluster.sites, [&](const Site& site) {
+        return is_ready({Role::edge, site.id});
+      })) {
+    throw std::invalid_argument("no site of the new list has a ready edge");
+  }
+}
+
+Bytes read_signed_site_list(const ControlOptions& options, const OperatorConfig& config) {
+  const ConfigTable table = ConfigTable::read_file(options.cluster_path);
+  const std::shared_ptr<const ClusterInfo> cluster = read_cluster_info(table);
+  table.reject_unknown_keys();
+  for (const Site& site : cluster->sites) check_sites_exist(config, {site.id});
+  check_edge_is_ready(config, *cluster);
+  return sign_site_list(*cluster, derive_signing_key(read_key_file(options.signing_seed_path)));
+}
+
 int run_control(const ControlOptions& options, ControlAction action) {
   OperatorConfig config = read_operator_config(ConfigTable::read_file(options.config_path));
   const auto from_kbps = [](double kbps) {
@@ -39,7 +70,10 @@ int run_control(const ControlOptions& options, ControlAction action) {
   const ControlRequest request{.action = action,
                                .fraction = options.fraction,
                                .rates = {from_kbps(options.mean_kbps), from_kbps(peak_kbps)},
-                               .ids = parse_id_ranges(options.id_ranges)};
+                               .ids = parse_id_ranges(options.id_ranges),
+                               .site_list = action == ControlAction::set_sites
+                                                ? read_signed_site_list(options, config)
+                                                : Bytes{}};
   static_cast<void>(apply_request({}, request));  // Rejects a bad argument once, not per server.
   if (action == ControlAction::exclude_sites) check_sites_exist(config, request.ids);
 
@@ -95,6 +129,15 @@ void add_control_command(CLI::App& app, int& exit_code) {
   add_id_action(ControlAction::include_sites, "Use the fog nodes nearest to these sites again");
   add_id_action(ControlAction::revoke_nodes, "Stop using these fog nodes");
   add_id_action(ControlAction::restore_nodes, "Use these fog nodes again");
+  CLI::App* set_sites = add_action(ControlAction::set_sites, "Add or remove sites");
+  set_sites
+      ->add_option("--cluster-file", options->cluster_path,
+                   "The new sites, with an increased site_list_version")
+      ->type_name("FILE")
+      ->required();
+  set_sites->add_option("--signing-seed-file", options->signing_seed_path, "The origin's key")
+      ->type_name("FILE")
+      ->required();
 }
 
 }  // namespace fogrelay

@@ -29,6 +29,8 @@ Address read_service_address(const ConfigTable& table, std::string_view key,
 void read_cluster_keys(const ConfigTable& table, ClusterInfo& cluster) {
   cluster.origin_public_key = read_key(table, "origin_public_key");
   cluster.server_public_key = read_key(table, "server_public_key");
+  cluster.site_list_version =
+      static_cast<std::uint32_t>(table.find_integer("site_list_version", 0, max_id).value_or(0));
   std::set<std::uint32_t> used_ids;
   std::set<Address> used_addresses;
   for (const ConfigTable& site_table : table.get_tables("sites")) {
@@ -69,6 +71,9 @@ std::string format_public_keys(const ClusterInfo& cluster) {
 
 std::string format_cluster_info(const ClusterInfo& cluster) {
   std::string text = format_public_keys(cluster);
+  if (cluster.site_list_version != 0) {
+    text += fmt::format("site_list_version = {}\n", cluster.site_list_version);
+  }
   for (const Site& site : cluster.sites) {
     text += fmt::format("\n[[sites]]\nid = {}\nedge = \"{}\"\nscheduler = \"{}\"\n", site.id,
                         format_address(site.edge), format_address(site.scheduler));

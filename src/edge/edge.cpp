@@ -7,6 +7,7 @@
 #include "edge/origin_follower.h"
 #include "edge/player_service.h"
 #include "protocol/credentials.h"
+#include "protocol/site_list.h"
 
 namespace fogrelay {
 namespace {
@@ -33,6 +34,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                                          identity_, context_.paced_network, *this, now)),
         exchange_(*context_.config.cluster, context_.config.site_id, identity_,
                   context_.paced_network),
+        site_list_(*context_.config.cluster, context_.config.egress_cap),
         feeds_(context_),
         players_(context_),
         estimator_(context_.config.egress_cap, egress_delay_threshold, now),
@@ -82,6 +84,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
               counters.catch_up_count);
     add_count("edge_expired_stripes_total", "Queued stripes that missed the deadline.",
               counters.expired_count);
+    add_count("edge_site_list_version", "Version of the site list in use.",
+              site_list_.get_cluster().site_list_version);
+    add_count("edge_site_list_pages_total", "Pages of the site list sent to homes.",
+              site_list_.get_page_count());
     add_count("edge_denied_connections_total", "Connections with an invalid token.",
               context_.server.get_denied_count());
     sink.add_metric("edge_egress_cap_bytes_per_second",
@@ -104,6 +110,11 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_fog_loss_reserve(double fraction) override {
     context_.ledger.set_fog_loss_reserve(fraction);
   }
+  void set_site_list(Bytes signed_list) override {
+    if (site_list_.set_signed_list(std::move(signed_list))) {
+      exchange_.set_sites(site_list_.get_cluster());
+    }
+  }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
   [[nodiscard]] bool is_drained() const override {
     return is_draining_ && feeds_.get_feed_count() == 0 && !players_.has_direct_stripes() &&
@@ -123,6 +134,18 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       feeds_.handle_update(now, peer, std::get<FeedUpdate>(*message));
     } else if (role == PeerRole::server && std::holds_alternative<HeadroomReport>(*message)) {
       context_.send_message(peer, make_report());
+    }
+    send_site_list_page(now, peer, *message);
+  }
+
+  void send_site_list_page(TimePoint now, PeerIndex peer, const ControlMessage& message) {
+    const auto* player_update = std::get_if<PlayerUpdate>(&message);
+    const auto* feed_update = std::get_if<FeedUpdate>(&message);
+    if (player_update == nullptr && feed_update == nullptr) return;
+    const auto& progress =
+        player_update != nullptr ? player_update->site_list : feed_update->site_list;
+    if (const auto page = site_list_.make_page(now, progress.value_or(SiteListProgress{}))) {
+      context_.send_message(peer, *page);
     }
   }
 
@@ -226,6 +249,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   ClientIdentity identity_;
   std::unique_ptr<OriginFollower> follower_;
   HeadroomExchange exchange_;
+  SiteListServer site_list_;
   FeedService feeds_;
   PlayerService players_;
   UplinkEstimator estimator_;

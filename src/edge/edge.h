@@ -20,6 +20,9 @@ class Edge : public Node {
  public:
   virtual void set_joins_frozen(bool is_frozen) = 0;
   virtual void set_fog_loss_reserve(double fraction) = 0;
+  // Hands the result of sign_site_list on to fog nodes and players. Throws std::invalid_argument,
+  // with no effect, if it is not authentic or is older than the edge's own list.
+  virtual void set_site_list(Bytes signed_list) = 0;
   // A draining edge keeps serving, and asks its fog nodes and players to move.
   virtual void set_draining(bool is_draining) = 0;
   // True once a draining edge feeds no fog node and serves no player.

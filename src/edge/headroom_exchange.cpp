@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/site_list.h"
 #include "protocol/stripe_packet.h"
 
 namespace fogrelay {
@@ -13,13 +14,20 @@ constexpr Duration report_lifetime = 2s;
 }  // namespace
 
 HeadroomExchange::HeadroomExchange(const ClusterInfo& cluster, std::uint32_t site_id,
-                                   const ClientIdentity& identity, Network& network) {
-  const auto is_other = [&](const Site& site) { return site.id != site_id; };
+                                   const ClientIdentity& identity, Network& network)
+    : site_id_(site_id), identity_(identity), network_(network) {
+  set_sites(cluster);
+}
+
+void HeadroomExchange::set_sites(const ClusterInfo& cluster) {
+  const auto is_other = [&](const Site& site) { return site.id != site_id_; };
   other_site_count_ = static_cast<std::size_t>(std::ranges::count_if(cluster.sites, is_other));
-  for (const Site& site : rank_sites(cluster, SiteService::edge, site_id, {.site_id = site_id},
+  std::vector<Address> addresses;
+  for (const Site& site : rank_sites(cluster, SiteService::edge, site_id_, {.site_id = site_id_},
                                      max_neighbor_count + 1)) {
-    if (is_other(site)) neighbors_.push_back({.link = {identity, network, site.edge}});
+    if (is_other(site)) addresses.push_back(site.edge);
   }
+  replace_links(neighbors_, addresses, identity_, network_);
 }
 
 bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {

@@ -15,6 +15,7 @@ class HeadroomExchange {
   HeadroomExchange(const ClusterInfo& cluster, std::uint32_t site_id,
                    const ClientIdentity& identity, Network& network);
 
+  void set_sites(const ClusterInfo& cluster);
   // Returns false if the datagram is for the edge's own channel server.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void send_reports(TimePoint now, const HeadroomReport& report);
@@ -30,6 +31,9 @@ class HeadroomExchange {
     TimePoint report_time = infinite_past;
   };
 
+  std::uint32_t site_id_;
+  const ClientIdentity& identity_;
+  Network& network_;
   std::vector<Neighbor> neighbors_;
   std::size_t other_site_count_ = 0;
 };

@@ -48,6 +48,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       queue.emplace(session.queue_position, peer);
     }
   }
+  count_as_waiting(session, session.queue_position != 0 && !update.is_queued_elsewhere);
 
   if (session.has_lease) {
     const bool is_budgeted = !session.is_settled;
@@ -144,6 +145,12 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
 void PlayerService::leave_queue(PlayerSession& session) {
   for (WaitingQueue& queue : waiting_queues_) queue.erase(session.queue_position);
   session.queue_position = 0;
+  count_as_waiting(session, false);
+}
+
+void PlayerService::count_as_waiting(PlayerSession& session, bool is_counted) {
+  if (std::exchange(session.is_counted_as_waiting, is_counted) == is_counted) return;
+  waiting_count_ += is_counted ? 1 : -1;
 }
 
 void PlayerService::choose_start(TimePoint now, PeerIndex peer) {
@@ -178,8 +185,8 @@ void PlayerService::collect_metrics(MetricSink& sink) const {
   sink.add_metric("edge_players_admitted", "Players whose lease this edge counts.",
                   total.lease_count);
   sink.add_metric("edge_players_waiting",
-                  "Players that wait for admission here. A player waits at up to four edges.",
-                  static_cast<double>(waiting_queues_[0].size() + waiting_queues_[1].size()));
+                  "Players that wait for admission, each at its first edge.",
+                  static_cast<double>(waiting_count_));
   sink.add_metric("edge_players_starved", "Admitted players that were refused stripes they lack.",
                   total.starved_count);
   sink.add_metric("edge_admissions_total", "Leases issued to new players.",

@@ -35,6 +35,7 @@ class PlayerService {
   [[nodiscard]] bool has_room(PeerIndex peer);
   void admit_player(TimePoint now, PeerIndex peer);
   void leave_queue(PlayerSession& session);
+  void count_as_waiting(PlayerSession& session, bool is_counted);
   void choose_start(TimePoint now, PeerIndex peer);
   void add_keys(const PlayerUpdate& update, EdgeStatus& status) const;
   void announce_status(TimePoint now, PeerIndex peer);
@@ -47,6 +48,7 @@ class PlayerService {
   std::uint64_t queue_counter_ = 0;
   std::optional<double> other_headroom_;
   std::set<PeerIndex> seeking_peers_;  // They wait for the next random access point.
+  std::int64_t waiting_count_ = 0;
   std::uint64_t admitted_count_ = 0;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;

@@ -26,8 +26,9 @@ struct PlayerSession {
   TimePoint lease_time = infinite_past;
   Duration send_time = Duration::min();
   SequenceNumber start_sequence;
-  std::uint64_t queue_position = 0;   // Non-zero while the player waits for admission.
-  TokenBucket repair_bucket{0, 1e9};  // In stripes.
+  std::uint64_t queue_position = 0;    // Non-zero while the player waits for admission.
+  bool is_counted_as_waiting = false;  // A player waits at several edges, and one counts it.
+  TokenBucket repair_bucket{0, 1e9};   // In stripes.
   Commitment commitment;
 
   [[nodiscard]] std::uint32_t get_provisional_count() const {

@@ -15,8 +15,16 @@ constexpr std::uint64_t max_missing_count = 8;
 }  // namespace
 
 FeedClient::FeedClient(const std::vector<Site>& sites, const ClientIdentity& identity,
-                       Network& network) {
-  for (const Site& site : sites) edges_.push_back({.link = {identity, network, site.edge}});
+                       Network& network, SiteListClient& site_list)
+    : identity_(identity), network_(network), site_list_(site_list) {
+  set_sites(infinite_past, sites);
+}
+
+void FeedClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
+  replace_links(edges_, get_site_addresses(sites, SiteService::edge), identity_, network_);
+  for (EdgeState& edge : edges_) edge.receiver.add_reference(highest_sequence_);
+  primary_index_ = 0;
+  next_timeout_ = now;
 }
 
 std::optional<FeedClient::Result> FeedClient::handle_datagram(TimePoint now, const Address& source,
@@ -45,6 +53,8 @@ std::optional<FeedClient::Result> FeedClient::handle_datagram(TimePoint now, con
   if (const auto* status = message ? std::get_if<FeedStatus>(&*message) : nullptr) {
     const Duration queue_delay = handle_status(now, *edge, *status);
     if (&*edge == &edges_[primary_index_]) result.queue_delay = queue_delay;
+  } else if (const auto* page = message ? std::get_if<SiteListPage>(&*message) : nullptr) {
+    site_list_.handle_page(now, *page);
   }
   return result;
 }
@@ -133,6 +143,7 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
   update_.send_time = now.time_since_epoch();
   update_.echoed_edge_time =
       edge.edge_time == 0us ? Duration{} : edge.edge_time + (now - edge.status_time);
+  update_.site_list = site_list_.get_progress();
   update_.stripe_indices.clear();
   update_.missing_sequences.clear();
   update_.resume_sequence = {};

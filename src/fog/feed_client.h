@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "protocol/server_link.h"
+#include "protocol/site_list.h"
 #include "protocol/stripe_packet.h"
 #include "protocol/uplink_estimator.h"
 
@@ -15,7 +15,11 @@ namespace fogrelay {
 class FeedClient {
  public:
   // The references must outlive *this.
-  FeedClient(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network);
+  FeedClient(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
+             SiteListClient& site_list);
+
+  // A feed from an edge that is not among `sites` ends, and resumes from another.
+  void set_sites(TimePoint now, const std::vector<Site>& sites);
 
   struct Result {
     std::optional<Stripe> stripe;
@@ -62,6 +66,9 @@ class FeedClient {
   [[nodiscard]] std::size_t find_working_edge(TimePoint now, std::size_t first_index) const;
   [[nodiscard]] Duration get_stall_timeout() const { return 2 * chunk_interval_ + 30ms; }
 
+  const ClientIdentity& identity_;
+  Network& network_;
+  SiteListClient& site_list_;
   std::vector<EdgeState> edges_;
   std::size_t primary_index_ = 0;
   FeedUpdate update_;  // Reused, so that sending allocates nothing.

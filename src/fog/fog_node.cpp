@@ -38,8 +38,10 @@ class FogNodeImpl final : public FogNode {
         identity_(PeerRole::fog, config_.token, config_.cluster->server_public_key, random_),
         network_(network, config_.upload_cap, now),
         estimator_(config_.upload_cap, uplink_delay_threshold, now),
-        feed_(get_sites(SiteService::edge), identity_, network_),
-        registration_(get_sites(SiteService::scheduler), identity_, network_, random_),
+        site_list_(*config_.cluster),
+        feed_(get_sites(*config_.cluster, SiteService::edge), identity_, network_, site_list_),
+        registration_(get_sites(*config_.cluster, SiteService::scheduler), identity_, network_,
+                      random_),
         table_(network_, registration_, random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, table_),
         now_(now) {}
@@ -69,6 +71,10 @@ class FogNodeImpl final : public FogNode {
     if (now >= maintenance_time_) {
       maintenance_time_ = now + maintenance_interval;
       table_.remove_expired(now);
+      if (const auto cluster = site_list_.take_update()) {
+        feed_.set_sites(now, get_sites(*cluster, SiteService::edge));
+        registration_.set_sites(now, get_sites(*cluster, SiteService::scheduler));
+      }
       update_stripe_indices();
       update_capacity();
     }
@@ -131,8 +137,8 @@ class FogNodeImpl final : public FogNode {
     std::uint32_t remaining_count = punch_count;
   };
 
-  [[nodiscard]] std::vector<Site> get_sites(SiteService service) const {
-    return rank_sites(*config_.cluster, service, node_id_, config_.location, max_site_link_count);
+  [[nodiscard]] std::vector<Site> get_sites(const ClusterInfo& cluster, SiteService service) const {
+    return rank_sites(cluster, service, node_id_, config_.location, max_site_link_count);
   }
 
   void advance_time(TimePoint now) {
@@ -223,6 +229,7 @@ class FogNodeImpl final : public FogNode {
   ClientIdentity identity_;
   PacedNetwork network_;
   UplinkEstimator estimator_;
+  SiteListClient site_list_;
   FeedClient feed_;
   Registration registration_;
   SubscriberTable table_;

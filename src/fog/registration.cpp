@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/site_list.h"
 #include "protocol/subscription_packet.h"
 
 namespace fogrelay {
@@ -17,10 +18,15 @@ constexpr std::uint32_t max_probe_count = 4;
 
 Registration::Registration(const std::vector<Site>& sites, const ClientIdentity& identity,
                            Network& network, Random& random)
-    : random_(random) {
-  for (const Site& site : sites) {
-    schedulers_.push_back({.link = {identity, network, site.scheduler}});
-  }
+    : identity_(identity), network_(network), random_(random) {
+  set_sites(infinite_past, sites);
+}
+
+void Registration::set_sites(TimePoint now, const std::vector<Site>& sites) {
+  replace_links(schedulers_, get_site_addresses(sites, SiteService::scheduler), identity_,
+                network_);
+  current_index_ = 0;
+  next_timeout_ = now;
 }
 
 std::optional<Registration::Result> Registration::handle_datagram(TimePoint now,

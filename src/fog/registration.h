@@ -14,6 +14,8 @@ class Registration {
   Registration(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
                Random& random);
 
+  void set_sites(TimePoint now, const std::vector<Site>& sites);
+
   struct Result {
     std::optional<Duration> queue_delay;  // On the node's uplink. Set by a heartbeat reply.
     std::optional<Address> introduced_player;
@@ -57,6 +59,8 @@ class Registration {
   [[nodiscard]] Duration handle_reply(TimePoint now, SchedulerState& scheduler,
                                       const HeartbeatReply& reply);
 
+  const ClientIdentity& identity_;
+  Network& network_;
   Random& random_;
   std::vector<SchedulerState> schedulers_;
   std::size_t current_index_ = 0;

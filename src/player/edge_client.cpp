@@ -39,6 +39,20 @@ void EdgeClient::connect_edges(TimePoint now, Transport transport) {
   edges_.front().next_update_time = now;
 }
 
+void EdgeClient::set_sites(const ClusterInfo& cluster, std::vector<Site> ranked_sites) {
+  if (is_admitted() && std::ranges::find(cluster.sites, sites_.front()) != cluster.sites.end()) {
+    if (std::erase(ranked_sites, sites_.front()) == 0) ranked_sites.pop_back();
+    ranked_sites.insert(ranked_sites.begin(), sites_.front());
+  }
+  sites_ = std::move(ranked_sites);
+  std::vector<Address> addresses = get_site_addresses(sites_, SiteService::edge);
+  for (Address& address : addresses) {
+    address.transport = edges_.front().link.get_channel().get_server_address().transport;
+  }
+  replace_links(edges_, addresses, identity_, network_);
+  home_index_ = 0;
+}
+
 std::optional<std::size_t> EdgeClient::find_edge(const Address& source) const {
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     if (edges_[index].link.get_channel().get_server_address() == source) return index;
@@ -84,6 +98,10 @@ std::optional<ControlMessage> EdgeClient::handle_control_packet(TimePoint now, s
   }
   if (const auto* status = message ? std::get_if<EdgeStatus>(&*message) : nullptr) {
     handle_status(now, index, *status);
+    return std::nullopt;
+  }
+  if (const auto* page = message ? std::get_if<SiteListPage>(&*message) : nullptr) {
+    site_list_.handle_page(now, *page);
     return std::nullopt;
   }
   edge.is_lease_confirmed |= message.has_value();
@@ -255,9 +273,13 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
                       .is_edge_only = config_.is_edge_only,
                       .needs_start = !assembler_.is_started(),
                       .missing_key_id = stream_.get_missing_key_id(),
-                      .newest_key_id = stream_.get_newest_key_id()};
+                      .newest_key_id = stream_.get_newest_key_id(),
+                      .site_list = site_list_.get_progress()};
   for (const EdgeLink& other : edges_) {
     if (&other != &edge) update.other_direct_count += count_stripes(other.granted_mask);
+    update.is_queued_elsewhere |= !is_admitted() && &other < &edge &&
+                                  other.link.get_channel().is_established() &&
+                                  !other.link.is_silent(now);
   }
   if (edge.is_home) {
     const PlaybackCounters& counters = assembler_.get_counters();

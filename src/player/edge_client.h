@@ -5,6 +5,7 @@
 
 #include "player/chunk_assembler.h"
 #include "player/direct_planner.h"
+#include "protocol/site_list.h"
 
 namespace fogrelay {
 
@@ -19,6 +20,8 @@ class EdgeClient {
 
   // Drops all sessions and connects anew. The lease stays valid.
   void connect_edges(TimePoint now, Transport transport);
+  // Changes the indices of the edges. An admitted player keeps its first edge if `cluster` has it.
+  void set_sites(const ClusterInfo& cluster, std::vector<Site> ranked_sites);
   // Returns the index of the edge that `source` is, if any.
   [[nodiscard]] std::optional<std::size_t> find_edge(const Address& source) const;
   void handle_stripe_packet(TimePoint now, std::size_t index, const StripePacket& packet);
@@ -39,6 +42,7 @@ class EdgeClient {
   [[nodiscard]] std::vector<EdgeLink>& get_edges() { return edges_; }
   [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }
   [[nodiscard]] std::size_t get_home_index() const { return home_index_; }
+  [[nodiscard]] SiteListClient& get_site_list() { return site_list_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
 
  private:
@@ -60,6 +64,7 @@ class EdgeClient {
   PlayerOutput& output_;
   std::vector<EdgeLink> edges_;
   DirectPlanner planner_;
+  SiteListClient site_list_{*config_.cluster};
   Bytes lease_;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;

@@ -30,9 +30,10 @@ class Player final : public Node {
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_),
         assembler_(config_, stream_, output),
         fog_(network, random_, stream_, assembler_),
-        edges_(config_, get_sites(SiteService::edge), identity_, network, random_, stream_,
-               assembler_, output),
-        schedulers_(config_, get_sites(SiteService::scheduler), identity_, network, random_, fog_),
+        edges_(config_, get_sites(*config_.cluster, SiteService::edge), identity_, network, random_,
+               stream_, assembler_, output),
+        schedulers_(config_, get_sites(*config_.cluster, SiteService::scheduler), identity_,
+                    network, random_, fog_),
         repairs_(settings_, stream_, assembler_, fog_, edges_),
         next_timeout_(now) {
     edges_.connect_edges(now, Transport::udp);
@@ -64,6 +65,7 @@ class Player final : public Node {
     if (now < next_timeout_) return;
     // After its own pause, the player gives the network time to answer before judging it.
     if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
+    if (const auto cluster = edges_.get_site_list().take_update()) set_sites(*cluster);
     check_transport(now);
     if (!edges_.is_admitted()) {
       next_timeout_ = std::min(edges_.run_join(now), now + first_silence_timeout / 4);
@@ -124,9 +126,9 @@ class Player final : public Node {
   }
 
  private:
-  [[nodiscard]] std::vector<Site> get_sites(SiteService service) const {
-    if (config_.cluster->sites.empty()) throw std::invalid_argument("the site list is empty");
-    return rank_sites(*config_.cluster, service, node_id_, config_.location, max_site_link_count);
+  [[nodiscard]] std::vector<Site> get_sites(const ClusterInfo& cluster, SiteService service) const {
+    if (cluster.sites.empty()) throw std::invalid_argument("the site list is empty");
+    return rank_sites(cluster, service, node_id_, config_.location, max_site_link_count);
   }
 
   [[nodiscard]] bool uses_fog() const {
@@ -191,8 +193,20 @@ class Player final : public Node {
     should_report_tcp_ = transport == Transport::tcp;
     receive_time_ = hello_time_ = now;
     if (transport == Transport::tcp) fog_.leave_all();
-    for (auto& [sequence, chunk] : assembler_.get_chunks()) chunk.repairs.clear();
+    forget_repairs();
     edges_.connect_edges(now, transport);
+  }
+
+  void set_sites(const ClusterInfo& cluster) {
+    forget_repairs();
+    edges_.set_sites(cluster, get_sites(cluster, SiteService::edge));
+    schedulers_.set_sites(get_sites(cluster, SiteService::scheduler));
+  }
+
+  // Repairs refer to sessions at edges by index.
+  void forget_repairs() {
+    for (auto& [sequence, chunk] : assembler_.get_chunks()) chunk.repairs.clear();
+    assembler_.get_cancellations().clear();
   }
 
   void report_starvation(TimePoint now) {

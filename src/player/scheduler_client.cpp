@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/site_list.h"
+
 namespace fogrelay {
 namespace {
 
@@ -16,10 +18,19 @@ constexpr Duration silent_retry_interval = 3s;
 SchedulerClient::SchedulerClient(const PlayerConfig& config, const std::vector<Site>& sites,
                                  const ClientIdentity& identity, Network& network, Random& random,
                                  FogSources& fog)
-    : config_(config), random_(random), fog_(fog) {
-  for (const Site& site : sites) {
-    schedulers_.push_back({.link = {identity, network, site.scheduler}});
+    : config_(config), identity_(identity), network_(network), random_(random), fog_(fog) {
+  set_sites(sites);
+}
+
+void SchedulerClient::set_sites(const std::vector<Site>& sites) {
+  replace_links(schedulers_, get_site_addresses(sites, SiteService::scheduler), identity_,
+                network_);
+  for (SchedulerState& scheduler : schedulers_) {
+    for (std::size_t id = 0; scheduler.id == max_site_link_count; ++id) {
+      if (std::ranges::count(schedulers_, id, &SchedulerState::id) == 0) scheduler.id = id;
+    }
   }
+  asked_index_.reset();
 }
 
 void SchedulerClient::send_hello() { schedulers_.front().link.get_channel().send_hello(); }
@@ -43,7 +54,9 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
       now - scheduler->request_time > 1s) {
     return true;
   }
-  for (const FogGrant& grant : assignment->grants) fog_.add_source(now, grant, index, *own_address);
+  for (const FogGrant& grant : assignment->grants) {
+    fog_.add_source(now, grant, scheduler->id, *own_address);
+  }
   received_grant_count_ += static_cast<std::uint32_t>(assignment->grants.size());
   if (assignment->is_last) expected_grant_count_ = assignment->grant_count;
   if (expected_grant_count_ == received_grant_count_) {
@@ -110,9 +123,9 @@ void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
 
 void SchedulerClient::send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask) {
   if (config_.edit_receipt) config_.edit_receipt(receipt);
-  for (std::size_t index = 0; index < schedulers_.size(); ++index) {
-    if (((scheduler_mask >> index) & 1) == 0) continue;
-    schedulers_[index].link.send_notification(now, receipt);
+  for (SchedulerState& scheduler : schedulers_) {
+    if (((scheduler_mask >> scheduler.id) & 1) == 0) continue;
+    scheduler.link.send_notification(now, receipt);
   }
 }
 

@@ -16,6 +16,7 @@ class SchedulerClient {
                   const ClientIdentity& identity, Network& network, Random& random,
                   FogSources& fog);
 
+  void set_sites(const std::vector<Site>& sites);
   // Starts the handshake with the first scheduler, which also reveals the player's NAT type and
   // whether UDP works.
   void send_hello();
@@ -33,10 +34,14 @@ class SchedulerClient {
   struct SchedulerState {
     ServerLink link;
     TimePoint request_time = infinite_past;
+    // Names the scheduler in FogSources. Unlike its index, it outlasts a change of the sites.
+    std::size_t id = max_site_link_count;
   };
   void end_search(TimePoint now, bool is_satisfied);
 
   const PlayerConfig& config_;
+  const ClientIdentity& identity_;
+  Network& network_;
   Random& random_;
   FogSources& fog_;
   std::vector<SchedulerState> schedulers_;

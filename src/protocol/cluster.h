@@ -16,14 +16,22 @@ struct Site {
   std::uint32_t id = 0;  // Stable and unique. Sites with consecutive ids are neighbours.
   Address edge;
   Address scheduler;
+
+  bool operator==(const Site&) const = default;
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.id);
+    visit(2, self.edge);
+    visit(3, self.scheduler);
+  }
 };
 
 // Public and immutable; the nodes of one process share it.
 struct ClusterInfo {
   Settings settings;
   std::vector<Site> sites;
-  Key256 origin_public_key{};  // Ed25519. Verifies chunks, and identifies the stream.
-  Key256 server_public_key{};  // X25519. Authenticates origins, edges and schedulers.
+  Key256 origin_public_key{};           // Ed25519. Verifies chunks, and identifies the stream.
+  Key256 server_public_key{};           // X25519. Authenticates origins, edges and schedulers.
+  std::uint32_t site_list_version = 0;  // A signed list with a higher version replaces `sites`.
 };
 
 // Where a home is, as its postcode would tell.

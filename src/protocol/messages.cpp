@@ -26,6 +26,7 @@ template ByteView encode_control_message(const Assignment&);
 template ByteView encode_control_message(const Receipt&);
 template ByteView encode_control_message(const SubscriptionUpdate&);
 template ByteView encode_control_message(const SubscriptionStatus&);
+template ByteView encode_control_message(const SiteListPage&);
 
 std::optional<ControlMessage> decode_control_message(ByteView bytes) {
   return decode_message<ControlMessage>(bytes);

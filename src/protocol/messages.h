@@ -22,6 +22,32 @@ enum class NatType : std::uint8_t {
   symmetric,
 };
 
+// How much a fog node or player has of the site list. An edge with a newer list sends a page.
+struct SiteListProgress {
+  std::uint32_t version = 0;  // Of the list in use.
+  std::uint32_t offset = 0;   // Bytes received of a newer list.
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.version);
+    visit(2, self.offset);
+  }
+};
+
+// Edge to fog node or player: a part of the result of sign_site_list.
+struct SiteListPage {
+  std::uint32_t version = 0;
+  std::uint32_t offset = 0;
+  bool is_last = false;
+  Bytes bytes;
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.version);
+    visit(2, self.offset);
+    visit(3, self.is_last);
+    visit(4, self.bytes);
+  }
+};
+
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
   Duration send_time{};     // On the player's clock; EdgeStatus echoes it.
@@ -39,6 +65,8 @@ struct PlayerUpdate {
   std::uint32_t played_count = 0;  // These three cover the time since the last update.
   std::uint32_t skipped_count = 0;
   Duration max_delay{};
+  bool is_queued_elsewhere = false;  // A higher-ranked edge counts this waiting player.
+  std::optional<SiteListProgress> site_list;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -56,6 +84,8 @@ struct PlayerUpdate {
     visit(13, self.played_count);
     visit(14, self.skipped_count);
     visit(15, self.max_delay);
+    visit(16, self.is_queued_elsewhere);
+    visit(17, self.site_list);
   }
 };
 
@@ -174,6 +204,7 @@ struct FeedUpdate {
   SequenceNumber resume_sequence;  // If set, the edge also sends its chunks after this one.
   std::vector<SequenceNumber> missing_sequences;
   Duration echoed_edge_time{};  // FeedStatus::edge_time plus the time since it arrived.
+  std::optional<SiteListProgress> site_list;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -181,6 +212,7 @@ struct FeedUpdate {
     visit(3, self.resume_sequence);
     visit(4, self.missing_sequences);
     visit(5, self.echoed_edge_time);
+    visit(6, self.site_list);
   }
 };
 
@@ -407,7 +439,8 @@ struct SubscriptionStatus {
 using ControlMessage =
     std::variant<PlayerUpdate, EdgeStatus, RepairRequest, RepairRefusal, AuditRequest, AuditReply,
                  FeedUpdate, FeedStatus, HeadroomReport, Heartbeat, HeartbeatReply, Introduction,
-                 AssignmentRequest, Assignment, Receipt, SubscriptionUpdate, SubscriptionStatus>;
+                 AssignmentRequest, Assignment, Receipt, SubscriptionUpdate, SubscriptionStatus,
+                 SiteListPage>;
 
 // Instantiated once for each alternative. The result is valid until the thread's next call.
 template <typename Message>

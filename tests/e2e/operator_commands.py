@@ -35,6 +35,14 @@ class Operator:
             interval_s=0.2,
         )
 
+    def wait_until_ready(self, member):
+        expected = {"address": member.admin, "health": "ready"}.items()
+        wait_until(
+            lambda: any(expected <= server.items() for server in self.get_status()["servers"]),
+            f"{member.name} is ready",
+            interval_s=0.2,
+        )
+
     def restart_server(self, member):
         os.kill(member.pid, signal.SIGTERM)
         wait_until(lambda: not is_running(member.pid), f"the end of {member.name}")

@@ -4,7 +4,7 @@ import os
 import signal
 import time
 
-from cluster import wait_for_log, wait_for_playback
+from cluster import wait_for_playback
 from operator_commands import CONTROL_TIMEOUT_S, Operator
 from processes import run_command, run_fogrelay, wait_until
 from stream_checks import assert_flawless_playback
@@ -25,7 +25,8 @@ def test_frozen_joins_outlast_a_restart_and_spare_admitted_viewers(start_cluster
     operator.wait_for_summary(playing=2, waiting=1, controls=["joins frozen"])
     edge = cluster.get_members("edge")[0]
     cluster.kill_member(edge)
-    wait_for_log(cluster.restart_member(edge), "] ready")
+    cluster.restart_member(edge)
+    operator.wait_until_ready(edge)
     wait_for_playback([admitted_player], 3)
     assert new_player.read_events("play") == []
     operator.wait_for_summary(playing=2, waiting=1, controls=["joins frozen"])
@@ -73,7 +74,8 @@ def test_lower_declared_rate_admits_the_waiting_viewers(start_cluster, tmp_path)
     operator.wait_for_summary(playing=6, waiting=0)
 
     origin = cluster.get_members("origin")[0]
-    wait_for_log(operator.restart_server(origin), "] ready")
+    operator.restart_server(origin)
+    operator.wait_until_ready(origin)
     assert origin.get_metrics()["origin_declared_mean_bits_per_second"] == 1_100_000
     operator.send_control("reset-rate")
     assert origin.get_metrics()["origin_declared_mean_bits_per_second"] == 4_000_000
@@ -131,9 +133,8 @@ def test_rolling_restart_with_drain_causes_no_skip(start_cluster, stream_path):
         operator.run_command("drain", "--site", site_id, "--cancel", "--timeout-s", 20)
     wait_for_playback(players, 2)
     operator.wait_for_summary(playing=5, fog_nodes=12, skipped_chunks=0)
+    assert 0.2 < operator.get_summary()["fog_share"] < 0.8  # Both kinds of source were in use.
     for player in players:
-        # Both kinds of source were in use while their servers restarted.
-        assert 0.1 < player.get_fog_fraction() < 1
         assert_flawless_playback(player, stream_path)
 
 
@@ -143,13 +144,15 @@ def test_skips_and_failed_servers_reach_the_operator(start_cluster, stream_path)
     player = cluster.start_player()
     wait_for_playback([player], 1)
     assert " 0 skipped" in operator.run_command("status").stdout
-    player.process.send_signal(signal.SIGSTOP)
-    time.sleep(4)  # Twice the playout deadline.
-    player.process.send_signal(signal.SIGCONT)
+    for signal_number, duration_s in [(signal.SIGSTOP, 3), (signal.SIGCONT, 0)]:
+        for edge in cluster.get_members("edge"):
+            os.kill(edge.pid, signal_number)
+        time.sleep(duration_s)  # Longer than the playout deadline.
     wait_for_playback([player], 5)
     skip_count = len(player.read_events("skip"))
     assert skip_count > 0
-    operator.wait_for_summary(skipped_chunks=skip_count)
+    # The player of the page skips as well.
+    assert skip_count <= operator.get_summary()["skipped_chunks"] <= 2 * skip_count + 10
 
     for arguments, message in [
         (["set-reserve", 5], "reserve 5 is invalid"),
