@@ -21,7 +21,7 @@ struct FetchOptions {
   std::filesystem::path output_path;
   std::filesystem::path manifest_path;
   std::optional<std::size_t> origin_index;
-  bool accepts_recovering_origin = false;
+  bool accepts_incomplete_log = false;
 };
 
 LogCopy copy_log(const LogReaderConfig& config) {
@@ -74,7 +74,7 @@ int run_fetch(const FetchOptions& options) {
   LogReaderConfig config;
   config.cluster = read_cluster_info(table);
   config.cluster_secret = read_key(table, "cluster_secret");
-  config.accepts_recovering_origin = options.accepts_recovering_origin;
+  config.accepts_incomplete_log = options.accepts_incomplete_log;
   std::vector<Address> origins = table.get_addresses("origins");
   if (options.origin_index.value_or(0) >= origins.size()) {
     throw std::invalid_argument{fmt::format("{} lists {} origins, so it has none with index {}",
@@ -116,7 +116,7 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
                       "File for one JSON line per chunk: sequence, size, sha256 and more");
   command->add_option("--origin-index", options->origin_index,
                       "Read this origin; default: the first one that answers");
-  command->add_flag("--allow-incomplete", options->accepts_recovering_origin,
+  command->add_flag("--allow-incomplete", options->accepts_incomplete_log,
                     "Read an origin that has not caught up, such as the only survivor of three");
   command->callback([options, &exit_code] { exit_code = run_fetch(*options); });
 }

@@ -161,16 +161,8 @@ bool ChunkLog::is_durable(SequenceNumber sequence) const {
   return boost::icl::contains(durable_set_, sequence.value);
 }
 
-std::vector<SequenceRange> ChunkLog::get_durable_ranges(SequenceNumber cursor) const {
-  std::vector<SequenceRange> ranges;
-  for (auto interval = durable_set_.rbegin();
-       interval != durable_set_.rend() && ranges.size() < max_status_range_count; ++interval) {
-    const std::uint64_t end =
-        cursor.is_set() ? std::min(interval->upper(), cursor.value) : interval->upper();
-    if (end <= interval->lower()) continue;
-    ranges.push_back({{interval->lower()}, static_cast<std::uint32_t>(end - interval->lower())});
-  }
-  return ranges;
+SequenceSet ChunkLog::get_held_set(SequenceNumber last) const {
+  return unneeded_set_ & SequenceInterval{retained_sequence_.value, last.value + 1};
 }
 
 bool ChunkLog::is_healthy(TimePoint now) const {

@@ -38,8 +38,9 @@ class ChunkLog {
   [[nodiscard]] bool is_durable(SequenceNumber sequence) const;
   // The chunks that are held or have expired.
   [[nodiscard]] const SequenceSet& get_unneeded_set() const { return unneeded_set_; }
-  // The newest max_status_range_count ranges of durable chunks; before `cursor`, if that is set.
-  [[nodiscard]] std::vector<SequenceRange> get_durable_ranges(SequenceNumber cursor) const;
+  [[nodiscard]] const SequenceSet& get_durable_set() const { return durable_set_; }
+  // The chunks up to `last` that are held, durable or not.
+  [[nodiscard]] SequenceSet get_held_set(SequenceNumber last) const;
   // False after a failed write until one succeeds, and while a write is stalled.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   void collect_metrics(TimePoint now, MetricSink& sink) const;

@@ -85,8 +85,12 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer,
   OriginStatus status = owner_.get_status(now);
   status.echoed_send_time = echoed_send_time;
   const OriginPoll& poll = clients_[peer].poll;
-  if (poll.kind != OriginClientKind::edge) {
-    status.stored_ranges = log_.get_durable_ranges(poll.range_cursor);
+  if (poll.kind == OriginClientKind::origin) {
+    status.stored_ranges = to_newest_ranges(log_.get_durable_set(), {});
+  } else if (poll.kind == OriginClientKind::reader) {
+    // A published chunk is durable on two origins, even while this one's disk is full.
+    status.stored_ranges = to_newest_ranges(
+        log_.get_durable_set() + log_.get_held_set(status.published_sequence), poll.range_cursor);
   }
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }

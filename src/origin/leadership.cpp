@@ -102,7 +102,11 @@ OriginStatus Leadership::get_status(TimePoint now) const {
           .has_leader = has_leader(now),
           .has_input = health_.has_input,
           .is_storage_healthy = health_.is_storage_healthy,
-          .has_failed_recently = now - failure_time_ < failure_memory};
+          .has_failed_recently = now - failure_time_ < failure_memory,
+          .is_current = role_ != OriginRole::recovering && health_.has_caught_up &&
+                        (peers_.empty() || std::ranges::any_of(peers_, [&](const OriginLink& peer) {
+                           return peer.is_responsive(now);
+                         }))};
 }
 
 bool Leadership::has_leader(TimePoint now) const {

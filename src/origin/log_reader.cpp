@@ -53,18 +53,15 @@ class LogReader final : public Node, private OriginClientListener {
  private:
   void handle_status(TimePoint now, std::size_t /*link_index*/,
                      const OriginStatus& status) override {
-    if (status.role == OriginRole::recovering && !config_.accepts_recovering_origin) return;
+    if (!is_listed_ && !status.is_current && !config_.accepts_incomplete_log) return;
     const bool is_last_page = status.stored_ranges.size() < max_status_range_count;
     if (!is_listed_) {
       missing_set_ += to_sequence_set(status.stored_ranges);
       is_listed_ = is_last_page;
       range_cursor_ = is_last_page ? SequenceNumber{} : status.stored_ranges.back().first;
       progress_time_ = now;
-    } else if (is_last_page && !status.stored_ranges.empty() && !copy_.sealed_chunks.empty()) {
-      // The oldest chunks can expire between the listing and their download.
-      const SequenceNumber oldest_sequence =
-          std::min(status.stored_ranges.back().first, copy_.sealed_chunks.begin()->first);
-      missing_set_ -= SequenceInterval{0, oldest_sequence.value};
+    } else if (is_last_page && !status.stored_ranges.empty()) {
+      drop_expired_chunks(status.stored_ranges.back().first);
     }
     if (is_listed_) request_chunks(now);
   }
@@ -78,6 +75,18 @@ class LogReader final : public Node, private OriginClientListener {
     copy_.sealed_chunks.emplace(header.sequence, std::move(sealed_chunk));
     progress_time_ = now;
     request_chunks(now);
+  }
+
+  // The oldest chunks can expire between the listing and their download. The copy then starts
+  // after them, so that it has no hole.
+  void drop_expired_chunks(SequenceNumber oldest_sequence) {
+    if (missing_set_.empty() || boost::icl::first(missing_set_) >= oldest_sequence.value ||
+        boost::icl::last(missing_set_) < oldest_sequence.value) {
+      return;
+    }
+    missing_set_ -= SequenceInterval{0, oldest_sequence.value};
+    copy_.sealed_chunks.erase(copy_.sealed_chunks.begin(),
+                              copy_.sealed_chunks.lower_bound(oldest_sequence));
   }
 
   // Oldest first. A chunk that the origin has refused does not occupy the window.

@@ -1,4 +1,4 @@
-// Copies the durable chunks of one running origin over the network.
+// Copies the log of one running origin over the network.
 #pragma once
 
 #include <functional>
@@ -14,8 +14,8 @@ namespace fogrelay {
 struct LogReaderConfig : NodeConfig {
   Key256 cluster_secret{};
   Address origin_address;
-  bool accepts_recovering_origin = false;  // Its log may lack chunks that other origins have.
-  Duration idle_timeout = 5s;              // The reader fails after this long without progress.
+  bool accepts_incomplete_log = false;  // Of an origin that has not caught up with the others.
+  Duration idle_timeout = 5s;           // The reader fails after this long without progress.
 };
 
 struct LogCopy {

@@ -20,6 +20,19 @@ inline SequenceSet to_sequence_set(const std::vector<SequenceRange>& ranges) {
   return set;
 }
 
+// The newest max_status_range_count ranges of `set`; before `cursor`, if that is set.
+inline std::vector<SequenceRange> to_newest_ranges(const SequenceSet& set, SequenceNumber cursor) {
+  std::vector<SequenceRange> ranges;
+  for (auto interval = set.rbegin();
+       interval != set.rend() && ranges.size() < max_status_range_count; ++interval) {
+    const std::uint64_t end =
+        cursor.is_set() ? std::min(interval->upper(), cursor.value) : interval->upper();
+    if (end <= interval->lower()) continue;
+    ranges.push_back({{interval->lower()}, static_cast<std::uint32_t>(end - interval->lower())});
+  }
+  return ranges;
+}
+
 inline bool contains_sequence(const std::vector<SequenceRange>& ranges, SequenceNumber sequence) {
   return std::ranges::any_of(ranges, [&](const SequenceRange& range) {
     return sequence.value - range.first.value < range.count;

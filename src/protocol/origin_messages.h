@@ -78,14 +78,18 @@ struct OriginStatus {
   SequenceNumber published_sequence;
   std::vector<ClockReading> clocks;
   // The rest is for other origins and readers.
-  std::vector<SequenceRange> stored_ranges;  // Durable chunks, newest range first.
-  SequenceNumber sealed_sequence;            // A leader's newest chunk.
+  // Durable chunks, newest range first. For a reader, also the published chunks that this origin
+  // holds only in memory.
+  std::vector<SequenceRange> stored_ranges;
+  SequenceNumber sealed_sequence;  // A leader's newest chunk.
   bool has_leader = false;
   bool has_input = false;
   bool is_storage_healthy = false;
   bool has_failed_recently = false;  // As a leader or in a campaign: others should go first.
   // The last epoch that this process led. published_sequence is final for that epoch.
   std::uint32_t ended_epoch = 0;
+  // The origin is alone by configuration, or has the chunks of another that answers it.
+  bool is_current = false;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.origin_time);
@@ -101,6 +105,7 @@ struct OriginStatus {
     visit(11, self.is_storage_healthy);
     visit(12, self.has_failed_recently);
     visit(13, self.ended_epoch);
+    visit(14, self.is_current);
   }
 };
 

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <list>
 
+#include "runtime/parallel_sender.h"
 #include "runtime/task_queue.h"
 #include "runtime/tcp_transport.h"
 
@@ -34,6 +35,8 @@ class EventLoop::Implementation final : public Network {
   explicit Implementation(const EventLoopOptions& options) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
+    if (options.send_thread_count > 0)
+      parallel_sender_.emplace(*socket_, options.send_thread_count);
     descriptors_.push_back({.fd = socket_->get_descriptor(), .events = POLLIN});
     watch_descriptor(task_queue_.get_descriptor(), [this](TimePoint now) {
       for (const Task& task : task_queue_.take_tasks()) task(now);
@@ -46,7 +49,9 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (destination.transport == Transport::udp) {
+    if (destination.transport == Transport::udp && parallel_sender_) {
+      parallel_sender_->queue_datagram(destination, header, payload);
+    } else if (destination.transport == Transport::udp) {
       sender_.queue_datagram(*socket_, destination, header, payload);
     } else if (tcp_) {
       tcp_->queue_datagram(now_, destination, header, payload);
@@ -97,7 +102,8 @@ class EventLoop::Implementation final : public Network {
     const auto add_count = [&sink](std::string_view name, std::string_view help, auto count) {
       sink.add_metric(name, help, static_cast<double>(count));
     };
-    const UdpSendCounters& counters = sender_.get_counters();
+    const UdpSendCounters counters =
+        parallel_sender_ ? parallel_sender_->get_counters() : sender_.get_counters();
     add_count("socket_received_datagrams_total", "Datagrams passed to the node.", received_count_);
     add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
@@ -186,6 +192,7 @@ class EventLoop::Implementation final : public Network {
 
   void flush_datagrams() {
     sender_.flush_datagrams();
+    if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
   }
 
@@ -193,6 +200,7 @@ class EventLoop::Implementation final : public Network {
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
   UdpSender sender_;
+  std::optional<ParallelSender> parallel_sender_;
   UdpReceiver receiver_;
   TaskQueue task_queue_;
   DatagramHandler handle_datagram_;

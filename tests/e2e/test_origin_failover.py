@@ -7,8 +7,8 @@ import signal
 import socket
 import sys
 
-from check_record import PACKET_SIZE, check_record
 from audit_origins import audit_origin
+from check_record import PACKET_SIZE, check_record
 from cluster import wait_for_playback
 from processes import FOGRELAY, REPOSITORY, run_fogrelay, wait_until
 
@@ -55,7 +55,9 @@ def start_fed_cluster(pool, start_cluster, stream_path):
     return start_cluster("--origin-count", 3, "--fog-count", 4, "--input", source)
 
 
-def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(pool, start_cluster, stream_path):
+def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
+    pool, start_cluster, stream_path
+):
     cluster = start_fed_cluster(pool, start_cluster, stream_path)
     origins, etcd_members = cluster.get_members("origin"), cluster.get_members("etcd")
     players = [cluster.start_player() for _ in range(2)]

@@ -76,7 +76,7 @@ class RecordChecker:
         return digest == str(self.stored_chunks.get(event["sequence"], {}).get("sha256"))
 
     def check_packets(self, name: str, event: Entry, data: bytes, preamble_size: int = 0) -> None:
-        """Every packet outside a preamble, which the origin may have built, came from the source."""
+        """Every packet outside a preamble, which the origin may build, is from the source."""
         packets = split_packets(data)
         foreign_count = sum(packet not in self.packet_offsets for packet in packets)
         if foreign_count * PACKET_SIZE > preamble_size:

@@ -46,8 +46,9 @@ void TestHost::handle_chunk(TimePoint /*now*/, const ChunkHeader& header, TimePo
 TimePoint TestHost::get_local_time() const { return cluster.now + clock_offset; }
 
 TimePoint TestHost::get_next_timeout() const {
-  if (is_paused || (!origin && !follower)) return infinite_future;
-  return (origin ? origin->get_next_timeout() : follower->get_next_timeout()) - clock_offset;
+  if (is_paused || (find_node() == nullptr && !follower)) return infinite_future;
+  return (!follower ? find_node()->get_next_timeout() : follower->get_next_timeout()) -
+         clock_offset;
 }
 
 double TestHost::get_metric(std::string_view name) const {
@@ -92,8 +93,8 @@ void TestCluster::run_for(Duration duration) {
     if (next_time > end_time) return;
     if (event_time == next_time) {
       events_.extract(events_.begin()).mapped()();
-    } else if (host.origin) {
-      host.origin->handle_timeout(host.get_local_time());
+    } else if (Node* node = host.find_node()) {
+      node->handle_timeout(host.get_local_time());
     } else {
       host.follower->handle_timeout(host.get_local_time());
     }
@@ -149,6 +150,17 @@ void TestCluster::set_paused(std::size_t index, bool is_paused) {
   for (const auto& event : std::exchange(host.paused_events, {})) event();
 }
 
+LogCopy TestCluster::read_log(std::size_t origin_index) {
+  TestHost& host = *hosts_.emplace_back(std::make_unique<TestHost>(*this, hosts_.size(), 0));
+  std::optional<LogCopy> result;
+  host.reader = create_log_reader(
+      {{cluster_info_, random.generate_key<Key256>()}, cluster_secret, get_address(origin_index)},
+      host, [&result](LogCopy copy) { result = std::move(copy); }, host.get_local_time());
+  while (!result) run_for(10ms);
+  host.reader.reset();
+  return *result;
+}
+
 void TestCluster::set_isolated(std::size_t index, bool is_isolated) {
   get_host(index).election.set_reachable(!is_isolated);
   for (std::size_t other_index = 0; other_index < hosts_.size(); ++other_index) {
@@ -171,7 +183,8 @@ void TestCluster::transmit_datagram(std::size_t source_index, const Address& des
   }
   const auto receive_datagram = [&host, source = get_address(source_index),
                                  datagram = std::move(datagram)] {
-    if (host.origin) host.origin->handle_datagram(host.get_local_time(), source, datagram);
+    if (Node* node = host.find_node())
+      node->handle_datagram(host.get_local_time(), source, datagram);
     if (host.follower) host.follower->handle_datagram(host.get_local_time(), source, datagram);
   };
   const Duration delay =

@@ -8,6 +8,7 @@
 
 #include "edge/origin_follower.h"
 #include "election/simulated_election.h"
+#include "origin/log_reader.h"
 #include "origin/origin.h"
 #include "storage/virtual_disk.h"
 
@@ -47,6 +48,7 @@ class TestHost final : public Network, public ChunkListener {
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                     Bytes sealed_chunk) override;
 
+  [[nodiscard]] Node* find_node() const { return origin ? origin.get() : reader.get(); }
   [[nodiscard]] TimePoint get_local_time() const;
   [[nodiscard]] TimePoint get_next_timeout() const;  // On the cluster's clock.
   [[nodiscard]] double get_metric(std::string_view name) const;
@@ -64,6 +66,7 @@ class TestHost final : public Network, public ChunkListener {
   std::unique_ptr<Origin> origin;
   std::unique_ptr<ClientIdentity> identity;
   std::unique_ptr<OriginFollower> follower;
+  std::unique_ptr<Node> reader;
   std::map<SequenceNumber, ReceivedChunk> received_chunks;
   std::vector<std::string> log_messages;
 };
@@ -79,6 +82,8 @@ class TestCluster final : public OriginObserver {
   void start_node(std::size_t index);
   void kill_origin(std::size_t index, DiskState state);
   void set_paused(std::size_t index, bool is_paused);
+  // Runs a log reader, on a new host, until it ends.
+  LogCopy read_log(std::size_t origin_index);
   void set_isolated(std::size_t index, bool is_isolated);
   void transmit_datagram(std::size_t source_index, const Address& destination, Bytes datagram);
 
