@@ -6,6 +6,7 @@ namespace fogrelay {
 namespace {
 
 constexpr Duration refusal_duration = 800ms;
+constexpr Duration optional_refusal_duration = 4s;
 constexpr Duration admission_pause = 2s;  // After the last refusal.
 constexpr Duration provisional_duration = 3s;
 constexpr Duration move_duration = 3s;
@@ -16,7 +17,7 @@ constexpr double shed_fraction = 0.03;
 }  // namespace
 
 void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
-                                      bool is_urgent, bool is_budgeted) {
+                                      Urgency urgency) {
   PlayerSession& session = sessions_.get_session(peer);
   const std::uint32_t current_count = count_stripes(session.direct_mask);
   const std::uint32_t requested_count = count_stripes(mask);
@@ -24,17 +25,17 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
     if (mask != session.direct_mask) set_grant(now, peer, mask, false);
     return;
   }
-  const double shortfall = context_.get_weight(peer) * (requested_count - current_count) -
-                           get_free_slots(is_urgent || is_budgeted);
-  const bool may_preempt = is_urgent && context_.settings.smallest_deficit_first;
+  const double shortfall =
+      context_.get_weight(peer) * (requested_count - current_count) - get_free_slots(urgency);
+  const bool may_preempt = urgency == Urgency::urgent && context_.settings.smallest_deficit_first;
   if (shortfall <= 0 ||
       (may_preempt &&
        preempt_players(now, shortfall, requested_count - session.guaranteed_count))) {
     session.grant_time = now;
     session.refusal_end_time = infinite_past;
-    set_grant(now, peer, mask, is_budgeted);
+    set_grant(now, peer, mask, urgency == Urgency::budgeted);
   } else {
-    refuse_player(now, peer, is_urgent);
+    refuse_player(now, peer, urgency);
   }
 }
 
@@ -52,10 +53,13 @@ void DirectAllocator::rebalance_grants(TimePoint now) {
   if (context_.ledger.get_load() > context_.ledger.get_capacity()) shed_load(now);
 }
 
-double DirectAllocator::get_free_slots(bool is_urgent) const {
+double DirectAllocator::get_free_slots(Urgency urgency) const {
+  if (urgency == Urgency::optional) {
+    return context_.ledger.get_admission_capacity() - context_.ledger.get_committed();
+  }
   // An ordinary request leaves part of the margin, so that the edges fill up evenly.
-  const double utilization =
-      std::min(max_utilization, is_urgent ? 1 : 1 - context_.settings.edge_margin / 2);
+  const double utilization = std::min(
+      max_utilization, urgency == Urgency::ordinary ? 1 - context_.settings.edge_margin / 2 : 1);
   const Duration backlog = context_.get_excess_backlog() - context_.settings.playout_deadline / 5;
   const double drain_share =
       std::max(0.0, to_seconds(backlog) / to_seconds(backlog_drain_duration));
@@ -87,17 +91,19 @@ void DirectAllocator::set_grant(TimePoint now, PeerIndex peer, StripeMask mask,
   }
 }
 
-void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, bool is_urgent) {
-  sessions_.get_session(peer).refusal_end_time = now + context_.random.add_jitter(refusal_duration);
+void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, Urgency urgency) {
+  const Duration duration =
+      urgency == Urgency::optional ? optional_refusal_duration : refusal_duration;
+  sessions_.get_session(peer).refusal_end_time = now + context_.random.add_jitter(duration);
   sessions_.update_commitment(now, peer);
-  if (!is_urgent) return;
+  if (urgency != Urgency::urgent) return;
   refusal_end_time_ = now + admission_pause;
   ++refusal_count_;
 }
 
 void DirectAllocator::revoke_stripes(TimePoint now, PeerIndex peer, std::uint32_t kept_count) {
   set_grant(now, peer, take_stripes(sessions_.get_session(peer).direct_mask, kept_count), false);
-  refuse_player(now, peer, true);
+  refuse_player(now, peer, Urgency::urgent);
   context_.queue.cancel_all(peer);
   context_.send_message(peer, sessions_.make_status(now, peer));
 }

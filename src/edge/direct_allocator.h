@@ -7,6 +7,13 @@
 
 namespace fogrelay {
 
+enum class Urgency : std::uint8_t {
+  optional,  // Granted only from capacity that admission could also use.
+  ordinary,
+  urgent,    // Every other edge has declined.
+  budgeted,  // Admission has already set the capacity aside.
+};
+
 class DirectAllocator {
  public:
   // The references must outlive *this.
@@ -14,9 +21,7 @@ class DirectAllocator {
       : context_(context), sessions_(sessions) {}
 
   // Grants all of an increase or none of it: a player that stays incomplete has no use for a part.
-  // `is_budgeted`: admission has already set the capacity aside.
-  void request_stripes(TimePoint now, PeerIndex peer, StripeMask mask, bool is_urgent,
-                       bool is_budgeted);
+  void request_stripes(TimePoint now, PeerIndex peer, StripeMask mask, Urgency urgency);
   void remove_session(PeerIndex peer);
   // Call a few times per second.
   void rebalance_grants(TimePoint now);
@@ -26,12 +31,12 @@ class DirectAllocator {
   [[nodiscard]] std::uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
-  [[nodiscard]] double get_free_slots(bool is_urgent) const;
+  [[nodiscard]] double get_free_slots(Urgency urgency) const;
   // Takes provisional stripes from players that lost more than `provisional_count`.
   [[nodiscard]] bool preempt_players(TimePoint now, double slot_count,
                                      std::uint32_t provisional_count);
   void set_grant(TimePoint now, PeerIndex peer, StripeMask mask, bool is_guaranteed);
-  void refuse_player(TimePoint now, PeerIndex peer, bool is_urgent);
+  void refuse_player(TimePoint now, PeerIndex peer, Urgency urgency);
   void revoke_stripes(TimePoint now, PeerIndex peer, std::uint32_t kept_count);
   void shed_load(TimePoint now);
 

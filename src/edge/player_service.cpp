@@ -51,7 +51,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   count_as_waiting(session, session.queue_position != 0 && !update.is_queued_elsewhere);
 
   if (session.has_lease) {
-    const bool is_budgeted = !session.is_settled;
+    const Urgency urgency = !session.is_settled  ? Urgency::budgeted
+                            : update.is_urgent   ? Urgency::urgent
+                            : update.is_optional ? Urgency::optional
+                                                 : Urgency::ordinary;
     session.is_home = update.is_home;
     session.is_settled |= update.is_settled;
     session.is_edge_only = update.is_edge_only;
@@ -59,8 +62,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     session.fog_stripe_count = std::min(update.fog_stripe_count, max_stripes_per_player);
     session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
     sessions_.update_commitment(now, peer);
-    allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask,
-                               update.is_urgent, is_budgeted);
+    allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, urgency);
     if (session.needs_start) choose_start(now, peer);
     if (session.is_home) record_playback(update);
   }

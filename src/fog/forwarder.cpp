@@ -106,7 +106,7 @@ bool Forwarder::send_retransmissions() {
 
 bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   queue_delay_ = now - stripe.arrival_time;
-  const bool is_expired = queue_delay_ > settings_.playout_deadline / 2;
+  const bool is_expired = queue_delay_ > settings_.playout_deadline * 3 / 4;
   const bool should_thin = is_backlogged(queue_delay_);
   const SequenceNumber sequence = stripe.header.sequence;
   const std::vector<Subscriber>& subscribers = table_.get_subscribers();

@@ -225,8 +225,6 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
 }
 
 bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
-  // The start chunk was lost, so playback starts at the next random access point.
-  if (counters_.played_count == 0 && !header.random_access_offset) return true;
   const Key256* key = stream_.find_key(header.key_id);
   thread_local Bytes buffer;
   const auto content = key == nullptr ? std::nullopt : open_chunk(chunk.sealed_chunk, *key, buffer);
@@ -280,10 +278,8 @@ bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chu
 }
 
 void ChunkAssembler::skip_next(SkipReason reason) {
-  if (counters_.played_count > 0) {
-    ++counters_.skipped_count;
-    output_.report_skip(next_sequence_, reason);
-  }
+  ++counters_.skipped_count;
+  output_.report_skip(next_sequence_, reason);
   next_sequence_ = next_sequence_.get_next();
 }
 

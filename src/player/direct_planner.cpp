@@ -28,7 +28,9 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
     kept_mask |= masks.at(index);
   }
   is_complete_ = get_deficit(supply.live, kept_mask) == 0;
-  const std::uint32_t shortfall = get_deficit(supply.expected, kept_mask);
+  is_optional_ = get_deficit(supply.tolerated, kept_mask) == 0;
+  const StripeSet& relied_stripes = is_optional_ ? supply.expected : supply.tolerated;
+  const std::uint32_t shortfall = get_deficit(relied_stripes, kept_mask);
   const bool is_essential = shortfall > 0 && get_deficit(supply.delivering, granted_mask) > 0;
   if (!is_essential) {
     is_urgent_ = is_refused_ = false;
@@ -48,7 +50,7 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
   }
   if (const EdgeLink* edge = choose_edge(now, edges, is_essential)) {
     masks.at(static_cast<std::size_t>(edge - edges.data())) |= take_stripes(
-        all_data_stripes_mask & ~get_data_mask(supply.expected) & ~kept_mask, shortfall);
+        all_data_stripes_mask & ~get_data_mask(relied_stripes) & ~kept_mask, shortfall);
   }
   return masks;
 }

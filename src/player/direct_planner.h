@@ -23,6 +23,7 @@ class DirectPlanner {
   }
 
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
+  [[nodiscard]] bool is_optional() const { return is_optional_; }
   [[nodiscard]] bool is_starved() const { return is_starved_; }
   // True from the first refusal of stripes that the player cannot do without, until it has them.
   [[nodiscard]] bool is_refused() const { return is_refused_ || is_starved_; }
@@ -34,6 +35,7 @@ class DirectPlanner {
   [[nodiscard]] EdgeLink* choose_edge(TimePoint now, std::span<EdgeLink> edges, bool is_essential);
 
   bool is_urgent_ = false;
+  bool is_optional_ = false;
   bool is_refused_ = false;
   bool is_starved_ = false;
   bool is_complete_ = false;

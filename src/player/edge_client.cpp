@@ -197,7 +197,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
 
 void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settled) {
   const bool has_just_settled = is_settled && !std::exchange(is_settled_, is_settled);
-  fog_stripe_count_ = static_cast<std::uint32_t>(supply.expected.count());
+  fog_stripe_count_ = static_cast<std::uint32_t>(supply.tolerated.count());
   const auto usable =
       std::ranges::find_if(edges_, [&](const EdgeLink& edge) { return edge.is_usable(now); });
   const auto usable_index = static_cast<std::size_t>(usable - edges_.begin());
@@ -289,6 +289,7 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
         static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
     update.max_delay = assembler_.take_max_delay();
   }
+  update.is_optional = planner_.is_optional();
   edge.link.send_request(now, update);
   edge.is_awaiting_status = true;
   edge.update_time = now;

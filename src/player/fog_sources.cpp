@@ -1,6 +1,7 @@
 #include "player/fog_sources.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fogrelay {
 namespace {
@@ -20,6 +21,9 @@ constexpr Duration corrupt_exclusion = 10min;
 constexpr Duration accusation_duration = 20s;
 constexpr Duration max_check_interval = 100ms;
 constexpr double max_excess_loss = 0.2;
+constexpr double max_tolerated_loss = 0.7;
+constexpr double max_tolerated_corruption = 0.3;  // Each corrupt stripe also costs an audit.
+constexpr double corrupt_gain = 0.05;
 constexpr std::uint32_t min_judged_count = 20;
 constexpr float max_retransmit_credit = 3;
 constexpr float retransmit_cost = 2;  // Refunded, with 1 added, if the stripe arrives.
@@ -98,7 +102,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
       }
       break;
     case SubscriptionState::ending:
-      mark_ending(*source);
+      mark_ending(*source, false);
       break;
     default:
       failure_count_ += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
@@ -199,6 +203,7 @@ void FogSources::update_supply(TimePoint now) {
       continue;
     }
     supply_.delivering.set(index);
+    if (!source.is_ending || source.is_tolerated) supply_.tolerated.set(index);
     if (!source.is_ending) supply_.expected.set(index);
     if (!source.is_ending && is_live) supply_.live.set(index);
     has_second_node |= first_node_id.value_or(source.grant.node_id) != source.grant.node_id;
@@ -216,10 +221,14 @@ void FogSources::leave_all() {
 
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
   for (Source& source : sources_) {
-    if (source.grant.node_id != node_id || source.is_ending) continue;
-    mark_ending(source);
+    if (source.grant.node_id != node_id) continue;
+    has_new_accusation_ |= source.corrupt_share == 0;
+    const std::uint64_t due_count = assembler_.get_due_count();
+    const auto chunk_count = due_count - std::exchange(source.corrupt_due_count, due_count);
+    source.corrupt_share =
+        source.corrupt_share * std::pow(1 - corrupt_gain, chunk_count) + corrupt_gain;
+    mark_ending(source, source.corrupt_share < max_tolerated_corruption);
     exclude_node({node_id, now + corrupt_exclusion, source.scheduler_index});
-    has_new_accusation_ = true;
   }
   update_supply(now);
 }
@@ -290,7 +299,7 @@ Receipt FogSources::make_receipt(TimePoint now, std::uint32_t& scheduler_mask) {
   std::ranges::sort(sorted_losses);
   for (std::size_t index = 0; index < losses.size(); ++index) {
     if (losses[index] > 2 * sorted_losses[losses.size() / 2] + max_excess_loss) {
-      mark_ending(sources_[index]);
+      mark_ending(sources_[index], losses[index] < max_tolerated_loss);
       exclude_node({.node_id = sources_[index].grant.node_id, .end_time = now + lossy_exclusion});
     }
   }
@@ -332,8 +341,9 @@ void FogSources::set_state(TimePoint now, Source& source, State state) {
   check_time_ = std::min(check_time_, now);
 }
 
-void FogSources::mark_ending(Source& source) {
+void FogSources::mark_ending(Source& source, bool is_tolerated) {
   failure_count_ += source.is_healthy() ? 1 : 0;
+  source.is_tolerated = is_tolerated && (source.is_tolerated || !source.is_ending);
   source.is_ending = true;
 }
 

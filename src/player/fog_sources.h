@@ -14,7 +14,8 @@ namespace fogrelay {
 struct FogSupply {
   StripeSet live;
   StripeSet expected;    // Also subscriptions that were requested moments ago.
-  StripeSet delivering;  // Also those that are to be replaced, but still arrive.
+  StripeSet tolerated;   // Also those that lose or corrupt a few stripes.
+  StripeSet delivering;  // Also those that are about to end, but still arrive.
 };
 
 class FogSources {
@@ -53,7 +54,10 @@ class FogSources {
   struct Source {
     State state = State::connecting;
     std::uint8_t session_id = 0;
-    bool is_ending = false;  // To be replaced, and kept until then.
+    bool is_ending = false;     // To be replaced, and kept until then.
+    bool is_tolerated = false;  // With is_ending: cheaper to repair than to replace from a reserve.
+    std::uint64_t corrupt_due_count = 0;  // The assembler's, at the last corrupt stripe.
+    double corrupt_share = 0;
     bool has_spare_capacity = false;
     float retransmit_credit = 1;
     SequenceNumber first_sequence;
@@ -81,7 +85,7 @@ class FogSources {
 
   void send_update(TimePoint now, Source& source, SubscriptionUpdate update = {});
   void set_state(TimePoint now, Source& source, State state);
-  void mark_ending(Source& source);
+  void mark_ending(Source& source, bool is_tolerated);
   void exclude_node(const Exclusion& exclusion);
   // Returns true if the source has ended.
   [[nodiscard]] bool check_source(TimePoint now, Source& source, bool is_complete);

@@ -16,7 +16,7 @@ namespace fogrelay {
 struct PlayedChunk {
   SequenceNumber sequence;
   ByteView payload;  // The encoder's bytes.
-  // Where a decoder can start in `payload`. Set for the first chunk of every player.
+  // Where a decoder can start in `payload`. Set for the first chunk, unless it is skipped.
   std::optional<std::uint32_t> random_access_offset;
   ByteView preamble;      // Tables and codec headers that a decoder needs before that offset.
   bool is_discontinuity;  // The origin lost input before this chunk, or the encoder restarted.

@@ -67,6 +67,8 @@ struct PlayerUpdate {
   Duration max_delay{};
   bool is_queued_elsewhere = false;  // A higher-ranked edge counts this waiting player.
   std::optional<SiteListProgress> site_list;
+  // The requested increase replaces a poor source that still works, so it must not use the reserve.
+  bool is_optional = false;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -86,6 +88,7 @@ struct PlayerUpdate {
     visit(15, self.max_delay);
     visit(16, self.is_queued_elsewhere);
     visit(17, self.site_list);
+    visit(17, self.is_optional);
   }
 };
 
