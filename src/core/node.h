@@ -1,6 +1,7 @@
 // The boundary between a role's state machine and the driver that runs it.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string_view>
 
@@ -15,12 +16,21 @@ inline constexpr std::size_t max_datagram_size = 1472;
 
 enum class Direction : std::uint8_t { sent, received };
 
+class Network;
+using SendTask = std::function<void(std::size_t index, Network& network)>;
+
 // Implementations must not re-enter the node.
 class Network {
  public:
   virtual ~Network() = default;
   // Sends `header` followed by `payload` as one datagram. Both are valid only during the call.
   virtual void send(const Address& destination, ByteView header, ByteView payload) = 0;
+  // Calls `task` for each index below `task_count`, possibly on several threads at once, and
+  // returns when all have ended. A task may only read shared state and send UDP on the network it
+  // is given.
+  virtual void send_in_parallel(std::size_t task_count, const SendTask& task) {
+    for (std::size_t index = 0; index < task_count; ++index) task(index, *this);
+  }
   // Sends from the same IP address and another port, which reveals a NAT's filtering behaviour.
   // Only schedulers call it.
   virtual void send_from_alternate_port(const Address& /*destination*/, ByteView /*datagram*/) {}

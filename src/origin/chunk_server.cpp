@@ -23,11 +23,13 @@ void ChunkServer::handle_datagram(TimePoint now, const Address& source, ByteView
 }
 
 void ChunkServer::push_chunk(TimePoint now, Audience audience, const LoggedChunk& chunk) {
+  std::vector<PeerIndex> peers;
   for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
-    if (clients_[peer].is_in_audience(now, audience)) {
-      send_stripes(peer, chunk, all_data_stripes_mask, false);
-    }
+    if (clients_[peer].is_in_audience(now, audience)) peers.push_back(peer);
   }
+  network_.send_in_parallel(peers.size(), [&](std::size_t index, Network& network) {
+    send_stripes(network, peers[index], chunk, all_data_stripes_mask, false);
+  });
 }
 
 void ChunkServer::announce_status(TimePoint now, Audience audience) {
@@ -74,7 +76,7 @@ void ChunkServer::handle_fetch(PeerIndex peer, const ChunkFetch& fetch) {
   const bool is_served =
       clients_[peer].poll.kind != OriginClientKind::edge || owner_.serves_edges();
   if (const LoggedChunk* chunk = is_served ? log_.find_chunk(fetch.sequence) : nullptr) {
-    send_stripes(peer, *chunk, fetch.mask, true);
+    send_stripes(network_, peer, *chunk, fetch.mask, true);
   } else {
     channels_.send_message(peer, encode_origin_message(FetchRefusal{fetch.sequence}));
   }
@@ -95,13 +97,13 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer,
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }
 
-void ChunkServer::send_stripes(PeerIndex peer, const LoggedChunk& chunk, StripeMask mask,
-                               bool is_repair) {
+void ChunkServer::send_stripes(Network& network, PeerIndex peer, const LoggedChunk& chunk,
+                               StripeMask mask, bool is_repair) const {
   const Peer& client = channels_.get_peer(peer);
   const std::size_t stripe_size = chunk.sealed_chunk.size() / data_stripe_count;
   for (std::uint8_t index = 0; index < data_stripe_count; ++index) {
     if ((mask >> index & 1) == 0) continue;
-    send_stripe(network_, client.address, client.keys.tag_key, config_.cluster->settings,
+    send_stripe(network, client.address, client.keys.tag_key, config_.cluster->settings,
                 {.sequence = chunk.header.sequence, .stripe_index = index, .is_repair = is_repair},
                 ByteView{chunk.sealed_chunk}.subspan(index * stripe_size, stripe_size));
   }

@@ -40,7 +40,8 @@ class ChunkServer final : private ChannelListener {
   void handle_close(TimePoint now, PeerIndex peer) override;
   void handle_fetch(PeerIndex peer, const ChunkFetch& fetch);
   void send_status(TimePoint now, PeerIndex peer, std::optional<Duration> echoed_send_time);
-  void send_stripes(PeerIndex peer, const LoggedChunk& chunk, StripeMask mask, bool is_repair);
+  void send_stripes(Network& network, PeerIndex peer, const LoggedChunk& chunk, StripeMask mask,
+                    bool is_repair) const;
 
   const OriginConfig& config_;
   Network& network_;

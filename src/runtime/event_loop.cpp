@@ -49,13 +49,17 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (destination.transport == Transport::udp && parallel_sender_) {
-      parallel_sender_->queue_datagram(destination, header, payload);
-    } else if (destination.transport == Transport::udp) {
+    if (destination.transport == Transport::udp) {
       sender_.queue_datagram(*socket_, destination, header, payload);
     } else if (tcp_) {
       tcp_->queue_datagram(now_, destination, header, payload);
     }
+  }
+
+  void send_in_parallel(std::size_t task_count, const SendTask& task) override {
+    if (!parallel_sender_) return Network::send_in_parallel(task_count, task);
+    sender_.flush_datagrams();
+    parallel_sender_->run_tasks(task_count, task);
   }
 
   void send_from_alternate_port(const Address& destination, ByteView datagram) override {
@@ -102,8 +106,8 @@ class EventLoop::Implementation final : public Network {
     const auto add_count = [&sink](std::string_view name, std::string_view help, auto count) {
       sink.add_metric(name, help, static_cast<double>(count));
     };
-    const UdpSendCounters counters =
-        parallel_sender_ ? parallel_sender_->get_counters() : sender_.get_counters();
+    UdpSendCounters counters = sender_.get_counters();
+    if (parallel_sender_) parallel_sender_->add_counters(counters);
     add_count("socket_received_datagrams_total", "Datagrams passed to the node.", received_count_);
     add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
@@ -192,7 +196,6 @@ class EventLoop::Implementation final : public Network {
 
   void flush_datagrams() {
     sender_.flush_datagrams();
-    if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
   }
 

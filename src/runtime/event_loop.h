@@ -34,7 +34,7 @@ struct EventLoopOptions {
   std::size_t max_tcp_connection_count = 4096;
   // Schedulers: the port for Network::send_from_alternate_port. 0 selects a free one.
   std::optional<std::uint16_t> alternate_port;
-  // Threads that make the send calls; 0 sends on the loop's thread. They raise the rate that one
+  // Further threads for Network::send_in_parallel. They raise the rate that one
   // node can send, and cost memory and wake-ups, so they are off unless the node sends gigabits, as
   // an origin with hundreds of edges does. See journal/origin-fan-out.md.
   std::size_t send_thread_count = 0;

@@ -1,34 +1,55 @@
-// Spreads the send system calls of one socket over worker threads.
+// Implements Network::send_in_parallel for one UDP socket.
 //
-// The kernel needs about five times as long to send a GSO buffer as a role needs to fill it, so one
-// role's thread can keep several workers busy. See journal/origin-fan-out.md.
+// Each thread builds and sends its own datagrams, so no payload moves between cores' caches. See
+// journal/origin-fan-out.md.
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
 
+#include "core/node.h"
 #include "runtime/udp_socket.h"
 
 namespace fogrelay {
 
 inline constexpr std::size_t origin_send_thread_count = 4;  // The default.
 
-// For one calling thread. The order per destination is kept.
 class ParallelSender {
  public:
-  // `socket` must outlive *this. `thread_count` must be at least 1.
+  // `socket` must outlive *this. The calling thread sends too, beside `thread_count` others.
   ParallelSender(const UdpSocket& socket, std::size_t thread_count);
-  ~ParallelSender();  // Waits until the flushed datagrams are sent.
 
-  // Copies the datagram. Blocks while the destination's worker is a full queue behind.
-  void queue_datagram(const Address& destination, ByteView header, ByteView payload);
-  // Starts to send all queued datagrams. Sends a few on the calling thread, which wakes no worker.
-  void flush_datagrams();
-  [[nodiscard]] UdpSendCounters get_counters() const;
+  // Returns once every task has run and its datagrams are sent. For one calling thread.
+  void run_tasks(std::size_t task_count, const SendTask& task);
+  void add_counters(UdpSendCounters& sum) const;
 
  private:
-  class Worker;
-  std::vector<std::unique_ptr<Worker>> workers_;
+  class SocketNetwork final : public Network {
+   public:
+    explicit SocketNetwork(const UdpSocket& socket) : socket_{socket} {}
+    void send(const Address& destination, ByteView header, ByteView payload) override {
+      sender.queue_datagram(socket_, destination, header, payload);
+    }
+    UdpSender sender;
+
+   private:
+    const UdpSocket& socket_;
+  };
+  void run_worker(const std::stop_token& stop_token, SocketNetwork& network);
+  void claim_tasks(SocketNetwork& network);
+
+  std::deque<SocketNetwork> networks_;  // The caller's, then one for each thread.
+  std::mutex mutex_;
+  std::condition_variable_any work_condition_;
+  std::condition_variable idle_condition_;
+  const SendTask* task_ = nullptr;
+  std::size_t task_count_ = 0;
+  std::atomic<std::size_t> next_task_index_ = 0;
+  std::size_t busy_count_ = 0;
+  std::deque<std::jthread> threads_;
 };
 
 }  // namespace fogrelay

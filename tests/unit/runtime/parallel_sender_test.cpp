@@ -2,40 +2,35 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
-
 namespace fogrelay {
 namespace {
 
-TEST(ParallelSenderTest, KeepsOrderPerDestinationAcrossInlineAndThreadedBatches) {
+TEST(ParallelSenderTest, SendsEachTasksDatagramsOnceAndInOrderBeforeItReturns) {
   const Address loopback = Address::from_ipv4(0x7f000001, 0);
   const UdpSocket source{loopback};
   std::vector<UdpSocket> destinations;
   while (destinations.size() < 100) destinations.emplace_back(loopback);
-  std::vector<std::vector<Bytes>> expected(destinations.size());
-  std::mt19937 random{1};
-  {
-    ParallelSender sender{source, 3};
-    // Each destination gets 50 datagrams, which the smallest receive buffer holds.
-    for (std::uint32_t run_index = 0; run_index < 5 * destinations.size(); ++run_index) {
-      const std::size_t index = run_index % destinations.size();
-      for (std::uint8_t count = 0; count < 10; ++count) {
-        Bytes& datagram = expected[index].emplace_back(1300, count);
-        write_big_endian(datagram.data(), run_index);
-        sender.queue_datagram(destinations[index].get_local_address(), {}, datagram);
-      }
-      if (random() % (run_index % 250 < 150 ? 60 : 2) == 0) sender.flush_datagrams();
-    }
-    sender.flush_datagrams();
-  }
+  ParallelSender sender{source, 3};
   UdpReceiver receiver{4};
-  for (std::size_t index = 0; index < destinations.size(); ++index) {
-    std::vector<Bytes> received;
-    const auto store_datagram = [&](const Address& /*source*/, ByteView datagram) {
-      received.emplace_back(datagram.begin(), datagram.end());
-    };
-    while (receiver.receive_datagrams(destinations[index], store_datagram)) continue;
-    ASSERT_TRUE(received == expected[index]) << "destination " << index;
+  const std::vector<Bytes> expected{Bytes(1300, 1), Bytes(1300, 2), Bytes(10, 3)};
+  std::size_t expected_count = 0;
+  for (std::size_t task_count = 0; task_count <= destinations.size(); ++task_count) {
+    sender.run_tasks(task_count, [&](std::size_t index, Network& network) {
+      for (const Bytes& datagram : expected)
+        network.send(destinations[index].get_local_address(), {}, datagram);
+    });
+    UdpSendCounters counters;
+    sender.add_counters(counters);
+    expected_count += task_count * expected.size();
+    ASSERT_EQ(counters.datagram_count, expected_count);
+    for (std::size_t index = 0; index < task_count; ++index) {
+      std::vector<Bytes> received;
+      const auto store_datagram = [&](const Address& /*source*/, ByteView datagram) {
+        received.emplace_back(datagram.begin(), datagram.end());
+      };
+      while (receiver.receive_datagrams(destinations[index], store_datagram)) continue;
+      ASSERT_TRUE(received == expected) << "destination " << index;
+    }
   }
 }
 
