@@ -88,7 +88,7 @@ struct PlayerUpdate {
     visit(15, self.max_delay);
     visit(16, self.is_queued_elsewhere);
     visit(17, self.site_list);
-    visit(17, self.is_optional);
+    visit(18, self.is_optional);
   }
 };
 

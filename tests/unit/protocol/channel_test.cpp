@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "protocol/credentials.h"
 #include "protocol/messages.h"
 #include "support/recording_network.h"
@@ -153,6 +155,18 @@ TEST(CodecTest, DecodesWhatItEncodesAndSkipsUnknownFields) {
   EXPECT_EQ(grants[1].ticket.node_time, -5us);
   bytes.pop_back();
   EXPECT_FALSE(decode_control_message(bytes).has_value());
+}
+
+TEST(CodecTest, GivesEachFieldOfAMessageItsOwnNumber) {
+  const auto check_message = []<typename Message>(const Message& message) {
+    std::set<std::uint32_t> numbers;
+    Message::visit_fields(message, [&](std::uint32_t number, const auto& /*field*/) {
+      EXPECT_TRUE(numbers.insert(number).second) << typeid(Message).name() << " " << number;
+    });
+  };
+  [&]<typename... Messages>(const std::variant<Messages...>& /*message*/) {
+    (check_message(Messages{}), ...);
+  }(ControlMessage{});
 }
 
 TEST(CodecTest, EncodesAMessageWithOnlyDefaultValues) {
