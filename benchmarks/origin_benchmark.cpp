@@ -13,7 +13,7 @@
 #include "origin/origin.h"
 #include "protocol/credentials.h"
 #include "runtime/event_loop.h"
-#include "runtime/parallel_sender.h"
+#include "runtime/fan_out_pool.h"
 #include "storage/file_storage.h"
 
 namespace fogrelay {
@@ -27,7 +27,7 @@ struct BenchmarkOptions {
   std::size_t edge_count = 300;
   double bitrate_mbps = 4;
   double duration_seconds = 10;
-  std::size_t send_thread_count = origin_send_thread_count;
+  std::size_t fan_out_thread_count = origin_fan_out_thread_count;
   std::size_t receiver_thread_count = std::max(1U, std::thread::hardware_concurrency() / 2);
   std::filesystem::path directory = std::filesystem::current_path();
 };
@@ -161,7 +161,7 @@ void run_origin(EventLoop& loop, const OriginConfig& config, const std::filesyst
 }
 
 int run_benchmark(const BenchmarkOptions& options) {
-  EventLoop loop{{.send_thread_count = options.send_thread_count}};
+  EventLoop loop{{.fan_out_thread_count = options.fan_out_thread_count}};
   const OriginConfig config =
       make_origin_config(loop.get_local_address(), Bitrate::from_mbps(options.bitrate_mbps));
   Random random{generate_system_seed()};
@@ -228,7 +228,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--edge-count", options.edge_count)->check(CLI::Range(1, 5000));
   app.add_option("--bitrate-mbps", options.bitrate_mbps)->check(CLI::Range(0.5, 150.0));
   app.add_option("--duration-s", options.duration_seconds)->check(CLI::Range(1.0, 600.0));
-  app.add_option("--send-threads", options.send_thread_count)->check(CLI::Range(0, 64));
+  app.add_option("--fan-out-threads", options.fan_out_thread_count)->check(CLI::Range(0, 64));
   app.add_option("--receiver-threads", options.receiver_thread_count)->check(CLI::Range(1, 256));
   app.add_option("--directory", options.directory, "On the disk to measure")
       ->check(CLI::ExistingDirectory);

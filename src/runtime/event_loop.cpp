@@ -7,7 +7,7 @@
 #include <csignal>
 #include <list>
 
-#include "runtime/parallel_sender.h"
+#include "runtime/fan_out_pool.h"
 #include "runtime/task_queue.h"
 #include "runtime/tcp_transport.h"
 
@@ -35,8 +35,8 @@ class EventLoop::Implementation final : public Network {
   explicit Implementation(const EventLoopOptions& options) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
-    if (options.send_thread_count > 0)
-      parallel_sender_.emplace(*socket_, options.send_thread_count);
+    if (options.fan_out_thread_count > 0)
+      fan_out_pool_.emplace(*socket_, options.fan_out_thread_count);
     descriptors_.push_back({.fd = socket_->get_descriptor(), .events = POLLIN});
     watch_descriptor(task_queue_.get_descriptor(), [this](TimePoint now) {
       for (const Task& task : task_queue_.take_tasks()) task(now);
@@ -57,9 +57,9 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send_in_parallel(std::size_t task_count, const SendTask& task) override {
-    if (!parallel_sender_) return Network::send_in_parallel(task_count, task);
+    if (!fan_out_pool_) return Network::send_in_parallel(task_count, task);
     sender_.flush_datagrams();
-    parallel_sender_->run_tasks(task_count, task);
+    fan_out_pool_->run_tasks(task_count, task);
   }
 
   void send_from_alternate_port(const Address& destination, ByteView datagram) override {
@@ -107,7 +107,7 @@ class EventLoop::Implementation final : public Network {
       sink.add_metric(name, help, static_cast<double>(count));
     };
     UdpSendCounters counters = sender_.get_counters();
-    if (parallel_sender_) parallel_sender_->add_counters(counters);
+    if (fan_out_pool_) fan_out_pool_->add_counters(counters);
     add_count("socket_received_datagrams_total", "Datagrams passed to the node.", received_count_);
     add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
@@ -203,7 +203,7 @@ class EventLoop::Implementation final : public Network {
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
   UdpSender sender_;
-  std::optional<ParallelSender> parallel_sender_;
+  std::optional<FanOutPool> fan_out_pool_;
   UdpReceiver receiver_;
   TaskQueue task_queue_;
   DatagramHandler handle_datagram_;

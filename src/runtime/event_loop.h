@@ -37,7 +37,7 @@ struct EventLoopOptions {
   // Further threads for Network::send_in_parallel. They raise the rate that one
   // node can send, and cost memory and wake-ups, so they are off unless the node sends gigabits, as
   // an origin with hundreds of edges does. See journal/origin-fan-out.md.
-  std::size_t send_thread_count = 0;
+  std::size_t fan_out_thread_count = 0;
 };
 
 class EventLoop {

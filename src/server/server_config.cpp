@@ -7,7 +7,7 @@
 #include "config/text_file.h"
 #include "core/random.h"
 #include "protocol/credentials.h"
-#include "runtime/parallel_sender.h"
+#include "runtime/fan_out_pool.h"
 
 namespace fogrelay {
 namespace {
@@ -102,8 +102,8 @@ OriginFile read_origin_config(const ConfigTable& table,
   config.payload_alignment = ts_packet_size;
 
   file.host = read_host_options(table, config.origins[config.origin_index]);
-  file.host.loop_options.send_thread_count = static_cast<std::size_t>(
-      table.find_integer("send_threads", 0, 64).value_or(origin_send_thread_count));
+  file.host.loop_options.fan_out_thread_count = static_cast<std::size_t>(
+      table.find_integer("fan_out_thread_count", 0, 64).value_or(origin_fan_out_thread_count));
   file.ingest = read_ingest_options(table, config.declared_mean_rate);
   file.etcd_endpoints = table.get_addresses("etcd_endpoints");
   if (file.etcd_endpoints.empty() == is_replicated) {

@@ -15,12 +15,12 @@
 
 namespace fogrelay {
 
-inline constexpr std::size_t origin_send_thread_count = 4;  // The default.
+inline constexpr std::size_t origin_fan_out_thread_count = 4;  // The default.
 
-class ParallelSender {
+class FanOutPool {
  public:
   // `socket` must outlive *this. The calling thread sends too, beside `thread_count` others.
-  ParallelSender(const UdpSocket& socket, std::size_t thread_count);
+  FanOutPool(const UdpSocket& socket, std::size_t thread_count);
 
   // Returns once every task has run and its datagrams are sent. For one calling thread.
   void run_tasks(std::size_t task_count, const SendTask& task);

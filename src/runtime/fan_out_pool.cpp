@@ -1,4 +1,4 @@
-#include "runtime/parallel_sender.h"
+#include "runtime/fan_out_pool.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr std::size_t min_parallel_task_count = 16;
 
 }  // namespace
 
-ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count) {
+FanOutPool::FanOutPool(const UdpSocket& socket, std::size_t thread_count) {
   networks_.emplace_back(socket);
   while (threads_.size() < thread_count) {
     threads_.emplace_back(
@@ -22,7 +22,7 @@ ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count
   }
 }
 
-void ParallelSender::run_tasks(std::size_t task_count, const SendTask& task) {
+void FanOutPool::run_tasks(std::size_t task_count, const SendTask& task) {
   std::unique_lock lock{mutex_};
   task_ = &task;
   task_count_ = task_count;
@@ -34,7 +34,7 @@ void ParallelSender::run_tasks(std::size_t task_count, const SendTask& task) {
   idle_condition_.wait(lock, [this] { return busy_count_ == 0; });
 }
 
-void ParallelSender::add_counters(UdpSendCounters& sum) const {
+void FanOutPool::add_counters(UdpSendCounters& sum) const {
   for (const SocketNetwork& network : networks_) {
     const UdpSendCounters& counters = network.sender.get_counters();
     sum.datagram_count += counters.datagram_count;
@@ -43,7 +43,7 @@ void ParallelSender::add_counters(UdpSendCounters& sum) const {
   }
 }
 
-void ParallelSender::run_worker(const std::stop_token& stop_token, SocketNetwork& network) {
+void FanOutPool::run_worker(const std::stop_token& stop_token, SocketNetwork& network) {
   std::unique_lock lock{mutex_};
   while (
       work_condition_.wait(lock, stop_token, [this] { return next_task_index_ < task_count_; })) {
@@ -55,7 +55,7 @@ void ParallelSender::run_worker(const std::stop_token& stop_token, SocketNetwork
   }
 }
 
-void ParallelSender::claim_tasks(SocketNetwork& network) {
+void FanOutPool::claim_tasks(SocketNetwork& network) {
   for (std::size_t first_index = next_task_index_.fetch_add(claim_size); first_index < task_count_;
        first_index = next_task_index_.fetch_add(claim_size)) {
     const std::size_t end_index = std::min(first_index + claim_size, task_count_);

@@ -1,16 +1,16 @@
-#include "runtime/parallel_sender.h"
+#include "runtime/fan_out_pool.h"
 
 #include <gmock/gmock.h>
 
 namespace fogrelay {
 namespace {
 
-TEST(ParallelSenderTest, SendsEachTasksDatagramsOnceAndInOrderBeforeItReturns) {
+TEST(FanOutPoolTest, SendsEachTasksDatagramsOnceAndInOrderBeforeItReturns) {
   const Address loopback = Address::from_ipv4(0x7f000001, 0);
   const UdpSocket source{loopback};
   std::vector<UdpSocket> destinations;
   while (destinations.size() < 100) destinations.emplace_back(loopback);
-  ParallelSender sender{source, 3};
+  FanOutPool sender{source, 3};
   UdpReceiver receiver{4};
   const std::vector<Bytes> expected{Bytes(1300, 1), Bytes(1300, 2), Bytes(10, 3)};
   std::size_t expected_count = 0;
