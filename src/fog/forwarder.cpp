@@ -9,8 +9,10 @@ constexpr std::size_t max_stored_count = 4096;
 constexpr Duration reorder_window = 20ms;
 constexpr double spare_burst_seconds = 0.25;
 constexpr double min_spare_fraction = 0.01;
-// A backlogged node omits one stripe in this many. Omitting whole chunks instead would send all
-// its players to the edges at once, and every other full node would do the same.
+// A backlog from a peak drains by itself, and edges have a backlog of their own at that time.
+constexpr Duration max_peak_duration = 12s;
+// With a longer backlog, the node omits one stripe in this many. Omitting whole chunks would send
+// all its players to the edges at once, and every other full node would do the same.
 constexpr std::uint64_t thinning_period = 50;
 
 }  // namespace
@@ -107,7 +109,9 @@ bool Forwarder::send_retransmissions() {
 bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   queue_delay_ = now - stripe.arrival_time;
   const bool is_expired = queue_delay_ > settings_.playout_deadline * 3 / 4;
-  const bool should_thin = is_backlogged(queue_delay_);
+  const bool has_backlog = is_backlogged(queue_delay_);
+  if (!has_backlog) drained_time_ = now;
+  const bool should_thin = now - drained_time_ > max_peak_duration;
   const SequenceNumber sequence = stripe.header.sequence;
   const std::vector<Subscriber>& subscribers = table_.get_subscribers();
   for (std::size_t& index = stripe.next_subscriber_index; index < subscribers.size(); ++index) {
@@ -116,9 +120,8 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
         sequence < subscriber.first_sequence) {
       continue;
     }
-    if (is_expired ||
-        (should_thin && (subscriber.is_revocable || subscriber.is_ending ||
-                         (sequence.value + subscriber.key[0]) % thinning_period == 0))) {
+    if (is_expired || (has_backlog && (subscriber.is_revocable || subscriber.is_ending)) ||
+        (should_thin && (sequence.value + subscriber.key[0]) % thinning_period == 0)) {
       ++shed_count_;
     } else if (!send_to_subscriber(subscriber, stripe, stripe.header.is_repair)) {
       return false;

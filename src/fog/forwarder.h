@@ -53,6 +53,7 @@ class Forwarder {
   Duration queue_delay_{};
   SequenceNumber highest_sequence_;
   TimePoint highest_time_;
+  TimePoint drained_time_;
   TimePoint next_timeout_ = infinite_future;
   std::uint64_t retransmitted_count_ = 0;
   std::uint64_t shed_count_ = 0;

@@ -22,7 +22,10 @@ class ArrivalTracker {
       const TimePoint passed_time = sequence < previous_.sequence ? previous_.time : highest_.time;
       if (now > passed_time + reorder_margin_) return true;
     }
-    return now > reference_time + get_lag_bound(chunk_interval);
+    if (now <= reference_time + get_lag_bound(chunk_interval)) return false;
+    // A source that keeps delivering earlier chunks has a backlog, and has lost nothing.
+    const double gap_count = sequence <= highest_.sequence.get_next() ? 1.1 : 2.2;
+    return now > highest_.time + scale_duration(chunk_interval, gap_count) + reorder_margin_;
   }
   [[nodiscard]] Duration get_lag_bound(Duration chunk_interval) const {
     const Duration lag = max_lag_.value_or(2 * chunk_interval + 40ms);
@@ -39,7 +42,7 @@ class ArrivalTracker {
  private:
   struct Arrival {
     SequenceNumber sequence;
-    TimePoint time;
+    TimePoint time = infinite_past;
   };
 
   Arrival highest_;

@@ -40,7 +40,7 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
   if (!chunk.first_fog_node) chunk.first_fog_node = sender;
   const bool is_second_node = sender && sender != chunk.first_fog_node;
   if (!chunk.is_known && (!sender || is_second_node)) add_known_sequence(now, sequence);
-  if (chunk.reference_time > now && (is_second_node || (!has_fog_ && chunk.is_known))) {
+  if (!chunk.is_reference_exact && (is_second_node || (!has_fog_ && chunk.is_known))) {
     set_reference_time(now, sequence);
   }
   const TimePoint reference_time = std::min(now, chunk.reference_time);
@@ -139,13 +139,24 @@ PendingChunk& ChunkAssembler::get_chunk(TimePoint now, SequenceNumber sequence) 
 void ChunkAssembler::mark_known(TimePoint now, PendingChunk& chunk) {
   chunk.is_known = true;
   chunk.known_time = progress_time_ = now;
-  chunk.reference_time = now + 2 * stream_.get_chunk_interval() + 100ms;
+  chunk.reference_time = estimate_reference_time(now);
 }
 
-// Earlier chunks left the fog nodes no later than this one.
+TimePoint ChunkAssembler::estimate_reference_time(TimePoint now) const {
+  return now + 2 * stream_.get_chunk_interval() + 100ms;
+}
+
+// Earlier chunks left the fog nodes no later than this one. Later ones are still to come, however
+// long ago an edge named them: all fog nodes together fall behind during a peak.
 void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) {
-  for (auto entry = chunks_.begin(); entry != chunks_.end() && entry->first <= sequence; ++entry) {
-    entry->second.reference_time = std::min(entry->second.reference_time, now);
+  const Duration max_wait = config_.cluster->settings.playout_deadline * 3 / 4;
+  for (auto& [other_sequence, chunk] : chunks_) {
+    if (other_sequence <= sequence) {
+      chunk.reference_time = std::min(chunk.reference_time, now);
+      chunk.is_reference_exact = chunk.is_known;
+    } else if (chunk.is_known && chunk.reference_time > now) {
+      chunk.reference_time = std::min(estimate_reference_time(now), chunk.known_time + max_wait);
+    }
   }
 }
 

@@ -66,6 +66,7 @@ class ChunkAssembler {
   [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
   [[nodiscard]] PendingChunk& get_chunk(TimePoint now, SequenceNumber sequence);
   void mark_known(TimePoint now, PendingChunk& chunk);
+  [[nodiscard]] TimePoint estimate_reference_time(TimePoint now) const;
   void set_reference_time(TimePoint now, SequenceNumber sequence);
   void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
   // Each returns false if the player must wait.
