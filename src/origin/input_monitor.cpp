@@ -40,11 +40,15 @@ void InputMonitor::handle_stall(TimePoint now, TimePoint stall_time) {
   }
 }
 
-std::optional<TimePoint> InputMonitor::admit_input(TimePoint now, std::size_t size) {
+std::optional<TimePoint> InputMonitor::admit_input(TimePoint now, const InputData& input) {
+  const std::size_t size = input.bytes.size();
   input_time_ = now;
   byte_count_ += size;
-  if (backlog_ && (now >= backlog_->expiry_time ||
-                   (!backlog_->is_discarded && backlog_->arrival_time >= now))) {
+  // After lost input, the byte count no longer dates a run, and an early date would make players
+  // skip it before its deadline.
+  if (backlog_ &&
+      (now >= backlog_->expiry_time ||
+       (!backlog_->is_discarded && (backlog_->arrival_time >= now || input.is_discontinuity)))) {
     backlog_.reset();
   }
   if (!backlog_) window_size_ += size;

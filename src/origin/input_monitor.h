@@ -20,7 +20,7 @@ class InputMonitor {
   void handle_stall(TimePoint now, TimePoint stall_time);
   // Returns the estimated time at which the input reached this machine, or nullopt if it must be
   // discarded.
-  [[nodiscard]] std::optional<TimePoint> admit_input(TimePoint now, std::size_t size);
+  [[nodiscard]] std::optional<TimePoint> admit_input(TimePoint now, const InputData& input);
   // Call several times a second.
   void update_rates(TimePoint now);
 

@@ -134,8 +134,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   void handle_input(TimePoint now, const InputData& input) override {
     detect_stall(now);
-    const std::optional<TimePoint> arrival_time =
-        input_monitor_.admit_input(now, input.bytes.size());
+    const std::optional<TimePoint> arrival_time = input_monitor_.admit_input(now, input);
     if (!term_) return;
     if (!arrival_time) {
       term_->has_lost_input = true;

@@ -135,6 +135,21 @@ TEST(LoneOriginTest, PacesBacklogOfShortPause) {
   cluster.expect_unbroken_chain();
 }
 
+TEST(LoneOriginTest, DoesNotBackdateLiveInputAfterPauseThatLostItsBacklog) {
+  TestCluster cluster{{}};
+  TestHost& host = cluster.get_host(0);
+  cluster.run_for(3s);
+  host.receives_input = false;
+  cluster.set_paused(0, true);
+  cluster.run_for(300ms);
+  host.receives_input = true;
+  cluster.set_paused(0, false);
+  cluster.run_for(1s);
+  for (const auto& [sequence, received] : cluster.get_edge(0).received_chunks) {
+    EXPECT_LE(cluster.sealed_chunks.at(sequence).input_time - received.origin_time, 1ms);
+  }
+}
+
 TEST(LoneOriginTest, DiscardsBacklogOfLongPause) {
   TestCluster cluster{{}};
   cluster.run_for(3s);

@@ -212,7 +212,11 @@ void TestCluster::produce_frame() {
     deliver_event(*host, [&host, frame, is_keyframe, offset = input_offset_] {
       host->origin->handle_input(
           host->get_local_time(),
-          {.bytes = *frame, .is_random_access = is_keyframe, .offset = offset});
+          {.bytes = *frame,
+           .is_random_access = is_keyframe,
+           .is_discontinuity =
+               std::exchange(host->next_input_offset, offset + frame->size()) != offset,
+           .offset = offset});
     });
   }
   input_offset_ += frame->size();

@@ -62,6 +62,7 @@ class TestHost final : public Network, public ChunkListener {
   Duration wall_clock_error{};  // Takes effect at the next start.
   bool is_paused = false;
   bool receives_input = true;
+  std::uint64_t next_input_offset = 0;
   std::vector<std::function<void()>> paused_events;
   std::unique_ptr<Origin> origin;
   std::unique_ptr<ClientIdentity> identity;
