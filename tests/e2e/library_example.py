@@ -1,0 +1,32 @@
+"""Installs libfogrelay, and builds its example against the installed copy."""
+
+import os
+
+from processes import BUILD_DIRECTORY, REPOSITORY, run_command
+
+EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "library"
+
+
+def install_library(prefix):
+    run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", prefix, "--component", "library")
+    return prefix
+
+
+def build_with_cmake(prefix, directory):
+    run_command("cmake", "-S", EXAMPLE_DIRECTORY, "-B", directory, f"-DCMAKE_PREFIX_PATH={prefix}")
+    run_command("cmake", "--build", directory)
+    return directory / "record_stream"
+
+
+def build_with_pkg_config(prefix, program_path):
+    pkg_config_directory = next(prefix.rglob("fogrelay.pc")).parent
+    environment = os.environ | {"PKG_CONFIG_PATH": str(pkg_config_directory)}
+    flags = run_command("pkg-config", "--cflags", "--libs", "fogrelay", env=environment).stdout
+    run_command(
+        *"cc -std=c99 -pedantic -Wall -Wextra -Werror -o".split(),
+        program_path,
+        EXAMPLE_DIRECTORY / "record_stream.c",
+        f"-Wl,-rpath,{pkg_config_directory.parent}",
+        *flags.split(),
+    )
+    return program_path

@@ -1,0 +1,138 @@
+"""Generated transport streams, an encoder that sends them, and checks of decoded video."""
+
+import itertools
+import re
+import socket
+import threading
+import time
+import urllib.request
+
+from cluster import wait_for_log
+from processes import run_command
+from stream_checks import PACKET_SIZE
+
+FRAME_RATE = 25
+KEYFRAME_INTERVAL = 10
+SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 3]
+FFMPEG = ["ffmpeg", "-nostdin", "-y", "-v", "error"]
+H264 = "-c:v libx264 -preset ultrafast -bf 2"
+HEVC = "-c:v libx265 -preset ultrafast -x265-params log-level=error:open-gop=0"
+PARAMETER_SET_PATTERNS = {
+    H264: rb"(?s)\x00\x00\x01[\x67\x68].*?(?=\x00\x00\x01)",
+    HEVC: rb"(?s)\x00\x00\x01[\x40\x42\x44].*?(?=\x00\x00\x01)",
+}
+
+
+def encode_stream(path, codec=H264, width=320, kbps=1000, audio_start_s=0, options=""):
+    """Writes 12 s in which no two frames are equal. With audio_start_s=None, it has no audio."""
+    picture = f"testsrc2=s={width}x180:r={FRAME_RATE},noise=alls={min(kbps // 100, 99)}:allf=t"
+    arguments = ["-f", "lavfi", "-i", picture]
+    if audio_start_s is not None:
+        arguments += ["-itsoffset", audio_start_s, "-f", "lavfi", "-i", "sine=r=48000"]
+    arguments += f"""-t 12 {codec} -g {KEYFRAME_INTERVAL} -pix_fmt yuv420p -b:v {kbps * 0.9}k
+        -maxrate {kbps * 0.9}k -bufsize {kbps / 4}k -c:a aac -b:a 48k -pes_payload_size 0
+        {options} -f mpegts""".split()
+    run_command(*FFMPEG, *arguments, path)
+    return path
+
+
+def read_frames(path):
+    """Cuts the file before each video PES packet but the first."""
+    stream = path.read_bytes()
+    start_pattern = re.compile(rb"(?s)\x47[\x40-\x5f].{2,186}?\x00\x00\x01\xe0")
+    offsets = [
+        offset
+        for offset in range(0, len(stream), PACKET_SIZE)
+        if start_pattern.match(stream, offset, offset + PACKET_SIZE)
+    ]
+    return [stream[start:end] for start, end in itertools.pairwise([0, *offsets[1:], len(stream)])]
+
+
+def remove_repeated_headers(frames, codec):
+    """Overwrites the parameter sets after the first frame with zeros, which decoders ignore."""
+    pattern = re.compile(PARAMETER_SET_PATTERNS[codec])
+    result = frames[:1] + [
+        pattern.sub(lambda match: bytes(len(match[0])), frame[:PACKET_SIZE]) + frame[PACKET_SIZE:]
+        for frame in frames[1:]
+    ]
+    assert result[KEYFRAME_INTERVAL] != frames[KEYFRAME_INTERVAL]
+    return result
+
+
+def hash_frames(path, tolerates_errors=False):
+    """Returns the hash of each decoded picture. ffmpeg must print no warning or error."""
+    result = run_command(
+        *FFMPEG, "-v", "warning", "-i", path, *"-fps_mode passthrough -autoscale 0".split(),
+        *"-map 0:v:0 -map 0:a? -f framemd5 -".split(),
+    )  # fmt: skip
+    assert tolerates_errors or result.stderr == ""
+    return [line.split()[-1] for line in result.stdout.splitlines() if line.startswith("0,")]
+
+
+def find_free_port(socket_type=socket.SOCK_DGRAM):
+    with socket.socket(type=socket_type) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
+class UdpEncoder:
+    """Sends frames in real time."""
+
+    def __init__(self, port):
+        self.port = port
+        self.set_datagram_format()
+        self.sockets = [socket.socket(type=socket.SOCK_DGRAM)]
+        self.sent_bytes = bytearray()
+        self.stop_event = threading.Event()
+        self.thread = None
+
+    def set_datagram_format(self, sizes=(1316,), header=b""):
+        """`sizes` repeats. A datagram also ends where a frame does."""
+        self.datagram_sizes = itertools.cycle(sizes)
+        self.datagram_header = header
+
+    def change_source_port(self):
+        self.sockets.append(socket.socket(type=socket.SOCK_DGRAM))
+
+    def send_frames(self, frames):
+        start_time = time.monotonic()
+        for index, frame in enumerate(frames):
+            time.sleep(max(0, start_time + index / FRAME_RATE - time.monotonic()))
+            self.sent_bytes += frame
+            while frame:
+                size = next(self.datagram_sizes)
+                datagram = self.datagram_header + frame[:size]
+                self.sockets[-1].sendto(datagram, ("127.0.0.1", self.port))
+                frame = frame[size:]
+            if self.stop_event.is_set():
+                return
+
+    def start_sending(self, frames):
+        self.thread = threading.Thread(target=self.send_frames, args=[frames], daemon=True)
+        self.thread.start()
+
+    def stop_sending(self):
+        self.stop_event.set()
+        self.thread.join()
+        self.stop_event.clear()
+
+
+def start_http_player(cluster):
+    """Returns a Player with the further attribute `url`."""
+    player = cluster.start_player(arguments=["--listen", "127.0.0.1:0"])
+    wait_for_log(player.process, "watch at ")
+    player.url = re.search(r"watch at (\S+)", player.read_log())[1]
+    return player
+
+
+def open_url(url):
+    return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=20)
+
+
+def save_last_hls_period(player, path):
+    """Writes the last initialization section and the complete segments that use it."""
+    playlist = open_url(player.url + "stream.m3u8").read().decode()
+    period = playlist.rpartition("#EXT-X-MAP")[2]
+    names = re.findall(r"hls/(?:init|segment)/[\w.]+", period)
+    path.write_bytes(b"".join(open_url(player.url + name).read() for name in names))
+    return path

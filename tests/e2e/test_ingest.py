@@ -1,0 +1,266 @@
+"""Input as encoders send it. In each test one viewer watches throughout, and one joins late."""
+
+import signal
+import socket
+import time
+
+import pytest
+from cluster import Cluster
+from media_streams import (
+    FFMPEG,
+    H264,
+    HEVC,
+    KEYFRAME_INTERVAL,
+    SMALL_CLUSTER,
+    UdpEncoder,
+    encode_stream,
+    find_free_port,
+    hash_frames,
+    read_frames,
+    remove_repeated_headers,
+    save_last_hls_period,
+    start_http_player,
+)
+from processes import ProcessPool, run_command, run_fogrelay, wait_until
+from stream_checks import PACKET_SIZE
+
+MAX_PREAMBLE_PACKET_COUNT = 3
+FRAME_COUNT_BEFORE_FAULT = 2 * KEYFRAME_INTERVAL
+OTHER_PIDS = "-mpegts_pmt_start_pid 0x40 -mpegts_start_pid 0x50 -mpegts_service_id 7"
+
+
+class Broadcast:
+    """A small cluster that listens for an encoder, with one viewer."""
+
+    def __init__(self, pool, url_format, kbps=1000):
+        self.directory = pool.directory
+        self.kbps = kbps
+        self.port = find_free_port(
+            socket.SOCK_STREAM if "rtmp" in url_format else socket.SOCK_DGRAM
+        )
+        self.url = url_format.format(f"127.0.0.1:{self.port}")
+        arguments = [*SMALL_CLUSTER, "--input", self.url, "--mean-rate-kbps", kbps]
+        self.cluster = Cluster(pool, self.directory / "cluster", arguments)
+        self.viewer = start_http_player(self.cluster)
+
+    def read_origin_log(self):
+        return (self.cluster.directory / self.cluster.get_members("origin")[0].log).read_text()
+
+    def count_discontinuities(self):
+        return self.cluster.get_members("origin")[0].get_metrics()["ingest_discontinuities_total"]
+
+    def wait_for_video(self, player, duration_s):
+        target_size = player.get_played_size() + duration_s * self.kbps * 125
+        wait_until(lambda: player.get_played_size() >= target_size, f"{duration_s} s of video")
+
+    def add_late_joiner(self):
+        self.wait_for_video(self.viewer, 0.6)
+        late_joiner = self.cluster.start_player()
+        self.wait_for_video(late_joiner, 1)
+        return late_joiner
+
+    def assert_hls_shows(self, source_hashes):
+        hls_path = save_last_hls_period(self.viewer, self.directory / "hls.mp4")
+        assert_frame_run(hash_frames(hls_path), source_hashes)
+
+
+def assert_frame_run(hashes, source_hashes):
+    # The last reordered frames of a cut stream can have gaps between them.
+    assert len(hashes) >= KEYFRAME_INTERVAL
+    start = source_hashes.index(hashes[0])
+    assert hashes[:-3] == source_hashes[start : start + len(hashes) - 3]
+
+
+def assert_output_is_suffix(player, sent_bytes):
+    """Returns the size of the suffix of the input that follows the preamble."""
+    tail = sent_bytes[-20 * PACKET_SIZE :]
+    wait_until(lambda: player.output_path.read_bytes().endswith(tail), "the last input byte")
+    body = player.output_path.read_bytes()[MAX_PREAMBLE_PACKET_COUNT * PACKET_SIZE :]
+    assert sent_bytes.endswith(body)
+    assert player.read_events("skip") == []
+    return len(body)
+
+
+class UdpBroadcast(Broadcast):
+    def __init__(self, pool, kbps=1000):
+        super().__init__(pool, "udp://{}", kbps)
+        self.encoder = UdpEncoder(self.port)
+
+    def start_stream(self, frames):
+        """Sends whole keyframe intervals until the viewer plays, and returns the other frames."""
+        played_size = self.viewer.get_played_size()
+        while self.viewer.get_played_size() == played_size:
+            assert frames, self.viewer.read_log()
+            self.encoder.send_frames(frames[:FRAME_COUNT_BEFORE_FAULT])
+            frames = frames[FRAME_COUNT_BEFORE_FAULT:]
+        return frames
+
+    def finish_stream(self, frames, source_path):
+        """Sends `frames`, which show pictures of `source_path`, and checks every output."""
+        size_before_fault = len(self.encoder.sent_bytes)
+        self.encoder.start_sending(frames)
+        try:
+            late_joiner = self.add_late_joiner()
+        finally:
+            self.encoder.stop_sending()
+
+        viewer_size = assert_output_is_suffix(self.viewer, self.encoder.sent_bytes)
+        late_size = assert_output_is_suffix(late_joiner, self.encoder.sent_bytes)
+        assert viewer_size > len(self.encoder.sent_bytes) - size_before_fault > late_size
+        late_joiner.process.terminate()
+        source_hashes = hash_frames(source_path)
+        assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
+        self.assert_hls_shows(source_hashes)
+
+
+@pytest.fixture(scope="module")
+def shared_broadcast(tmp_path_factory):
+    pool = ProcessPool(tmp_path_factory.mktemp("udp"))
+    try:
+        yield UdpBroadcast(pool)
+    finally:
+        pool.stop_processes()
+
+
+@pytest.fixture
+def broadcast(shared_broadcast):
+    """One cluster and one viewer go through all UDP faults."""
+    shared_broadcast.encoder.set_datagram_format()
+    return shared_broadcast
+
+
+@pytest.mark.parametrize(
+    ("encoder_options", "datagram_format"),
+    [
+        pytest.param("", {"sizes": [188]}, id="188-bytes"),
+        pytest.param("", {"sizes": [1000, 1, 187, 1473]}, id="unaligned"),
+        pytest.param("", {"header": b"\x80\x21" + bytes(10)}, id="rtp"),
+        pytest.param("-output_ts_offset 95441", {}, id="timestamps-wrap"),
+    ],
+)
+def test_continuous_udp_input(broadcast, tmp_path, encoder_options, datagram_format):
+    path = encode_stream(tmp_path / "input.ts", options=encoder_options)
+    broadcast.encoder.set_datagram_format(**datagram_format)
+    frames = broadcast.start_stream(read_frames(path))
+    discontinuity_count = broadcast.count_discontinuities()
+    broadcast.finish_stream(frames, path)
+    assert broadcast.count_discontinuities() == discontinuity_count
+
+
+def test_20_mbps_in_datagrams_of_up_to_64_kib(pool, tmp_path):
+    broadcast = UdpBroadcast(pool, kbps=20000)
+    path = encode_stream(tmp_path / "input.ts", kbps=20000)
+    broadcast.encoder.set_datagram_format(sizes=[1316, 65507, 9400])
+    broadcast.finish_stream(broadcast.start_stream(read_frames(path)), path)
+
+
+@pytest.mark.parametrize("codec", [H264, HEVC], ids=["h264", "hevc"])
+def test_codec_headers_are_sent_only_once(broadcast, tmp_path, codec):
+    path = encode_stream(tmp_path / "input.ts", codec, width=288)
+    frames = remove_repeated_headers(read_frames(path), codec)
+    broadcast.finish_stream(broadcast.start_stream(frames), path)
+
+
+@pytest.mark.parametrize(
+    ("first_options", "second_options", "changes_port"),
+    [
+        pytest.param({"options": "-output_ts_offset 5000"}, {}, False, id="timestamps-restart"),
+        pytest.param({"codec": HEVC}, {"options": OTHER_PIDS}, False, id="pids-and-codec-change"),
+        pytest.param({"audio_start_s": None}, {}, False, id="pmt-gains-audio"),
+        pytest.param({}, {"width": 256}, True, id="encoder-reconnects"),
+    ],
+)
+def test_udp_encoder_restarts(broadcast, tmp_path, first_options, second_options, changes_port):
+    first_path = encode_stream(tmp_path / "first.ts", **first_options)
+    second_path = encode_stream(tmp_path / "second.ts", **second_options)
+    frames = remove_repeated_headers(read_frames(second_path), H264)
+    broadcast.start_stream(read_frames(first_path))
+    discontinuity_count = broadcast.count_discontinuities()
+    if changes_port:
+        broadcast.encoder.change_source_port()
+    broadcast.finish_stream(frames, second_path)
+    assert broadcast.count_discontinuities() > discontinuity_count
+
+
+def test_audio_starts_seconds_after_video(broadcast, tmp_path):
+    path = encode_stream(tmp_path / "input.ts", audio_start_s=2)
+    frames = broadcast.start_stream(read_frames(path))
+    broadcast.encoder.send_frames(frames[:30])
+    broadcast.finish_stream(frames[30:], path)
+    run_command(*FFMPEG, "-i", broadcast.directory / "hls.mp4", *"-map 0:a -f null -".split())
+
+
+def test_stream_pauses_for_longer_than_the_playout_deadline(broadcast, tmp_path):
+    path = encode_stream(tmp_path / "input.ts")
+    frames = broadcast.start_stream(read_frames(path))
+    time.sleep(2.5)
+    joiner_in_pause = broadcast.cluster.start_player()
+    time.sleep(1)
+    broadcast.finish_stream(frames, path)
+    assert_output_is_suffix(joiner_in_pause, broadcast.encoder.sent_bytes)
+
+
+def test_input_that_is_not_a_transport_stream_gets_an_error_with_the_cause(broadcast, tmp_path):
+    path = encode_stream(tmp_path / "input.ts")
+    mp4_path = tmp_path / "input.mp4"
+    run_command(*FFMPEG, "-i", path, "-c", "copy", mp4_path)
+    expected_text = "is not an MPEG transport stream: it looks like an MP4"
+    result = run_fogrelay("up", "--state-dir", tmp_path / "up", "--input", mp4_path, check=False)
+    assert result.returncode == 1 and expected_text in result.stderr
+
+    frames = broadcast.start_stream(read_frames(path))
+    UdpEncoder(broadcast.port).send_frames([mp4_path.read_bytes()[:20000]])
+    broadcast.finish_stream(frames, path)
+    assert expected_text in broadcast.read_origin_log()
+
+
+def get_publish_command(path, url):
+    container = "flv" if url.startswith("rtmp") else "mpegts"
+    return [*FFMPEG, "-re", "-i", path, "-c", "copy", "-f", container, url]
+
+
+@pytest.mark.sanitize
+@pytest.mark.parametrize(
+    ("url_format", "log_text"),
+    [
+        ("srt://{}?passphrase=correct-secret", "passphrase"),
+        ("rtmp://{}/live/correct", "stream key"),
+    ],
+    ids=["srt", "rtmp"],
+)
+def test_encoder_dies_without_closing_and_reconnects_at_once(pool, tmp_path, url_format, log_text):
+    first_path = encode_stream(tmp_path / "first.ts")
+    second_path = encode_stream(tmp_path / "second.ts", width=256)
+    broadcast = Broadcast(pool, url_format)
+    wrong_url = broadcast.url.replace("correct", "wrong")
+    assert run_command(*get_publish_command(first_path, wrong_url), check=False).returncode != 0
+    assert log_text in broadcast.read_origin_log().lower()
+    assert "correct" not in broadcast.read_origin_log().replace("Incorrect", "")
+    assert broadcast.viewer.read_events("play") == []
+
+    first_encoder = pool.start_process("first", get_publish_command(first_path, broadcast.url))
+    broadcast.wait_for_video(broadcast.viewer, 0.5)
+    first_encoder.send_signal(signal.SIGSTOP)  # Unlike a kill, this leaves the connection open.
+    pool.start_process("second", get_publish_command(second_path, broadcast.url))
+    broadcast.wait_for_video(broadcast.viewer, 0.5)
+    late_joiner = broadcast.add_late_joiner()
+
+    source_hashes = hash_frames(second_path)
+    broadcast.assert_hls_shows(source_hashes)
+    for player in (late_joiner, broadcast.viewer):
+        player.stop()
+        assert player.read_events("skip") == []
+    assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
+    viewer_hashes = hash_frames(broadcast.viewer.output_path, tolerates_errors=True)
+    assert_frame_run(viewer_hashes[viewer_hashes.index(source_hashes[0]) :], source_hashes)
+
+
+def test_rtmp_audio_starts_after_video(pool, tmp_path):
+    path = encode_stream(tmp_path / "input.ts", audio_start_s=1)
+    broadcast = Broadcast(pool, "rtmp://{}")
+    pool.start_process("encoder", get_publish_command(path, broadcast.url + "/any/key"))
+    broadcast.wait_for_video(broadcast.viewer, 1.5)
+    late_joiner = broadcast.add_late_joiner()
+    late_joiner.stop()
+    assert_frame_run(hash_frames(late_joiner.output_path), hash_frames(path))
+    run_command(*FFMPEG, "-i", late_joiner.output_path, *"-map 0:a -f null -".split())

@@ -1,0 +1,26 @@
+"""libfogrelay, as an application uses an installed copy."""
+
+from library_example import build_with_cmake, build_with_pkg_config, install_library
+from processes import run_command
+from stream_checks import assert_decodes, find_contiguous_run
+
+
+def test_example_builds_against_the_installed_library_and_records(
+    start_cluster, stream_path, tmp_path
+):
+    prefix = install_library(tmp_path / "staging").rename(tmp_path / "moved")
+    symbols = run_command("nm", "-D", "--defined-only", "-j", next(prefix.rglob("*.so"))).stdout
+    assert all(symbol.lower().startswith("fogrelay_") for symbol in symbols.split())
+
+    cmake_program = build_with_cmake(prefix, tmp_path / "example")
+    pkg_config_program = build_with_pkg_config(prefix, tmp_path / "record_stream")
+    output_path = tmp_path / "output.ts"
+    (tmp_path / "invalid.toml").write_text("token = [")
+    result = run_command(pkg_config_program, tmp_path / "invalid.toml", output_path, 1, check=False)
+    assert result.returncode == 1 and "invalid.toml:1" in result.stderr
+
+    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 3)
+    result = run_command(cmake_program, cluster.directory / "player.toml", output_path, 1_500_000)
+    assert "admitted" in result.stderr and "skipped 0" in result.stdout
+    assert find_contiguous_run(output_path.read_bytes(), stream_path.read_bytes()) is not None
+    assert_decodes(output_path)
