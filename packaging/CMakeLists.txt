@@ -1,4 +1,7 @@
 # Install rules, and the three Debian packages that `make package` leaves in build/.
+if(NOT TARGET fogrelay-fog)
+  return()  # Sanitizer builds have no static fog node, and are not packaged.
+endif()
 include(GNUInstallDirs)
 
 set(server_services origin edge scheduler dashboard)
