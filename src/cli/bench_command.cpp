@@ -129,6 +129,9 @@ void add_bench_command(CLI::App& app, int& exit_code) {
   command->add_option("--warm-up-s", arguments->warm_up_seconds, "From the launch to time 0")
       ->check(CLI::Range(2.0, 600.0))
       ->capture_default_str();
+  command->add_flag_callback(
+      "--payloads-off", [&run] { run.has_payloads = false; },
+      "Measure only the control plane: players join, and receive no stream");
   command->add_flag("--quiet", arguments->is_quiet, "No progress line");
   add_distributed_options(*command, *arguments);
   command->callback([arguments, &exit_code] { exit_code = run_bench(*arguments); });

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "bench/host/join_probe.h"
 #include "bench/host/origin_harness.h"
 
 namespace fogrelay::bench {
@@ -19,11 +20,24 @@ void falsify_receipt(Receipt& receipt) {
   }
 }
 
+// A JoinProbe plays nothing, so the checker does not see it as a viewer.
+check::NodeRecorder& get_node_recorder(HostServices& services, NodeIndex node) {
+  struct NullRecorder final : check::NodeRecorder {
+    void record_send(check::RunTime /*now*/, std::optional<NodeIndex> /*destination*/,
+                     ByteView /*header*/, std::size_t /*wire_size*/) override {}
+  };
+  static NullRecorder null_recorder;
+  const RunPlan& plan = services.plan;
+  const bool is_probe =
+      !plan.options.has_payloads && plan.world.get_node(node).role == NodeRole::player;
+  return is_probe ? null_recorder : services.recorder.add_node(node);
+}
+
 }  // namespace
 
 NodeHost::NodeHost(HostServices& services, NodeIndex node)
     : services_(services),
-      recorder_(services.recorder.add_node(node)),
+      recorder_(get_node_recorder(services, node)),
       counters_(
           services
               .link_counters[static_cast<std::size_t>(services.plan.world.get_node(node).role)]),
@@ -132,6 +146,8 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation) {
       break;
   }
   PlayerConfig config = create_player_config(plan, incarnation);
+  if (!plan.options.has_payloads)
+    return create_join_probe(std::move(config), network, services_.result, now);
   config.edit_receipt = [this](Receipt& receipt) {
     if (faults_.is_lying) falsify_receipt(receipt);
   };

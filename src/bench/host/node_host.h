@@ -6,6 +6,7 @@
 #include "bench/host/role_factory.h"
 #include "bench/link/access_link.h"
 #include "bench/link/stripe_tamperer.h"
+#include "bench/run/shard_result.h"
 #include "check/recorder.h"
 
 namespace fogrelay::bench {
@@ -17,6 +18,7 @@ struct HostServices {
   const RunPlan& plan;
   PacketCarrier& carrier;
   check::Recorder& recorder;
+  ShardResult& result;
   OriginHarness* origins = nullptr;  // Set in a shard that holds an origin.
   std::array<LinkCounters, node_role_count> link_counters{};
   // No role is given an earlier time. A shard that follows the real clock raises it.

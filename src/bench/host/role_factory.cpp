@@ -96,14 +96,14 @@ std::uint64_t get_fog_node_id(const World& world, NodeIndex node) {
   return world.get_role_index(node) + 1;
 }
 
-std::uint32_t predict_pool_site(const RunPlan& plan, NodeIndex node) {
+std::uint32_t predict_first_site(const RunPlan& plan, NodeIndex node, SiteService service) {
   const NodeSpec& spec = plan.world.get_node(node);
   // A player's id is its first random draw. A wrong prediction costs only traffic between hosts.
   const std::uint64_t id =
       spec.role == NodeRole::fog
           ? get_fog_node_id(plan.world, node)
           : Random(create_node_config<NodeConfig>(plan, {node}).random_seed).generate_integer();
-  return rank_sites(*plan.cluster, SiteService::scheduler, id, get_location(spec), 1).front().id;
+  return rank_sites(*plan.cluster, service, id, get_location(spec), 1).front().id;
 }
 
 OriginConfig create_origin_config(const RunPlan& plan, Incarnation incarnation) {

@@ -21,8 +21,9 @@ struct Incarnation {
 [[nodiscard]] Duration get_clock_origin(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] std::uint16_t get_socket_port(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] std::uint64_t get_fog_node_id(const World& world, NodeIndex node);
-// The site whose scheduler a fog node, or a player in its first session, asks first.
-[[nodiscard]] std::uint32_t predict_pool_site(const RunPlan& plan, NodeIndex node);
+// The site that a fog node, or a player in its first session, asks first for `service`.
+[[nodiscard]] std::uint32_t predict_first_site(const RunPlan& plan, NodeIndex node,
+                                               SiteService service);
 
 [[nodiscard]] OriginConfig create_origin_config(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] EdgeConfig create_edge_config(const RunPlan& plan, Incarnation incarnation);

@@ -57,7 +57,7 @@ Shard::Shard(const RunPlan& plan, const Placement& placement, ShardSetup setup)
       index_(setup.index),
       progress_(setup.progress),
       recorder_(plan.description, get_trace_path(plan, setup.index)),
-      services_{plan, setup.carrier, recorder_},
+      services_{plan, setup.carrier, recorder_, result_},
       calendar_(setup.step),
       next_sample_time_(plan.options.warm_up % 1s) {
   if (!setup.origin_backends.empty()) {
@@ -211,7 +211,9 @@ void Shard::deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint
 void Shard::sample_nodes() {
   const std::int64_t second = plan_.to_run_time(time_) / 1s;
   if (second == 0) check_readiness();
-  if (plan_.options.collects_metrics) collect_metrics(second);
+  const bool is_last_sample = time_ + 1s > plan_.get_end_time();
+  if (plan_.options.collects_metrics || (is_last_sample && !plan_.options.has_payloads))
+    collect_metrics(second);
   for (const NodeHost& host : hosts_) {
     if (!plan_.world.is_server(host.get_node())) break;
     if (const auto* scheduler = dynamic_cast<const Scheduler*>(host.get_role())) {

@@ -67,6 +67,7 @@ class Shard {
   ShardIndex index_;
   ShardProgress& progress_;
   check::Recorder recorder_;
+  ShardResult result_;
   std::optional<OriginHarness> origins_;
   HostServices services_;
   std::deque<NodeHost> hosts_;
@@ -79,7 +80,6 @@ class Shard {
   TimePoint time_;
   TimePoint next_sample_time_;
   std::size_t next_frame_index_ = 0;
-  ShardResult result_;
 };
 
 }  // namespace fogrelay::bench

@@ -14,6 +14,7 @@ struct ShardProgress {
   std::atomic<std::uint64_t> admitted_count = 0;
   std::atomic<std::uint64_t> played_count = 0;
   std::atomic<std::uint64_t> skipped_count = 0;
+  std::atomic<Duration> lateness{};  // Swarm shards: the worst in the last second.
 };
 
 // Call once per second of the run. Rewrites one line on a terminal; otherwise prints every tenth.

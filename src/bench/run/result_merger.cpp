@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/host/role_factory.h"
+#include "bench/run/control_plane_report.h"
 #include "check/recorder.h"
 
 namespace fogrelay::bench {
@@ -63,6 +64,9 @@ void ResultMerger::add_result(const ShardResult& result) {
   }
   builder_.add_record(result.record);
   add_totals(total_.counters, result.counters);
+  for (const auto& [name, histogram] : result.histograms) {
+    for (const auto& [value, count] : histogram) total_.histograms[name][value] += count;
+  }
   for (const auto& [second, sources] : result.metrics) {
     for (const auto& [source, totals] : sources) add_totals(total_.metrics[second][source], totals);
   }
@@ -82,6 +86,13 @@ check::Report ResultMerger::build_report() {
   document["settings"] = plan_.options.setting_assignments;
   document["fog_quality"] = describe_fog_quality(plan_, total_);
   append_totals(document["harness"], total_.counters);
+  if (!plan_.options.has_payloads) {
+    document["payloads"] = "off";
+    document["control_plane"] = describe_control_plane(total_);
+    report.summary +=
+        fmt::format("  payloads off, so only these figures and dead_assignment apply: {}\n",
+                    document["control_plane"].dump());
+  }
   report.json = document.dump(2) + '\n';
   return report;
 }

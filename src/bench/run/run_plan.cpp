@@ -30,10 +30,16 @@ Settings create_settings(const RunOptions& options) {
     settings.receipt_interval = scale_duration(settings.receipt_interval, stretch);
     settings.playout_deadline = scaled_playout_deadline;
   }
+  if (!options.has_payloads) settings.max_chunk_duration = settings.playout_deadline / 2;
   for (const std::string& assignment : options.setting_assignments) {
     apply_setting_assignment(settings, assignment);
   }
   return settings;
+}
+
+FrameSchedule create_frames(Scenario scenario, const RunOptions& options) {
+  if (!options.has_payloads) scenario.stream.bitrate_kbps = 0;  // One byte per frame remains.
+  return {scenario, options.warm_up};
 }
 
 std::shared_ptr<const ClusterInfo> create_cluster(const RunPlan& plan) {
@@ -155,7 +161,7 @@ RunPlan::RunPlan(Scenario scenario, RunOptions run_options)
     : options(std::move(run_options)),
       world(create_world(std::move(scenario), options)),
       actions(build_schedule(world)),
-      frames(get_scenario(), options.warm_up),
+      frames(create_frames(get_scenario(), options)),
       cluster_secret(expand_test_seed(derive_seed(get_scenario().seed, RandomPurpose::secret, 0))),
       signing_seed(expand_test_seed(derive_seed(get_scenario().seed, RandomPurpose::secret, 1))),
       cluster(create_cluster(*this)),

@@ -19,6 +19,9 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;  // Replaces the scenario's.
   double scale = 1;
   double bitrate_scale = 1;
+  // False: the stream is a few bytes per second at an unchanged declared rate, and each player is a
+  // JoinProbe. It measures the control plane at sizes whose data plane no test cluster can carry.
+  bool has_payloads = true;
   std::vector<std::string> setting_assignments;  // KEY=VALUE.
   // From the launch to time 0. The run is invalid if a server is not ready by then.
   Duration warm_up = 8s;

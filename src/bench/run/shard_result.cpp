@@ -16,6 +16,7 @@ void write_shard_result(const std::filesystem::path& path, const ShardResult& re
   nlohmann::json::to_cbor({{"record", nlohmann::json::binary(result.record)},
                            {"fingerprint", result.plan_fingerprint},
                            {"counters", result.counters},
+                           {"histograms", result.histograms},
                            {"metrics", result.metrics},
                            {"banned", result.banned_node_ids},
                            {"demoted", result.demoted_node_ids}},
@@ -34,6 +35,7 @@ ShardResult read_shard_result(const std::filesystem::path& path) {
     ShardResult result{.record = document.at("record").get_binary()};
     document.at("fingerprint").get_to(result.plan_fingerprint);
     document.at("counters").get_to(result.counters);
+    document.at("histograms").get_to(result.histograms);
     document.at("metrics").get_to(result.metrics);
     document.at("banned").get_to(result.banned_node_ids);
     document.at("demoted").get_to(result.demoted_node_ids);

@@ -18,8 +18,11 @@ std::uint32_t choose_thread_count(const RunPlan& plan, HostIndex host_count) {
   if (host_count > 1) {
     throw std::invalid_argument("--hosts needs --threads, with the same value on every host");
   }
-  const double stream_mbps = static_cast<double>(plan.world.get_nodes(NodeRole::player).size()) *
-                             plan.get_scenario().stream.bitrate_kbps / 1000;
+  const double stream_mbps =
+      !plan.options.has_payloads
+          ? 0
+          : static_cast<double>(plan.world.get_nodes(NodeRole::player).size()) *
+                plan.get_scenario().stream.bitrate_kbps / 1000;
   const double load =
       std::max(stream_mbps / stream_mbps_per_thread, plan.world.get_node_count() / 2500.0);
   return static_cast<std::uint32_t>(
@@ -54,7 +57,10 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
   }
   placement.shard_nodes.resize(get_shard_count());
 
-  // A pool's homes share a host, because nearly all bytes flow within a pool.
+  // A pool's homes share a host, because nearly all bytes flow within a pool. Without payloads,
+  // most packets go to and from edges.
+  const SiteService busiest_service =
+      plan.options.has_payloads ? SiteService::scheduler : SiteService::edge;
   const bool has_pool_per_host = host_count <= plan.get_scenario().edges.site_count;
   // Fog nodes have threads of their own. Their pacing then never waits for the bursts in which
   // players verify a chunk, and fewer pairs of threads exchange larger bundles.
@@ -63,7 +69,7 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
   std::vector<std::uint32_t> home_counts(host_count);
   for (NodeIndex node = server_count; node < world.get_node_count(); ++node) {
     const HostIndex host = host_count > 1 && has_pool_per_host
-                               ? get_pool_host(predict_pool_site(plan, node))
+                               ? get_pool_host(predict_first_site(plan, node, busiest_service))
                                : node % host_count;
     const std::uint32_t rank = home_counts[host]++;
     const std::uint32_t thread = world.get_node(node).role == NodeRole::fog && fog_thread_count > 0

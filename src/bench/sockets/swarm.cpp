@@ -22,6 +22,7 @@ constexpr Duration max_step = 5ms;
 constexpr Duration max_lag = 10s;  // A thread that is further behind gives up.
 constexpr std::size_t heap_size_per_shard = 24 << 20;
 constexpr std::size_t heap_size_per_node = 192 << 10;
+constexpr std::size_t heap_size_per_probe = 4 << 10;
 constexpr int socket_buffer_size = 32 << 20;
 
 // Sends one bundle per destination shard and step, or more if it is full.
@@ -108,10 +109,12 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
   Shard shard(plan, host.deployment.placement,
               {index, step, tunnel, host.progress[index], host.origin_ledger[0]});
   touch_heap(heap_size_per_shard +
-             heap_size_per_node * host.deployment.placement.shard_nodes[index].size());
+             (plan.options.has_payloads ? heap_size_per_node : heap_size_per_probe) *
+                 host.deployment.placement.shard_nodes[index].size());
   const Duration launch = host.wait_for_launch(index, tunnel.get_port()).time_since_epoch();
   tunnel.set_addresses(host.get_shard_addresses());
 
+  Duration worst_lateness{};
   while (shard.get_time() < plan.get_end_time()) {
     const TimePoint start = shard.get_time();
     const TimePoint end = std::min(start + step, plan.get_end_time());
@@ -122,6 +125,10 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
     // Every packet of the step counts with the lateness of the earliest possible one.
     const Duration lateness = get_monotonic_time() - launch - start;
     shard.get_recorder().record_lateness(lateness, packet_count + 1);
+    worst_lateness = std::max(worst_lateness, lateness);
+    if (start.time_since_epoch() / 1s != end.time_since_epoch() / 1s) {
+      host.progress[index].lateness = std::exchange(worst_lateness, 0s);
+    }
     if (lateness > max_lag) {
       shard.get_recorder().record_invalid_reason(
           fmt::format("a swarm thread fell {:g} s behind at {:.0f} s", to_seconds(max_lag),

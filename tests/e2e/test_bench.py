@@ -1,0 +1,170 @@
+"""`fogrelay bench`: both modes, the distributed form, and seeded random fault scenarios."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from processes import FOGRELAY, REPOSITORY, is_running, run_command, run_fogrelay, wait_until
+
+SMOKE = REPOSITORY / "scenarios" / "smoke.toml"
+SMALL_SCENARIO = """
+name = "small"
+duration_s = {duration_s}
+[stream]
+bitrate_kbps = 1000
+[origins]
+count = {origin_count}
+[edges]
+site_count = 2
+total_mbps = 60
+[[fog]]
+count = 24
+uplink_mbps = [2, 2]
+[[players]]
+count = 20
+join_start_s = 0
+join_duration_s = 1
+"""
+
+
+def write_scenario(directory, event="", duration_s=8, origin_count=1):
+    path = directory / "scenario.toml"
+    text = SMALL_SCENARIO.format(duration_s=duration_s, origin_count=origin_count)
+    path.write_text(text + (f"[[events]]\n{event}" if event else ""))
+    return path
+
+
+def run_bench(directory, scenario, *options):
+    """Returns the exit code and the report."""
+    report_path = directory / "report.json"
+    result = run_fogrelay(
+        "bench", scenario, "--report", report_path, *options, check=False, timeout_s=300
+    )
+    print(result.stdout, result.stderr)
+    return result.returncode, json.loads(report_path.read_text())
+
+
+def find_child(process, name):
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    return next(
+        (int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text().strip() == name),
+        None,
+    )
+
+
+@pytest.mark.parametrize("mode", ["sim", "sockets"])
+def test_smoke_scenario_carries_everyone(tmp_path, mode):
+    exit_code, report = run_bench(tmp_path, SMOKE, "--mode", mode)
+    assert exit_code == 0
+    assert (report["mode"], report["bound_viewers"]) == (mode, 374)
+    assert report["players"]["carried"] == 200
+    assert report["fog_quality"]["banned"] == {"corrupt": 2, "lossy": 0, "other": 0}
+    assert (tmp_path / "report.html").exists()
+
+
+@pytest.mark.sanitize
+def test_simulation_depends_on_the_seed_but_not_on_the_thread_count(tmp_path):
+    options = [REPOSITORY / "scenarios" / "real-homes.toml", "--mode", "sim", "--scale", "0.04"]
+    options += ["--bitrate-scale", "0.1"]
+    _, report = run_bench(tmp_path, *options, "--threads", 1)
+    assert report["players"]["admitted"] > 0
+    assert run_bench(tmp_path, *options, "--threads", 3)[1] == report
+    assert run_bench(tmp_path, *options, "--seed", 2)[1]["timeline"] != report["timeline"]
+
+
+def test_broken_promise_exits_with_1_and_writes_report_trace_and_metrics(tmp_path):
+    scenario = write_scenario(tmp_path, 'at_s = 3\nkind = "kill"\nrole = "edge"\nfraction = 1\n')
+    metrics_path = tmp_path / "metrics.jsonl"
+    options = ["--mode", "sim", "--trace", tmp_path / "trace", "--metrics", metrics_path]
+    exit_code, report = run_bench(tmp_path, scenario, *options)
+    assert exit_code == 1
+    assert report["valid"] and report["violations"]["timeliness"] > 0
+    assert any(",play," in path.read_text() for path in (tmp_path / "trace").glob("shard-*.csv"))
+    rows = [json.loads(line) for line in metrics_path.read_text().splitlines()]
+    edge_counts = {row["t_s"]: row["node_count"] for row in rows if row["source"] == "edge"}
+    assert edge_counts[2] == 2 and 5 not in edge_counts
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--set", "colour=1"], "colour"),
+        (["--scale", "0"], "--scale"),
+        (["--hosts", "localhost", "--record-dir", "records"], "IP:PORT"),
+    ],
+)
+def test_invalid_option_is_named(tmp_path, options, message):
+    arguments = [SMOKE, "--mode", "sockets", "--report", tmp_path / "report.json", *options]
+    result = run_fogrelay("bench", *arguments, check=False)
+    assert result.returncode != 0 and message in result.stderr
+
+
+def test_sockets_mode_fails_over_between_origins_on_real_etcd(tmp_path):
+    event = 'at_s = 3\nkind = "kill"\nrole = "origin"\ndisk = "empty"\nduration_s = 1\n'
+    scenario = write_scenario(tmp_path, event, duration_s=10, origin_count=3)
+    exit_code, report = run_bench(tmp_path, scenario, "--mode", "sockets")
+    assert exit_code == 0
+    assert report["players"]["carried"] == 20
+    assert 0 < report["origin_gap_ms"] < 3000
+
+
+@pytest.mark.parametrize(
+    ("name", "signal_number", "reason"),
+    [("swarm", signal.SIGSTOP, "late"), ("edge-1", signal.SIGKILL, "edge-1 died")],
+)
+def test_run_is_invalid_if_the_harness_stalls_or_a_process_dies(
+    tmp_path, name, signal_number, reason
+):
+    report_path = tmp_path / "report.json"
+    scenario = write_scenario(tmp_path, duration_s=1)
+    arguments = [FOGRELAY, "bench", scenario, "--mode", "sockets", "--report", report_path]
+    with subprocess.Popen(arguments) as process:
+        swarm_pid = wait_until(lambda: find_child(process, "swarm"), "the swarm starts")
+        target_pid = find_child(process, name)
+        time.sleep(4)
+        os.kill(target_pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            time.sleep(2)
+            os.kill(target_pid, signal.SIGCONT)
+    report = json.loads(report_path.read_text())
+    assert process.returncode == 1
+    assert not report["valid"] and reason in report["invalid_reason"]
+    assert not is_running(swarm_pid)
+
+
+def test_records_of_two_hosts_merge_into_one_report(tmp_path):
+    # Loopback addresses that depend on the process keep the fixed ports of parallel runs apart.
+    prefix = socket.inet_ntoa((127 << 24 | os.getpid() % 65536 << 8).to_bytes(4, "big"))[:-1]
+    scenario = write_scenario(tmp_path)
+    record_directory = tmp_path / "records"
+    options = ["--mode", "sockets", "--threads", "1", "--record-dir", record_directory]
+    options += ["--hosts", f"{prefix}1:7000,{prefix}2:7000"]
+    command = [FOGRELAY, "bench", scenario, *options, "--start-time", str(time.time() + 4)]
+    hosts = [subprocess.Popen([*command, "--host-index", str(index)]) for index in range(2)]
+    assert [host.wait() for host in hosts] == [0, 0]
+
+    exit_code, report = run_bench(tmp_path, scenario, *options, "--merge")
+    assert exit_code == 0
+    assert report["players"]["carried"] == 20
+    harness = report["harness"]
+    assert 0 < harness["socket_bytes_sent_across_hosts"] < harness["socket_bytes_sent"]
+
+    arguments = ["bench", scenario, *options, "--merge", "--report", tmp_path / "other.json"]
+    assert "other options" in run_fogrelay(*arguments, "--seed", 2, check=False).stderr
+    (record_directory / "shard-6.cbor").unlink()
+    exit_code, report = run_bench(tmp_path, scenario, *options, "--merge")
+    assert exit_code == 1 and "hosts 1" in report["invalid_reason"]
+    assert run_bench(tmp_path, scenario, *options, "--merge", "--lost-host", 1)[1]["valid"]
+
+
+def test_random_fault_scenarios_break_no_promise():
+    tool = REPOSITORY / "tools" / "random_scenarios.py"
+    options = ["--binary", FOGRELAY, "--count", 30, "--jobs", 2]
+    result = run_command(sys.executable, tool, *options, check=False, timeout_s=600)
+    assert result.returncode == 0, result.stdout + result.stderr
