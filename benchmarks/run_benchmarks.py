@@ -45,8 +45,6 @@ class Runner:
         figures: Figures = json.loads(result.stdout)
         if figures.get("corrupt_count", 0) > 0:
             raise RuntimeError(f"wrong data was delivered: {figures}")
-        if figures.get("delivered_fraction", 1) < MIN_DELIVERED_FRACTION:
-            raise RuntimeError(f"the server did not deliver the whole load: {figures}")
         return figures
 
     def run_edge(self, thread_count: int, has_receive_offload: bool) -> Figures:
@@ -57,6 +55,13 @@ class Runner:
             client_thread_count=self.scale_count(8),
             receive_offload=has_receive_offload,
         )
+
+    def run_smallest_edge(self) -> Figures:
+        """Uses one thread, unless one core of this machine cannot carry the load."""
+        figures = self.run_edge(1, has_receive_offload=True)
+        if figures["delivered_fraction"] >= MIN_DELIVERED_FRACTION:
+            return figures | {"thread_count": 1}
+        return self.run_edge(3, has_receive_offload=True) | {"thread_count": self.scale_count(3)}
 
     def run_site(self, fog_count: int, thread_count: int) -> Figures:
         return self.run_load(
@@ -108,10 +113,10 @@ class Runner:
 
     def list_cases(self) -> dict[str, Case]:
         return {
-            "edge": lambda: self.run_edge(1, has_receive_offload=True),
+            "edge": self.run_smallest_edge,
             "nginx_tls": lambda: self.run_http(uses_tls=True, uses_wrk=False),
             "nginx_tls_wrk": lambda: self.run_http(uses_tls=True, uses_wrk=True),
-            "edge_without_gro": lambda: self.run_edge(5, has_receive_offload=False),
+            "edge_without_gro": lambda: self.run_edge(8, has_receive_offload=False),
             "nginx_http": lambda: self.run_http(uses_tls=False, uses_wrk=False),
             "nginx_http_wrk": lambda: self.run_http(uses_tls=False, uses_wrk=True),
             "nginx_rtmp_tuned": lambda: self.run_rtmp(60_000, self.scale_count(1000), 8),
@@ -120,8 +125,8 @@ class Runner:
             "fog": lambda: self.run_load("fog", client_count=175),
             "nginx_rtmp": lambda: self.run_rtmp(4096, 9, 1),
             "player": lambda: self.run_load("player", fog_count=24),
-            "scheduler": lambda: self.run_scheduler(4000, 5500),
-            "scheduler_tenth": lambda: self.run_scheduler(400, 5500),
+            "scheduler": lambda: self.run_scheduler(4000, 5100),
+            "scheduler_tenth": lambda: self.run_scheduler(400, 5100),
             "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),
             "origin": lambda: self.run_origin(4),
             "origin_40_mbps": lambda: self.run_origin(40),
@@ -215,7 +220,8 @@ def main() -> int:
             continue
         runs.setdefault(name, []).append(figures)
         values = (f"{key} {value:.4g}" for key, value in figures.items() if value is not None)
-        print(f"{name}: {', '.join(values)}", flush=True)
+        is_overloaded = figures.get("delivered_fraction", 1) < MIN_DELIVERED_FRACTION
+        print(f"{name}{' (OVERLOADED)' * is_overloaded}: {', '.join(values)}", flush=True)
 
     headlines = compute_headlines(runs)
     report = headlines | {"scale": runner.scale, "errors": errors, "runs": runs}

@@ -135,7 +135,7 @@ class FeedReceiver final : public ChannelPeer {
 
 // The cap leaves room for headers and the admission reserves above `viewer_count` streams.
 pid_t start_pinned_edge(TestCluster& cluster, const Options& options, double viewer_count) {
-  const ServerCores cores(std::max<std::size_t>(options.server_thread_count, 1));
+  const ServerCores cores(options.server_thread_count);
   return cluster.start_edge(Bitrate::from_mbps(1.25 * options.stream_mbps * viewer_count + 20),
                             options.server_thread_count);
 }

@@ -1,4 +1,6 @@
 // A fog node process with a full uplink, and a player on libfogrelay. Real servers supply both.
+#include <deque>
+
 #include "fog/fog_node.h"
 #include "load/channel_peer.h"
 #include "protocol/subscription_packet.h"
@@ -7,6 +9,7 @@ namespace fogrelay::load {
 namespace {
 
 constexpr Duration retry_interval = 500ms;
+constexpr Duration chunk_interval = 54ms;
 
 // Gets a ticket for one stripe from the scheduler, subscribes, and renews as a player does.
 class Subscriber final : public ChannelPeer {
@@ -73,10 +76,46 @@ class Subscriber final : public ChannelPeer {
   bool is_accepted_ = false;
 };
 
+// A full fog node spreads its subscribers over the chunk interval, so a player's stripes arrive
+// one by one. This node has one subscriber, and gets the same effect by holding its feed back.
+class DelayedFogNode final : public Client {
+ public:
+  DelayedFogNode(std::unique_ptr<Node> node, Duration delay)
+      : node_(std::move(node)), delay_(delay) {}
+
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    if (is_stripe_packet(datagram)) {
+      stripes_.push_back({now + delay_, source, {datagram.begin(), datagram.end()}});
+    } else {
+      node_->handle_datagram(now, source, datagram);
+    }
+  }
+  void handle_timeout(TimePoint now) override {
+    for (; !stripes_.empty() && stripes_.front().time <= now; stripes_.pop_front()) {
+      node_->handle_datagram(now, stripes_.front().source, stripes_.front().datagram);
+    }
+    node_->handle_timeout(now);
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min(node_->get_next_timeout(),
+                    stripes_.empty() ? infinite_future : stripes_.front().time);
+  }
+
+ private:
+  struct HeldStripe {
+    TimePoint time;
+    Address source;
+    Bytes datagram;
+  };
+  std::unique_ptr<Node> node_;
+  Duration delay_;
+  std::deque<HeldStripe> stripes_;
+};
+
 void start_servers(TestCluster& cluster) {
   { const ServerCores cores(1); }
   cluster.start_scheduler();
-  cluster.start_edge(Bitrate::from_mbps(100), 0);
+  cluster.start_edge(Bitrate::from_mbps(100), 1);
 }
 
 }  // namespace
@@ -121,7 +160,9 @@ Json run_player_benchmark(const Options& options) {
         config.location.domain_id = static_cast<std::uint32_t>(context.index);
         config.upload_cap = Bitrate::from_mbps(36);
         config.local_address = context.address;
-        return create_fog_node(std::move(config), context.network, get_monotonic_time());
+        return std::make_unique<DelayedFogNode>(
+            create_fog_node(std::move(config), context.network, get_monotonic_time()),
+            spread_delay(chunk_interval, context.index, options.fog_count));
       });
   fog_nodes->start_threads();
   std::this_thread::sleep_for(2s);

@@ -36,7 +36,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--client-count", options.client_count, "Players, connections or edges");
   app.add_option("--fog-count", options.fog_count);
   app.add_option("--server-thread-count", options.server_thread_count,
-                 "0: the default, on one core");
+                 "The edge's threads and cores")
+      ->check(CLI::Range(1, 256));
   app.add_option("--client-thread-count", options.client_thread_count)->check(CLI::Range(1, 256));
   app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
   app.add_option("--receive-offload", options.has_receive_offload, "Clients use UDP GRO");

@@ -15,7 +15,7 @@ struct Options {
   double stream_mbps = 4;
   std::size_t client_count = 0;
   std::size_t fog_count = 0;
-  std::size_t server_thread_count = 0;  // 0: the server's default.
+  std::size_t server_thread_count = 1;
   std::size_t client_thread_count = 2;
   double join_rate = 5000;
   bool has_receive_offload = true;

@@ -1,6 +1,7 @@
 // An origin with a synced log, and many edges' real followers.
 #include "edge/origin_follower.h"
 #include "load/channel_peer.h"
+#include "runtime/fan_out_pool.h"
 
 namespace fogrelay::load {
 namespace {
@@ -52,7 +53,7 @@ class Follower final : public Client, ChunkListener {
 Json run_origin_benchmark(const Options& options) {
   std::optional<TestCluster> cluster;
   {
-    const ServerCores cores(std::max<std::size_t>(options.server_thread_count, 1) + 1);
+    const ServerCores cores(origin_fan_out_thread_count + 2);
     cluster.emplace(options);
   }
   Progress progress;

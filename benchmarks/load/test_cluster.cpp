@@ -53,7 +53,7 @@ pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count) {
       fmt::format(
           "origins = [\"{}\"]\negress_mbps = {}\n{}{}", format_address(origin_->get_address()),
           to_mbps(egress_cap),
-          thread_count == 0 ? "" : fmt::format("send_thread_count = {}\n", thread_count - 1),
+          thread_count <= 1 ? "" : fmt::format("send_thread_count = {}\n", thread_count - 1),
           format_server_config("edge")));
 }
 

@@ -4,6 +4,7 @@
 
 #include "check/payload.h"
 #include "coding/erasure_code.h"
+#include "runtime/fan_out_pool.h"
 #include "storage/file_storage.h"
 
 namespace fogrelay::load {
@@ -18,7 +19,7 @@ TestOrigin::TestOrigin(OriginConfig config, const std::filesystem::path& log_dir
       frame_(static_cast<std::size_t>(config.declared_mean_rate.get_bytes_per_second() *
                                       to_seconds(frame_interval))),
       frame_time_(get_monotonic_time()),
-      loop_({}),
+      loop_({.fan_out_thread_count = origin_fan_out_thread_count}),
       storage_(create_file_storage(log_directory, [this] {
         loop_.post([this](TimePoint now) { origin_->handle_timeout(now); });
       })) {

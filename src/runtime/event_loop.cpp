@@ -8,6 +8,7 @@
 #include <list>
 
 #include "runtime/fan_out_pool.h"
+#include "runtime/parallel_sender.h"
 #include "runtime/task_queue.h"
 #include "runtime/tcp_transport.h"
 
@@ -32,11 +33,14 @@ constexpr Duration max_receive_duration = 200ms;
 
 class EventLoop::Implementation final : public Network {
  public:
-  explicit Implementation(const EventLoopOptions& options) {
+  explicit Implementation(const EventLoopOptions& options)
+      : max_receive_delay_(options.max_receive_delay) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
     if (options.fan_out_thread_count > 0)
       fan_out_pool_.emplace(*socket_, options.fan_out_thread_count);
+    if (options.send_thread_count > 0)
+      parallel_sender_.emplace(*socket_, options.send_thread_count);
     descriptors_.push_back({.fd = socket_->get_descriptor(), .events = POLLIN});
     watch_descriptor(task_queue_.get_descriptor(), [this](TimePoint now) {
       for (const Task& task : task_queue_.take_tasks()) task(now);
@@ -49,16 +53,18 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    if (destination.transport == Transport::udp) {
+    if (destination.transport == Transport::tcp) {
+      if (tcp_) tcp_->queue_datagram(now_, destination, header, payload);
+    } else if (parallel_sender_) {
+      parallel_sender_->queue_datagram(destination, header, payload);
+    } else {
       sender_.queue_datagram(*socket_, destination, header, payload);
-    } else if (tcp_) {
-      tcp_->queue_datagram(now_, destination, header, payload);
     }
   }
 
   void send_in_parallel(std::size_t task_count, const SendTask& task) override {
     if (!fan_out_pool_) return Network::send_in_parallel(task_count, task);
-    sender_.flush_datagrams();
+    flush_datagrams();
     fan_out_pool_->run_tasks(task_count, task);
   }
 
@@ -108,6 +114,7 @@ class EventLoop::Implementation final : public Network {
     };
     UdpSendCounters counters = sender_.get_counters();
     if (fan_out_pool_) fan_out_pool_->add_counters(counters);
+    if (parallel_sender_) counters.add_counters(parallel_sender_->get_counters());
     add_count("socket_received_datagrams_total", "Datagrams passed to the node.", received_count_);
     add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
@@ -160,11 +167,13 @@ class EventLoop::Implementation final : public Network {
       wake_time = std::min(wake_time, periodic.due_time);
     }
     wake_time = std::max(wake_time, now_);
+    const bool defers_input = wake_time > now_ && wake_time - now_ <= max_receive_delay_;
+    descriptors_[0].fd = defers_input ? -1 : socket_->get_descriptor();
     wait_for_events(wake_time);
 
     now_ = get_monotonic_time();
     const Duration lateness = now_ - wake_time;
-    if (descriptors_[0].revents != 0 || lateness > min_receive_duration) {
+    if (defers_input || descriptors_[0].revents != 0 || lateness > min_receive_duration) {
       receive_datagrams(now_ + std::clamp(lateness, min_receive_duration, max_receive_duration));
     }
     for (const Watch& watch : watches_) {
@@ -196,14 +205,17 @@ class EventLoop::Implementation final : public Network {
 
   void flush_datagrams() {
     sender_.flush_datagrams();
+    if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
   }
 
+  Duration max_receive_delay_;
   std::optional<UdpSocket> socket_;
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
   UdpSender sender_;
   std::optional<FanOutPool> fan_out_pool_;
+  std::optional<ParallelSender> parallel_sender_;
   UdpReceiver receiver_;
   TaskQueue task_queue_;
   DatagramHandler handle_datagram_;

@@ -38,6 +38,11 @@ struct EventLoopOptions {
   // node can send, and cost memory and wake-ups, so they are off unless the node sends gigabits, as
   // an origin with hundreds of edges does. See journal/origin-fan-out.md.
   std::size_t fan_out_thread_count = 0;
+  // Further threads that make the UDP send calls; see ParallelSender.
+  std::size_t send_thread_count = 0;
+  // If the node's next timeout is at most this far away, datagrams wait for it, which saves a
+  // wake-up for each of them. journal/data-plane-speed.md has the gain.
+  Duration max_receive_delay{};
 };
 
 class EventLoop {

@@ -36,10 +36,7 @@ void FanOutPool::run_tasks(std::size_t task_count, const SendTask& task) {
 
 void FanOutPool::add_counters(UdpSendCounters& sum) const {
   for (const SocketNetwork& network : networks_) {
-    const UdpSendCounters& counters = network.sender.get_counters();
-    sum.datagram_count += counters.datagram_count;
-    sum.dropped_count += counters.dropped_count;
-    sum.buffer_count += counters.buffer_count;
+    sum.add_counters(network.sender.get_counters());
   }
 }
 

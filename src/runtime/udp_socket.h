@@ -36,6 +36,12 @@ struct UdpSendCounters {
   std::uint64_t datagram_count = 0;
   std::uint64_t dropped_count = 0;  // The kernel refused them: a full buffer, or no route.
   std::uint64_t buffer_count = 0;   // One buffer holds up to 64 datagrams to one destination.
+
+  void add_counters(const UdpSendCounters& other) {
+    datagram_count += other.datagram_count;
+    dropped_count += other.dropped_count;
+    buffer_count += other.buffer_count;
+  }
 };
 
 // Collects datagrams and sends them with one system call. Datagrams of equal size to one

@@ -1,5 +1,7 @@
 #include "server/server_config.h"
 
+#include <sched.h>
+
 #include <set>
 
 #include "access/viewer_token.h"
@@ -12,6 +14,8 @@
 namespace fogrelay {
 namespace {
 
+// What one thread sends when no two datagrams share a buffer; see docs/performance.md.
+constexpr Bitrate send_thread_rate = Bitrate::from_mbps(2200);
 // Names the key that holds a secret, for an error.
 std::string get_secret_key(const ConfigTable& table, const std::string& key) {
   return table.has_key(key) ? key : key + "_file";
@@ -33,6 +37,15 @@ ServerHostOptions read_host_options(const ConfigTable& table, const Address& pub
   return {.loop_options = {.bind_address = table.find_address("bind").value_or(public_address)},
           .admin_address = table.find_address("admin_listen"),
           .state_directory = table.get_path("state_directory")};
+}
+
+// By default, the sending threads and the node's own thread leave no core shared.
+std::size_t read_send_thread_count(const ConfigTable& table, std::int64_t useful_count) {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof(cores), &cores);
+  const std::int64_t default_count = std::min<std::int64_t>(useful_count, CPU_COUNT(&cores) - 1);
+  return static_cast<std::size_t>(table.find_integer("send_thread_count", 0, 256)
+                                      .value_or(default_count < 2 ? 0 : default_count));
 }
 
 std::vector<Address> read_origins(const ConfigTable& table) {
@@ -128,6 +141,9 @@ EdgeFile read_edge_config(const ConfigTable& table, const std::vector<std::strin
   loop_options.max_tcp_connection_count =
       static_cast<std::size_t>(table.find_integer("max_tcp_connections", 0, 1'000'000)
                                    .value_or(loop_options.max_tcp_connection_count));
+  loop_options.send_thread_count =
+      read_send_thread_count(table, static_cast<std::int64_t>(config.egress_cap.bits_per_second /
+                                                              send_thread_rate.bits_per_second));
   if (loop_options.max_tcp_connection_count > 0) loop_options.tcp_mode = TcpMode::listen;
   table.reject_unknown_keys();
   return file;
