@@ -40,7 +40,7 @@ struct Settings {
   double fog_loss_reserve = 0.05;
   double repair_reserve = 0.01;
   double edge_margin = 0.02;
-  double peak_absorption = 0.08;
+  double peak_absorption = 0.10;
   double max_edge_only_fraction = 0.4;
   bool smallest_deficit_first = true;
   std::string overflow_url;

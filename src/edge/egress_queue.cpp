@@ -41,7 +41,9 @@ void EgressQueue::add_stripes(PeerIndex peer, SequenceNumber sequence, StripeMas
   }
   backlog_count_ += pending->get_backlog_count() - before.get_backlog_count();
   if (before.get_backlog_count() == 0 && pending->get_backlog_count() > 0) {
-    player_jobs_[sequence].push_back(peer);
+    // A repair answered late is requested again, and then often sent twice.
+    std::deque<PeerIndex>& peers = player_jobs_[sequence];
+    peers.insert(delivery == Delivery::repair ? peers.begin() : peers.end(), peer);
   } else if (pending->is_catch_up && before.repair_mask == 0) {
     catch_up_jobs_[sequence].push_back(peer);
   }

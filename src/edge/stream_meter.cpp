@@ -7,9 +7,11 @@ namespace {
 
 constexpr Duration mean_window = 20s;
 constexpr Duration min_mean_window = 10s;
-constexpr Duration peak_window = 3s;
+constexpr Duration peak_window = 4s;
 // A keyframe at the edge of a window must not read as a higher rate.
-constexpr Duration burst_tolerance = 250ms;
+constexpr Duration mean_tolerance = 250ms;
+constexpr Duration peak_tolerance = 400ms;
+constexpr Duration keyframe_tolerance = 50ms;
 
 }  // namespace
 
@@ -27,9 +29,13 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
                                                    &Sample::origin_time);
   const Duration span = header.origin_time - oldest.origin_time;
   Bitrate mean_rate = header.declared_mean_rate;
-  Bitrate peak_rate = header.declared_peak_rate;
-  if (span >= min_mean_window) mean_rate = std::max(mean_rate, measure_rate(oldest));
-  if (span >= peak_window) peak_rate = std::max(peak_rate, measure_rate(recent));
+  const Bitrate peak_rate = std::max(mean_rate, header.declared_peak_rate);
+  if (span >= min_mean_window)
+    mean_rate = std::max(mean_rate, measure_rate(oldest, mean_tolerance));
+  // Nothing bounds the duration of an undeclared peak, so no queue may be expected to absorb it.
+  if (span >= peak_window && measure_rate(recent, peak_tolerance) > peak_rate) {
+    mean_rate = std::max(mean_rate, measure_rate(recent, keyframe_tolerance));
+  }
   planning_cost_ = get_stripe_cost(settings_, get_planning_rate(settings_, mean_rate, peak_rate));
 
   const auto chunk_count = static_cast<std::int64_t>(header.sequence.value - recent.sequence.value);
@@ -39,11 +45,11 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
                              std::min(measured_interval, settings_.max_chunk_duration));
 }
 
-Bitrate StreamMeter::measure_rate(const Sample& first) const {
+Bitrate StreamMeter::measure_rate(const Sample& first, Duration tolerance) const {
   const Sample& last = samples_.back();
   return Bitrate::from_bytes_per_second(
       static_cast<double>(last.preceding_byte_count - first.preceding_byte_count) /
-      to_seconds(last.origin_time - first.origin_time + burst_tolerance));
+      to_seconds(last.origin_time - first.origin_time + tolerance));
 }
 
 }  // namespace fogrelay

@@ -26,7 +26,7 @@ class StreamMeter {
     Duration origin_time{};
     std::uint64_t preceding_byte_count = 0;
   };
-  [[nodiscard]] Bitrate measure_rate(const Sample& first) const;
+  [[nodiscard]] Bitrate measure_rate(const Sample& first, Duration tolerance) const;
 
   const Settings& settings_;
   std::deque<Sample> samples_;

@@ -144,8 +144,9 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
     const std::uint64_t missed_count = checked_due_count_ - source.due_count;
     if (missed_count > 0) source.doubt_time = std::min(source.doubt_time, now);
     if (missed_count >= suspect_chunk_count) {
-      const TimePoint suspect_time =
-          source.doubt_time + source.tracker.get_lag_bound(chunk_interval) + 2 * chunk_interval;
+      const TimePoint suspect_time = source.doubt_time +
+                                     source.tracker.get_lag_bound(chunk_interval) +
+                                     chunk_interval * 11 / 4;
       check_time_ = std::min(check_time_, suspect_time);
       if (now >= suspect_time) set_state(now, source, State::suspect);
     }
