@@ -1,23 +1,24 @@
 """A fog node shares a slow uplink with a deep queue, and its owner has declared far too much."""
 
+import contextlib
 import socket
 import struct
 import threading
 import time
 
+import pytest
 from cluster import wait_for_playback
 from namespaces import SERVER_IPV4
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
 
 LINK_MBPS = 8
-FLOW_MBPS = 5
 PLAYER_COUNT = 24  # One stripe each: 5.2 Mbps.
 PACKET_SIZE = 1200
 SO_TIMESTAMPNS = 35
 
 
-def measure_household_flow(internet, home, duration_s):
+def measure_household_flow(internet, home, flow_mbps, duration_s):
     """Sends a constant rate, like a video call. Returns (send time, one-way delay) in seconds."""
     samples = []
     with internet.create_socket() as receiver, home.create_socket() as sender:
@@ -26,7 +27,7 @@ def measure_household_flow(internet, home, duration_s):
         receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         receiver.settimeout(2)
         start_time = time.time()
-        interval_s = 8 * (PACKET_SIZE + 42) / (FLOW_MBPS * 1e6)
+        interval_s = 8 * (PACKET_SIZE + 42) / (flow_mbps * 1e6)
 
         def send_packets():
             for index in range(round(duration_s / interval_s)):
@@ -47,19 +48,26 @@ def measure_household_flow(internet, home, duration_s):
     return samples
 
 
-def test_fog_node_yields_to_the_household_within_three_seconds(
-    internet, start_servers, stream_path
-):
+@pytest.fixture
+def loaded_home(internet, start_servers, stream_path):
+    """Yields (home, fog node), and then checks that no player has noticed anything."""
     cluster = start_servers("--site-count", 1, fog_count=17)
     home = internet.add_home()
     home.router.run_script(f"tc qdisc add dev wan root tbf rate {LINK_MBPS}mbit burst 4k limit 2m")
     (node,) = cluster.start_fog_nodes(1, prefix=home.prefix, upload_mbps=36)
     players = [cluster.start_player() for _ in range(PLAYER_COUNT)]
     wait_for_playback(players, 3)
-    # Together the two must exceed the link, or the test would show nothing.
     wait_until(lambda: node.get_metric("fog_subscribers") >= 20, "a loaded fog node")
+    yield home, node
+    for player in players:
+        assert_flawless_playback(player, stream_path)
 
-    samples = measure_household_flow(internet, home, duration_s=13)
+
+# With 5 Mbps the link is overloaded. With 2 Mbps only the node's bursts can delay the household.
+@pytest.mark.parametrize("flow_mbps", [5, 2])
+def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_home, flow_mbps):
+    home, node = loaded_home
+    samples = measure_household_flow(internet, home, flow_mbps, duration_s=13)
     for second in range(13):
         delays = [delay for send_time, delay in samples if second <= send_time < second + 1]
         print(f"second {second}: p95 {1000 * get_percentile(delays, 0.95):.1f} ms")
@@ -69,5 +77,33 @@ def test_fog_node_yields_to_the_household_within_three_seconds(
 
     assert delay_s < 0.025
     assert subscriber_count > 0
-    for player in players:
-        assert_flawless_playback(player, stream_path)
+
+
+def test_fog_node_leaves_the_link_to_a_tcp_upload(internet, loaded_home):
+    home, node = loaded_home
+    with (
+        internet.create_socket(kind=socket.SOCK_STREAM) as listener,
+        home.create_socket(kind=socket.SOCK_STREAM) as sender,
+    ):
+        listener.bind((SERVER_IPV4, 0))
+        listener.listen()
+        sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        sender.connect(listener.getsockname())
+        sender.setblocking(False)
+        receiver, _ = listener.accept()
+
+        def upload_data(duration_s):
+            end_time = time.monotonic() + duration_s
+            while time.monotonic() < end_time:
+                with contextlib.suppress(BlockingIOError):
+                    sender.send(bytes(1 << 16))
+                with contextlib.suppress(BlockingIOError):
+                    receiver.recv(1 << 20, socket.MSG_DONTWAIT)
+                time.sleep(0.005)
+            return node.get_metric("fog_sent_bytes_total")
+
+        with receiver:
+            start_byte_count = upload_data(3)
+            rate_mbps = 8e-6 * (upload_data(5) - start_byte_count) / 5
+    print(f"TCP upload: after 3 s the fog node sends {rate_mbps:.2f} Mbps")
+    assert rate_mbps < 0.1 * LINK_MBPS
