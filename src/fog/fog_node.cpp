@@ -15,6 +15,8 @@ namespace {
 constexpr Duration maintenance_interval = 333ms;
 // Above the pacer's own 8 ms bursts plus ordinary jitter, and below what a household notices.
 constexpr Duration uplink_delay_threshold = 20ms;
+constexpr Duration burst_probe_interval = 1s;
+constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
 constexpr Duration pause_threshold = 3 * maintenance_interval;
 constexpr Duration stale_input_duration = 30ms;
 constexpr Duration punch_interval = 100ms;
@@ -81,7 +83,12 @@ class FogNodeImpl final : public FogNode {
     feed_.handle_timeout(now);
     if (now >= registration_.get_next_timeout()) send_heartbeats();
     if (now >= punch_time_) send_punches();
-    if (now >= forwarder_.get_next_timeout()) forwarder_.send_stripes(now);
+    if (now >= forwarder_.get_next_timeout()) {
+      forwarder_.send_stripes(now);
+      if (now >= burst_probe_time_ && forwarder_.get_next_timeout() == infinite_future) {
+        probe_after_burst();
+      }
+    }
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
@@ -151,7 +158,10 @@ class FogNodeImpl final : public FogNode {
   // Only a queue on the node's own uplink delays the paths to both servers.
   void handle_edge_delay(Duration edge_delay) {
     const bool has_scheduler = registration_.is_assignable(now_);
-    if (edge_delay > uplink_delay_threshold) {
+    has_edge_delay_ = edge_delay > uplink_delay_threshold;
+    if (has_edge_delay_ && sends_bursts()) {
+      burst_probe_time_ = std::min(burst_probe_time_, now_ + min_burst_probe_interval);
+    } else if (has_edge_delay_) {
       feed_.request_probe(now_);
       registration_.request_heartbeat(now_);
     }
@@ -159,6 +169,20 @@ class FogNodeImpl final : public FogNode {
                                has_scheduler ? std::min(edge_delay, scheduler_delay_) : edge_delay,
                                network_.get_sent_byte_count());
     update_capacity();
+  }
+
+  // A node far below its limit sends each chunk as one burst. On a slower link the burst queues,
+  // and the queue is gone before most periodic updates would see it.
+  [[nodiscard]] bool sends_bursts() const {
+    const std::uint32_t active_count = table_.get_active_count();
+    return active_count > 1 && 3 * active_count < 2 * table_.get_slot_count();
+  }
+
+  void probe_after_burst() {
+    burst_probe_time_ = now_ + burst_probe_interval;
+    if (!sends_bursts()) return;
+    feed_.request_probe(now_);
+    if (has_edge_delay_) registration_.request_heartbeat(now_);
   }
 
   void update_capacity() {
@@ -194,9 +218,12 @@ class FogNodeImpl final : public FogNode {
     const ChannelClient& channel = registration_.get_channel();
     heartbeat_.site_id = config_.location.site_id;
     heartbeat_.domain_id = config_.location.domain_id;
-    heartbeat_.nat_type = channel.get_observed_address() == config_.local_address
-                              ? NatType::open
-                              : classify_nat(feed_.get_channel(), channel);
+    heartbeat_.nat_type = classify_nat(feed_.get_channel(), channel);
+    // An untranslated address is not enough: an IPv6 home has a stateful firewall.
+    if (heartbeat_.nat_type == NatType::cone &&
+        channel.get_observed_address() == config_.local_address) {
+      heartbeat_.nat_type = NatType::open;
+    }
     heartbeat_.stripe_indices = registration_.get_stripe_indices();
     heartbeat_.has_feed = feed_.has_feed(now_);
     heartbeat_.slot_count = table_.get_slot_count();
@@ -238,10 +265,12 @@ class FogNodeImpl final : public FogNode {
   Bytes held_indices_;
   std::vector<PunchTarget> punch_targets_;
   bool is_paused_ = false;
+  bool has_edge_delay_ = false;
   Duration scheduler_delay_{};
   TimePoint now_;
   TimePoint fresh_input_time_;
   TimePoint maintenance_time_;
+  TimePoint burst_probe_time_;
   TimePoint punch_time_ = infinite_future;
 };
 

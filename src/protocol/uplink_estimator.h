@@ -41,6 +41,7 @@ class UplinkEstimator {
   double limit_;
   Duration delay_threshold_;
   double send_rate_ = 0;
+  bool was_decrease_binding_ = true;
   std::uint64_t sent_byte_count_ = 0;
   Duration previous_delay_{};
   Duration decrease_delay_{};

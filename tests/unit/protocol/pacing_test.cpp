@@ -56,5 +56,16 @@ TEST(UplinkEstimatorTest, FindsTheTrueUploadBehindAQueueAndRecoversAfterwards) {
   EXPECT_DOUBLE_EQ(run_link(36, 600), 36);
 }
 
+TEST(UplinkEstimatorTest, ReachesTheSendRateWithoutWaitingBetweenIneffectiveDecreases) {
+  TimePoint now{1s};
+  UplinkEstimator estimator{Bitrate::from_mbps(36), 20ms, now};
+  std::uint64_t sent_byte_count = 0;  // 5 Mbps.
+  for (int step = 0; step < 44; ++step) {
+    estimator.add_measurement(now += 80ms, step < 40 ? 0ms : 50ms, sent_byte_count += 50'000);
+  }
+  EXPECT_LT(estimator.get_limit(), Bitrate::from_mbps(5));
+  EXPECT_GT(estimator.get_limit(), Bitrate::from_mbps(4));
+}
+
 }  // namespace
 }  // namespace fogrelay
