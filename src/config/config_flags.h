@@ -48,7 +48,7 @@ class ConfigFlags {
 
  private:
   template <typename Value, typename Override>
-  CLI::Option* add_flag(std::string key, const std::string& help, Override apply_override) {
+  CLI::Option* add_flag(std::string key, const std::string& help, const Override& apply_override) {
     std::ranges::replace(key, '_', '-');
     const auto store_value = [this, apply_override](const Value& value) {
       overrides_.emplace_back([=](ConfigTable& table) { apply_override(table, value); });

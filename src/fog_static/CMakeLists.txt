@@ -8,8 +8,6 @@ if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
   project(fogrelay_fog VERSION ${version} LANGUAGES CXX)
   set(CMAKE_CXX_STANDARD 20)
   set(CMAKE_CXX_EXTENSIONS OFF)
-elseif(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
-  return()  # The sanitizer runtimes cannot be linked statically.
 endif()
 
 file(GLOB forwarding_sources CONFIGURE_DEPENDS ../core/*.cpp ../fog/*.cpp ../protocol/*.cpp
@@ -27,3 +25,6 @@ target_compile_options(fogrelay-fog PRIVATE -O2 -g0 -fPIE -ffunction-sections -f
                        -fstack-protector-strong -Wno-psabi)
 target_link_options(fogrelay-fog PRIVATE -static-pie -s -Wl,--gc-sections)
 target_link_libraries(fogrelay-fog PRIVATE sodium miniupnpc natpmp)
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")  # The sanitizer runtimes cannot be linked statically.
+  set_target_properties(fogrelay-fog PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
