@@ -163,6 +163,16 @@ def test_records_of_two_hosts_merge_into_one_report(tmp_path):
     assert run_bench(tmp_path, scenario, *options, "--merge", "--lost-host", 1)[1]["valid"]
 
 
+def test_payloads_off_measures_joins_without_a_stream(tmp_path):
+    options = ["--mode", "sim", "--payloads-off"]
+    exit_code, report = run_bench(tmp_path, write_scenario(tmp_path), *options)
+    assert exit_code == 0 and report["payloads"] == "off"
+    figures = report["control_plane"]
+    assert figures["joins"] == figures["assignment_ms"]["count"] == 20
+    assert 10 < figures["answer_ms"]["p50"] < 200
+    assert report["harness"]["probe_fog_grants"] >= 20 * 20
+
+
 def test_random_fault_scenarios_break_no_promise():
     tool = REPOSITORY / "tools" / "random_scenarios.py"
     options = ["--binary", FOGRELAY, "--count", 30, "--jobs", 2]
