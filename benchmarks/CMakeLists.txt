@@ -1,6 +1,3 @@
-add_executable(origin_benchmark origin_benchmark.cpp ${PROJECT_SOURCE_DIR}/src/edge/origin_follower.cpp)
-target_link_libraries(origin_benchmark PRIVATE fogrelay_origin fogrelay_runtime)
-
 add_executable(packing_benchmark packing_benchmark.cpp)
 target_link_libraries(packing_benchmark PRIVATE fogrelay_media fogrelay_origin)
 

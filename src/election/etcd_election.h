@@ -12,9 +12,9 @@
 namespace fogrelay {
 
 struct EtcdOptions {
-  std::vector<Address> endpoints;  // The client addresses of the etcd members. Not empty.
-  std::string key = "/fogrelay/origin/epoch";
-  Duration request_timeout = 3s;  // For a whole campaign; covers an election within etcd.
+  std::vector<Address> endpoints;       // The client addresses of the etcd members. Not empty.
+  std::string key = "/fogrelay/epoch";  // Must differ between streams that share an etcd.
+  Duration request_timeout = 3s;        // For a whole campaign; covers an election within etcd.
 };
 
 // The worker thread calls `notify_completion` after each campaign. It must make the origin's thread

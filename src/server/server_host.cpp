@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "admin/admin_server.h"
+#include "config/cluster_config.h"
 #include "election/etcd_election.h"
 #include "runtime/service.h"
 #include "storage/file_storage.h"
@@ -87,7 +88,11 @@ void run_origin(OriginFile file) {
   const std::unique_ptr<Election> election =
       file.etcd_endpoints.empty()
           ? nullptr
-          : create_etcd_election({.endpoints = file.etcd_endpoints}, notify_completion);
+          : create_etcd_election(
+                {.endpoints = file.etcd_endpoints,
+                 .key = fmt::format("/fogrelay/{}/epoch",
+                                    format_key(file.config.cluster->origin_public_key))},
+                notify_completion);
   file.config.write_log = write_origin_log;
   const std::unique_ptr<Origin> origin = create_origin(
       file.config, {.network = loop.get_network(), .storage = *storage, .election = election.get()},

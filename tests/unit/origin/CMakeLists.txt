@@ -1,1 +1,1 @@
-target_sources(origin_tests PRIVATE ${PROJECT_SOURCE_DIR}/src/edge/origin_follower.cpp)
+target_link_libraries(origin_tests PRIVATE fogrelay_edge)

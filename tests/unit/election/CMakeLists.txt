@@ -1,0 +1,1 @@
+target_link_libraries(election_tests PRIVATE fogrelay_runtime)
