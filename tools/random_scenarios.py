@@ -80,7 +80,7 @@ def generate_player_group(generator: random.Random) -> Table:
 
 
 def generate_outage(generator: random.Random, kind: str, severe: bool) -> Table:
-    """A frozen or isolated player misses chunks whatever the system does, so it counts as severe."""
+    """A frozen or isolated player cannot avoid skips, so that fault is severe."""
     role = generator.choice(ROLES if severe or kind == "kill" else ROLES[:4] + ROLES[5:])
     event: Table = {"role": role}
     if role == "origin":
