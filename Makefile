@@ -7,6 +7,9 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 4 )))
 FUZZ_RUNS ?= 20000
 export JOBS
+# Lets another checkout, such as the clone in tests/e2e/test_installation.py, share the cache.
+export CCACHE_BASEDIR = $(CURDIR)
+export CCACHE_NOHASHDIR = true
 
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir

@@ -105,13 +105,13 @@ class FogNode:
 class Cluster:
     """`prefix` is a command that runs its arguments, such as one that enters a namespace."""
 
-    def __init__(self, pool, directory, arguments=(), prefix=()):
+    def __init__(self, pool, directory, arguments=(), prefix=(), program=FOGRELAY):
         self.pool = pool
         self.directory = directory
         self.prefix = list(prefix)
         self.node_ids = itertools.count(10_000)
         self.process = pool.start_process(
-            f"{directory.name}-up", [*prefix, FOGRELAY, "up", "--state-dir", directory, *arguments]
+            f"{directory.name}-up", [*prefix, program, "up", "--state-dir", directory, *arguments]
         )
         json_path = directory / "cluster.json"
         wait_until(lambda: json_path.exists() or self.process.poll() is not None, "up", 100)

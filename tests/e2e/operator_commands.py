@@ -3,11 +3,18 @@
 import json
 import os
 import signal
+import socket
 
 from processes import is_running, run_fogrelay, wait_until
 
 # "Within seconds", from the end of a command to its effect on a player.
 CONTROL_TIMEOUT_S = 8
+
+
+def find_free_address():
+    with socket.socket() as listener:
+        listener.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 class Operator:

@@ -1,17 +1,9 @@
 """Adding and removing a site while viewers play."""
 
-import socket
-
 from cluster import Member, wait_for_log, wait_for_playback
-from operator_commands import CONTROL_TIMEOUT_S, Operator
+from operator_commands import CONTROL_TIMEOUT_S, Operator, find_free_address
 from processes import FOGRELAY, wait_until
 from stream_checks import assert_flawless_playback
-
-
-def find_free_address():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
 def start_server(cluster, role, site_id, cluster_path):

@@ -1,0 +1,37 @@
+"""The operations page in headless Chromium."""
+
+from processes import wait_until
+from selenium.webdriver.common.by import By
+
+
+class OperationsPage:
+    def __init__(self, browser, url):
+        self.browser = browser
+        browser.set_window_size(1440, 1052)
+        browser.get(url)
+
+    def get_text(self, element_id):
+        return self.browser.find_element(By.ID, element_id).text
+
+    def get_count(self, name):
+        text = self.get_text(f"{name}-value").rstrip("% ms")
+        return int(text.replace(",", "")) if text != "–" else -1
+
+    def wait_for_text(self, element_id, text):
+        wait_until(lambda: text in self.get_text(element_id), f"{text!r} in #{element_id}", 20, 0.3)
+
+    def start_event(self, name):
+        self.browser.find_element(By.ID, f"demo-{name}").click()
+        self.wait_for_text(f"demo-{name}", "s left")
+
+    def wait_for_video(self):
+        """Waits until the embedded player has shown a further second of video."""
+        frames = wait_until(lambda: self.browser.find_elements(By.TAG_NAME, "iframe"), "the frame")
+        self.browser.switch_to.frame(frames[0])
+        script = "return document.querySelector('video')?.getVideoPlaybackQuality().totalVideoFrames"
+        target_count = (self.browser.execute_script(script) or 0) + 25
+        wait_until(lambda: (self.browser.execute_script(script) or 0) > target_count, "video", 30, 0.3)
+        self.browser.switch_to.default_content()
+
+    def get_console_errors(self):
+        return [entry for entry in self.browser.get_log("browser") if entry["level"] == "SEVERE"]

@@ -1,0 +1,69 @@
+"""The operations page and the demo, in a real browser."""
+
+import http.client
+import time
+from urllib.parse import urlsplit
+
+from browser import Browser
+from operations_page import OperationsPage
+from operator_commands import Operator
+from processes import wait_until
+from selenium.webdriver.common.by import By
+
+
+def post_event(url, headers):
+    connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=5)
+    connection.request("POST", "/api/demo/surge", headers=headers)
+    return connection.getresponse().status
+
+
+def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
+    cluster = start_cluster("--demo")
+    operator = Operator(cluster)
+    url = cluster.description["operations_url"]
+    with Browser() as browser:
+        page = OperationsPage(browser, url)
+        wait_until(lambda: page.get_count("playing") == 9, "8 demo viewers and the page's own")
+        page.wait_for_video()
+        page.wait_for_text("headline", "All viewers on time")
+
+        other_host = f"site.example:{urlsplit(url).port}"
+        assert post_event(url, {}) == 403
+        assert post_event(url, {"Origin": "http://site.example"}) == 403
+        assert post_event(url, {"Origin": f"http://{other_host}", "Host": other_host}) == 403
+        page.wait_for_video()
+        assert page.get_count("playing") == 9 and "s left" not in page.get_text("demo-surge")
+
+        page.start_event("surge")
+        wait_until(
+            lambda: page.get_count("playing") + page.get_count("waiting") == 37, "28 more viewers"
+        )
+        playing_count = page.get_count("playing")
+        assert 20 <= playing_count < 37 and page.get_count("share") > 70
+        page.wait_for_text("headline", "New viewers wait")
+
+        page.start_event("power-cut")
+        operator.wait_for_summary(fog_nodes=57)
+        page.start_event("lossy-nodes")
+        time.sleep(6)  # The playout deadline, a player's report and the page's poll.
+        page.wait_for_video()
+        assert page.get_count("playing") >= playing_count and page.get_count("skips") == 0
+        assert 0 < page.get_count("delay") < 3000
+        assert page.get_console_errors() == []
+
+
+def test_page_shows_controls_and_failures_and_has_no_buttons(start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, "--fog-count", 2)
+    url = cluster.description["operations_url"]
+    assert post_event(url, {"Origin": url.rstrip("/")}) in (404, 405)
+    with Browser() as browser:
+        page = OperationsPage(browser, url)
+        page.wait_for_text("origins", "origin 0: active")
+        assert browser.find_elements(By.TAG_NAME, "button") == []
+        Operator(cluster).send_control("freeze-joins")
+        page.wait_for_text("controls", "joins frozen")
+        cluster.kill_member(cluster.get_members("edge")[1])
+        page.wait_for_text("sites", "unreachable")
+        page.wait_for_text("headline", "1 of 5 servers not ready")
+        cluster.kill_member(cluster.get_members("dashboard")[0])
+        page.wait_for_text("headline", "No contact with the dashboard")

@@ -1,0 +1,130 @@
+#include "protocol/site_list.h"
+
+#include <gmock/gmock.h>
+
+#include "coding/chunk.h"
+
+namespace fogrelay {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+ClusterInfo make_cluster(std::uint32_t site_count, std::uint32_t version) {
+  ClusterInfo cluster{.origin_public_key = derive_origin_public_key(expand_test_seed(1)),
+                      .site_list_version = version};
+  for (std::uint32_t id = 0; id < site_count; ++id) {
+    cluster.sites.push_back(
+        {id, Address::from_ipv4(0x0a000000 + id, 7001), Address::from_ipv4(0x0a000000 + id, 7002)});
+  }
+  return cluster;
+}
+
+Bytes make_signed_list(std::uint32_t site_count, std::uint32_t version, std::uint64_t seed = 1) {
+  return sign_site_list(make_cluster(site_count, version),
+                        derive_signing_key(expand_test_seed(seed)));
+}
+
+class SiteListTest : public ::testing::Test {
+ protected:
+  std::optional<SiteListPage> request_page(SiteListServer& source) {
+    now += 1s;
+    return source.make_page(now, client.get_progress().value_or(SiteListProgress{}));
+  }
+  // Returns the number of pages.
+  int transfer_list(SiteListServer& source) {
+    int page_count = 0;
+    while (const auto page = request_page(source)) {
+      EXPECT_LE(encode_control_message(*page).size(), max_message_size);
+      client.handle_page(now, *page);
+      if (++page_count == 100) break;
+    }
+    return page_count;
+  }
+
+  const ClusterInfo configured = make_cluster(2, 0);
+  SiteListServer server{configured, Bitrate::from_mbps(100)};
+  SiteListClient client{configured};
+  TimePoint now;
+};
+
+TEST_F(SiteListTest, SendsNothingUntilAListIsSet) {
+  EXPECT_FALSE(client.get_progress());
+  EXPECT_EQ(transfer_list(server), 0);
+}
+
+TEST_F(SiteListTest, TransfersThreeHundredSitesInSixPages) {
+  server.set_signed_list(make_signed_list(300, 1));
+  EXPECT_EQ(transfer_list(server), 6);
+  const auto update = client.take_update();
+  ASSERT_TRUE(update);
+  EXPECT_EQ(update->sites, make_cluster(300, 1).sites);
+  EXPECT_FALSE(client.take_update());
+}
+
+TEST_F(SiteListTest, ToleratesLostAndRepeatedPagesFromEdgesWithDifferentVersions) {
+  SiteListServer outdated_server{configured, Bitrate::from_mbps(100)};
+  outdated_server.set_signed_list(make_signed_list(200, 1));
+  server.set_signed_list(make_signed_list(300, 2));
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    Random random{expand_test_seed(seed)};
+    SiteListClient home{configured};
+    std::vector<SiteListPage> pages;
+    std::unique_ptr<ClusterInfo> latest;
+    for (int step = 0; step < 300; ++step) {
+      now += 300ms;
+      SiteListServer& source = random.generate_fraction() < 0.5 ? server : outdated_server;
+      if (auto page = source.make_page(now, home.get_progress().value_or(SiteListProgress{}))) {
+        pages.push_back(*page);
+      }
+      const bool is_repeated = random.generate_fraction() < 0.3;
+      home.handle_page(
+          now, is_repeated ? pages[random.generate_integer() % pages.size()] : pages.back());
+      if (auto update = home.take_update()) latest = std::move(update);
+    }
+    ASSERT_TRUE(latest) << "seed " << seed;
+    EXPECT_EQ(latest->sites.size(), 300) << "seed " << seed;
+  }
+}
+
+TEST_F(SiteListTest, ClientIgnoresAlteredAndOlderListsAndThenAcceptsAValidOne) {
+  Bytes altered = make_signed_list(3, 9);
+  altered.back() ^= 1;
+  client.handle_page(now, {.version = 9, .is_last = true, .bytes = altered});
+  client.handle_page(now, {.version = 99, .bytes = {1, 2, 3}});  // Never completed.
+  EXPECT_FALSE(client.take_update());
+
+  server.set_signed_list(make_signed_list(4, 2));
+  transfer_list(server);
+  EXPECT_TRUE(client.take_update());
+  client.handle_page(now, {.version = 3, .is_last = true, .bytes = make_signed_list(3, 1)});
+  EXPECT_FALSE(client.take_update());
+}
+
+TEST_F(SiteListTest, ServerRejectsForeignOlderAndConflictingLists) {
+  EXPECT_TRUE(server.set_signed_list(make_signed_list(3, 2)));
+  EXPECT_FALSE(server.set_signed_list(make_signed_list(3, 2)));
+  const auto expect_error = [&](const Bytes& list, const std::string& text) {
+    EXPECT_THAT([&] { server.set_signed_list(list); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(text)));
+  };
+  expect_error(make_signed_list(4, 3, 2), "not signed");
+  expect_error(make_signed_list(4, 1), "above 2");
+  expect_error(make_signed_list(4, 2), "above 2");
+  EXPECT_EQ(server.get_cluster().sites.size(), 3);
+  EXPECT_THROW(make_signed_list(4000, 3), std::invalid_argument);
+}
+
+TEST_F(SiteListTest, PagesTakeHalfAPercentOfTheEgressHoweverManyHomesAsk) {
+  server.set_signed_list(make_signed_list(300, 1));
+  double byte_count = 0;
+  for (; now < TimePoint{10s}; now += 100us) {
+    if (const auto page = server.make_page(now, {})) {
+      byte_count += static_cast<double>(page->bytes.size());
+    }
+  }
+  EXPECT_NEAR(byte_count / 10 / Bitrate::from_mbps(100).get_bytes_per_second(), 0.005, 0.0002);
+}
+
+}  // namespace
+}  // namespace fogrelay
