@@ -53,14 +53,8 @@ class HttpAdminServer final : public AdminServer {
   [[nodiscard]] Address get_local_address() const override { return server_.get_address(); }
 
  private:
-  [[nodiscard]] std::filesystem::path get_controls_path() const {
-    // Servers may share a state directory.
-    return config_.state_directory /
-           fmt::format("{}-{}-controls.json", get_role_name(name_.role), name_.id);
-  }
-
   void enable_controls() {
-    controls_ = read_controls(get_controls_path());
+    controls_ = read_controls(controls_path_);
     if (controls_ != Controls{}) restore_controls();
     server_.add_route("GET", "/challenge", [this](const HttpRequest&) {
       return HttpResponse{.body = authenticator_.get_challenge()};
@@ -70,7 +64,7 @@ class HttpAdminServer final : public AdminServer {
   }
 
   void restore_controls() {
-    spdlog::warn("operator controls from {} are in force", get_controls_path().string());
+    spdlog::warn("operator controls from {} are in force", controls_path_.string());
     try {
       apply_controls(target_, controls_, config_);
     } catch (const std::invalid_argument& error) {
@@ -140,7 +134,7 @@ class HttpAdminServer final : public AdminServer {
       return make_text_response(400, error.what());
     }
     try {
-      write_controls(get_controls_path(), controls_);
+      write_controls(controls_path_, controls_);
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());
       return make_text_response(
@@ -150,6 +144,7 @@ class HttpAdminServer final : public AdminServer {
   }
 
   AdminConfig config_;
+  std::filesystem::path controls_path_ = get_controls_path(config_.state_directory);
   AdminTarget target_;
   EventLoop& loop_;
   ServerName name_;

@@ -7,6 +7,10 @@
 
 namespace fogrelay {
 
+std::filesystem::path get_controls_path(const std::filesystem::path& state_directory) {
+  return state_directory / "controls.json";
+}
+
 Controls read_controls(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 1 << 20;
   if (!std::filesystem::exists(path)) return {};

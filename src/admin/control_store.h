@@ -7,6 +7,7 @@
 
 namespace fogrelay {
 
+[[nodiscard]] std::filesystem::path get_controls_path(const std::filesystem::path& state_directory);
 // Returns the defaults if `path` does not exist. Throws std::runtime_error, naming `path`, if it is
 // unreadable or damaged: starting without an operator's controls would silently undo them.
 [[nodiscard]] Controls read_controls(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 
 #include "access/key_directory.h"
 #include "admin/control_authentication.h"
+#include "admin/control_store.h"
 #include "admin/operator_config.h"
 #include "config/cluster_config.h"
 #include "config/text_file.h"
@@ -32,6 +33,16 @@ std::string format_address_list(const std::vector<Item>& items, Address Item::*m
   texts.reserve(items.size());
   for (const Item& item : items) texts.push_back(quote_string(format_address(item.*member)));
   return fmt::format("[{}]", fmt::join(texts, ", "));
+}
+
+// A drain and a site list concern the processes and ports of an earlier run. Other controls stay.
+void remove_obsolete_controls(const std::filesystem::path& state_directory) {
+  const std::filesystem::path path = get_controls_path(state_directory);
+  Controls controls = read_controls(path);
+  if (!controls.is_draining && controls.site_list.empty()) return;
+  controls.is_draining = false;
+  controls.site_list.clear();
+  write_controls(path, controls);
 }
 
 class ClusterWriter {
@@ -84,6 +95,7 @@ class ClusterWriter {
   ProcessSpecification& add_node(const std::string& role, std::size_t index,
                                  const std::string& role_text) {
     const std::string name = fmt::format("{}-{}", role, index);
+    remove_obsolete_controls(options_.state_directory / "data" / name);
     return add_process(
         role, name, role,
         fmt::format("cluster_file = \"cluster.toml\"\nstate_directory = \"data/{}\"\n{}", name,

@@ -8,6 +8,7 @@ import pytest
 from cluster import wait_for_playback
 from operator_commands import Operator
 from processes import wait_until
+from test_controls import create_1_mbps_stream
 
 pytestmark = pytest.mark.parametrize("repetition", range(3))
 
@@ -58,3 +59,24 @@ def test_restart_of_one_site(start_cluster, stream_path, uses_drain, repetition)
     )
     skip_count = sum(len(player.read_events("skip")) for player in players)
     print(f"\n{uses_drain=}: ready after {duration}, {max_delay_ms=}, {skip_count=}")
+
+
+def test_encoder_falls_from_4_to_1_mbps(start_cluster, stream_path, tmp_path, repetition):
+    input_path = tmp_path / "falling-rate.ts"
+    first_bytes = stream_path.read_bytes()[: 188 * 60_000]  # About 22 s.
+    input_path.write_bytes(first_bytes + create_1_mbps_stream(tmp_path).read_bytes())
+    supply = ["--site-count", 1, "--edge-mbps", 13, "--fog-count", 0]
+    cluster = start_cluster("--input", input_path, *supply)
+    operator = Operator(cluster)
+    for _ in range(5):
+        cluster.start_player()
+    operator.wait_for_summary(playing=2, waiting=4)
+    origin = cluster.get_members("origin")[0]
+    wait_until(
+        lambda: origin.get_metrics()["origin_input_bytes_total"] > len(first_bytes), "change"
+    )
+    operator.send_control("set-rate", "--mean-kbps", 1100)
+    duration = measure_seconds(
+        lambda: wait_until(lambda: operator.get_summary()["playing"] == 6, "6 viewers", 40, 0.2)
+    )
+    print("\nall admitted after", duration, "skips", operator.get_summary()["skipped_chunks"])

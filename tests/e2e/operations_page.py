@@ -7,7 +7,7 @@ from selenium.webdriver.common.by import By
 class OperationsPage:
     def __init__(self, browser, url):
         self.browser = browser
-        browser.set_window_size(1440, 1052)
+        browser.set_window_size(1440, 1058)
         browser.get(url)
 
     def get_text(self, element_id):
@@ -28,9 +28,12 @@ class OperationsPage:
         """Waits until the embedded player has shown a further second of video."""
         frames = wait_until(lambda: self.browser.find_elements(By.TAG_NAME, "iframe"), "the frame")
         self.browser.switch_to.frame(frames[0])
-        script = "return document.querySelector('video')?.getVideoPlaybackQuality().totalVideoFrames"
+        script = """const video = document.querySelector("video");
+            return video?.getVideoPlaybackQuality().totalVideoFrames"""
         target_count = (self.browser.execute_script(script) or 0) + 25
-        wait_until(lambda: (self.browser.execute_script(script) or 0) > target_count, "video", 30, 0.3)
+        wait_until(
+            lambda: (self.browser.execute_script(script) or 0) > target_count, "video", 30, 0.3
+        )
         self.browser.switch_to.default_content()
 
     def get_console_errors(self):

@@ -6,8 +6,15 @@ import time
 
 from cluster import wait_for_playback
 from operator_commands import CONTROL_TIMEOUT_S, Operator
-from processes import run_command, run_fogrelay, wait_until
+from processes import run_command, run_fogrelay, stop_process, wait_until
 from stream_checks import assert_flawless_playback
+
+
+def create_1_mbps_stream(directory):
+    options = """-v error -f lavfi -i testsrc2=s=160x90:r=25 -t 90 -c:v libx264 -preset ultrafast
+        -g 25 -b:v 500k -pix_fmt yuv420p -muxrate 1000k"""
+    run_command("ffmpeg", *options.split(), directory / "1-mbps.ts")
+    return directory / "1-mbps.ts"
 
 
 def wait_for_admission(player):
@@ -58,10 +65,7 @@ def test_reserve_decides_whether_a_viewer_is_admitted(start_cluster, stream_path
 
 def test_lower_declared_rate_admits_the_waiting_viewers(start_cluster, tmp_path):
     # The encoder already sends 1 Mbps, but the origin declares 4 Mbps.
-    input_path = tmp_path / "1-mbps.ts"
-    options = """-v error -f lavfi -i testsrc2=s=160x90:r=25 -t 90 -c:v libx264 -preset ultrafast
-        -g 25 -b:v 500k -pix_fmt yuv420p -muxrate 1000k"""
-    run_command("ffmpeg", *options.split(), input_path)
+    input_path = create_1_mbps_stream(tmp_path)
     supply = ["--site-count", 1, "--edge-mbps", 13, "--fog-count", 0]
     cluster = start_cluster("--input", input_path, *supply)
     operator = Operator(cluster)
@@ -76,9 +80,9 @@ def test_lower_declared_rate_admits_the_waiting_viewers(start_cluster, tmp_path)
     origin = cluster.get_members("origin")[0]
     operator.restart_server(origin)
     operator.wait_until_ready(origin)
-    assert origin.get_metrics()["origin_declared_mean_bits_per_second"] == 1_100_000
+    assert origin.get_metrics()["origin_declared_mean_bytes_per_second"] == 1_100_000 / 8
     operator.send_control("reset-rate")
-    assert origin.get_metrics()["origin_declared_mean_bits_per_second"] == 4_000_000
+    assert origin.get_metrics()["origin_declared_mean_bytes_per_second"] == 4_000_000 / 8
 
 
 def test_excluded_and_revoked_fog_nodes_hand_over_without_a_skip(start_cluster, stream_path):
@@ -136,6 +140,19 @@ def test_rolling_restart_with_drain_causes_no_skip(start_cluster, stream_path):
     assert 0.2 < operator.get_summary()["fog_share"] < 0.8  # Both kinds of source were in use.
     for player in players:
         assert_flawless_playback(player, stream_path)
+
+
+def test_next_run_of_up_keeps_a_control_but_not_a_drain(start_cluster, stream_path):
+    arguments = ["--input", stream_path, "--fog-count", 0]
+    cluster = start_cluster(*arguments)
+    operator = Operator(cluster)
+    operator.send_control("set-reserve", 0.07)
+    operator.run_command("drain", "--site", 0, "--role", "edge")
+    stop_process(cluster.process)
+    start_cluster(*arguments, directory=cluster.directory)
+    status = operator.get_status()
+    assert status["summary"]["controls"] == ["fog loss reserve 7%"]
+    assert {server["health"] for server in status["servers"]} == {"ready"}
 
 
 def test_skips_and_failed_servers_reach_the_operator(start_cluster, stream_path):

@@ -24,7 +24,11 @@ def package_root(tmp_path_factory):
     directory = tmp_path_factory.mktemp("packages")
     run_command("cpack", "-B", directory, cwd=BUILD_DIRECTORY, timeout_s=300)
     paths = sorted(directory.glob("*.deb"))
-    assert {path.name.split("_")[0] for path in paths} == {"fogrelay", "fogrelay-fog", "libfogrelay"}
+    assert {path.name.split("_")[0] for path in paths} == {
+        "fogrelay",
+        "fogrelay-fog",
+        "libfogrelay",
+    }
     for path in paths:
         run_command("dpkg-deb", "--extract", path, directory / "root")
     return directory / "root"
@@ -34,7 +38,9 @@ def assert_plays_offline(pool, program, state_directory):
     namespace = Namespace(pool)
     assert namespace.run_script("ip -brief link show up").split()[::4] == ["lo"]
     arguments = ["--fog-count", 4]
-    cluster = Cluster(pool, state_directory, arguments, [*namespace.prefix, "env", "-C", "/"], program)
+    cluster = Cluster(
+        pool, state_directory, arguments, [*namespace.prefix, "env", "-C", "/"], program
+    )
     with namespace.enter(), Browser() as browser:
         page = OperationsPage(browser, cluster.description["operations_url"])
         page.wait_for_video()
@@ -50,7 +56,9 @@ def test_clone_builds_and_plays_video_offline(pool, tmp_path):
     clone = tmp_path / "clone"
     run_command("git", "clone", "--depth", 1, REPOSITORY.as_uri(), clone)
     run_command("make", "build", cwd=clone, timeout_s=1800)
-    run_command("cmake", "--install", clone / "build", "--prefix", tmp_path, "--component", "server")
+    run_command(
+        "cmake", "--install", clone / "build", "--prefix", tmp_path, "--component", "server"
+    )
     shutil.rmtree(clone)
     assert_plays_offline(pool, tmp_path / "bin/fogrelay", tmp_path / "state")
 
@@ -92,7 +100,14 @@ def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp
     wait_for_log(processes["fogrelay-fog"], "] ready")
 
     events_path = tmp_path / "events.jsonl"
-    command = [program, "play", "--config", config_directory / "player.toml", "--events", events_path]
+    command = [
+        program,
+        "play",
+        "--config",
+        config_directory / "player.toml",
+        "--events",
+        events_path,
+    ]
     player = Player(pool.start_process("player", namespace.prefix + command), None, events_path)
     wait_until(lambda: any(event["fog_bytes"] for event in player.read_events("play")), "fog bytes")
     control = [program, "control", "--config", config_directory / "operator.toml", "freeze-joins"]

@@ -132,14 +132,14 @@ TEST_F(AdminServerTest, ControlsOutlastARestartUntilTheyAreReset) {
 
 TEST_F(AdminServerTest, RefusesToStartWithDamagedControls) {
   fs::create_directories(directory);
-  std::ofstream{directory / "edge-3-controls.json"} << "{\"joins_fro";
+  std::ofstream{directory / "controls.json"} << "{\"joins_fro";
   EXPECT_THAT([&] { RunningEdge{directory}; },
-              ThrowsMessage<std::runtime_error>(HasSubstr("edge-3-controls.json")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("controls.json")));
 }
 
 TEST_F(AdminServerTest, AppliesAControlThatItCannotStoreAndSaysSo) {
   const RunningEdge running{directory};
-  fs::create_directories(directory / "edge-3-controls.json");
+  fs::create_directories(directory / "controls.json");
   EXPECT_THAT(running.send_request({ControlAction::freeze_joins}),
               HasSubstr("a restart would undo it"));
   EXPECT_TRUE(running.edge.is_frozen);
@@ -185,8 +185,8 @@ TEST_F(AdminServerTest, ConcurrentOperatorsAllSucceed) {
 }
 
 TEST_F(AdminServerTest, SummaryNamesPartialControlsAndOmitsWrongServers) {
-  const RunningEdge first{directory, 1};
-  const RunningEdge second{directory, 2};
+  const RunningEdge first{directory / "1", 1};
+  const RunningEdge second{directory / "2", 2};
   EXPECT_EQ(first.send_request({ControlAction::freeze_joins}), "");
   const AdminEndpoint wrong_endpoint{{Role::edge, 5}, second.endpoint.address};
   const auto replies = fetch_statuses({first.endpoint, second.endpoint, wrong_endpoint}, 9s);
