@@ -98,7 +98,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
       : socket_(std::move(socket)), timer_(socket_.get_executor()), context_(context) {
     ++context_.connection_count;
     ErrorCode ignored_error;
-    socket_.set_option(tcp::no_delay(true), ignored_error);
+    std::ignore = socket_.set_option(tcp::no_delay(true), ignored_error);
     setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_socket_bytes,
                sizeof(max_unsent_socket_bytes));
   }
@@ -192,7 +192,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   // Closing with unread input would reset the connection and could discard the response.
   void shut_down() {
     ErrorCode ignored_error;
-    socket_.shutdown(tcp::socket::shutdown_send, ignored_error);
+    std::ignore = socket_.shutdown(tcp::socket::shutdown_send, ignored_error);
     close_after(linger_timeout);
     if (!is_discarding_input_) {
       discard_input();
@@ -214,7 +214,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   void close() {
     if (socket_.is_open()) {
       ErrorCode ignored_error;
-      socket_.close(ignored_error);
+      std::ignore = socket_.close(ignored_error);
       timer_.cancel();
       --context_.connection_count;
     }

@@ -2,8 +2,13 @@
 /* global Hls, mpegts */
 
 /**
+ * Called when the engine must be restarted.
+ * @typedef {(error?: string, isMediaError?: boolean) => void} EndHandler
+ */
+
+/**
  * @param {HTMLVideoElement} video
- * @param {(error?: string) => void} handleEnd Called when the engine must be restarted.
+ * @param {EndHandler} handleEnd
  * @returns {() => void}
  */
 export function startMpegTs(video, handleEnd) {
@@ -17,8 +22,8 @@ export function startMpegTs(video, handleEnd) {
       enableStashBuffer: false,
       lazyLoad: false,
       autoCleanupSourceBuffer: true,
-      autoCleanupMaxBackwardDuration: 20,
-      autoCleanupMinBackwardDuration: 10,
+      autoCleanupMaxBackwardDuration: 40,
+      autoCleanupMinBackwardDuration: 30,
       // A small excess of buffered video is played faster, and a large one is skipped.
       liveSync: true,
       liveSyncMaxLatency: 0.65,
@@ -29,7 +34,9 @@ export function startMpegTs(video, handleEnd) {
       liveBufferLatencyMinRemain: 0.45,
     },
   );
-  player.on(mpegts.Events.ERROR, (_type, detail) => handleEnd(String(detail)));
+  player.on(mpegts.Events.ERROR, (type, detail) =>
+    handleEnd(String(detail), type === mpegts.ErrorTypes.MEDIA_ERROR),
+  );
   player.on(mpegts.Events.LOADING_COMPLETE, () => handleEnd());
   player.attachMediaElement(video);
   player.load();
@@ -38,7 +45,7 @@ export function startMpegTs(video, handleEnd) {
 
 /**
  * @param {HTMLVideoElement} video
- * @param {(error?: string) => void} handleEnd Called when the engine must be restarted.
+ * @param {EndHandler} handleEnd
  * @returns {() => void}
  */
 export function startHls(video, handleEnd) {
@@ -50,11 +57,11 @@ export function startHls(video, handleEnd) {
     lowLatencyMode: true,
     maxLiveSyncPlaybackRate: 1.2,
     liveSyncOnStallIncrease: 0,
-    backBufferLength: 10,
+    backBufferLength: 30,
   });
   player.on(Hls.Events.ERROR, (_event, data) => {
     if (data.fatal) {
-      handleEnd(data.details);
+      handleEnd(data.details, data.type === Hls.ErrorTypes.MEDIA_ERROR);
     }
   });
   player.loadSource("stream.m3u8");

@@ -5,7 +5,7 @@ const CHECK_INTERVAL_MS = 250;
 const STATUS_INTERVAL_MS = 1000;
 const ERROR_RETRY_MS = 500;
 const STALL_TIMEOUT_MS = 2000;
-const START_TIMEOUT_MS = 12000; // Longer than a keyframe interval.
+const START_TIMEOUT_MS = 15000; // Longer than a keyframe interval.
 const MAX_BUFFERED_SECONDS = 2.2;
 const BUFFERED_SECONDS_AFTER_SEEK = 1;
 
@@ -19,6 +19,7 @@ let progressDeadline = 0;
 let lastMediaTime = 0;
 let isPlaying = false;
 let lastError = "";
+let startEngine = format === "hls" ? startHls : startMpegTs;
 
 /** @param {string} id */
 function getElement(id) {
@@ -31,12 +32,19 @@ function restartEngine() {
   isPlaying = false;
   lastMediaTime = 0;
   progressDeadline = performance.now() + START_TIMEOUT_MS;
-  stopEngine = (format === "hls" ? startHls : startMpegTs)(video, scheduleRestart);
+  stopEngine = startEngine(video, scheduleRestart);
 }
 
-/** @param {string} [error] */
-function scheduleRestart(error) {
-  lastError = error ?? "";
+/**
+ * @param {string} [error]
+ * @param {boolean} [isMediaError]
+ */
+function scheduleRestart(error, isMediaError) {
+  // HLS omits audio other than AAC, so it plays streams that the browser refuses as MPEG-TS.
+  if (isMediaError) {
+    startEngine = startHls;
+    lastError = error ?? "";
+  }
   clearTimeout(restartTimer);
   restartTimer = setTimeout(restartEngine, error ? ERROR_RETRY_MS : 0);
 }
@@ -51,7 +59,9 @@ function checkProgress() {
     getElement("message").textContent = "";
     progressDeadline = performance.now() + STALL_TIMEOUT_MS;
   } else if (performance.now() > progressDeadline) {
-    restartEngine();
+    progressDeadline = Infinity;
+    const isUndecodable = !isPlaying && video.buffered.length > 0;
+    scheduleRestart(isUndecodable ? "playback did not start" : undefined, isUndecodable);
   }
   const bufferedEnd = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
   if (isPlaying && !video.paused && bufferedEnd - video.currentTime > MAX_BUFFERED_SECONDS) {
@@ -83,7 +93,10 @@ async function updateStatus() {
 
 document.body.classList.toggle("embedded", parameters.has("embed"));
 getElement(`format-${format}`).setAttribute("aria-current", "page");
-video.addEventListener("error", () => scheduleRestart(video.error?.message || "decoding error"));
+video.addEventListener("error", () => scheduleRestart("decoding error", true));
+video.addEventListener("loadeddata", () => {
+  progressDeadline = performance.now() + 2 * STALL_TIMEOUT_MS;
+});
 restartEngine();
 setInterval(checkProgress, CHECK_INTERVAL_MS);
 updateStatus();

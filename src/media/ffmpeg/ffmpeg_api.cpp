@@ -52,7 +52,7 @@ FfmpegOptions::FfmpegOptions(List options) {
 FfmpegOptions::~FfmpegOptions() { get_ffmpeg().av_dict_free(&dictionary_); }
 
 void set_extradata(AVCodecParameters& parameters, ByteView extradata) {
-  get_ffmpeg().av_freep(&parameters.extradata);
+  get_ffmpeg().av_free(parameters.extradata);
   parameters.extradata = static_cast<std::uint8_t*>(
       get_ffmpeg().av_mallocz(extradata.size() + AV_INPUT_BUFFER_PADDING_SIZE));
   parameters.extradata_size = static_cast<int>(extradata.size());

@@ -26,7 +26,7 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_frame_free);
   FOGRELAY_IMPORT(av_frame_get_buffer);
   FOGRELAY_IMPORT(av_frame_make_writable);
-  FOGRELAY_IMPORT(av_freep);
+  FOGRELAY_IMPORT(av_free);
   FOGRELAY_IMPORT(av_log_set_callback);
   FOGRELAY_IMPORT(av_mallocz);
   FOGRELAY_IMPORT(av_new_packet);

@@ -19,7 +19,7 @@ int append_output(void* output, std::uint8_t* data, int size) {
 void Muxer::ContextDeleter::operator()(AVFormatContext* context) const {
   AVIOContext* io_context = context->pb;
   get_ffmpeg().avformat_free_context(context);
-  get_ffmpeg().av_freep(&io_context->buffer);
+  get_ffmpeg().av_free(io_context->buffer);
   get_ffmpeg().avio_context_free(&io_context);
 }
 

@@ -7,9 +7,9 @@ namespace {
 
 // A keyframe ends a segment of at least this length.
 constexpr std::int64_t min_segment_ticks = ticks_per_second * 45 / 100;
-// Without a keyframe, a segment ends before its rounded duration exceeds the target duration.
-constexpr std::int64_t max_segment_ticks =
-    hls_target_duration_seconds * ticks_per_second + ticks_per_second * 49 / 100;
+// A longer keyframe interval is split, to bound memory. Not earlier, because hls.js cannot start in
+// a segment without a keyframe: see journal/browser-playback.md.
+constexpr std::int64_t max_segment_ticks = ticks_per_second * 1049 / 100;
 // Audio is queued until a part covers it. Audio further ahead belongs to another timeline.
 constexpr std::int64_t max_audio_lead_ticks = 3 * ticks_per_second;
 constexpr std::size_t max_audio_frame_count = 512;

@@ -4,16 +4,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace fogrelay {
 namespace {
 
-constexpr std::int64_t target_ticks = hls_target_duration_seconds * ticks_per_second;
-// Each limit applies to the distance from a segment's end to the playlist's end.
-constexpr std::int64_t max_part_list_age = 3 * target_ticks;
-constexpr std::int64_t max_segment_list_age = 4 * target_ticks;
+// In target durations, from a segment's end to the playlist's end.
+constexpr std::int64_t max_part_list_age = 3;
+constexpr std::int64_t max_segment_list_age = 4;
 // A removed segment must stay available for its own duration plus that of the playlist.
-constexpr std::int64_t max_segment_age = 2 * max_segment_list_age + 3 * target_ticks;
+constexpr std::int64_t max_segment_age = 2 * max_segment_list_age + 3;
 
 double ticks_to_seconds(std::int64_t ticks) {
   return static_cast<double>(ticks) / ticks_per_second;
@@ -44,11 +44,12 @@ void HlsPlaylist::add_part(Bytes bytes, std::int64_t duration_ticks, bool is_ind
   }
   end_time_ += duration_ticks;
   segments_.back().end_time = end_time_;
+  target_duration_ = std::max<std::int64_t>(target_duration_, std::lround(ticks_to_seconds(end_time_ - segments_.back().start_time)));
   segments_.back().parts.push_back({.index = part_count_++,
                                     .bytes = std::make_shared<const Bytes>(std::move(bytes)),
                                     .duration = duration_ticks,
                                     .is_independent = is_independent});
-  while (end_time_ - segments_.front().end_time > max_segment_age) {
+  while (is_older_than(segments_.front(), max_segment_age)) {
     segments_.pop_front();
   }
 }
@@ -60,13 +61,13 @@ void HlsPlaylist::end_segment() {
 
 std::string HlsPlaylist::format_playlist() const {
   const auto first = std::ranges::find_if(segments_, [this](const Segment& segment) {
-    return end_time_ - segment.end_time <= max_segment_list_age;
+    return !is_older_than(segment, max_segment_list_age);
   });
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:{}\n"
       "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
       "#EXT-X-PART-INF:PART-TARGET={:.3f}\n",
-      hls_target_duration_seconds, ticks_to_seconds(3 * hls_part_target_ticks),
+      target_duration_, ticks_to_seconds(3 * hls_part_target_ticks),
       ticks_to_seconds(hls_part_target_ticks));
   for (auto segment = first; segment != segments_.end(); ++segment) {
     const bool starts_period =
@@ -85,11 +86,15 @@ std::string HlsPlaylist::format_playlist() const {
   return text + fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"hls/part/{}.m4s\"\n", part_count_);
 }
 
+bool HlsPlaylist::is_older_than(const Segment& segment, std::int64_t target_duration_count) const {
+  return end_time_ - segment.end_time > target_duration_count * target_duration_ * ticks_per_second;
+}
+
 void HlsPlaylist::format_segment(std::string& text, const Segment& segment) const {
   text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
                       fmt::gmtime(static_cast<std::time_t>(segment.wall_time / 1s)),
                       segment.wall_time / 1ms % 1000);
-  if (end_time_ - segment.end_time <= max_part_list_age) {
+  if (!is_older_than(segment, max_part_list_age)) {
     for (const Part& part : segment.parts) {
       text += fmt::format("#EXT-X-PART:DURATION={:.5f},URI=\"hls/part/{}.m4s\"{}\n",
                           ticks_to_seconds(part.duration), part.index,

@@ -10,7 +10,6 @@
 
 namespace fogrelay {
 
-inline constexpr std::int64_t hls_target_duration_seconds = 2;
 // 334 ms: whole frames at all common rates fill the required 85% of it.
 inline constexpr std::int64_t hls_part_target_ticks = ticks_per_second * 334 / 1000;
 
@@ -27,6 +26,9 @@ class HlsPlaylist {
   void end_segment();
 
   [[nodiscard]] std::string format_playlist() const;
+  // In seconds. It follows the longest segment. No playlist is served before the first segment is
+  // complete, so clients see it change only if the encoder lengthens its keyframe interval.
+  [[nodiscard]] std::int64_t get_target_duration() const { return target_duration_; }
   // The index of the incomplete segment, or of the next one.
   [[nodiscard]] std::uint64_t get_complete_segment_count() const { return complete_segment_count_; }
   [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }
@@ -56,6 +58,7 @@ class HlsPlaylist {
     std::vector<Part> parts;
   };
 
+  [[nodiscard]] bool is_older_than(const Segment& segment, std::int64_t target_duration_count) const;
   void format_segment(std::string& text, const Segment& segment) const;
 
   std::deque<Segment> segments_;
@@ -63,6 +66,7 @@ class HlsPlaylist {
   std::uint64_t complete_segment_count_ = 0;
   std::uint64_t part_count_ = 0;
   std::int64_t end_time_ = 0;
+  std::int64_t target_duration_ = 2;
   bool is_segment_open_ = false;
 };
 

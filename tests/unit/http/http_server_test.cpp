@@ -34,7 +34,7 @@ class HttpServerTest : public testing::Test {
     });
     server.start();
   }
-  ~HttpServerTest() override { server.stop(); }
+  void TearDown() override { server.stop(); }
 
   FileDescriptor send_request(const std::string& text) {
     FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));

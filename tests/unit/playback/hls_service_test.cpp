@@ -61,20 +61,23 @@ class HlsServiceTest : public testing::Test {
     std::istringstream playlist(get_playlist());
     bool must_end_segment = false;
     double listed_duration = 0;
+    int target_duration = 0;
     for (std::string line; std::getline(playlist, line);) {
       if (line.starts_with("#EXT-X-PART:DURATION=")) {
         const double duration = std::stod(line.substr(line.find('=') + 1));
         EXPECT_LE(duration, part_target);
         EXPECT_FALSE(must_end_segment) << "a short part precedes " << line;
         must_end_segment = duration < 0.85 * part_target && !line.ends_with("INDEPENDENT=YES");
+      } else if (line.starts_with("#EXT-X-TARGETDURATION:")) {
+        target_duration = std::stoi(line.substr(line.find(':') + 1));
       } else if (line.starts_with("#EXTINF:")) {
         const double duration = std::stod(line.substr(line.find(':') + 1));
-        EXPECT_LE(std::round(duration), hls_target_duration_seconds);
+        EXPECT_LE(std::round(duration), target_duration);
         listed_duration += duration;
         must_end_segment = false;
       }
     }
-    EXPECT_GE(listed_duration, 3 * hls_target_duration_seconds);
+    EXPECT_GE(listed_duration, 3 * target_duration);
   }
 
   HlsService service;
@@ -92,7 +95,10 @@ class HlsDurationTest : public HlsServiceTest,
 
 TEST_P(HlsDurationTest, PartsAndSegmentsRespectTheirTargets) {
   std::tie(frame_ticks, keyframe_interval) = GetParam();
-  add_frames(static_cast<int>(30 * ticks_per_second / frame_ticks));
+  const auto first_request = request_playlist();
+  add_frames(static_cast<int>(60 * ticks_per_second / frame_ticks));
+  const std::string& first_playlist = first_request->response.value().body;
+  EXPECT_THAT(get_playlist(), testing::StartsWith(first_playlist.substr(0, first_playlist.find("#EXT-X-MEDIA"))));
   check_durations();
   EXPECT_THAT(get_playlist(), Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
 }
@@ -177,7 +183,7 @@ TEST_F(HlsServiceTest, NamesAnUnsupportedCodec) {
   builder.video_stream_type = 0x02;
   add_frames(60);
   const auto responder = request_playlist();
-  service.answer_blocked_requests(TimePoint{6s});
+  service.answer_blocked_requests(TimePoint{25s});
   EXPECT_THAT(responder->response.value().body, HasSubstr("H.264 or HEVC"));
 }
 
