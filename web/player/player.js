@@ -14,7 +14,7 @@ const format = parameters.get("format") === "hls" ? "hls" : "ts";
 const video = /** @type {HTMLVideoElement} */ (getElement("video"));
 
 let stopEngine = () => {};
-let restartTimer = 0;
+let isRestartScheduled = false;
 let progressDeadline = 0;
 let lastMediaTime = 0;
 let isPlaying = false;
@@ -27,8 +27,8 @@ function getElement(id) {
 }
 
 function restartEngine() {
-  clearTimeout(restartTimer);
   stopEngine();
+  isRestartScheduled = false;
   isPlaying = false;
   lastMediaTime = 0;
   progressDeadline = performance.now() + START_TIMEOUT_MS;
@@ -45,8 +45,10 @@ function scheduleRestart(error, isMediaError) {
     startEngine = startHls;
     lastError = error ?? "";
   }
-  clearTimeout(restartTimer);
-  restartTimer = setTimeout(restartEngine, error ? ERROR_RETRY_MS : 0);
+  if (!isRestartScheduled) {
+    isRestartScheduled = true;
+    setTimeout(restartEngine, error ? ERROR_RETRY_MS : 0);
+  }
 }
 
 function checkProgress() {
@@ -59,7 +61,6 @@ function checkProgress() {
     getElement("message").textContent = "";
     progressDeadline = performance.now() + STALL_TIMEOUT_MS;
   } else if (performance.now() > progressDeadline) {
-    progressDeadline = Infinity;
     const isUndecodable = !isPlaying && video.buffered.length > 0;
     scheduleRestart(isUndecodable ? "playback did not start" : undefined, isUndecodable);
   }

@@ -44,7 +44,8 @@ void HlsPlaylist::add_part(Bytes bytes, std::int64_t duration_ticks, bool is_ind
   }
   end_time_ += duration_ticks;
   segments_.back().end_time = end_time_;
-  target_duration_ = std::max<std::int64_t>(target_duration_, std::lround(ticks_to_seconds(end_time_ - segments_.back().start_time)));
+  target_duration_ = std::max<std::int64_t>(
+      target_duration_, std::lround(ticks_to_seconds(end_time_ - segments_.back().start_time)));
   segments_.back().parts.push_back({.index = part_count_++,
                                     .bytes = std::make_shared<const Bytes>(std::move(bytes)),
                                     .duration = duration_ticks,

@@ -58,7 +58,8 @@ class HlsPlaylist {
     std::vector<Part> parts;
   };
 
-  [[nodiscard]] bool is_older_than(const Segment& segment, std::int64_t target_duration_count) const;
+  [[nodiscard]] bool is_older_than(const Segment& segment,
+                                   std::int64_t target_duration_count) const;
   void format_segment(std::string& text, const Segment& segment) const;
 
   std::deque<Segment> segments_;

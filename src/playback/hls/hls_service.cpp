@@ -59,7 +59,8 @@ void HlsService::handle_playlist_request(TimePoint now, const HttpRequest& reque
     return;
   }
   block_request(now, std::move(responder), [=, this]() -> std::optional<HttpResponse> {
-    if (playlist_.get_complete_segment_count() == 0 || !playlist_.has_reached(*segment_index, part_offset)) {
+    if (playlist_.get_complete_segment_count() == 0 ||
+        !playlist_.has_reached(*segment_index, part_offset)) {
       return std::nullopt;
     }
     return HttpResponse{.content_type = "application/vnd.apple.mpegurl",
@@ -100,7 +101,10 @@ void HlsService::answer_blocked_requests(TimePoint now) {
 
 void HlsService::block_request(TimePoint now, std::shared_ptr<HttpResponder> responder,
                                std::function<std::optional<HttpResponse>()> get_response) {
-  const Duration timeout = playlist_.get_complete_segment_count() == 0 ? max_blocking_timeout : std::min<Duration>(3s * playlist_.get_target_duration(), max_blocking_timeout);
+  const Duration timeout =
+      playlist_.get_complete_segment_count() == 0
+          ? max_blocking_timeout
+          : std::min<Duration>(3s * playlist_.get_target_duration(), max_blocking_timeout);
   blocked_requests_.push_back({.deadline = now + timeout,
                                .get_response = std::move(get_response),
                                .responder = std::move(responder)});

@@ -98,7 +98,8 @@ TEST_P(HlsDurationTest, PartsAndSegmentsRespectTheirTargets) {
   const auto first_request = request_playlist();
   add_frames(static_cast<int>(60 * ticks_per_second / frame_ticks));
   const std::string& first_playlist = first_request->response.value().body;
-  EXPECT_THAT(get_playlist(), testing::StartsWith(first_playlist.substr(0, first_playlist.find("#EXT-X-MEDIA"))));
+  EXPECT_THAT(get_playlist(),
+              testing::StartsWith(first_playlist.substr(0, first_playlist.find("#EXT-X-MEDIA"))));
   check_durations();
   EXPECT_THAT(get_playlist(), Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
 }
