@@ -1,5 +1,7 @@
 #include "edge/chunk_store.h"
 
+#include <utility>
+
 #include "coding/erasure_code.h"
 
 namespace fogrelay {
@@ -7,6 +9,7 @@ namespace {
 
 // With delivery after it, a wait this long still starts playback within a second.
 constexpr Duration max_start_wait = 450ms;
+constexpr std::size_t max_random_access_count = 256;
 
 }  // namespace
 
@@ -23,10 +26,20 @@ void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Byt
     latest_header_ = header;
     latest_origin_time_ = origin_time;
   }
-  if (header.random_access_offset && header.sequence > random_access_sequence_) {
-    random_access_interval_ = origin_time - random_access_time_;
-    random_access_sequence_ = header.sequence;
-    random_access_time_ = origin_time;
+  if (header.sequence.get_index() == 0 && header.sequence > epoch_header_.sequence)
+    epoch_header_ = header;
+  if (random_access_sequences_.size() < max_random_access_count) {
+    history_sequence_ = std::min(history_sequence_, header.sequence);
+  }
+  if (header.random_access_offset) {
+    random_access_sequences_.insert(header.sequence);
+    if (random_access_sequences_.size() > max_random_access_count) {
+      random_access_sequences_.erase(random_access_sequences_.begin());
+      history_sequence_ = *random_access_sequences_.begin();
+    }
+    if (header.sequence == *random_access_sequences_.rbegin()) {
+      random_access_interval_ = origin_time - std::exchange(random_access_time_, origin_time);
+    }
   }
   chunks_.try_emplace(header.sequence, header, origin_time, std::move(sealed_chunk));
 }
@@ -48,7 +61,13 @@ SequenceNumber ChunkStore::choose_start_sequence(TimePoint now) const {
   const Duration age = now - random_access_time_;
   const bool is_next_near = random_access_interval_ - max_start_wait <= age;
   return is_next_near || age > settings_.playout_deadline / 2 ? SequenceNumber{}
-                                                              : random_access_sequence_;
+                                                              : *random_access_sequences_.rbegin();
+}
+
+SequenceNumber ChunkStore::find_start_after(SequenceNumber sequence) const {
+  if (!chunks_.empty() && sequence.get_next() < history_sequence_) return sequence.get_next();
+  const auto start = random_access_sequences_.upper_bound(sequence);
+  return start == random_access_sequences_.end() ? SequenceNumber{} : *start;
 }
 
 }  // namespace fogrelay

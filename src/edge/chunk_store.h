@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "coding/chunk.h"
 #include "core/settings.h"
@@ -41,20 +42,31 @@ class ChunkStore {
   // The newest chunk so far, even if it has expired.
   [[nodiscard]] const ChunkHeader& get_latest_header() const { return latest_header_; }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
+  // The chunk before the first one of the latest epoch, if the edge has seen that first one.
+  [[nodiscard]] SequenceNumber get_epoch_predecessor() const {
+    return epoch_header_.sequence.get_epoch() == latest_header_.sequence.get_epoch()
+               ? epoch_header_.predecessor
+               : SequenceNumber{};
+  }
   [[nodiscard]] Duration get_stream_time(TimePoint now) const {
     return latest_header_.origin_time + (now - latest_origin_time_);
   }
   // The random access point at which a player that joins now starts. It is not set if the player
   // should wait for the next one, which costs the edge no catch-up traffic.
   [[nodiscard]] SequenceNumber choose_start_sequence(TimePoint now) const;
+  // The start for a player that has waited since the chunk `sequence`, even if it has expired:
+  // the player owes its viewer every chunk from there. It is not set if none has come yet.
+  [[nodiscard]] SequenceNumber find_start_after(SequenceNumber sequence) const;
 
  private:
   const Settings& settings_;
   ChunkMap chunks_;
   ChunkHeader latest_header_;
+  ChunkHeader epoch_header_;
   TimePoint latest_origin_time_;
   SequenceNumber expired_sequence_;
-  SequenceNumber random_access_sequence_;
+  std::set<SequenceNumber> random_access_sequences_;
+  SequenceNumber history_sequence_{UINT64_MAX};  // That set is complete from this chunk on.
   TimePoint random_access_time_ = infinite_past;
   Duration random_access_interval_ = Duration::max();
 };

@@ -23,6 +23,7 @@ constexpr Duration warm_up_duration = 3s;
 constexpr Duration egress_delay_threshold = 40ms;
 constexpr std::uint64_t min_repair_sample_chunk_count = 4;
 constexpr double control_rate_gain = 0.2;
+constexpr double saturated_utilization = 0.9;
 
 class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
  public:
@@ -185,8 +186,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.is_unavailable =
         is_draining_ || !follower_->is_current(now_) || get_stripe_rate() == 0;
     if (context_.is_unavailable) warm_time_ = now_ + warm_up_duration;
-    const bool may_admit = is_ready() && !are_joins_frozen_ && !players_.is_refusing(now_) &&
+    const bool may_admit = is_ready() && !are_joins_frozen_ && !has_starved_players() &&
                            !exchange_.has_starved_players(now_) &&
+
                            context_.get_excess_backlog() < context_.settings.playout_deadline / 8;
     players_.admit_players(
         now_,
@@ -214,6 +216,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_sweep() {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
+    const std::uint64_t sent_count = context_.paced_network.get_sent_byte_count();
+    is_saturated_ = static_cast<double>(sent_count - std::exchange(sent_byte_count_, sent_count)) >
+                    saturated_utilization * context_.paced_network.get_rate() * elapsed;
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const double rate =
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed;
@@ -231,6 +236,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                                  get_stripe_rate());
   }
 
+  [[nodiscard]] bool has_starved_players() const {
+    return players_.is_refusing(now_) || (is_saturated_ && players_.are_players_skipping());
+  }
+
   [[nodiscard]] double get_stripe_rate() const {
     return context_.meter.get_planning_cost().bytes_per_second;
   }
@@ -242,7 +251,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     };
     return {.committed_rate = to_rate(ledger.get_committed()),
             .capacity = to_rate(context_.is_unavailable ? 0 : ledger.get_admission_capacity()),
-            .has_starved_players = players_.is_refusing(now_)};
+            .has_starved_players = has_starved_players()};
   }
 
   EdgeContext context_;
@@ -255,6 +264,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   UplinkEstimator estimator_;
   bool are_joins_frozen_ = false;
   bool is_draining_ = false;
+  bool is_saturated_ = false;
+  std::uint64_t sent_byte_count_ = 0;
   double control_rate_ = 0;
   std::uint64_t control_byte_count_ = 0;
   std::uint64_t sample_chunk_count_ = 0;

@@ -26,9 +26,10 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   const Commitment requested{.feed_slots = static_cast<double>(update.stripe_indices.size()) *
                                            context_.get_weight(peer)};
   const double increase = requested.feed_slots - feed.commitment.feed_slots;
-  const bool has_room = increase <= 0 || ledger.get_total().feed_slots + increase <=
-                                             max_feed_share * ledger.get_capacity();
-  if (has_room) {
+  // An edge that has lost capacity sends its feeds elsewhere until the rest fit.
+  const bool has_room =
+      ledger.get_total().feed_slots + increase <= max_feed_share * ledger.get_capacity();
+  if (has_room || increase <= 0) {
     feed.stripe_indices = update.stripe_indices;
     ledger.update_commitment(feed.commitment, requested);
   }

@@ -63,7 +63,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
     sessions_.update_commitment(now, peer);
     allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, urgency);
-    if (session.needs_start) choose_start(now, peer);
+    if (session.needs_start) choose_start(now, peer, update.admission_sequence);
     if (session.is_home) record_playback(update);
   }
   EdgeStatus status = sessions_.make_status(now, peer);
@@ -75,6 +75,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
 void PlayerService::record_playback(const PlayerUpdate& update) {
   played_count_ += std::min(update.played_count, max_reported_count);
   skipped_count_ += std::min(update.skipped_count, max_reported_count);
+  const double report_count = std::max(4, context_.ledger.get_total().lease_count / 4);
+  skipping_share_ += ((update.skipped_count > 0 ? 1 : 0) - skipping_share_) / report_count;
   if (update.max_delay > 0us && delay_samples_.size() < max_delay_sample_count) {
     delay_samples_.push_back(update.max_delay);
   }
@@ -140,7 +142,7 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   leave_queue(session);
   session.has_lease = session.is_home = session.needs_start = true;
   sessions_.update_commitment(now, peer);
-  choose_start(now, peer);
+  choose_start(now, peer, {});
   ++admitted_count_;
 }
 
@@ -155,10 +157,12 @@ void PlayerService::count_as_waiting(PlayerSession& session, bool is_counted) {
   waiting_count_ += is_counted ? 1 : -1;
 }
 
-void PlayerService::choose_start(TimePoint now, PeerIndex peer) {
+void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence) {
   PlayerSession& session = sessions_.get_session(peer);
   if (session.start_sequence > context_.store.get_expired_sequence()) return;
-  session.start_sequence = context_.store.choose_start_sequence(now);
+  session.start_sequence = admission_sequence.is_set()
+                               ? context_.store.find_start_after(admission_sequence)
+                               : context_.store.choose_start_sequence(now);
   if (!session.start_sequence.is_set()) seeking_peers_.insert(peer);
 }
 

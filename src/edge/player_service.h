@@ -24,6 +24,8 @@ class PlayerService {
   void run_maintenance(TimePoint now);
 
   [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
+  // True if more than a few of the recent reports name a skip.
+  [[nodiscard]] bool are_players_skipping() const { return skipping_share_ > 0.005; }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.get_direct_peers().empty(); }
   void collect_metrics(MetricSink& sink) const;
 
@@ -36,7 +38,7 @@ class PlayerService {
   void admit_player(TimePoint now, PeerIndex peer);
   void leave_queue(PlayerSession& session);
   void count_as_waiting(PlayerSession& session, bool is_counted);
-  void choose_start(TimePoint now, PeerIndex peer);
+  void choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence);
   void add_keys(const PlayerUpdate& update, EdgeStatus& status) const;
   void announce_status(TimePoint now, PeerIndex peer);
 
@@ -52,6 +54,7 @@ class PlayerService {
   std::uint64_t admitted_count_ = 0;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
+  double skipping_share_ = 0;
   std::vector<Duration> delay_samples_;
   TimePoint delay_window_time_;
   Duration delay_p99_{};

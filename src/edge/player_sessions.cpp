@@ -10,6 +10,7 @@ namespace {
 constexpr Duration lease_lifetime = 15min;
 constexpr Duration lease_refresh_interval = 1min;
 constexpr Duration waiting_retry_interval = 3s;
+constexpr Duration unavailable_duration = 1200ms;
 constexpr std::uint32_t min_repair_slots = 2;
 
 }  // namespace
@@ -88,9 +89,13 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   }
   const ChunkStore& store = context_.store;
   status.retry_after = std::max(0us, session.refusal_end_time - now);
+  // The player cannot ask for chunks that this edge has not heard of, so it is told why none come.
+  if (context_.is_unavailable)
+    status.retry_after = std::max(status.retry_after, unavailable_duration);
   status.direct_mask = session.direct_mask;
   status.latest_sequence = store.get_latest_header().sequence;
   status.expired_sequence = store.get_expired_sequence();
+  status.epoch_predecessor = store.get_epoch_predecessor();
   status.stream_time = store.get_stream_time(now);
   status.chunk_interval = context_.meter.get_chunk_interval();
   if (session.needs_start) status.start_sequence = session.start_sequence;

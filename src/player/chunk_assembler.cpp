@@ -12,6 +12,8 @@ constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;
 constexpr Duration max_skip_advance = 15ms;
+constexpr double min_interval_ratio = 0.8;
+constexpr double near_deadline_ratio = 0.65;
 
 // A chunk that plays at once borrows this buffer, which therefore stays in the processor's cache
 // however many players share the thread.
@@ -54,11 +56,16 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
 }
 
 void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence) {
-  for (; sequence >= next_sequence_ && chunks_.size() < max_pending_count; --sequence.value) {
-    if (sequence <= stream_.get_expired_sequence()) return;
+  // Chunks follow each other faster during a peak.
+  const Duration step = scale_duration(stream_.get_chunk_interval(), min_interval_ratio);
+  for (TimePoint time = now; sequence >= next_sequence_; --sequence.value, time -= step) {
+    if (sequence <= stream_.get_expired_sequence() || chunks_.size() >= max_pending_count) return;
     PendingChunk& chunk = get_chunk(now, sequence);
-    if (chunk.is_known) return;
-    mark_known(now, chunk);
+    chunk.origin_time_bound = std::min(chunk.origin_time_bound, time);
+    if (!std::exchange(chunk.is_known, true)) {
+      chunk.known_time = progress_time_ = now;
+      chunk.reference_time = std::max(time, last_reference_time_) + get_reference_wait();
+    }
     if (sequence.get_index() == 0 || !is_started()) return;
   }
 }
@@ -81,12 +88,12 @@ void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence
   next_sequence_ = start_sequence;
   while (!chunks_.empty() && chunks_.begin()->first < start_sequence) remove_chunk(chunks_.begin());
   // Before the start, gaps between known chunks were not recorded.
-  std::vector<SequenceNumber> known_sequences{stream_.get_latest_sequence()};
+  SequenceNumber known_sequence = stream_.get_latest_sequence();
   for (auto& [sequence, chunk] : chunks_) {
-    if (chunk.is_known && sequence.get_index() > 0) known_sequences.push_back({sequence.value - 1});
+    if (chunk.is_known) known_sequence = std::max(known_sequence, sequence);
     if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
   }
-  for (const SequenceNumber sequence : known_sequences) add_known_sequence(now, sequence);
+  add_known_sequence(now, known_sequence);
 }
 
 void ChunkAssembler::release_chunks(TimePoint now) {
@@ -136,26 +143,20 @@ PendingChunk& ChunkAssembler::get_chunk(TimePoint now, SequenceNumber sequence) 
   return entry->second;
 }
 
-void ChunkAssembler::mark_known(TimePoint now, PendingChunk& chunk) {
-  chunk.is_known = true;
-  chunk.known_time = progress_time_ = now;
-  chunk.reference_time = estimate_reference_time(now);
-}
-
-TimePoint ChunkAssembler::estimate_reference_time(TimePoint now) const {
-  return now + 2 * stream_.get_chunk_interval() + 100ms;
+Duration ChunkAssembler::get_reference_wait() const {
+  return 2 * stream_.get_chunk_interval() + 100ms;
 }
 
 // Earlier chunks left the fog nodes no later than this one. Later ones are still to come, however
 // long ago an edge named them: all fog nodes together fall behind during a peak.
 void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) {
-  const Duration max_wait = config_.cluster->settings.playout_deadline * 3 / 4;
+  last_reference_time_ = now;
   for (auto& [other_sequence, chunk] : chunks_) {
     if (other_sequence <= sequence) {
       chunk.reference_time = std::min(chunk.reference_time, now);
       chunk.is_reference_exact = chunk.is_known;
     } else if (chunk.is_known && chunk.reference_time > now) {
-      chunk.reference_time = std::min(estimate_reference_time(now), chunk.known_time + max_wait);
+      chunk.reference_time = now + get_reference_wait();
     }
   }
 }
@@ -216,8 +217,10 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
     return false;
   const std::optional<ChunkHeader>& header = entry->second.header;
   const auto epoch_start = SequenceNumber::from_parts(entry->first.get_epoch(), 0);
-  if (header && entry->first == epoch_start && header->predecessor >= next_sequence_) {
-    const SequenceNumber predecessor = header->predecessor;
+  const SequenceNumber predecessor = header && entry->first == epoch_start
+                                         ? header->predecessor
+                                         : stream_.get_epoch_predecessor(epoch_start.get_epoch());
+  if (predecessor >= next_sequence_) {
     if (predecessor > stream_.get_expired_sequence() && chunks_.size() < max_pending_count) {
       add_known_sequence(now, predecessor);
       return true;
@@ -253,6 +256,15 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                       .delay = delay,
                       .fog_bytes = fog_size,
                       .edge_bytes = size - fog_size});
+  is_near_deadline_ =
+      delay > scale_duration(config_.cluster->settings.playout_deadline, near_deadline_ratio);
+  if (is_near_deadline_) {
+    TimePoint origin_time = now - delay;
+    for (auto& [sequence, later_chunk] : chunks_) {
+      later_chunk.origin_time_bound = std::min(later_chunk.origin_time_bound, origin_time);
+      origin_time += stream_.get_chunk_interval();
+    }
+  }
   // The first chunks are old by design.
   if (static_cast<std::int64_t>(++counters_.played_count) * stream_.get_chunk_interval() >
       config_.cluster->settings.playout_deadline) {
@@ -290,6 +302,7 @@ bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chu
 
 void ChunkAssembler::skip_next(SkipReason reason) {
   ++counters_.skipped_count;
+  is_near_deadline_ = false;
   output_.report_skip(next_sequence_, reason);
   next_sequence_ = next_sequence_.get_next();
 }

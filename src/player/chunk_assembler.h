@@ -49,9 +49,14 @@ class ChunkAssembler {
 
   [[nodiscard]] bool is_started() const { return next_sequence_.is_set(); }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  [[nodiscard]] bool has_pending_work() const {
+    return !chunks_.empty() || !cancellations_.empty();
+  }
   [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
   // How many chunks have passed their reference time.
   [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }
+  // True if the last chunk played with little time to spare.
+  [[nodiscard]] bool is_near_deadline() const { return is_near_deadline_; }
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
   [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
@@ -65,8 +70,8 @@ class ChunkAssembler {
 
   [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
   [[nodiscard]] PendingChunk& get_chunk(TimePoint now, SequenceNumber sequence);
-  void mark_known(TimePoint now, PendingChunk& chunk);
-  [[nodiscard]] TimePoint estimate_reference_time(TimePoint now) const;
+
+  [[nodiscard]] Duration get_reference_wait() const;
   void set_reference_time(TimePoint now, SequenceNumber sequence);
   void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
   // Each returns false if the player must wait.
@@ -88,6 +93,8 @@ class ChunkAssembler {
   SequenceNumber next_sequence_;
   SequenceNumber verified_sequence_;  // The highest.
   bool has_fog_ = false;
+  bool is_near_deadline_ = false;
+  TimePoint last_reference_time_ = infinite_past;
   std::uint64_t due_count_ = 0;
   TimePoint progress_time_ = infinite_past;
   Duration max_delay_{};

@@ -33,9 +33,10 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
   const std::uint32_t shortfall = get_deficit(relied_stripes, kept_mask);
   const bool is_essential = shortfall > 0 && get_deficit(supply.delivering, granted_mask) > 0;
   if (!is_essential) {
-    is_urgent_ = is_refused_ = false;
+    is_urgent_ = false;
     is_starved_ = is_starved_ && get_deficit(supply.live, granted_mask) > 0 && shortfall == 0;
     urgent_refusal_count_ = 0;
+    if (!is_starved_) refusal_end_time_ = infinite_past;
   }
   if (shortfall == 0) return masks;
 
@@ -48,9 +49,15 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
   for (std::size_t index = 0; index < edges.size(); ++index) {
     if (!edges[index].is_usable(now)) masks.at(index) = edges[index].granted_mask;
   }
+  const StripeMask missing_mask =
+      take_stripes(all_data_stripes_mask & ~get_data_mask(relied_stripes) & ~kept_mask, shortfall);
   if (const EdgeLink* edge = choose_edge(now, edges, is_essential)) {
-    masks.at(static_cast<std::size_t>(edge - edges.data())) |= take_stripes(
-        all_data_stripes_mask & ~get_data_mask(relied_stripes) & ~kept_mask, shortfall);
+    masks.at(static_cast<std::size_t>(edge - edges.data())) |= missing_mask;
+  } else if (usable_count == 0 && is_essential) {
+    for (std::size_t index = 0; index < edges.size(); ++index) {
+      if (edges[index].link.is_silent(now))
+        masks.at(index) = missing_mask;  // Whichever returns first.
+    }
   }
   return masks;
 }

@@ -17,16 +17,16 @@ class DirectPlanner {
 
   [[nodiscard]] Masks plan_stripes(TimePoint now, std::span<EdgeLink> edges,
                                    const FogSupply& supply);
-  void record_refusal(bool was_urgent) {
-    is_refused_ = true;
+  void record_refusal(bool was_urgent, TimePoint end_time) {
+    refusal_end_time_ = std::max(refusal_end_time_, end_time);
     urgent_refusal_count_ += was_urgent ? 1 : 0;
   }
 
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
   [[nodiscard]] bool is_optional() const { return is_optional_; }
   [[nodiscard]] bool is_starved() const { return is_starved_; }
-  // True from the first refusal of stripes that the player cannot do without, until it has them.
-  [[nodiscard]] bool is_refused() const { return is_refused_ || is_starved_; }
+  // True while a refusal of stripes that the player cannot do without is in force.
+  [[nodiscard]] bool is_refused(TimePoint now) const { return now < refusal_end_time_; }
   // True if live fog nodes and usable edges supply 20 stripes.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
@@ -36,7 +36,7 @@ class DirectPlanner {
 
   bool is_urgent_ = false;
   bool is_optional_ = false;
-  bool is_refused_ = false;
+  TimePoint refusal_end_time_ = infinite_past;
   bool is_starved_ = false;
   bool is_complete_ = false;
   std::size_t urgent_refusal_count_ = 0;

@@ -9,6 +9,7 @@ constexpr Duration renewal_interval = 2s;
 constexpr Duration failed_edge_interval = 1500ms;
 constexpr Duration denied_retry_interval = 10s;
 constexpr Duration stalled_probe_interval = 300ms;
+constexpr Duration max_probe_interval = 800ms;
 constexpr Duration supply_report_interval = 100ms;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 constexpr Duration max_retry_after = 5s;
@@ -127,7 +128,10 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   handle_grant(now, edge, status);
   const bool was_admitted = is_admitted();
   if (!status.lease.empty()) lease_ = status.lease;
-  if (!was_admitted) accept_admission(index);
+  if (!was_admitted) {
+    admission_sequence_ = status.latest_sequence;
+    accept_admission(index);
+  }
   if (!assembler_.is_started() && status.start_sequence.is_set()) {
     assembler_.start_playback(now, status.start_sequence);
   }
@@ -151,10 +155,12 @@ void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& s
   const bool is_revoked = count_stripes(mask) < count_stripes(edge.granted_mask);
   if (!is_reply && !(is_revoked && status.retry_after > 0us)) return;
   if (count_stripes(mask) < count_stripes(edge.requested_mask)) {
-    edge.refusal_end_time = now + std::min(status.retry_after, max_retry_after);
+    // The next request leaves early enough for its answer to arrive before this refusal ends.
+    const Duration duration = std::min(status.retry_after, max_retry_after);
+    edge.refusal_end_time = now + std::max(duration / 2, duration - edge.link.get_retry_timeout());
     edge.requested_mask = mask;
     edge.change_time = std::max(edge.change_time, edge.update_time);
-    planner_.record_refusal(edge.is_urgent);
+    planner_.record_refusal(edge.is_urgent, now + duration);
   }
   if (mask == edge.granted_mask) return;
   edge.previous_mask = std::exchange(edge.granted_mask, mask);
@@ -213,11 +219,19 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
   for (const EdgeLink& edge : edges_) supply_count += 32 * count_stripes(edge.granted_mask);
 
   const Duration stall_timeout = 3 * stream_.get_chunk_interval() + 60ms;
+  // While the stream itself is paused, every player probes.
+  const Duration progress_age = now - assembler_.get_progress_time();
+  const Duration probe_interval =
+      std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     EdgeLink& edge = edges_[index];
     const bool is_home = index == home_index_;
     const StripeMask mask = masks.at(index);
     const bool has_changed = is_home != edge.is_home || mask != edge.requested_mask;
+    // When a second edge fails too, the rest are tried together.
+    if (index > home_index_ && home_index_ > 0 && edges_[home_index_].link.has_missed_response()) {
+      probe_edge(now, index);
+    }
     // Failed edges that rank above the home edge are polled, so that the player can return.
     if (!has_changed && !is_home && mask == 0 && index >= usable_index &&
         !edge.is_awaiting_status) {
@@ -228,13 +242,15 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
       continue;
     }
     const Duration since_update = now - edge.update_time;
-    const bool is_stalled = (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
-                            (is_home && (now - assembler_.get_progress_time() > stall_timeout ||
-                                         !assembler_.is_started() || stream_.get_missing_key_id()));
+    const bool is_stalled =
+        (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
+        (is_home && (progress_age > stall_timeout || assembler_.is_near_deadline() ||
+                     !assembler_.is_started() || stream_.get_missing_key_id()));
     const bool has_new_supply = is_home && is_settled && supply_count != edge.reported_supply;
     if (has_changed || (is_home && has_just_settled) || is_update_due(now, edge) ||
-        (edge.is_usable(now) && ((is_stalled && since_update > stalled_probe_interval) ||
-                                 (has_new_supply && since_update > supply_report_interval)))) {
+        ((is_home || edge.is_usable(now)) &&
+         ((is_stalled && since_update > probe_interval) ||
+          (has_new_supply && since_update > supply_report_interval)))) {
       if (has_changed) edge.change_time = now;
       edge.is_home = is_home;
       edge.requested_mask = mask;
@@ -290,6 +306,7 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
     update.max_delay = assembler_.take_max_delay();
   }
   update.is_optional = planner_.is_optional();
+  if (update.needs_start) update.admission_sequence = admission_sequence_;
   edge.link.send_request(now, update);
   edge.is_awaiting_status = true;
   edge.update_time = now;

@@ -66,6 +66,7 @@ class EdgeClient {
   DirectPlanner planner_;
   SiteListClient site_list_{*config_.cluster};
   Bytes lease_;
+  SequenceNumber admission_sequence_;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;
   bool is_settled_ = false;

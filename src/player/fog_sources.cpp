@@ -215,6 +215,7 @@ void FogSources::update_supply(TimePoint now) {
 
 void FogSources::leave_all() {
   for (Source& source : sources_) send_update(source.update_time, source, {.is_leaving = true});
+  ++failure_count_;
   sources_.clear();
   session_ids_.clear();
   update_supply({});

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration min_tick_interval = 10ms;
 constexpr std::int64_t ticks_per_chunk = 6;
+constexpr Duration max_tick_deferral = 100ms;
 constexpr Duration max_settle_duration = 1200ms;
 constexpr Duration first_silence_timeout = 600ms;
 constexpr Duration silence_timeout = 1500ms;
@@ -58,11 +59,14 @@ class Player final : public Node {
       if (transport_ == Transport::tcp && !drops_large_datagrams_)
         set_transport(now, Transport::udp);
       next_timeout_ = now;
+      can_defer_tick_ = false;
     }
   }
 
   void handle_timeout(TimePoint now) override {
     if (now < next_timeout_) return;
+    if (now - next_timeout_ > subscription_timeout) fog_.leave_all();  // They have all expired.
+    can_defer_tick_ = false;
     // After its own pause, the player gives the network time to answer before judging it.
     if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
     if (const auto cluster = edges_.get_site_list().take_update()) set_sites(*cluster);
@@ -88,13 +92,20 @@ class Player final : public Node {
     edges_.run_tick(now, planned_supply_, is_settled_);
     report_starvation(now);
     repairs_.run_tick(now, catch_up_end_time_);
+    can_defer_tick_ = is_settled_ && has_connected;
     if (now >= receipt_time_ + receipt_interval_ ||
         (fog_.has_new_accusation() && now >= receipt_time_ + min_accusation_interval)) {
       send_receipt(now);
     }
   }
 
-  [[nodiscard]] TimePoint get_next_timeout() const override { return next_timeout_; }
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    // With no chunk to repair, the next chunk's first stripe starts the next tick. That spares the
+    // timer wake-ups between chunks, which cost a third of a player's CPU time.
+    return can_defer_tick_ && !assembler_.has_pending_work()
+               ? next_timeout_ + std::min(stream_.get_chunk_interval(), max_tick_deferral)
+               : next_timeout_;
+  }
 
   void shut_down(TimePoint /*now*/) override {
     fog_.leave_all();
@@ -137,6 +148,7 @@ class Player final : public Node {
 
   void handle_edge_control(TimePoint now, std::size_t edge_index, ByteView datagram) {
     next_timeout_ = now;
+    can_defer_tick_ = false;
     const auto message = edges_.handle_control_packet(now, edge_index, datagram);
     if (edges_.is_admitted() && std::exchange(should_report_tcp_, false)) {
       output_.report_notice(PlayerNotice::tcp_fallback,
@@ -283,6 +295,7 @@ class Player final : public Node {
   std::uint64_t receipt_due_count_ = 0;
   Duration receipt_interval_{};
   TimePoint next_timeout_;
+  bool can_defer_tick_ = false;
   TimePoint receive_time_ = infinite_past;
   TimePoint hello_time_ = infinite_past;
   TimePoint receipt_time_ = infinite_past;

@@ -52,20 +52,32 @@ void RepairPlanner::handle_refusal(TimePoint now, std::size_t edge_index,
 void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                                 bool is_catch_up) {
   // Repairs for a player that may end up starved would only delay those who can be completed.
-  if (edges_.get_planner().is_refused()) {
+  if (edges_.get_planner().is_refused(now)) {
     for (const OutstandingRepair& repair : std::exchange(chunk.repairs, {})) {
       if (repair.edge_index) queued_requests_.push_back({*repair.edge_index, false, {sequence}});
     }
     chunk.was_refused = true;
     return;
   }
-  StripeSet expected = get_expected(now, sequence, chunk);
+  const Duration remaining = chunk.origin_time_bound + settings_.playout_deadline - now;
+  if (remaining < -settings_.playout_deadline / 4) {
+    edges_.probe_edge(now, edges_.get_home_index());  // The answer confirms that it has expired.
+    return;
+  }
+  const Duration retry_timeout =
+      edges_.get_edges()[edges_.get_home_index()].link.get_retry_timeout();
+  const bool is_last_chance =
+      remaining < std::min(2 * retry_timeout + 150ms, settings_.playout_deadline / 3);
+  StripeSet expected = get_expected(now, sequence, chunk, is_last_chance);
   if (expected.count() >= data_stripe_count) return;
-  if (settings_.repair_from_fog && !chunk.was_corrupt &&
+  if (settings_.repair_from_fog && !chunk.was_corrupt && !is_last_chance &&
       !std::exchange(chunk.has_asked_fog, true)) {
     fog_.request_retransmissions(now, sequence, chunk, data_stripe_count - expected.count(),
                                  expected);
     if (expected.count() >= data_stripe_count) return;
+  }
+  if (is_last_chance && chunk.attempt_count > 0) {
+    chunk.attempt_count = std::max(chunk.attempt_count, responsive_home_attempt_count);
   }
   const std::optional<std::size_t> edge_index = choose_edge(now, chunk.attempt_count);
   if (!edge_index) return;
@@ -81,9 +93,10 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
   chunk.repairs.push_back(
       {.edge_index = edge_index,
        .mask = mask,
-       .expiry_time = now + timeout +
-                      timeout * std::min(chunk.attempt_count, max_backoff_step) / 4 +
-                      (is_catch_up ? stream_.get_chunk_interval() : 0us)});
+       .expiry_time =
+           now + timeout +
+           (is_last_chance ? 0us : timeout * std::min(chunk.attempt_count, max_backoff_step) / 4) +
+           (is_catch_up ? stream_.get_chunk_interval() : 0us)});
   queued_requests_.push_back({*edge_index, is_catch_up, {sequence, mask}});
 
   const double chunk_rate = 1 / to_seconds(stream_.get_chunk_interval());
@@ -107,7 +120,8 @@ void RepairPlanner::plan_audit(TimePoint now, SequenceNumber sequence, PendingCh
   if (chunk.attempt_count > 0) edges_.probe_edge(now, edge_index);
 }
 
-StripeSet RepairPlanner::get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {
+StripeSet RepairPlanner::get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                                      bool is_last_chance) {
   StripeSet expected = chunk.stripes.get_indices();
   bool has_timed_out = false;
   std::erase_if(chunk.repairs, [&](const OutstandingRepair& repair) {
@@ -123,6 +137,7 @@ StripeSet RepairPlanner::get_expected(TimePoint now, SequenceNumber sequence, Pe
     if (!repair.edge_index) expected.set(repair.fog_stripe_index);
     expected |= StripeSet{repair.mask};
   }
+  if (is_last_chance) return expected;
   fog_.add_expected(now, sequence, chunk, expected);
   for (const EdgeLink& edge : edges_.get_edges()) {
     const StripeMask mask = edge.get_direct_mask(sequence);
@@ -145,7 +160,9 @@ std::optional<std::size_t> RepairPlanner::choose_edge(TimePoint now,
   const std::uint32_t first_count =
       is_home_responsive ? responsive_home_attempt_count : home_attempt_count;
   const std::size_t offset =
-      attempt_count < first_count || is_home_only ? 0 : attempt_count - first_count + 1;
+      attempt_count < first_count || is_home_only
+          ? 0
+          : 1 + (attempt_count - first_count) % std::max<std::size_t>(edges.size() - 1, 1);
   for (std::size_t step = 0; step < (is_home_only ? 1 : edges.size()); ++step) {
     const std::size_t index = (home_index + offset + step) % edges.size();
     if (now >= edges[index].repair_refusal_end_time &&

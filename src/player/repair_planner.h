@@ -24,7 +24,9 @@ class RepairPlanner {
  private:
   void plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_catch_up);
   void plan_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
-  [[nodiscard]] StripeSet get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
+  // With `is_last_chance`, a stripe that is merely slow no longer counts.
+  [[nodiscard]] StripeSet get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                                       bool is_last_chance);
   [[nodiscard]] std::optional<std::size_t> choose_edge(TimePoint now,
                                                        std::uint32_t attempt_count) const;
   void send_requests(TimePoint now);

@@ -19,7 +19,10 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
     missing_key_id_.reset();
   }
   if (!status.latest_sequence.is_set() || status.chunk_interval <= 0us) return;
-  latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
+  if (status.latest_sequence > latest_sequence_) {
+    latest_sequence_ = status.latest_sequence;
+    epoch_predecessor_ = status.epoch_predecessor;
+  }
   add_expired_sequence(status.expired_sequence);
   if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
 

@@ -20,6 +20,10 @@ class StreamInfo {
   [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
   [[nodiscard]] SequenceNumber get_latest_sequence() const { return latest_sequence_; }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
+  // The chunk before the first one of `epoch`, if an edge has named it.
+  [[nodiscard]] SequenceNumber get_epoch_predecessor(std::uint32_t epoch) const {
+    return epoch == latest_sequence_.get_epoch() ? epoch_predecessor_ : SequenceNumber{};
+  }
   void add_expired_sequence(SequenceNumber sequence) {
     expired_sequence_ = std::max(expired_sequence_, sequence);
   }
@@ -37,6 +41,7 @@ class StreamInfo {
   Duration chunk_interval_ = 100ms;
   SequenceNumber latest_sequence_;
   SequenceNumber expired_sequence_;
+  SequenceNumber epoch_predecessor_;
   std::vector<ContentKey> keys_;
   std::uint32_t newest_key_id_ = 0;
   std::optional<std::uint32_t> missing_key_id_;

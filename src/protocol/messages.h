@@ -69,6 +69,7 @@ struct PlayerUpdate {
   std::optional<SiteListProgress> site_list;
   // The requested increase replaces a poor source that still works, so it must not use the reserve.
   bool is_optional = false;
+  SequenceNumber admission_sequence;  // With needs_start: the latest chunk at admission.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -89,6 +90,7 @@ struct PlayerUpdate {
     visit(16, self.is_queued_elsewhere);
     visit(17, self.site_list);
     visit(18, self.is_optional);
+    visit(19, self.admission_sequence);
   }
 };
 
@@ -119,6 +121,7 @@ struct EdgeStatus {
   Duration chunk_interval{};
   std::vector<ContentKey> keys;
   std::string overflow_url;
+  SequenceNumber epoch_predecessor;  // The chunk before the first one of latest_sequence's epoch.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.echoed_send_time);
@@ -134,6 +137,7 @@ struct EdgeStatus {
     visit(11, self.chunk_interval);
     visit(12, self.keys);
     visit(13, self.overflow_url);
+    visit(14, self.epoch_predecessor);
   }
 };
 
