@@ -157,7 +157,8 @@ void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& s
   if (count_stripes(mask) < count_stripes(edge.requested_mask)) {
     // The next request leaves early enough for its answer to arrive before this refusal ends.
     const Duration duration = std::min(status.retry_after, max_retry_after);
-    edge.refusal_end_time = now + std::max(duration / 2, duration - edge.link.get_retry_timeout());
+    edge.refusal_end_time = now + std::max(duration / 2, duration - edge.link.get_retry_timeout() -
+                                                             stream_.get_chunk_interval() / 2);
     edge.requested_mask = mask;
     edge.change_time = std::max(edge.change_time, edge.update_time);
     planner_.record_refusal(edge.is_urgent, now + duration);

@@ -187,7 +187,9 @@ class Player final : public Node {
         now - receive_time_ >
             (has_tried_tcp_ || edges_.is_admitted() ? silence_timeout : first_silence_timeout) &&
         std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
-          return edge.link.is_awaiting_response() && !edge.link.get_channel().is_denied();
+          return (has_tried_tcp_ || edges_.is_admitted() ? edge.link.is_silent(now)
+                                                         : edge.link.is_awaiting_response()) &&
+                 !edge.link.get_channel().is_denied();
         });
     const bool lacks_stripes = is_udp && assembler_.get_counters().stripe_count == 0 &&
                                !is_starved_ && repairs_.get_requested_count() > data_stripe_count &&

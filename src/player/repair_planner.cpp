@@ -67,7 +67,8 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
   const Duration retry_timeout =
       edges_.get_edges()[edges_.get_home_index()].link.get_retry_timeout();
   const bool is_last_chance =
-      remaining < std::min(2 * retry_timeout + 150ms, settings_.playout_deadline / 3);
+      remaining < std::min(2 * retry_timeout + stream_.get_chunk_interval() + 100ms,
+                           settings_.playout_deadline / 3);
   StripeSet expected = get_expected(now, sequence, chunk, is_last_chance);
   if (expected.count() >= data_stripe_count) return;
   if (settings_.repair_from_fog && !chunk.was_corrupt && !is_last_chance &&
