@@ -184,3 +184,13 @@ def test_browser_joins_late_and_follows_an_encoder_restart(
     encoder.start_sending(second_frames)
     wait_for_frames(browser, 20, lambda frame: frame["width"] == 256 and frame["audioByteCount"])
     encoder.stop_sending()
+
+
+def test_browser_shows_the_picture_of_a_stream_whose_audio_it_cannot_decode(
+    start_cluster, browser, tmp_path
+):
+    path = encode_stream(tmp_path / "input.ts", options="-c:a ac3 -b:a 96k")
+    player = start_http_player(start_cluster(*SMALL_CLUSTER, "--input", path, "--loop-input"))
+    browser.open_player_page(player.url)
+    wait_for_frames(browser, 60, lambda frame: True)
+    assert browser.count_restarts() <= 3

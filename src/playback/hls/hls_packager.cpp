@@ -13,6 +13,8 @@ constexpr std::int64_t max_segment_ticks = ticks_per_second * 1049 / 100;
 // Audio is queued until a part covers it. Audio further ahead belongs to another timeline.
 constexpr std::int64_t max_audio_lead_ticks = 3 * ticks_per_second;
 constexpr std::size_t max_audio_frame_count = 512;
+constexpr std::int64_t max_audio_wait_ticks = ticks_per_second * 7 / 10;
+constexpr std::size_t max_queued_frame_count = 120;
 
 Duration ticks_to_duration(std::int64_t ticks) {
   return Duration{ticks * 1'000'000 / ticks_per_second};
@@ -37,6 +39,8 @@ void HlsPackager::handle_gap() {
   period_.reset();  // With the frames of the incomplete part, of which the last may be truncated.
   playlist_.end_segment();
   demuxer_ = TsDemuxer(*this);
+  queued_frames_.clear();
+  last_audio_pts_.reset();
   audio_frames_.clear();
 }
 
@@ -51,6 +55,34 @@ std::string HlsPackager::explain_missing_output() const {
 
 void HlsPackager::handle_video_frame(Codec codec, std::int64_t pts, std::int64_t dts,
                                      ByteView bytes) {
+  queued_frames_.push_back({codec, pts, dts, Bytes(bytes.begin(), bytes.end())});
+  package_queued_frames();
+}
+
+// Muxers send audio later than the video of the same time. Video waits for it, so that both tracks
+// fill each part, and the first initialization section has both.
+void HlsPackager::package_queued_frames() {
+  for (; !queued_frames_.empty(); queued_frames_.pop_front()) {
+    const QueuedFrame& frame = queued_frames_.front();
+    const bool lacks_audio =
+        has_aac_stream() &&
+        (!last_audio_pts_ || subtract_timestamps(frame.pts, *last_audio_pts_) > 0);
+    const std::int64_t wait_ticks = subtract_timestamps(queued_frames_.back().dts, frame.dts);
+    if (lacks_audio && wait_ticks >= 0 && wait_ticks < max_audio_wait_ticks &&
+        queued_frames_.size() < max_queued_frame_count) {
+      return;
+    }
+    package_video_frame(frame.codec, frame.pts, frame.dts, frame.bytes);
+  }
+}
+
+bool HlsPackager::has_aac_stream() const {
+  const auto& audio = demuxer_.get_program().audio;
+  return audio && audio->codec == Codec::aac;
+}
+
+void HlsPackager::package_video_frame(Codec codec, std::int64_t pts, std::int64_t dts,
+                                      ByteView bytes) {
   const AccessUnitStart start = parse_access_unit_start(codec, bytes);
   if (parameter_sets_.get_codec() != codec) {
     parameter_sets_ = ParameterSetStore(codec);
@@ -64,10 +96,9 @@ void HlsPackager::handle_video_frame(Codec codec, std::int64_t pts, std::int64_t
                    .is_keyframe = start.is_keyframe};
   std::optional<TrackConfig> config;
   if (frame.is_keyframe && parameter_sets_.is_complete()) {
-    const auto& audio = demuxer_.get_program().audio;
     config = {.video_codec = codec,
               .parameter_sets = parameter_sets_.to_annex_b(),
-              .audio = audio && audio->codec == Codec::aac ? audio_config_ : std::nullopt};
+              .audio = has_aac_stream() ? audio_config_ : std::nullopt};
   }
   if (period_) {
     const std::int64_t duration = subtract_timestamps(dts, period_->last_stream_dts);
@@ -94,11 +125,8 @@ void HlsPackager::handle_audio_frame(const AacConfig& config, std::int64_t pts, 
     audio_frames_.pop_front();
   }
   audio_frames_.push_back({pts, Bytes(bytes.begin(), bytes.end())});
-  // The first keyframe usually precedes the first audio frame. Starting again at the next keyframe
-  // spares clients a change of tracks, which many cannot follow.
-  if (period_ && !period_->config.audio && playlist_.get_part_count() == 0) {
-    period_.reset();
-  }
+  last_audio_pts_ = pts;
+  package_queued_frames();
 }
 
 void HlsPackager::start_period(TrackConfig config, VideoFrame keyframe, std::int64_t stream_dts) {

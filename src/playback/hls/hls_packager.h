@@ -36,6 +36,12 @@ class HlsPackager final : private FrameOutput {
     std::int64_t part_start_time = 0;
     bool is_part_independent = true;
   };
+  struct QueuedFrame {
+    Codec codec;
+    std::int64_t pts;
+    std::int64_t dts;
+    Bytes bytes;
+  };
   struct AudioFrame {
     std::int64_t stream_pts;
     Bytes bytes;
@@ -43,6 +49,9 @@ class HlsPackager final : private FrameOutput {
 
   void handle_video_frame(Codec codec, std::int64_t pts, std::int64_t dts, ByteView bytes) override;
   void handle_audio_frame(const AacConfig& config, std::int64_t pts, ByteView bytes) override;
+  [[nodiscard]] bool has_aac_stream() const;
+  void package_queued_frames();
+  void package_video_frame(Codec codec, std::int64_t pts, std::int64_t dts, ByteView bytes);
   void start_period(TrackConfig config, VideoFrame keyframe, std::int64_t stream_dts);
   void continue_period(Period& period, VideoFrame frame, std::int64_t stream_dts);
   void end_part(Period& period);
@@ -52,7 +61,9 @@ class HlsPackager final : private FrameOutput {
   TsDemuxer demuxer_{*this};
   ParameterSetStore parameter_sets_;
   std::optional<AacConfig> audio_config_;
-  std::deque<AudioFrame> audio_frames_;  // Not yet written.
+  std::deque<AudioFrame> audio_frames_;    // Not yet written.
+  std::deque<QueuedFrame> queued_frames_;  // Video that waits for its audio.
+  std::optional<std::int64_t> last_audio_pts_;
   std::unique_ptr<Period> period_;
   // The end of the last part. It starts above 0 to leave room for negative composition offsets.
   std::int64_t end_time_ = ticks_per_second;

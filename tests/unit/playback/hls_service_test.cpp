@@ -170,6 +170,13 @@ TEST_F(HlsServiceTest, ATimestampWraparoundIsNoDiscontinuityButARestartIs) {
   EXPECT_THAT(get_playlist(), HasSubstr("#EXT-X-DISCONTINUITY\n"));
 }
 
+TEST_F(HlsServiceTest, AudioShortlyAfterTheFirstKeyframeIsInTheFirstSegment) {
+  audio_pts = ticks_per_second / 2;
+  add_frames(35);
+  EXPECT_THAT(get_playlist(), HasSubstr("hls/segment/0.m4s"));
+  EXPECT_THAT(get_media("init/0.mp4"), HasSubstr("mp4a"));
+}
+
 TEST_F(HlsServiceTest, LateAudioGetsANewInitializationSection) {
   has_audio = false;
   add_frames(70);
