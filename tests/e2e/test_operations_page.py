@@ -38,8 +38,10 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         wait_until(
             lambda: page.get_count("playing") + page.get_count("waiting") == 37, "28 more viewers"
         )
+        # Edges admit one after another, as each earlier viewer finds its fog nodes.
+        wait_until(lambda: page.get_count("playing") >= 20, "20 admitted viewers")
         playing_count = page.get_count("playing")
-        assert 20 <= playing_count < 37 and page.get_count("share") > 70
+        assert playing_count < 37 and page.get_count("share") > 70
         page.wait_for_text("headline", "New viewers wait")
 
         page.start_event("power-cut")
