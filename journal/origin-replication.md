@@ -49,3 +49,7 @@ chunk was lost: that origin listed only its durable chunks to `fogrelay fetch`, 
 minute with a hole, without saying so. It now also lists published chunks that it holds in memory,
 and an origin that cannot confirm that it is current refuses the fetch. The same run showed a fetch
 failing, which I traced to the oldest chunks expiring during it. The second run had neither.
+
+The independent check then found that `fetch` returned the 19 chunks that an isolated leader had
+stored but never published, which repeated half a second of video. I had thought such chunks
+harmless, because edges never ask for them. `fetch` now follows the predecessor chain.

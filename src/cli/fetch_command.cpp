@@ -22,6 +22,7 @@ struct FetchOptions {
   std::filesystem::path manifest_path;
   std::optional<std::size_t> origin_index;
   bool accepts_incomplete_log = false;
+  bool includes_abandoned_chunks = false;
 };
 
 LogCopy copy_log(const LogReaderConfig& config) {
@@ -75,6 +76,7 @@ int run_fetch(const FetchOptions& options) {
   config.cluster = read_cluster_info(table);
   config.cluster_secret = read_key(table, "cluster_secret");
   config.accepts_incomplete_log = options.accepts_incomplete_log;
+  config.includes_abandoned_chunks = options.includes_abandoned_chunks;
   std::vector<Address> origins = table.get_addresses("origins");
   if (options.origin_index.value_or(0) >= origins.size()) {
     throw std::invalid_argument{fmt::format("{} lists {} origins, so it has none with index {}",
@@ -118,6 +120,8 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
                       "Read this origin; default: the first one that answers");
   command->add_flag("--allow-incomplete", options->accepts_incomplete_log,
                     "Read an origin that has not caught up, such as the only survivor of three");
+  command->add_flag("--include-abandoned", options->includes_abandoned_chunks,
+                    "Also copy chunks that a failing origin stored but never published");
   command->callback([options, &exit_code] { exit_code = run_fetch(*options); });
 }
 

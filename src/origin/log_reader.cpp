@@ -13,6 +13,18 @@ constexpr Duration poll_interval = 100ms;
 // Small, because the origin may be serving edges at the same time.
 constexpr std::size_t download_window_size = 8;
 
+// A leader that loses its replicas or its disk seals chunks that it never publishes. The first
+// chunk of the next epoch names an earlier predecessor, and may repeat their input.
+void remove_abandoned_chunks(std::map<SequenceNumber, Bytes>& chunks) {
+  for (auto entry = chunks.end(); entry != chunks.begin();) {
+    --entry;
+    const SequenceNumber predecessor =
+        parse_chunk_header(entry->second).value_or(ChunkHeader{}).predecessor;
+    if (predecessor.is_set() && predecessor < entry->first)
+      chunks.erase(chunks.upper_bound(predecessor), entry);
+  }
+}
+
 class LogReader final : public Node, private OriginClientListener {
  public:
   LogReader(LogReaderConfig config, Network& network, std::function<void(LogCopy)> handle_copy,
@@ -111,6 +123,7 @@ class LogReader final : public Node, private OriginClientListener {
 
   void finish_copy(std::string error) {
     copy_.error = std::move(error);
+    if (!config_.includes_abandoned_chunks) remove_abandoned_chunks(copy_.sealed_chunks);
     std::exchange(handle_copy_, nullptr)(std::move(copy_));
   }
 

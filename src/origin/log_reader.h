@@ -14,8 +14,9 @@ namespace fogrelay {
 struct LogReaderConfig : NodeConfig {
   Key256 cluster_secret{};
   Address origin_address;
-  bool accepts_incomplete_log = false;  // Of an origin that has not caught up with the others.
-  Duration idle_timeout = 5s;           // The reader fails after this long without progress.
+  bool accepts_incomplete_log = false;     // Of an origin that has not caught up with the others.
+  bool includes_abandoned_chunks = false;  // Stored, but left out of the stream by a later epoch.
+  Duration idle_timeout = 5s;              // The reader fails after this long without progress.
 };
 
 struct LogCopy {

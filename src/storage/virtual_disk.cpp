@@ -69,7 +69,8 @@ void VirtualDisk::discard_newest_bytes(std::size_t byte_count) {
     const auto newest = std::prev(segments_.end());
     const std::size_t discarded_size = std::min(byte_count, newest->second.size());
     byte_count -= discarded_size;
-    newest->second.resize(newest->second.size() - discarded_size);
+    newest->second.erase(newest->second.end() - static_cast<std::ptrdiff_t>(discarded_size),
+                         newest->second.end());
     if (newest->second.empty()) segments_.erase(newest);
   }
 }

@@ -39,6 +39,23 @@ TEST(LogReaderTest, LeavesNoHoleWhenOldestChunksExpireDuringSlowRead) {
   for (int read_count = 0; read_count < 3; ++read_count) expect_complete_copy(cluster, 0);
 }
 
+TEST(LogReaderTest, OmitsChunksThatAnIsolatedLeaderNeverPublished) {
+  TestCluster cluster{{.origin_count = 3}};
+  cluster.run_for(3s);
+  const std::size_t leader_index = cluster.get_leader_index();
+  cluster.set_isolated(leader_index, true);
+  cluster.run_for(3s);
+  cluster.set_isolated(leader_index, false);
+  cluster.run_for(2s);
+  expect_complete_copy(cluster, leader_index);
+  const LogCopy copy = cluster.read_log(leader_index);
+  EXPECT_GT(cluster.get_host(leader_index).get_metric("origin_stored_chunks"),
+            copy.sealed_chunks.size() + 10);
+  for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
+    EXPECT_TRUE(cluster.sealed_chunks.at(sequence).publication_time);
+  }
+}
+
 TEST(LogReaderTest, ReadsWholeMinuteFromOriginWithFullDisk) {
   TestCluster cluster{{.origin_count = 3}};
   cluster.run_for(3s);
