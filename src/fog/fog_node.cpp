@@ -15,6 +15,7 @@ namespace {
 constexpr Duration maintenance_interval = 333ms;
 // Above the pacer's own 8 ms bursts plus ordinary jitter, and below what a household notices.
 constexpr Duration uplink_delay_threshold = 20ms;
+constexpr Duration max_burst_delay = 45ms;  // A longer queue is there between bursts too.
 constexpr Duration burst_probe_interval = 1s;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
 constexpr Duration pause_threshold = 3 * maintenance_interval;
@@ -159,7 +160,7 @@ class FogNodeImpl final : public FogNode {
   void handle_edge_delay(Duration edge_delay) {
     const bool has_scheduler = registration_.is_assignable(now_);
     has_edge_delay_ = edge_delay > uplink_delay_threshold;
-    if (has_edge_delay_ && sends_bursts()) {
+    if (has_edge_delay_ && sends_bursts() && edge_delay < max_burst_delay) {
       burst_probe_time_ = std::min(burst_probe_time_, now_ + min_burst_probe_interval);
     } else if (has_edge_delay_) {
       feed_.request_probe(now_);

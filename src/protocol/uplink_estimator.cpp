@@ -53,11 +53,13 @@ void UplinkEstimator::add_measurement(TimePoint now, Duration queue_delay,
       since_decrease < 3 * decrease_interval && queue_delay < scale_duration(decrease_delay_, 0.8);
   // A decrease that left the limit above the send rate has no effect to wait for.
   if ((since_decrease < decrease_interval && was_decrease_binding_) || is_draining) return;
-  const double factor = std::clamp(1 / (1 + to_seconds(standing_delay) / to_seconds(halving_delay)),
+  const double factor = std::clamp(1 / (1 + to_seconds(queue_delay) / to_seconds(halving_delay)),
                                    min_decrease_factor, max_decrease_factor);
   const double floor = std::min(cap_, std::max(min_limit, cap_ * min_limit_fraction));
-  // A node that sends little learns little from one queue, so one step at most halves the limit.
-  limit_ = std::max(floor, std::clamp(send_rate_ * factor, limit_ / 2, limit_ * factor));
+  // A node that sends little learns little from a short queue, so one step then at most halves the
+  // limit. A long queue also delays the next measurement, so there is no time for several steps.
+  const double max_divisor = queue_delay > 3 * delay_threshold_ ? 16 : 2;
+  limit_ = std::max(floor, std::clamp(send_rate_ * factor, limit_ / max_divisor, limit_ * factor));
   was_decrease_binding_ = limit_ < send_rate_;
   decrease_time_ = now;
   decrease_delay_ = queue_delay;

@@ -31,7 +31,10 @@ def measure_household_flow(internet, home, flow_mbps, duration_s):
 
         def send_packets():
             for index in range(round(duration_s / interval_s)):
-                time.sleep(max(0, start_time + index * interval_s - time.time()))
+                wait_s = start_time + index * interval_s - time.time()
+                if wait_s < -0.01:
+                    continue  # Catching up after a stall would be a burst, and build its own queue.
+                time.sleep(max(0, wait_s))
                 packet = struct.pack("d", time.time()).ljust(PACKET_SIZE)
                 sender.sendto(packet, receiver.getsockname())
 

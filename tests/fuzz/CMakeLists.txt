@@ -33,6 +33,6 @@ foreach(source ${sources})
     list(APPEND corpora ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
   endif()
   add_test(NAME ${target} COMMAND ${target} -seed=1 -runs=${FUZZ_RUNS} -max_total_time=30
-                                  -timeout=20 -verbosity=0 ${corpora})
+                                  -timeout=20 -verbosity=0 -print_funcs=0 ${corpora})
   set_tests_properties(${target} PROPERTIES LABELS fuzz)
 endforeach()

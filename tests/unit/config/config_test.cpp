@@ -90,6 +90,12 @@ TEST(ConfigTest, RefusesOversizedAndDeeplyNestedInput) {
   EXPECT_THAT(get_error("[" + dotted_key + "a]\n"), HasSubstr("more than 16 parts"));
 }
 
+TEST(ConfigTest, ReportsInputThatTheParserLibraryDoesNotExpect) {
+  for (const char* head : {"[=]\n", "\xc3\xa9 = 1\n", "token = caf\xc3\xa9\n"}) {
+    EXPECT_THAT(get_error(head), HasSubstr("invalid TOML"));
+  }
+}
+
 TEST(ConfigTest, FlagOverridesTheFileAndIsNamedInErrors) {
   ConfigTable table = ConfigTable::parse_text("Site_Id = 1\n", "edge.toml");
   table.override_number("site_id", 7);
