@@ -1,0 +1,110 @@
+"""What crossed the system's boundary in one run. Times are seconds on the recorder's clock."""
+
+import math
+from array import array
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+
+class Chunk(NamedTuple):
+    """`start` and `end` are positions in the input."""
+
+    t0: float
+    start: int
+    end: int
+
+
+class Release(NamedTuple):
+    time: float
+    sequence: int
+    is_played: bool
+
+
+class Fault(NamedTuple):
+    """`is_total`: the node is killed, frozen, or cut off from all others."""
+
+    node: str
+    start: float
+    end: float
+    is_total: bool = True
+
+
+class Incident(NamedTuple):
+    time: float
+    node: str
+    peer: str
+
+
+class Audit(NamedTuple):
+    """The input range that an origin returned for each sequence number; None for other bytes."""
+
+    start: float
+    end: float
+    origin: str
+    ranges: dict[int, tuple[int, int] | None]
+
+
+@dataclass
+class Session:
+    node: str
+    join_time: float
+    leave_time: float = math.inf
+    answer_time: float = math.inf
+    admission_time: float = math.inf
+    path_rtt: float = 0.0
+    releases: list[Release] = field(default_factory=list)
+    output_ranges: list[tuple[int, int]] = field(default_factory=list)
+    foreign_count: int = 0
+    # By sequence number: (time, edge).
+    repair_requests: dict[int, list[tuple[float, str]]] = field(default_factory=dict)
+    # (time, edge, stripe mask).
+    direct_requests: list[tuple[float, str, int]] = field(default_factory=list)
+    refusals: list[tuple[float, float]] = field(default_factory=list)
+    edge_receive_times: dict[str, list[float]] = field(default_factory=dict)
+
+
+@dataclass
+class Sends:
+    times: "array[float]" = field(default_factory=lambda: array("d"))
+    sizes: "array[int]" = field(default_factory=lambda: array("I"))
+
+
+@dataclass
+class Record:
+    """A node's name is its role, a hyphen and a number."""
+
+    start_time: float
+    deadline: float
+    keyframe_interval: float
+    chunks: dict[int, Chunk] = field(default_factory=dict)
+    # Positions at which a player's output may start, if it does not start with a whole chunk.
+    keyframe_starts: set[int] = field(default_factory=set)
+    receive_times: dict[int, float] = field(default_factory=dict)  # First known to any edge.
+    sessions: list[Session] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    # Ranges of t0 in which the faults leave less supply than the admitted players need.
+    shortages: list[tuple[float, float]] = field(default_factory=list)
+    audits: list[Audit] = field(default_factory=list)
+    disk_loss_times: list[float] = field(default_factory=list)  # Of a majority of the origins.
+    caps: dict[str, float] = field(default_factory=dict)  # Bytes per second.
+    sends: dict[str, Sends] = field(default_factory=lambda: defaultdict(Sends))
+    # Packets by (sender's role, receiver's role, is a stripe).
+    packet_counts: Counter[tuple[str, str, bool]] = field(default_factory=Counter)
+    grants: list[Incident] = field(default_factory=list)
+    subscriptions: list[Incident] = field(default_factory=list)
+    evictions: list[Incident] = field(default_factory=list)
+    revocations: list[Incident] = field(default_factory=list)  # Of needed stripes.
+    notes: list[str] = field(default_factory=list)
+
+    def is_failed(self, node: str, start: float, end: float) -> bool:
+        """True if any fault affects `node` at some time from `start` to `end`."""
+        return any(f.node == node and f.start <= end and f.end >= start for f in self.faults)
+
+
+def get_role(node: str) -> str:
+    return node.partition("-")[0]
+
+
+def format_sequence(sequence: int) -> str:
+    return f"{sequence >> 32}:{sequence & 0xFFFFFFFF}"

@@ -1,0 +1,132 @@
+#!/usr/bin/python3
+"""Checks fogrelay's promises on real processes and on a simulator trace, without src/check.
+
+Needs root, for a private network namespace. See docs/independent-check.md.
+"""
+
+import argparse
+import json
+import math
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from boundary_record import Record
+from live_run import record_live_run
+from planted_faults import is_planted_fault_detected
+from promise_rules import RULES, get_delays
+from simulator_trace import TraceReader, compare_figures
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+Result = tuple[list[str], bool]  # Lines to print, and whether everything passed.
+
+
+def check_rules(record: Record, plants_faults: bool) -> tuple[Result, set[str]]:
+    """Also returns the broken promises."""
+    lines = [f"{'promise':16}{'rule':30}{'cases':>9}{'breaches':>10}  result  planted fault"]
+    details, broken_promises, has_blind_rule = [], set(), False
+    for promise, title, rule in RULES:
+        verdicts = Counter(rule(record))
+        breaches = [verdict for verdict in verdicts if verdict]
+        is_blind = plants_faults and not is_planted_fault_detected(record, rule, breaches)
+        has_blind_rule |= is_blind
+        result = "FAIL" if breaches else "pass" if verdicts else "no case"
+        planted = "MISSED" if is_blind else "detected" if plants_faults else "-"
+        counts = f"{verdicts.total():9}{verdicts.total() - verdicts[None]:10}"
+        lines.append(f"{promise:16}{title:30}{counts}  {result:8}{planted}")
+        details += [f"  {promise}, {title}: {breach}" for breach in breaches[:5]]
+        broken_promises |= {promise} if breaches else set()
+    return (lines + details, not broken_promises and not has_blind_rule), broken_promises
+
+
+def check_live_run(binary: Path, directory: Path, seed: int) -> Result:
+    record, exited_nodes = record_live_run(binary, directory, seed)
+    (lines, has_passed), _ = check_rules(record, plants_faults=True)
+    delays = sorted(delay for _, _, delay in get_delays(record))
+    waiting_count = sum(s.admission_time - s.answer_time > 3 for s in record.sessions)
+    peak_count = max(
+        sum(s.admission_time <= other.admission_time < s.leave_time for s in record.sessions)
+        for other in record.sessions
+    )
+    summary = [
+        f"Real processes, seed {seed}: {len(record.sessions)} players, at most {peak_count}"
+        f" admitted at once, {waiting_count} waited over 3 s, {len(record.faults)} node faults,",
+        f"{len(record.audits)} origin audits, {record.packet_counts.total()} datagrams,"
+        f" {len(delays)} due chunks, {delays.count(math.inf)} not played,"
+        f" median delay {delays[len(delays) // 2] * 1000:.0f} ms",
+    ]
+    lines += [f"note: {note}" for note in record.notes]
+    lines += [f"FAIL: {node} exited by itself" for node in exited_nodes]
+    lines += [] if waiting_count else ["FAIL: admission was never exhausted"]
+    return summary + lines, has_passed and not exited_nodes and waiting_count > 0
+
+
+def check_simulation(binary: Path, directory: Path, options: argparse.Namespace) -> Result:
+    report_path, trace_directory = directory / "report.json", directory / "trace"
+    with (directory / "bench.log").open("w") as log:
+        subprocess.run(
+            [binary, "bench", options.scenario, "--mode=sim", f"--seed={options.seed}"]
+            + [f"--scale={options.scale}", "--report", report_path, "--trace", trace_directory],
+            stdout=log,
+            stderr=log,
+        )
+    record, report = TraceReader(trace_directory).record, json.loads(report_path.read_text())
+    (lines, has_passed), broken_promises = check_rules(record, plants_faults=False)
+    for figure, value, reported_value, is_close in compare_figures(record, report):
+        result = "agree" if is_close else "DIFFER"
+        lines.append(
+            f"{figure:26} recomputed {value:<10.6g} report {reported_value:<10.6g} {result}"
+        )
+        has_passed &= is_close
+    reported_promises = {promise for promise, count in report["violations"].items() if count}
+    lines.append(
+        f"broken promises: found {sorted(broken_promises)}, report {sorted(reported_promises)}"
+    )
+    title = (
+        f"Simulator trace of {options.scenario.name}, scale {options.scale}, seed {options.seed}"
+    )
+    return [title, *lines], has_passed and broken_promises == reported_promises
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/bin/fogrelay")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--only", choices=["processes", "simulator"])
+    parser.add_argument(
+        "--scenario", type=Path, default=REPOSITORY / "scenarios/server-faults.toml"
+    )
+    parser.add_argument("--scale", type=float, default=0.05)
+    options = parser.parse_args()
+    if os.getpid() != 1 and options.only != "simulator":
+        # Every process that the run starts ends with the PID namespace.
+        flags = ["--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", ["unshare", *flags, sys.executable, *sys.argv])
+
+    directory = Path(tempfile.mkdtemp(prefix="fogrelay-check-"))
+    binary = Path(shutil.copy(options.binary, directory))  # A build may replace the original.
+    print(f"Logs and records are in {directory}, which is kept after a failure.", flush=True)
+    with ProcessPoolExecutor(1, initializer=os.nice, initargs=(10,)) as executor:
+        jobs = []
+        if options.only != "processes":
+            jobs.append(executor.submit(check_simulation, binary, directory, options))
+        results = []
+        if options.only != "simulator":
+            results.append(check_live_run(binary, directory, options.seed))
+        results += [job.result() for job in jobs]
+    for lines, _ in results:
+        print("", *lines, sep="\n")
+    has_passed = all(result[1] for result in results)
+    print("\nPASS" if has_passed else "\nFAIL")
+    if has_passed:
+        shutil.rmtree(directory)
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,227 @@
+"""Runs `fogrelay up` and players, injects faults, and records what the clients receive."""
+
+import json
+import math
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO
+
+from boundary_record import Fault, Release, Session, get_role
+from seeded_stream import OutputSummary, SeededStream
+
+SITE_COUNT, FOG_COUNT, EDGE_MBPS, FOG_MBPS = 4, 40, 20, 3
+INPUT_PORTS = [9000, 9001, 9002]
+BASE_PORT, FIRST_PLAYER_PORT = 10_000, 20_000
+
+
+def run_command(*arguments: object, stdin: str = "") -> str:
+    command = [str(argument) for argument in arguments]
+    return subprocess.run(
+        command, input=stdin, text=True, stdout=subprocess.PIPE, check=True
+    ).stdout
+
+
+@dataclass
+class Player:
+    session: Session
+    process: subprocess.Popen[bytes]
+    output: OutputSummary = field(default_factory=OutputSummary)
+
+    def read_output(self, stream: SeededStream, pipe: IO[bytes]) -> None:
+        while data := os.read(pipe.fileno(), 1 << 20):
+            self.output.add_bytes(stream, data)
+
+    def read_events(self, path: Path) -> None:
+        with path.open() as pipe:
+            for line in pipe:
+                now, event = time.time(), json.loads(line)
+                is_played = event["event"] == "play"
+                self.session.releases.append(Release(now, event["sequence"], is_played))
+
+
+@dataclass
+class Fetch:
+    origin: str
+    start: float
+    end: float
+    path: Path
+
+
+class ClusterDriver:
+    def __init__(self, binary: Path, directory: Path, stream: SeededStream) -> None:
+        self.binary, self.directory, self.stream = binary, directory, stream
+        self.state_directory = directory / "cluster"
+        self.players: list[Player] = []
+        self.faults: list[Fault] = []
+        self.fetches: list[Fetch] = []
+        self.ports: dict[int, str] = {}
+        self.pids: dict[str, int] = {}
+        self.threads: list[threading.Thread] = []
+        self.unexpected_exits: list[str] = []
+        self.start_process(
+            "up",
+            [str(binary), "up", f"--state-dir={self.state_directory}", "--origin-count=3"]
+            + [f"--input=udp://127.0.0.1:{INPUT_PORTS[0]}", f"--base-port={BASE_PORT}"]
+            + [f"--site-count={SITE_COUNT}", f"--fog-count={FOG_COUNT}"]
+            + [f"--edge-mbps={EDGE_MBPS}", f"--fog-mbps={FOG_MBPS}"],
+        )
+        path = self.state_directory / "cluster.json"
+        deadline = time.time() + 60
+        while not path.exists():
+            if time.time() > deadline:
+                raise RuntimeError(f"the cluster is not ready; see {directory / 'up.log'}")
+            time.sleep(0.1)
+        self.processes = {p["name"]: p for p in json.loads(path.read_text())["processes"]}
+        self.pids |= {name: process["pid"] for name, process in self.processes.items()}
+        for name in ("player-page", "operator"):  # They would be viewers without a record.
+            os.kill(self.pids.pop(name), signal.SIGTERM)
+        time.sleep(2)
+        self.record_ports()
+
+    def start_process(self, name: str, arguments: list[str]) -> None:
+        with (self.directory / f"{name}.log").open("a") as log:
+            self.pids[name] = subprocess.Popen(arguments, stdout=log, stderr=log).pid
+
+    def record_ports(self) -> None:
+        names = {pid: name for name, pid in self.pids.items()}
+        for port, pid in re.findall(r":(\d+) .*pid=(\d+)", run_command("ss", "-Huanp")):
+            if int(pid) in names and int(port) not in INPUT_PORTS:
+                self.ports[int(port)] = names[int(pid)]
+
+    def start_player(self) -> None:
+        name, port = f"player-{len(self.players)}", FIRST_PLAYER_PORT + len(self.players)
+        keys = self.state_directory / "keys"
+        token = run_command(self.binary, "token", "viewer", "--key-dir", keys, "--subject", name)
+        config_path = self.state_directory / f"{name}.toml"
+        config_path.write_text(
+            f'cluster_file = "cluster.toml"\ntoken = "{token.strip()}"\n'
+            f'bind = "127.0.0.1:{port}"\nsite_id = {len(self.players) % SITE_COUNT}\n'
+        )
+        events_path = self.directory / f"{name}.events"
+        os.mkfifo(events_path)
+        with (self.directory / f"{name}.log").open("w") as log:
+            process = subprocess.Popen(
+                [
+                    self.binary,
+                    "play",
+                    "--config",
+                    config_path,
+                    "--output",
+                    "-",
+                    f"--events={events_path}",
+                ],
+                stdout=subprocess.PIPE,
+                stderr=log,
+            )
+        player = Player(Session(name, time.time()), process)
+        self.start_thread(threading.Thread(target=player.read_events, args=[events_path]))
+        self.start_thread(
+            threading.Thread(target=player.read_output, args=[self.stream, process.stdout])
+        )
+        self.players.append(player)
+        self.ports[port], self.pids[name] = name, process.pid
+
+    def start_thread(self, thread: threading.Thread) -> None:
+        thread.daemon = True
+        thread.start()
+        self.threads.append(thread)
+
+    def get_present_players(self) -> list[Player]:
+        return [player for player in self.players if player.session.leave_time == math.inf]
+
+    def stop_player(self, player: Player, signal_number: int = signal.SIGTERM) -> None:
+        player.session.leave_time = time.time()
+        self.signal_node(player.session.node, signal_number)
+
+    def signal_node(self, node: str, signal_number: int) -> None:
+        """Signal 0 only verifies that the process runs."""
+        status_path = Path(f"/proc/{self.pids[node]}/status")
+        if not status_path.exists() or "State:\tZ" in status_path.read_text():
+            self.unexpected_exits.append(node)
+        else:
+            os.kill(self.pids[node], signal_number)
+
+    def begin_fault(self, node: str, kind: str) -> None:
+        """`kind`: kill, wipe (kill and empty the disk), freeze, isolate, mute or cut_origins."""
+        self.faults.append(Fault(node, time.time(), math.inf, kind not in ("mute", "cut_origins")))
+        if kind in ("kill", "wipe", "freeze"):
+            self.signal_node(node, signal.SIGSTOP if kind == "freeze" else signal.SIGKILL)
+            return
+        own, origins = (self.format_ports(prefix) for prefix in (node, "origin"))
+        outbound, inbound = f"th sport {own} drop", f"th dport {own} drop"
+        rules = {
+            "isolate": [outbound, inbound],
+            "mute": [outbound],
+            "cut_origins": [f"th dport {origins} {outbound}", f"th sport {origins} {inbound}"],
+        }
+        self.add_filter(node, rules[kind])
+
+    def end_fault(self, node: str, kind: str) -> None:
+        index = max(index for index, fault in enumerate(self.faults) if fault.node == node)
+        self.faults[index] = self.faults[index]._replace(end=time.time())
+        if kind == "wipe":
+            shutil.rmtree(self.state_directory / "data" / node)
+        if kind in ("kill", "wipe"):
+            self.start_process(node, self.processes[node]["argv"])
+        elif kind == "freeze":
+            self.signal_node(node, signal.SIGCONT)
+        else:
+            self.remove_filter(node)
+
+    def format_ports(self, name_or_role: str) -> str:
+        ports = [p for p, node in self.ports.items() if name_or_role in (node, get_role(node))]
+        return "{" + ", ".join(map(str, ports)) + "}"
+
+    def add_filter(self, name: str, rules: list[str]) -> None:
+        body = "".join(f"meta l4proto {{tcp, udp}} {rule}\n" for rule in rules)
+        chain = f"chain faults {{\ntype filter hook input priority 0\n{body}}}"
+        run_command("nft", "-f", "-", stdin=f"table ip {name} {{\n{chain}\n}}\n")
+
+    def remove_filter(self, name: str) -> None:
+        run_command("nft", "delete", "table", "ip", name)
+
+    def get_working_nodes(self, role: str) -> list[str]:
+        failed_nodes = {fault.node for fault in self.faults if fault.end == math.inf}
+        return [n for n in self.processes if get_role(n) == role and n not in failed_nodes]
+
+    def find_active_origin(self) -> str:
+        for node in self.get_working_nodes("origin"):
+            url = f"http://{self.processes[node]['admin']}/metrics"
+            with urllib.request.urlopen(url, timeout=2) as response:
+                if re.search(rb"^\w*origin_active(\{.*\})? 1$", response.read(), re.MULTILINE):
+                    return node
+        raise RuntimeError("no working origin reports origin_active 1")
+
+    def start_audit(self, origin: str) -> None:
+        """Fetches the origin's log in the background. An origin may refuse while it catches up."""
+        path = self.directory / f"fetch-{len(self.threads)}"
+
+        def fetch_log() -> None:
+            start_time = time.time()
+            result = subprocess.run(
+                [str(self.binary), "fetch", f"--config={self.state_directory}/edge-0.toml"]
+                + [f"--origin-index={origin[-1]}", f"--output={path}", f"--manifest={path}.json"],
+                capture_output=True,
+            )
+            path.with_suffix(".log").write_bytes(result.stderr)
+            if result.returncode == 0:
+                self.fetches.append(Fetch(origin, start_time, time.time(), path))
+
+        self.start_thread(threading.Thread(target=fetch_log))
+
+    def stop_players(self) -> None:
+        for player in self.get_present_players():
+            self.stop_player(player)
+        for thread in self.threads:
+            thread.join(timeout=15)
+        for role in ("origin", "edge", "scheduler", "fog"):
+            for node in self.get_working_nodes(role):
+                self.signal_node(node, 0)

@@ -1,0 +1,121 @@
+"""Makes the Record of one run on real processes. Must run in a private network namespace."""
+
+import bisect
+import json
+import multiprocessing
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+import cluster_driver
+import fault_schedule
+import seeded_stream
+from boundary_record import Audit, Chunk, Record, get_role
+from cluster_driver import INPUT_PORTS, ClusterDriver, Fetch, run_command
+from packet_capture import capture_packets, read_packets
+from seeded_stream import PACKET_SIZE, SeededStream
+from wire_decoder import WireDecoder
+
+PLAYOUT_DEADLINE_S = 2.0
+LOOPBACK_RTT_S = 0.02  # Allows for the scheduling of the two processes.
+
+
+def add_fetch(record: Record, fetch: Fetch, stream: SeededStream, times: list[float]) -> None:
+    """Positions count video packets. `times` holds the send time of each frame."""
+    audit = Audit(fetch.start, fetch.end, fetch.origin, {})
+    with fetch.path.open("rb") as payloads:
+        for line in fetch.path.with_suffix(".json").read_text().splitlines():
+            entry = json.loads(line)
+            payload = payloads.read(entry["size"])
+            start = stream.find_bytes(payload)
+            if start is None and len(payload) <= 2 * PACKET_SIZE and audit.ranges:
+                # A chunk of tables alone has no packet index, so it must continue its predecessor.
+                index = bisect.bisect_left(
+                    stream.video_counts, record.chunks[max(audit.ranges)].end
+                )
+                start = index if stream.data.startswith(payload, index * PACKET_SIZE) else None
+            if start is None:
+                audit.ranges[entry["sequence"]] = None
+                continue
+            end = start + len(payload) // PACKET_SIZE
+            positions = stream.video_counts[start], stream.video_counts[end]
+            audit.ranges[entry["sequence"]] = positions
+            t0 = times[bisect.bisect_right(stream.frame_starts, start) - 1]
+            record.chunks.setdefault(entry["sequence"], Chunk(t0, *positions))
+    fetch.path.unlink()
+    record.audits.append(audit)
+
+
+def remove_unpublished_chunks(record: Record) -> int:
+    """An origin that is cut off stores chunks after the last one of its epoch that edges got."""
+    released = [release.sequence for session in record.sessions for release in session.releases]
+    last_sequences = {s >> 32: s for s in sorted([*record.receive_times, *released])}
+    last_epoch = max(last_sequences)
+    unpublished = [
+        s for s in record.chunks if s >> 32 < last_epoch and s > last_sequences.get(s >> 32, 0)
+    ]
+    for sequence in unpublished:
+        del record.chunks[sequence]
+        for audit in record.audits:
+            audit.ranges.pop(sequence, None)
+    return len(unpublished)
+
+
+def record_live_run(binary: Path, directory: Path, seed: int) -> tuple[Record, list[str]]:
+    """Also returns the nodes that exited by themselves."""
+    # With one segment per buffer, the capture sees datagrams as a physical link would carry them.
+    run_command("ip", "link", "set", "lo", "up", "mtu", 1500, "gso_max_segs", 1)
+    stream = SeededStream(seed, fault_schedule.DURATION_S + 70)
+    capture_path, frame_log_path = directory / "packets.bin", directory / "frames.log"
+    stop_event = multiprocessing.Event()
+    capture = multiprocessing.Process(
+        target=capture_packets, args=(capture_path, INPUT_PORTS, stop_event), daemon=True
+    )
+    encoder = multiprocessing.Process(
+        target=stream.send_frames, args=(INPUT_PORTS, frame_log_path), daemon=True
+    )
+    capture.start()
+    encoder.start()
+    sys.setswitchinterval(0.001)
+    driver = ClusterDriver(binary, directory, stream)
+    schedule = fault_schedule.FaultSchedule(driver, seed)
+    schedule.run_steps()
+    driver.stop_players()
+    driver.start_audit(driver.find_active_origin())  # Holds the last played chunks.
+    driver.threads[-1].join()
+    time.sleep(0.5)
+    stop_event.set()
+    capture.join()
+    encoder.terminate()
+    os.kill(driver.pids["up"], signal.SIGTERM)
+    if capture.exitcode != 0:
+        raise RuntimeError("the packet capture is incomplete")
+
+    start_time = schedule.start_time
+    record = Record(start_time, PLAYOUT_DEADLINE_S, seeded_stream.KEYFRAME_INTERVAL_S)
+    record.keyframe_starts, record.faults = stream.keyframe_starts, driver.faults
+    shortage_start = start_time + fault_schedule.SHORTAGE_START_S - 0.5
+    record.shortages = [(shortage_start, start_time + fault_schedule.SHORTAGE_END_S)]
+    caps_mbps = {"edge": cluster_driver.EDGE_MBPS, "fog": cluster_driver.FOG_MBPS}
+    record.caps = {
+        n: caps_mbps[r] * 1e6 / 8 for n in driver.pids if (r := get_role(n)) in caps_mbps
+    }
+    frame_times = [float(line) for line in frame_log_path.read_text().split()]
+    for fetch in driver.fetches:
+        add_fetch(record, fetch, stream, frame_times)
+    for player in driver.players:
+        session, counts = player.session, stream.video_counts
+        session.path_rtt, session.foreign_count = LOOPBACK_RTT_S, player.output.foreign_packet_count
+        session.output_ranges = [(counts[start], counts[end]) for start, end in player.output.runs]
+        record.sessions.append(session)
+    secret = bytes.fromhex((driver.state_directory / "keys" / "cluster_secret").read_text())
+    decoder = WireDecoder(record, secret, driver.ports)
+    decoder.decode_packets(read_packets(capture_path))
+    record.notes = [
+        f"{decoder.undecoded_count} control packets could not be decrypted",
+        f"{decoder.withdrawal_count} direct grants were withdrawn within 3 s of being made",
+        f"{remove_unpublished_chunks(record)} fetched chunks had never left the origins",
+    ]
+    return record, driver.unexpected_exits

@@ -1,0 +1,44 @@
+"""Records every IPv4 packet on the loopback interface, before nftables can drop it."""
+
+import socket
+import struct
+from collections.abc import Iterator
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+ETH_P_IP = 0x0800
+SO_RCVBUFFORCE = 33
+SO_TIMESTAMPNS = 35
+SOL_PACKET = 263
+PACKET_STATISTICS = 6
+ENTRY_HEADER = struct.Struct("=qqH")  # The kernel's timestamp, and the stored size.
+TRUNCATED_SIZE = 44
+
+
+def capture_packets(path: Path, ignored_ports: list[int], stop_event: Event) -> None:
+    """Stores control datagrams whole. Raises RuntimeError if the kernel dropped a packet."""
+    ignored = {port.to_bytes(2) for port in ignored_ports}
+    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM) as tap, path.open("wb") as file:
+        tap.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 29)
+        tap.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        tap.bind(("lo", ETH_P_IP))
+        while not stop_event.is_set():
+            for _ in range(100):
+                data, controls, _, _ = tap.recvmsg(2048, 32)
+                if data[22:24] in ignored:
+                    continue
+                if data[9] != socket.IPPROTO_UDP or data[28:29] >= b"\x80":
+                    data = data[:TRUNCATED_SIZE]
+                file.write(controls[0][2] + struct.pack("=H", len(data)) + data)
+        _, drop_count = struct.unpack("=II", tap.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
+    if drop_count:
+        raise RuntimeError(f"the capture lost {drop_count} packets")
+
+
+def read_packets(path: Path) -> Iterator[tuple[float, bytes]]:
+    data = path.read_bytes()
+    offset = 0
+    while offset < len(data):
+        seconds, nanoseconds, size = ENTRY_HEADER.unpack_from(data, offset)
+        offset += ENTRY_HEADER.size + size
+        yield seconds + nanoseconds * 1e-9, data[offset - size : offset]

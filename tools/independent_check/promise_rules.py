@@ -1,0 +1,332 @@
+"""One function per rule. Each yields None for a case that holds, or a description of the breach."""
+
+import bisect
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import accumulate, pairwise
+
+from boundary_record import Incident, Record, Release, Session, format_sequence, get_role
+
+Verdicts = Iterator[str | None]
+MAX_DELAY_S = 3.0
+RETENTION_S = 60.0
+DEAD_NODE_TIMEOUT_S = 5.0
+ANSWER_TIMEOUT_S = 5.0
+OVERLOAD_GRACE_S = 2.5
+STRIPE_PATHS = {("origin", "edge"), ("edge", "fog"), ("edge", "player"), ("fog", "player")}
+STRIPE_PATHS |= {("origin", "origin"), ("origin", "unknown")}  # Replication, and `fogrelay fetch`.
+
+
+def describe_case(record: Record, time: float, node: str, detail: str) -> str:
+    return f"{time - record.start_time:.2f} s, {node}: {detail}"
+
+
+def describe_release(record: Record, session: Session, release: Release, detail: str) -> str:
+    chunk = format_sequence(release.sequence)
+    return describe_case(record, release.time, session.node, f"chunk {chunk} {detail}")
+
+
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    merged: list[tuple[int, int]] = []
+    for start, end in ranges:
+        if merged and merged[-1][1] == start:
+            merged[-1] = (merged[-1][0], end)
+        else:
+            merged.append((start, end))
+    return merged
+
+
+def truncate_ranges(ranges: list[tuple[int, int]], size: int) -> list[tuple[int, int]]:
+    truncated = []
+    for start, end in ranges:
+        if size > 0:
+            truncated.append((start, min(end, start + size)))
+        size -= end - start
+    return truncated
+
+
+def check_output_bytes(record: Record) -> Verdicts:
+    """The output is the played chunks' bytes, from a keyframe until the viewer left."""
+    for session in record.sessions:
+        played = [record.chunks.get(r.sequence) for r in session.releases if r.is_played]
+        if not played and not session.output_ranges and not session.foreign_count:
+            continue
+        expected = merge_ranges((chunk.start, chunk.end) for chunk in played if chunk)
+        actual = list(session.output_ranges)
+        if record.keyframe_starts and expected:
+            starts = [k for k in record.keyframe_starts if any(a <= k < b for a, b in expected)]
+            start = min(starts, default=expected[-1][1])
+            expected = [(max(first, start), end) for first, end in expected if end > start]
+            # A signal cuts the output and the events at different points of the last two chunks.
+            sizes = [sum(end - first for first, end in ranges) for ranges in (actual, expected)]
+            if max(sizes) - min(sizes) <= 2 * max(c.end - c.start for c in played if c):
+                actual, expected = (truncate_ranges(r, min(sizes)) for r in (actual, expected))
+        is_identical = actual == expected and all(played) and not session.foreign_count
+        detail = f"{session.foreign_count} foreign; output {actual[:4]}, expected {expected[:4]}"
+        yield (
+            None if is_identical else describe_case(record, session.join_time, session.node, detail)
+        )
+
+
+def check_sequence_order(record: Record) -> Verdicts:
+    for session in record.sessions:
+        for previous, release in pairwise(session.releases):
+            is_ordered = release.sequence > previous.sequence
+            yield None if is_ordered else describe_release(record, session, release, "is late")
+
+
+def check_input_order(record: Record) -> Verdicts:
+    for (_, previous), (sequence, chunk) in pairwise(sorted(record.chunks.items())):
+        detail = f"chunk {format_sequence(sequence)} repeats input"
+        yield None if chunk.start >= previous.end else describe_case(record, chunk.t0, "", detail)
+
+
+def get_due_sequences(record: Record, session: Session) -> list[int]:
+    """The chunks from the player's first one whose deadline passed before the viewer left."""
+    latest_start_time = session.admission_time + record.keyframe_interval
+    sequences = sorted(record.chunks)
+    # The keyframe may have been in input that no origin published.
+    for previous, chunk in pairwise(record.chunks[sequence] for sequence in sequences):
+        is_near = chunk.t0 > session.admission_time and previous.t0 <= latest_start_time
+        if is_near and chunk.start > previous.end:
+            latest_start_time = chunk.t0 + record.keyframe_interval
+    first = max((s for s in sequences if record.chunks[s].t0 <= latest_start_time), default=0)
+    first = min([first] + [release.sequence for release in session.releases[:1]])
+    end_time = session.leave_time - record.deadline
+    return [s for s in sequences if s >= first and record.chunks[s].t0 < end_time]
+
+
+def get_delays(record: Record) -> Iterator[tuple[Session, float, float]]:
+    """Yields (session, t0, delay) for each due chunk that is no catch-up chunk."""
+    for session in record.sessions:
+        if session.admission_time == math.inf:
+            continue
+        play_times = {r.sequence: r.time for r in session.releases if r.is_played}
+        for sequence in sorted({*get_due_sequences(record, session), *play_times}):
+            chunk = record.chunks.get(sequence)
+            if chunk is None or chunk.t0 < session.admission_time:
+                continue
+            if sequence in play_times or chunk.t0 + MAX_DELAY_S < session.leave_time:
+                yield session, chunk.t0, play_times.get(sequence, math.inf) - chunk.t0
+
+
+def check_timeliness(record: Record) -> Verdicts:
+    """Leaves out planned shortages, and the chunks of a player while the run freezes it."""
+    due_counts: Counter[int] = Counter()
+    late_counts: Counter[int] = Counter()
+    for session, t0, delay in get_delays(record):
+        if any(start <= t0 <= end for start, end in record.shortages):
+            continue
+        if delay <= MAX_DELAY_S or not record.is_failed(session.node, t0, t0 + record.deadline):
+            due_counts[int(t0 - record.start_time)] += 1
+            late_counts[int(t0 - record.start_time)] += delay > MAX_DELAY_S
+    end = max(due_counts, default=0) + 1
+    for seconds in [range(end), *(range(start, start + 5) for start in range(end - 4))]:
+        due, late = (sum(counts[s] for s in seconds) for counts in (due_counts, late_counts))
+        detail = f"t0 {seconds.start} to {seconds.stop} s: {late} of {due} chunks over 3 s"
+        yield None if late * 100 <= due else detail
+
+
+def get_skips(record: Record) -> Iterator[tuple[Session, Release, float]]:
+    for session in record.sessions:
+        for release in session.releases:
+            if not release.is_played and release.sequence in record.chunks:
+                yield session, release, record.chunks[release.sequence].t0
+
+
+def check_skip_time(record: Record) -> Verdicts:
+    for session, skip, t0 in get_skips(record):
+        advance = t0 + record.deadline - skip.time
+        detail = f"is skipped {advance * 1000:.0f} ms before its deadline"
+        yield (
+            describe_release(record, session, skip, detail) if advance > session.path_rtt else None
+        )
+
+
+def get_asked_edges(session: Session, sequence: int, t0: float, end: float) -> dict[str, float]:
+    """The edges asked for the chunk or for direct stripes from `t0` to `end`, and since when."""
+    masks = {edge: mask for time, edge, mask in session.direct_requests if time <= t0}
+    requests = [(t0, edge) for edge, mask in masks.items() if mask]
+    requests += [(time, edge) for time, edge, mask in session.direct_requests if mask and time > t0]
+    requests += session.repair_requests.get(sequence, [])
+    return {edge: time for time, edge in sorted(requests, reverse=True) if time <= end}
+
+
+def check_edges_asked(record: Record) -> Verdicts:
+    edges = [node for node in record.caps if get_role(node) == "edge"]
+    for session, skip, t0 in get_skips(record):
+        deadline = t0 + record.deadline
+        working_edges = {edge for edge in edges if not record.is_failed(edge, t0, deadline)}
+        known_time = max(record.receive_times.get(skip.sequence, t0), session.admission_time)
+        if record.is_failed(session.node, t0, deadline) or not working_edges:
+            continue
+        if known_time + 2 * session.path_rtt > deadline:
+            continue
+        asked = get_asked_edges(session, skip.sequence, t0, deadline)
+        is_refused = any(a <= deadline <= b + session.path_rtt for a, b in session.refusals)
+        has_answer = False
+        for edge, time in asked.items():
+            times = session.edge_receive_times.get(edge, [])
+            has_answer |= bisect.bisect(times, time) < bisect.bisect(times, skip.time)
+        is_justified = is_refused or has_answer or len(asked) > 1 or working_edges <= set(asked)
+        detail = f"is skipped without a refusal; silent edges asked: {sorted(asked)}"
+        yield None if is_justified else describe_release(record, session, skip, detail)
+
+
+def check_skip_log(record: Record) -> Verdicts:
+    """Due minus played equals the logged skips. A player has 1 s to log the last ones."""
+    for session in record.sessions:
+        if session.admission_time == math.inf:
+            continue
+        released = {release.sequence for release in session.releases}
+        last, end_time = max(released, default=0), session.leave_time - record.deadline - 1
+        is_impaired = record.is_failed(session.node, end_time, session.leave_time)
+        for sequence in get_due_sequences(record, session):
+            t0 = record.chunks[sequence].t0
+            if sequence in released:
+                yield None
+            elif sequence < last or (t0 < end_time and not is_impaired):
+                detail = f"chunk {format_sequence(sequence)} is neither played nor logged"
+                yield describe_case(record, t0, session.node, detail)
+        for release in session.releases:
+            if not release.is_played and release.sequence not in record.chunks:
+                yield describe_release(record, session, release, "is skipped, but never existed")
+
+
+def check_retention(record: Record) -> Verdicts:
+    receive_times = dict(record.receive_times)
+    for release in (r for session in record.sessions for r in session.releases if r.is_played):
+        known_time = receive_times.get(release.sequence, math.inf)
+        receive_times[release.sequence] = min(release.time, known_time)
+    for audit in record.audits:
+        loss_times = [time for time in record.disk_loss_times if time <= audit.end]
+        start_time = max([audit.end - RETENTION_S, *loss_times])
+        for sequence, receive_time in receive_times.items():
+            t0 = record.chunks[sequence].t0 if sequence in record.chunks else receive_time
+            if t0 > start_time and receive_time < audit.start:
+                detail = f"chunk {format_sequence(sequence)} is missing"
+                description = describe_case(record, audit.start, audit.origin, detail)
+                yield None if sequence in audit.ranges else description
+
+
+def check_fetched_bytes(record: Record) -> Verdicts:
+    for audit in record.audits:
+        for sequence, positions in audit.ranges.items():
+            chunk = record.chunks.get(sequence)
+            is_identical = chunk is not None and positions == (chunk.start, chunk.end)
+            detail = f"chunk {format_sequence(sequence)} has other bytes"
+            yield None if is_identical else describe_case(record, audit.start, audit.origin, detail)
+
+
+def check_liveness(record: Record, incidents: list[Incident]) -> Verdicts:
+    outages = defaultdict(list)
+    for fault in record.faults:
+        if fault.is_total:
+            outages[fault.node].append((fault.start + DEAD_NODE_TIMEOUT_S, fault.end))
+    for time, node, fog in incidents:
+        is_dead = fog not in record.caps or any(a < time < b for a, b in outages[fog])
+        yield describe_case(record, time, node, f"uses dead {fog}") if is_dead else None
+
+
+def check_grants(record: Record) -> Verdicts:
+    return check_liveness(record, record.grants)
+
+
+def check_subscriptions(record: Record) -> Verdicts:
+    return check_liveness(record, record.subscriptions)
+
+
+def check_join_answers(record: Record) -> Verdicts:
+    edges = [node for node in record.caps if get_role(node) == "edge"]
+    for session in record.sessions:
+        period = (session.join_time, session.join_time + ANSWER_TIMEOUT_S)
+        if record.is_failed(session.node, *period) or session.leave_time < period[1]:
+            continue
+        if not all(record.is_failed(edge, *period) for edge in edges):
+            description = describe_case(record, period[0], session.node, "no answer in 5 s")
+            yield None if session.answer_time <= period[1] else description
+
+
+def check_incidents(record: Record, incidents: list[Incident], verb: str) -> Verdicts:
+    yield from (None for session in record.sessions if session.admission_time < math.inf)
+    for time, node, player in incidents:
+        yield describe_case(record, time, node, f"{verb} {player}")
+
+
+def check_evictions(record: Record) -> Verdicts:
+    return check_incidents(record, record.evictions, "ends the session of")
+
+
+def check_revocations(record: Record) -> Verdicts:
+    return check_incidents(record, record.revocations, "revokes a needed stripe of")
+
+
+def check_overload_admissions(record: Record) -> Verdicts:
+    """Overload is judged over the second before each multiple of 0.25 s."""
+    edges = [node for node in record.caps if get_role(node) == "edge"]
+    totals = {edge: [0, *accumulate(record.sends[edge].sizes)] for edge in edges}
+    skips = [(skip.time, session.node) for session, skip, _ in get_skips(record)]
+
+    def is_saturated(edge: str, time: float) -> bool:
+        first, last = (bisect.bisect(record.sends[edge].times, t) for t in (time - 1, time))
+        return totals[edge][last] - totals[edge][first] > 0.95 * record.caps[edge]
+
+    def is_overloaded(time: float) -> bool:
+        if not any(is_saturated(edge, time) for edge in edges):
+            return False
+        admitted_count = sum(s.admission_time <= time < s.leave_time for s in record.sessions)
+        return len({node for t, node in skips if time - 1 < t <= time}) * 100 > admitted_count
+
+    for session in record.sessions:
+        if (time := session.admission_time) < math.inf:
+            steps = range(int(OVERLOAD_GRACE_S * 4) + 1)
+            is_late = all(is_overloaded(time - step / 4) for step in steps)
+            yield describe_case(record, time, session.node, "admitted") if is_late else None
+
+
+def check_hops(record: Record) -> Verdicts:
+    for (sender, receiver, is_stripe), count in record.packet_counts.items():
+        is_between_homes = sender == receiver and sender in ("fog", "player")
+        if is_between_homes or (is_stripe and (sender, receiver) not in STRIPE_PATHS):
+            yield f"{count} packets from {sender} to {receiver}"
+        elif is_stripe:
+            yield from (None for _ in range(count))
+
+
+def check_rate_caps(record: Record) -> Verdicts:
+    for node, cap in record.caps.items():
+        sends = record.sends[node]
+        first = size = peak_size = 0
+        peak_time = 0.0
+        for time, packet_size in zip(sends.times, sends.sizes, strict=True):
+            size += packet_size
+            while sends.times[first] <= time - 1:
+                size -= sends.sizes[first]
+                first += 1
+            if size > peak_size:
+                peak_size, peak_time = size, time
+        detail = f"sends {peak_size / cap:.4f} times its cap in 1 s"
+        yield None if peak_size <= 1.01 * cap else describe_case(record, peak_time, node, detail)
+
+
+Rule = Callable[[Record], Verdicts]
+RULES: list[tuple[str, str, Rule]] = [
+    ("integrity", "output is the origin's bytes", check_output_bytes),
+    ("order", "sequence numbers increase", check_sequence_order),
+    ("order", "no input is published twice", check_input_order),
+    ("timeliness", "99% within 3 s, each window", check_timeliness),
+    ("skip", "not before the deadline", check_skip_time),
+    ("skip", "edges were asked", check_edges_asked),
+    ("skip", "due = played + logged", check_skip_log),
+    ("durability", "last 60 s can be fetched", check_retention),
+    ("durability", "one content per number", check_fetched_bytes),
+    ("dead_assignment", "no scheduler names the node", check_grants),
+    ("dead_assignment", "no player subscribes", check_subscriptions),
+    ("admission", "joins are answered", check_join_answers),
+    ("admission", "no session is ended", check_evictions),
+    ("admission", "no needed stripe is revoked", check_revocations),
+    ("admission", "none during overload", check_overload_admissions),
+    ("hop_count", "at most two hops", check_hops),
+    ("rate_cap", "upload within the cap", check_rate_caps),
+]

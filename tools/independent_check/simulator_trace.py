@@ -1,0 +1,144 @@
+"""Reads a `fogrelay bench --trace` directory into a Record, and recomputes the report's figures."""
+
+import csv
+import json
+import math
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from boundary_record import Audit, Chunk, Fault, Incident, Record, Release, Session, get_role
+from promise_rules import get_delays, merge_ranges
+
+# The trace has no RTTs. This exceeds the longest player-to-edge RTT of the supplied scenarios.
+PATH_RTT_S = 0.1
+
+
+def read_rows(path: Path) -> list[dict[str, str]]:
+    with path.open() as file:
+        return list(csv.DictReader(file))
+
+
+class TraceReader:
+    def __init__(self, directory: Path) -> None:
+        run = json.loads((directory / "run.json").read_text())
+        record = Record(0, run["playout_deadline_us"] / 1e6, run["keyframe_interval_us"] / 1e6)
+        self.record, self.names = record, {"": "unknown"}
+        self.sessions: dict[str, Session] = {}
+        self.audits: dict[float, Audit] = {}
+        self.tickets: set[tuple[str, str, int]] = set()
+        self.wiped_origins: set[str] = set()
+        for row in read_rows(directory / "nodes.csv"):
+            name = self.names[row["node"]] = f"{row['role']}-{row['node']}"
+            if row["role"] in ("edge", "fog"):
+                record.caps[name] = int(row["configured_cap_bps"]) / 8
+        for row in read_rows(directory / "faults.csv"):
+            start, end = int(row["start_us"]) / 1e6, float(row["end_us"] or "inf") / 1e6
+            if row["kind"] != "slowdown":
+                record.faults.append(Fault(self.names[row["node"]], start, end, not row["value"]))
+        for row in read_rows(directory / "chunks.csv"):
+            offset, size = int(row["offset"] or -1), int(row["size"] or 0)
+            if size:
+                chunk = Chunk(int(row["t0_us"]) / 1e6, offset, offset + size)
+                record.chunks[int(row["sequence"])] = chunk
+        for path in directory.glob("shard-*.csv"):
+            self.read_shard(path)
+        record.audits = sorted(self.audits.values())
+        for session in record.sessions:
+            session.leave_time = min(session.leave_time, run["duration_us"] / 1e6)
+            session.output_ranges = merge_ranges(session.output_ranges)
+
+    def read_shard(self, path: Path) -> None:
+        links: Counter[tuple[str, str, str]] = Counter()
+        with path.open() as file:
+            next(file)
+            for line in file:
+                time, index, event, peer, sequence, size, value = line[:-1].split(",")
+                node = self.names[index]
+                if event.startswith("send_"):
+                    links[node, peer, event] += 1
+                    if node in self.record.caps:
+                        sends = self.record.sends[node]
+                        sends.times.append(int(time) / 1e6)
+                        sends.sizes.append(int(size))
+                    continue
+                incident = Incident(int(time) / 1e6, node, self.names[peer])
+                add_event = self.add_player_event if "player" in node else self.add_server_event
+                add_event(event, incident, int(sequence or 0), int(size or 0), int(value or -1))
+        for (node, peer, event), count in links.items():
+            key = get_role(node), get_role(self.names[peer]), event == "send_stripe"
+            self.record.packet_counts[key] += count
+
+    def add_server_event(
+        self, event: str, incident: Incident, sequence: int, size: int, value: int
+    ) -> None:
+        record, time = self.record, incident.time
+        if event == "assign":
+            record.grants.append(incident)
+        elif event == "announce":
+            record.receive_times[sequence] = min(time, record.receive_times.get(sequence, time))
+        elif event == "revoke_needed":
+            record.revocations.append(incident)
+        elif event == "origin_crash" and value == 1:
+            self.wiped_origins.add(incident.node)
+            if 2 * len(self.wiped_origins) > sum("origin" in name for name in self.names.values()):
+                record.disk_loss_times.append(time)
+        elif event.startswith("fetch"):
+            audit = self.audits.setdefault(time, Audit(time, time, "origins", {}))
+            audit.ranges[sequence] = (value, value + size) if event == "fetch" else None
+
+    def add_player_event(
+        self, event: str, incident: Incident, sequence: int, size: int, value: int
+    ) -> None:
+        time, node, peer = incident
+        if event == "join":
+            self.sessions[node] = Session(node, time, path_rtt=PATH_RTT_S)
+            self.record.sessions.append(self.sessions[node])
+        session = self.sessions[node]
+        if event in ("play", "play_corrupt", "skip"):
+            session.releases.append(Release(time, sequence, event != "skip"))
+            session.foreign_count += event == "play_corrupt"
+            if event == "play":
+                session.output_ranges.append((value, value + size))
+        elif event == "receive":
+            session.edge_receive_times.setdefault(peer, []).append(time)
+        elif event == "grant_direct":
+            session.answer_time = min(session.answer_time, time)
+        elif event == "request_direct":
+            session.direct_requests.append((time, peer, value))
+        elif event == "request_repair" and value:
+            session.repair_requests.setdefault(sequence, []).append((time, peer))
+        elif event == "refusal":
+            session.refusals.append((time, time + value / 1e6))
+        elif event == "subscribe" and (node, peer, value) not in self.tickets:
+            self.tickets.add((node, peer, value))
+            self.record.subscriptions.append(incident)
+        elif event == "admit":
+            session.admission_time = time
+        elif event == "evict":
+            self.record.evictions.append(incident)
+        elif event == "leave":
+            session.leave_time = time
+
+
+def compare_figures(record: Record, report: dict[str, Any]) -> list[tuple[str, float, float, bool]]:
+    """Returns (figure, recomputed value, reported value, whether they agree)."""
+    entries = [entry for entry in get_delays(record) if entry[1] >= 0]
+    delays = sorted(delay for _, _, delay in entries)
+    due_counts = Counter(id(session) for session, _, _ in entries)
+    late_counts = Counter(id(session) for session, _, delay in entries if delay > record.deadline)
+    good_sessions = [s for s in record.sessions if late_counts[id(s)] * 100 <= due_counts[id(s)]]
+    value, reported = 1 - late_counts.total() / len(delays), report["on_time_fraction"]
+    comparisons = [("on_time_fraction", value, reported, abs(value - reported) < 0.001)]
+    for key, quantile in (("p50", 0.5), ("p99", 0.99), ("p999", 0.999)):
+        value = delays[math.ceil(len(delays) * quantile) - 1] * 1000
+        reported = report["delay_ms"][key] or math.inf
+        is_close = math.isclose(value, reported, rel_tol=0.01, abs_tol=1.01)
+        comparisons.append((f"delay_ms.{key}", value, reported, is_close))
+    rows = report["timeline"]
+    carried_total = sum(
+        s.admission_time <= row["t_s"] < s.leave_time for s in good_sessions for row in rows
+    )
+    value, reported = carried_total / len(rows), sum(row["carried"] for row in rows) / len(rows)
+    is_close = math.isclose(value, reported, rel_tol=0.01)
+    return [*comparisons, ("mean of timeline.carried", value, reported, is_close)]

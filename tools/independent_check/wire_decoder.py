@@ -1,0 +1,190 @@
+"""Decodes captured packets into a Record, with the secret of the cluster under test."""
+
+import bisect
+import contextlib
+import hashlib
+import socket
+from collections import defaultdict
+from collections.abc import Iterable
+
+from boundary_record import Incident, Record, get_role
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+CONNECT, SEALED, DENIAL, SUBSCRIPTION_UPDATE, SUBSCRIPTION_STATUS = 0x13, 0x14, 0x16, 0x17, 0x18
+PLAYER_UPDATE, EDGE_STATUS, REPAIR_REQUEST, REPAIR_REFUSAL = 1, 2, 3, 4
+FEED_STATUS, ASSIGNMENT = 8, 14
+CONNECT_HEADER_SIZE = 66
+REVOKED_STATE = 4
+# To withdraw a direct stripe this soon after its grant counts as a refusal, not a revocation.
+PROVISIONAL_GRANT_S = 3.0
+
+
+def read_varint(data: bytes, offset: int) -> tuple[int, int]:
+    value = shift = 0
+    while True:
+        byte = data[offset]
+        value |= (byte & 0x7F) << shift
+        offset += 1
+        shift += 7
+        if byte < 0x80:
+            return value, offset
+
+
+class Message:
+    """A Protocol Buffers message, by field number."""
+
+    def __init__(self, data: bytes) -> None:
+        self.integers: dict[int, int] = defaultdict(int)
+        self.strings: dict[int, list[bytes]] = defaultdict(list)
+        offset = 0
+        while offset < len(data):
+            tag, offset = read_varint(data, offset)
+            value, offset = read_varint(data, offset)
+            if tag & 7 == 0:
+                self.integers[tag >> 3] = value
+            else:
+                self.strings[tag >> 3].append(data[offset : offset + value])
+                offset += value
+
+
+def parse_control_message(data: bytes) -> tuple[int, Message]:
+    ((kind, (body,)),) = Message(data).strings.items()
+    return kind, Message(body)
+
+
+def derive_key(key: bytes, label: bytes, data: bytes = b"") -> bytes:
+    return hashlib.blake2b(bytes([len(label)]) + label + data, key=key, digest_size=32).digest()
+
+
+class WireDecoder:
+    def __init__(self, record: Record, cluster_secret: bytes, nodes: dict[int, str]) -> None:
+        """`nodes` maps each port to its node."""
+        self.record = record
+        self.nodes = {port.to_bytes(2): node for port, node in nodes.items()}
+        self.sessions = {session.node: session for session in record.sessions}
+        server_key = derive_key(cluster_secret, b"server key")
+        self.server_key = X25519PrivateKey.from_private_bytes(server_key)
+        # By (client, server): the ciphers of the last few handshakes, newest first.
+        self.ciphers: dict[tuple[str, str], list[ChaCha20Poly1305]] = defaultdict(list)
+        self.undecoded_count = 0
+        self.is_revocable: dict[bytes, bool] = {}  # By subscription id, as last declared.
+        self.leased_send_times: dict[str, int] = {}  # The player's first update with a lease.
+        self.requested_masks: dict[tuple[str, str], int] = defaultdict(int)
+        # By (player, edge): each time and count of direct stripes granted.
+        self.grants: dict[tuple[str, str], list[tuple[float, int]]] = defaultdict(lambda: [(0, 0)])
+        self.withdrawal_count = 0  # Of provisional grants.
+
+    def decode_packets(self, packets: Iterable[tuple[float, bytes]]) -> None:
+        links: dict[tuple[bytes, bool], int] = defaultdict(int)
+        for time, packet in packets:
+            is_udp = packet[9] == socket.IPPROTO_UDP
+            if not is_udp and packet[9] != socket.IPPROTO_TCP:
+                continue
+            sender = self.nodes.get(packet[20:22], "unknown")
+            if sender in self.record.caps:
+                sends = self.record.sends[sender]
+                sends.times.append(time)
+                sends.sizes.append(packet[2] << 8 | packet[3])
+            if not is_udp:
+                continue
+            is_stripe = packet[28] >= 0x80
+            links[packet[20:24], is_stripe] += 1
+            receiver = self.nodes.get(packet[22:24], "unknown")
+            if receiver in self.sessions and sender.startswith("edge"):
+                self.sessions[receiver].edge_receive_times.setdefault(sender, []).append(time)
+            if not is_stripe:
+                self.decode_control(time, sender, receiver, packet[28:])
+        for (ports, is_stripe), count in links.items():
+            sender, receiver = (self.nodes.get(port, "unknown") for port in (ports[:2], ports[2:]))
+            self.record.packet_counts[get_role(sender), get_role(receiver), is_stripe] += count
+
+    def decode_control(self, time: float, sender: str, receiver: str, datagram: bytes) -> None:
+        if datagram[0] in (SUBSCRIPTION_UPDATE, SUBSCRIPTION_STATUS):
+            self.decode_subscription(time, sender, receiver, datagram)
+            return
+        is_from_home = get_role(sender) in ("player", "fog")
+        client, server = (sender, receiver) if is_from_home else (receiver, sender)
+        if get_role(client) not in ("player", "fog"):
+            return
+        if datagram[0] == DENIAL:
+            self.record.evictions.append(Incident(time, sender, receiver))
+        if datagram[0] not in (CONNECT, SEALED):
+            return
+        ciphers = self.ciphers[client, server]
+        header_size = CONNECT_HEADER_SIZE if datagram[0] == CONNECT else 9
+        if datagram[0] == CONNECT:
+            secret = self.server_key.exchange(X25519PublicKey.from_public_bytes(datagram[25:57]))
+            ciphers.insert(0, ChaCha20Poly1305(derive_key(secret, b"channel", datagram[1:57])))
+            del ciphers[16:]
+        header, ciphertext = datagram[:header_size], datagram[header_size:]
+        nonce = bytes([not is_from_home, 0, 0, 0]) + header[-8:]
+        for cipher in ciphers:
+            with contextlib.suppress(InvalidTag):
+                plaintext = cipher.decrypt(nonce, ciphertext, header)
+                break
+        else:
+            self.undecoded_count += 1
+            return
+        if datagram[0] == CONNECT:
+            plaintext = plaintext[2 + int.from_bytes(plaintext[:2]) :]
+        if plaintext:
+            self.add_message(time, client, server, *parse_control_message(plaintext))
+
+    def decode_subscription(self, time: float, sender: str, receiver: str, datagram: bytes) -> None:
+        identifier = datagram[1:9]
+        fields = parse_control_message(datagram[13:-8])[1].integers
+        if datagram[0] == SUBSCRIPTION_UPDATE:
+            if identifier not in self.is_revocable:
+                self.record.subscriptions.append(Incident(time, sender, receiver))
+            self.is_revocable[identifier] = bool(fields[5] or fields[6])
+        elif fields[1] == REVOKED_STATE and not self.is_revocable[identifier]:
+            self.record.revocations.append(Incident(time, sender, receiver))
+
+    def add_message(self, time: float, client: str, server: str, kind: int, body: Message) -> None:
+        fields = body.integers
+        if kind in (EDGE_STATUS, FEED_STATUS) and (
+            latest := fields[7 if kind == EDGE_STATUS else 3]
+        ):
+            self.record.receive_times.setdefault(latest, time)
+        if kind == ASSIGNMENT:
+            for grant in body.strings[2]:
+                node = f"fog-{Message(grant).integers[1] - 1}"
+                self.record.grants.append(Incident(time, server, node))
+        if (session := self.sessions.get(client)) is None:
+            return
+        if kind == PLAYER_UPDATE:
+            session.direct_requests.append((time, server, fields[7]))
+            self.requested_masks[client, server] = fields[7]
+            if time > session.admission_time and (fields[4] or body.strings[3]):
+                self.leased_send_times.setdefault(client, fields[1])
+        elif kind == REPAIR_REQUEST:
+            for request in (Message(data).integers for data in body.strings[1]):
+                if request[2]:
+                    session.repair_requests.setdefault(request[1], []).append((time, server))
+        elif kind == REPAIR_REFUSAL and fields[1]:
+            session.refusals.append((time, time + fields[1] / 1e6))
+        elif kind == EDGE_STATUS:
+            self.add_edge_status(time, client, server, fields)
+
+    def add_edge_status(self, time: float, player: str, edge: str, fields: dict[int, int]) -> None:
+        session = self.sessions[player]
+        echoed_time, is_admitted, retry_after, mask = fields[1], fields[2], fields[3], fields[6]
+        session.answer_time = min(session.answer_time, time)
+        if not is_admitted:
+            if echoed_time >= self.leased_send_times.get(player, 1 << 64):
+                self.record.evictions.append(Incident(time, edge, player))
+            return
+        session.admission_time = min(session.admission_time, time)
+        if retry_after:
+            session.refusals.append((time, time + retry_after / 1e6))
+        grants = self.grants[player, edge]
+        requested_count = self.requested_masks[player, edge].bit_count()
+        if not echoed_time and mask.bit_count() < min(grants[-1][1], requested_count):
+            first = bisect.bisect(grants, (time - PROVISIONAL_GRANT_S, 0)) - 1
+            if mask.bit_count() < min(count for _, count in grants[first:]):
+                self.record.revocations.append(Incident(time, edge, player))
+            else:
+                self.withdrawal_count += 1
+        grants.append((time, mask.bit_count()))
