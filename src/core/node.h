@@ -34,6 +34,8 @@ class Network {
   // Sends from the same IP address and another port, which reveals a NAT's filtering behaviour.
   // Only schedulers call it.
   virtual void send_from_alternate_port(const Address& /*destination*/, ByteView /*datagram*/) {}
+  // When the driver last handed queued datagrams to the kernel, if it queues them.
+  [[nodiscard]] virtual TimePoint get_flush_time() const { return infinite_past; }
   // Receives the plaintext of each control message as it is sent or accepted, so that a test
   // harness can record encrypted traffic. Production drivers ignore it.
   virtual void trace_message(Direction /*direction*/, const Address& /*peer*/,

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration renewal_interval = 2s;
 constexpr Duration failed_edge_interval = 1500ms;
+constexpr Duration min_silent_edge_interval = 150ms;
 constexpr Duration denied_retry_interval = 10s;
 constexpr Duration stalled_probe_interval = 300ms;
 constexpr Duration max_probe_interval = 800ms;
@@ -311,8 +312,13 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
   edge.link.send_request(now, update);
   edge.is_awaiting_status = true;
   edge.update_time = now;
-  edge.next_update_time =
-      now + random_.add_jitter(edge.is_usable(now) ? renewal_interval : failed_edge_interval);
+  // A silent edge may only be behind a lossy link, so the retries slow down gradually.
+  const Duration interval = edge.is_usable(now) ? renewal_interval
+                            : edge.is_home && edge.link.is_silent(now)
+                                ? std::clamp(edge.link.get_silence(now) / 16,
+                                             min_silent_edge_interval, failed_edge_interval)
+                                : failed_edge_interval;
+  edge.next_update_time = now + random_.add_jitter(interval);
 }
 
 void EdgeClient::forget_session(EdgeLink& edge) {

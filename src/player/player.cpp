@@ -15,6 +15,7 @@ constexpr Duration max_tick_deferral = 100ms;
 constexpr Duration max_settle_duration = 1200ms;
 constexpr Duration first_silence_timeout = 600ms;
 constexpr Duration silence_timeout = 1500ms;
+constexpr Duration working_udp_silence_timeout = 4s;
 constexpr Duration udp_probe_interval = 3s;
 constexpr Duration large_datagram_timeout = 2500ms;
 constexpr Duration min_accusation_interval = 200ms;
@@ -42,6 +43,7 @@ class Player final : public Node {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     if (source.transport == transport_) receive_time_ = now;
+    has_received_udp_ |= source.transport == Transport::udp;
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet && packet->header.session_id != 0) {
       fog_.handle_stripe_packet(now, *packet);
@@ -176,6 +178,12 @@ class Player final : public Node {
                            is_starved_);
   }
 
+  // A change of transport drops every session, so it takes more evidence once UDP has worked.
+  [[nodiscard]] Duration get_silence_timeout() const {
+    if (has_received_udp_ && transport_ == Transport::udp) return working_udp_silence_timeout;
+    return has_tried_tcp_ ? silence_timeout : first_silence_timeout;
+  }
+
   // Falls back to TCP if UDP is silent or loses all large datagrams, and returns if UDP recovers.
   void check_transport(TimePoint now) {
     const bool is_udp = transport_ == Transport::udp;
@@ -184,8 +192,7 @@ class Player final : public Node {
       hello_time_ = is_udp ? infinite_future : now + udp_probe_interval;
     }
     const bool are_edges_silent =
-        now - receive_time_ >
-            (has_tried_tcp_ || edges_.is_admitted() ? silence_timeout : first_silence_timeout) &&
+        now - receive_time_ > get_silence_timeout() &&
         std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
           return (has_tried_tcp_ || edges_.is_admitted() ? edge.link.is_silent(now)
                                                          : edge.link.is_awaiting_response()) &&
@@ -287,6 +294,7 @@ class Player final : public Node {
   FogSupply planned_supply_;
   Transport transport_ = Transport::udp;
   bool drops_large_datagrams_ = false;
+  bool has_received_udp_ = false;
   bool has_tried_tcp_ = false;
   bool should_report_tcp_ = false;
   bool is_settled_ = false;

@@ -1,6 +1,7 @@
 #include "protocol/paced_network.h"
 
 #include <limits>
+#include <utility>
 
 #include "protocol/stripe_packet.h"
 
@@ -35,6 +36,16 @@ void PacedNetwork::set_limit(Bitrate limit) {
   const double excess_burst = std::max(0.0, depth + max_debt_ - rate * burst_seconds);
   bucket_.set_limits(now_, std::max(0.0, rate - excess_burst), depth);
   handshake_bucket_.set_limits(now_, rate * handshake_share, rate * handshake_share);
+}
+
+void PacedNetwork::account_for_flush() {
+  const TimePoint flush_time = network_.get_flush_time();
+  if (flush_time == std::exchange(flush_time_, flush_time)) return;
+  const auto batch_size =
+      static_cast<double>(sent_byte_count_ - std::exchange(flushed_byte_count_, sent_byte_count_));
+  const double max_token_count =
+      bucket_.get_depth() - batch_size + get_rate() * to_seconds(now_ - flush_time);
+  bucket_.consume_tokens(now_, std::max(0.0, bucket_.get_token_count(now_) - max_token_count));
 }
 
 TimePoint PacedNetwork::get_batch_time() const {

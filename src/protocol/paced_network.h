@@ -16,6 +16,9 @@ class PacedNetwork final : public Network {
 
   // Call before anything is sent at `now`.
   void advance_time(TimePoint now) { now_ = now; }
+  // Call after advance_time. If the process was descheduled between a batch and its system call,
+  // the next batch would follow too closely on the wire. This charges the batch when it left.
+  void account_for_flush();
   void set_limit(Bitrate limit);
   [[nodiscard]] bool can_send(std::size_t wire_size) const {
     return bucket_.get_token_count(now_) >= static_cast<double>(wire_size);
@@ -40,6 +43,8 @@ class PacedNetwork final : public Network {
   double max_debt_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t control_byte_count_ = 0;
+  std::uint64_t flushed_byte_count_ = 0;
+  TimePoint flush_time_ = infinite_past;
 };
 
 }  // namespace fogrelay

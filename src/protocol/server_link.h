@@ -31,6 +31,8 @@ class ServerLink {
 
   // True after several requests without any response. It lasts until the next response.
   [[nodiscard]] bool is_silent(TimePoint now) const;
+  // The time since the oldest unanswered request, if there is one.
+  [[nodiscard]] Duration get_silence(TimePoint now) const { return now - first_unanswered_time_; }
   [[nodiscard]] bool is_awaiting_response() const { return unanswered_count_ > 0; }
   [[nodiscard]] bool has_missed_response() const { return unanswered_count_ > 1; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }

@@ -53,6 +53,7 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
+    has_queued_datagrams_ = true;
     if (destination.transport == Transport::tcp) {
       if (tcp_) tcp_->queue_datagram(now_, destination, header, payload);
     } else if (parallel_sender_) {
@@ -61,6 +62,8 @@ class EventLoop::Implementation final : public Network {
       sender_.queue_datagram(*socket_, destination, header, payload);
     }
   }
+
+  [[nodiscard]] TimePoint get_flush_time() const override { return flush_time_; }
 
   void send_in_parallel(std::size_t task_count, const SendTask& task) override {
     if (!fan_out_pool_) return Network::send_in_parallel(task_count, task);
@@ -205,6 +208,7 @@ class EventLoop::Implementation final : public Network {
 
   void flush_datagrams() {
     sender_.flush_datagrams();
+    if (std::exchange(has_queued_datagrams_, false)) flush_time_ = get_monotonic_time();
     if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
   }
@@ -224,6 +228,8 @@ class EventLoop::Implementation final : public Network {
   std::list<PeriodicTask> periodic_tasks_;
   std::vector<std::function<void(MetricSink&)>> metric_sources_;
   TimePoint now_ = get_monotonic_time();
+  TimePoint flush_time_ = infinite_past;
+  bool has_queued_datagrams_ = false;
   std::uint64_t received_count_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
 };

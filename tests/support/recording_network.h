@@ -24,9 +24,11 @@ class RecordingNetwork final : public Network {
   void send_from_alternate_port(const Address& destination, ByteView datagram) override {
     send(destination, datagram, {});
   }
+  [[nodiscard]] TimePoint get_flush_time() const override { return flush_time; }
   std::vector<SentDatagram> take_datagrams() { return std::exchange(datagrams, {}); }
 
   std::vector<SentDatagram> datagrams;
+  TimePoint flush_time = infinite_past;
 };
 
 }  // namespace fogrelay

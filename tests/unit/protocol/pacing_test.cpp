@@ -36,6 +36,21 @@ TEST(PacedNetworkTest, StaysWithinTheCapOverAnySecondAndUsesNearlyAllOfIt) {
   }
 }
 
+TEST(PacedNetworkTest, ChargesALateBatchWhenItLeaves) {
+  RecordingNetwork network;
+  const TimePoint start{1s};
+  PacedNetwork paced{network, Bitrate::from_mbps(36), start};
+  const Bytes stripe(1372, 0x80);
+  while (paced.can_send(1400)) paced.send(Address::from_ipv4(1, 1), stripe, {});
+  network.flush_time = start + 50ms;
+  paced.advance_time(network.flush_time);
+  paced.account_for_flush();
+  EXPECT_FALSE(paced.can_send(1400));
+  paced.advance_time(network.flush_time + 1ms);
+  paced.account_for_flush();
+  EXPECT_TRUE(paced.can_send(1400));
+}
+
 TEST(UplinkEstimatorTest, FindsTheTrueUploadBehindAQueueAndRecoversAfterwards) {
   TimePoint now{1s};
   UplinkEstimator estimator{Bitrate::from_mbps(36), 20ms, now};
