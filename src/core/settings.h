@@ -24,6 +24,8 @@ struct Settings {
   Duration max_chunk_duration = 250ms;
   Duration playout_deadline = 2s;
   Duration key_rotation_interval = 300s;
+  // Saves a stream's padding plus about 1%. Off because padding vanishes in complex scenes;
+  // turn it on for a padded feed that cannot be changed. See journal/chunk-packing.md.
   bool pack_chunks = false;
 
   // Layout.
