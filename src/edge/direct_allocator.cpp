@@ -114,8 +114,7 @@ void DirectAllocator::shed_load(TimePoint now) {
   const bool must_revoke = context_.get_excess_backlog() > context_.settings.playout_deadline / 2;
   const double capacity = context_.ledger.get_capacity();
   double excess = context_.ledger.get_load() - capacity * (1 - (must_revoke ? shed_fraction : 0));
-  std::vector<PeerIndex> peers(sessions_.get_direct_peers().begin(),
-                               sessions_.get_direct_peers().end());
+  std::vector<PeerIndex> peers = sessions_.list_direct_peers();
   std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) {
     return count_stripes(sessions_.get_session(peer).direct_mask);
   });

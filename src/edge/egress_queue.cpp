@@ -27,9 +27,12 @@ void EgressQueue::add_feed(PeerIndex peer, SequenceNumber sequence, ByteView str
 
 void EgressQueue::add_stripes(PeerIndex peer, SequenceNumber sequence, StripeMask mask,
                               Delivery delivery) {
-  std::vector<PendingChunk>& pending_chunks = get_peer_state(peer).pending_chunks;
+  PendingChunks& pending_chunks = get_peer_state(peer).pending_chunks;
   auto pending = std::ranges::find(pending_chunks, sequence, &PendingChunk::sequence);
-  if (pending == pending_chunks.end()) pending = pending_chunks.insert(pending, {sequence});
+  if (pending == pending_chunks.end()) {
+    pending_chunks.push_back({sequence});
+    pending = pending_chunks.end() - 1;
+  }
   const PendingChunk before = *pending;
   const StripeMask new_mask = mask & ~(before.direct_mask | before.repair_mask);
   if (delivery == Delivery::direct) {
@@ -69,7 +72,7 @@ void EgressQueue::cancel_all(PeerIndex peer) {
 
 StripeMask EgressQueue::get_queued_mask(PeerIndex peer, SequenceNumber sequence) const {
   if (peer >= peers_.size()) return 0;
-  const std::vector<PendingChunk>& pending_chunks = peers_[peer].pending_chunks;
+  const PendingChunks& pending_chunks = peers_[peer].pending_chunks;
   const auto pending = std::ranges::find(pending_chunks, sequence, &PendingChunk::sequence);
   return pending == pending_chunks.end() ? 0 : pending->direct_mask | pending->repair_mask;
 }
@@ -101,7 +104,7 @@ bool EgressQueue::send_jobs(JobMap& jobs, bool includes_catch_up) {
     auto& [sequence, peers] = *jobs.begin();
     StoredChunk* chunk = store_.find_chunk(sequence);
     for (; !peers.empty(); peers.pop_front()) {
-      std::vector<PendingChunk>& pending_chunks = peers_[peers.front()].pending_chunks;
+      PendingChunks& pending_chunks = peers_[peers.front()].pending_chunks;
       const auto pending = std::ranges::find(pending_chunks, sequence, &PendingChunk::sequence);
       if (pending == pending_chunks.end()) continue;
       backlog_count_ -= pending->get_backlog_count();

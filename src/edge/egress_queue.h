@@ -1,6 +1,7 @@
 // Orders an edge's stream data: feeds, then admitted players by deadline, then catch-up.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <map>
 #include <vector>
@@ -60,9 +61,11 @@ class EgressQueue {
       return count_stripes(direct_mask) + (is_catch_up ? 0 : count_stripes(repair_mask));
     }
   };
+  // Normally one, stored inline so that a pass over all peers reads memory in order.
+  using PendingChunks = boost::container::small_vector<PendingChunk, 1>;
   struct PeerState {
     std::uint32_t generation = 0;
-    std::vector<PendingChunk> pending_chunks;
+    PendingChunks pending_chunks;
   };
   using JobMap = std::map<SequenceNumber, std::deque<PeerIndex>>;
 

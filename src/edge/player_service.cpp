@@ -91,9 +91,10 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
       announce_status(now, peer);
     }
   }
-  for (const PeerIndex peer : sessions_.get_direct_peers()) {
-    context_.queue.add_stripes(peer, header.sequence, sessions_.get_session(peer).direct_mask,
-                               Delivery::direct);
+  const std::vector<StripeMask>& masks = sessions_.get_direct_masks();
+  for (PeerIndex peer = 0; peer < masks.size(); ++peer) {
+    if (masks[peer] == 0) continue;
+    context_.queue.add_stripes(peer, header.sequence, masks[peer], Delivery::direct);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "edge/direct_allocator.h"
 #include "edge/player_sessions.h"
@@ -26,7 +27,7 @@ class PlayerService {
   [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
   // True if more than a few of the recent reports name a skip.
   [[nodiscard]] bool are_players_skipping() const { return skipping_share_ > 0.005; }
-  [[nodiscard]] bool has_direct_stripes() const { return !sessions_.get_direct_peers().empty(); }
+  [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
   void collect_metrics(MetricSink& sink) const;
 
  private:

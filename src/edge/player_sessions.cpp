@@ -16,7 +16,10 @@ constexpr std::uint32_t min_repair_slots = 2;
 }  // namespace
 
 PlayerSession& PlayerSessions::get_session(PeerIndex peer) {
-  if (peer >= sessions_.size()) sessions_.resize(peer + 1);
+  if (peer >= sessions_.size()) {
+    sessions_.resize(peer + 1);
+    direct_masks_.resize(peer + 1);
+  }
   return sessions_[peer];
 }
 
@@ -63,19 +66,23 @@ void PlayerSessions::set_direct_mask(TimePoint now, PeerIndex peer, StripeMask m
   PlayerSession& session = sessions_[peer];
   session.direct_mask = mask;
   session.guaranteed_count = std::min(session.guaranteed_count, count_stripes(mask));
-  if (mask == 0) {
-    direct_peers_.erase(peer);
-  } else {
-    direct_peers_.insert(peer);
-  }
+  direct_masks_[peer] = mask;
   update_commitment(now, peer);
 }
 
 void PlayerSessions::remove_session(PeerIndex peer) {
   PlayerSession& session = get_session(peer);
   context_.ledger.update_commitment(session.commitment, {});
-  direct_peers_.erase(peer);
+  direct_masks_[peer] = 0;
   session = {};
+}
+
+std::vector<PeerIndex> PlayerSessions::list_direct_peers() const {
+  std::vector<PeerIndex> peers;
+  for (PeerIndex peer = 0; peer < direct_masks_.size(); ++peer) {
+    if (direct_masks_[peer] != 0) peers.push_back(peer);
+  }
+  return peers;
 }
 
 EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {

@@ -1,7 +1,6 @@
 // An edge's state for each player, and what that state commits the edge to.
 #pragma once
 
-#include <set>
 #include <vector>
 
 #include "edge/edge_context.h"
@@ -48,7 +47,9 @@ class PlayerSessions {
   void update_commitment(TimePoint now, PeerIndex peer);
   void set_direct_mask(TimePoint now, PeerIndex peer, StripeMask mask);
   void remove_session(PeerIndex peer);
-  [[nodiscard]] const std::set<PeerIndex>& get_direct_peers() const { return direct_peers_; }
+  // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
+  [[nodiscard]] const std::vector<StripeMask>& get_direct_masks() const { return direct_masks_; }
+  [[nodiscard]] std::vector<PeerIndex> list_direct_peers() const;
 
   // The fields of a status that do not depend on a request.
   [[nodiscard]] EdgeStatus make_status(TimePoint now, PeerIndex peer);
@@ -56,7 +57,7 @@ class PlayerSessions {
  private:
   EdgeContext& context_;
   std::vector<PlayerSession> sessions_;
-  std::set<PeerIndex> direct_peers_;
+  std::vector<StripeMask> direct_masks_;
 };
 
 }  // namespace fogrelay
