@@ -37,7 +37,10 @@ ChannelServer::ChannelServer(const ServerConfig& config, ChannelServerOptions op
       secret_key_(derive_server_secret_key(config.cluster_secret)),
       cookie_key_(random.generate_key<Key256>()),
       handshake_limits_{make_handshake_limit(options), make_handshake_limit(options)},
-      failure_limits_(failure_bucket_count, TokenBucket{max_failure_rate, max_failure_rate}) {}
+      failure_limits_(failure_bucket_count, TokenBucket{max_failure_rate, max_failure_rate}) {
+  // Only address space until it is used. Growing would stall the server in the middle of a surge.
+  if (options.accepts_homes) channels_.reserve(options.max_peer_count);
+}
 
 void ChannelServer::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (has_packet_type(datagram, PacketType::sealed)) {
