@@ -125,6 +125,9 @@ class Runner:
             "fog": lambda: self.run_load("fog", client_count=175),
             "nginx_rtmp": lambda: self.run_rtmp(4096, 9, 1),
             "player": lambda: self.run_load("player", fog_count=24),
+            "player_deferred": lambda: self.run_load(
+                "player", fog_count=24, player_config="max_receive_delay_ms = 10"
+            ),
             "scheduler": lambda: self.run_scheduler(4000, 5100),
             "scheduler_tenth": lambda: self.run_scheduler(400, 5100),
             "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),

@@ -31,6 +31,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--program-directory", options.program_directory, "Holds the measured programs");
   app.add_option("--work-directory", options.work_directory, "For keys, logs and the origin's log");
   app.add_option("--set", options.settings, "A system setting and its value");
+  app.add_option("--player-config", options.player_config, "A further line for player.toml");
   app.add_option("--seconds", options.seconds, "Measured time")->check(CLI::Range(1, 120));
   app.add_option("--stream-mbps", options.stream_mbps)->check(CLI::Range(1, 40));
   app.add_option("--client-count", options.client_count, "Players, connections or edges");

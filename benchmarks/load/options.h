@@ -11,6 +11,7 @@ struct Options {
   std::filesystem::path program_directory;
   std::filesystem::path work_directory;
   std::vector<std::pair<std::string, std::string>> settings;
+  std::string player_config;
   double seconds = 5;
   double stream_mbps = 4;
   std::size_t client_count = 0;

@@ -129,11 +129,12 @@ class Joiner final : public ChannelPeer {
   void handle_message(TimePoint now, const ControlMessage& message) override {
     const auto* assignment = std::get_if<Assignment>(&message);
     if (assignment == nullptr || !request_time_) return;
-    for (const FogGrant& grant : assignment->grants) stripes_.set(grant.ticket.stripe_index);
-    if (!assignment->is_last) return;
-    if (stripes_.count() < data_stripe_count) {
-      ++tally_.corrupt_count;
-    } else if (now - *request_time_ < join_timeout) {
+    for (const FogGrant& grant : assignment->grants) {
+      tally_.corrupt_count += stripes_[grant.ticket.stripe_index] ? 1 : 0;
+      stripes_.set(grant.ticket.stripe_index);
+    }
+    if (assignment->is_last && stripes_.count() >= data_stripe_count &&
+        now - *request_time_ < join_timeout) {
       tally_.add_delay(now - *request_time_);
     }
   }

@@ -10,7 +10,9 @@ class PlayerSession {
  public:
   // `output` must outlive the session. Throws std::system_error if a socket cannot be bound.
   PlayerSession(PlayerFile file, PlayerOutput& output)
-      : loop_({.bind_address = file.bind_address, .tcp_mode = TcpMode::connect}),
+      : loop_({.bind_address = file.bind_address,
+               .tcp_mode = TcpMode::connect,
+               .max_receive_delay = file.max_receive_delay}),
         player_(create_player(std::move(file.config), loop_.get_network(), output,
                               get_monotonic_time())) {}
 

@@ -34,7 +34,8 @@ constexpr Duration max_receive_duration = 200ms;
 class EventLoop::Implementation final : public Network {
  public:
   explicit Implementation(const EventLoopOptions& options)
-      : max_receive_delay_(options.max_receive_delay) {
+      : max_receive_delay_(options.max_receive_delay),
+        get_backlog_tolerance_(options.get_backlog_tolerance) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
     if (options.fan_out_thread_count > 0)
@@ -77,6 +78,11 @@ class EventLoop::Implementation final : public Network {
 
   void run_node(Node& node) {
     handle_datagram_ = [this, &node](const Address& source, ByteView datagram) {
+      if (now_ > backlog_time_ && get_backlog_tolerance_ &&
+          now_ - backlog_time_ > get_backlog_tolerance_(datagram)) {
+        ++shed_count_;
+        return;
+      }
       ++received_count_;
       node.handle_datagram(now_, source, datagram);
     };
@@ -119,6 +125,8 @@ class EventLoop::Implementation final : public Network {
     if (fan_out_pool_) fan_out_pool_->add_counters(counters);
     if (parallel_sender_) counters.add_counters(parallel_sender_->get_counters());
     add_count("socket_received_datagrams_total", "Datagrams passed to the node.", received_count_);
+    add_count("socket_shed_datagrams_total", "Datagrams dropped unread in an overload.",
+              shed_count_);
     add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
               counters.buffer_count);
@@ -178,6 +186,8 @@ class EventLoop::Implementation final : public Network {
     const Duration lateness = now_ - wake_time;
     if (defers_input || descriptors_[0].revents != 0 || lateness > min_receive_duration) {
       receive_datagrams(now_ + std::clamp(lateness, min_receive_duration, max_receive_duration));
+    } else {
+      backlog_time_ = infinite_future;
     }
     for (const Watch& watch : watches_) {
       if (descriptors_[watch.descriptor_index].revents != 0) watch.task(now_);
@@ -200,10 +210,13 @@ class EventLoop::Implementation final : public Network {
   }
 
   void receive_datagrams(TimePoint deadline) {
-    while (receiver_.receive_datagrams(*socket_, handle_datagram_) && now_ < deadline) {
+    while (receiver_.receive_datagrams(*socket_, handle_datagram_)) {
+      backlog_time_ = std::min(backlog_time_, now_);
+      if (now_ >= deadline) return;
       flush_datagrams();
       now_ = get_monotonic_time();
     }
+    backlog_time_ = infinite_future;
   }
 
   void flush_datagrams() {
@@ -214,6 +227,8 @@ class EventLoop::Implementation final : public Network {
   }
 
   Duration max_receive_delay_;
+  std::function<Duration(ByteView)> get_backlog_tolerance_;
+  TimePoint backlog_time_ = infinite_future;  // Since then, every read has filled all buffers.
   std::optional<UdpSocket> socket_;
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
@@ -231,6 +246,7 @@ class EventLoop::Implementation final : public Network {
   TimePoint flush_time_ = infinite_past;
   bool has_queued_datagrams_ = false;
   std::uint64_t received_count_ = 0;
+  std::uint64_t shed_count_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
 };
 

@@ -1,15 +1,10 @@
 #include "runtime/parallel_sender.h"
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
-
 namespace fogrelay {
 namespace {
 
-constexpr std::size_t batch_datagram_count = 256;
-constexpr std::size_t max_queued_datagram_count = 1280;
+constexpr std::size_t batch_datagram_count = 128;
+constexpr std::size_t max_batches_per_thread = 8;  // About 5 ms of work.
 // Waking a thread costs more than sending this many datagrams.
 constexpr std::size_t max_local_datagram_count = 8;
 
@@ -22,9 +17,11 @@ std::size_t hash_pointer(const void* pointer) {
   return static_cast<std::size_t>(mix_bits(reinterpret_cast<std::uintptr_t>(pointer)));
 }
 
-// Datagrams for one thread. Memory that one core writes and another reads is what limits the
+}  // namespace
+
+// Memory that one core writes and another reads is what limits the
 // calling thread, so an entry is small, and a stripe is referenced and not copied.
-class Batch {
+class ParallelSender::Batch {
  public:
   void add_datagram(const Address& destination, ByteView header, ByteView payload,
                     const SharedBytes* shared_payload) {
@@ -44,7 +41,7 @@ class Batch {
     ++datagram_count_;
   }
 
-  void copy_datagrams(UdpSender& sender, const UdpSocket& socket) const {
+  void send_datagrams(UdpSender& sender, const UdpSocket& socket) const {
     for (std::size_t offset = 0; offset < used_size_;) {
       Entry entry;
       std::memcpy(&entry, &bytes_[offset], sizeof(entry));
@@ -53,6 +50,7 @@ class Batch {
                             entry.payload == nullptr ? ByteView{} : *entry.payload);
       offset += entry.size;
     }
+    sender.flush_datagrams();
   }
 
   // Only the calling thread changes reference counts.
@@ -88,89 +86,28 @@ class Batch {
   std::array<const Bytes*, 128> retained_payloads_{};
 };
 
-}  // namespace
-
-class ParallelSender::Worker {
- public:
-  explicit Worker(const UdpSocket& socket)
-      : thread_([this, &socket](const std::stop_token& token) { send_batches(socket, token); }) {}
-
-  [[nodiscard]] Batch& get_open_batch() { return *open_batch_; }
-
-  // True if the thread has sent all that was submitted.
-  [[nodiscard]] bool is_idle() const { return queued_count_.load() == 0; }
-
-  void submit_batch() {
-    std::unique_lock lock{mutex_};
-    if (queued_count_ > max_queued_datagram_count) {
-      has_room_.wait(lock, [this] { return queued_count_ <= max_queued_datagram_count / 2; });
-    }
-    queued_count_ += open_batch_->get_datagram_count();
-    queued_batches_.push_back(std::move(open_batch_));
-    if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
-    open_batch_ = std::move(unused_batches_.back());
-    unused_batches_.pop_back();
-    lock.unlock();
-    has_work_.notify_one();
-    open_batch_->clear_datagrams();
-  }
-
-  [[nodiscard]] UdpSendCounters get_counters() const {
-    const std::scoped_lock lock{mutex_};
-    return counters_;
-  }
-
- private:
-  void send_batches(const UdpSocket& socket, const std::stop_token& stop_token) {
-    UdpSender sender;
-    std::unique_lock lock{mutex_};
-    while (has_work_.wait(lock, stop_token, [this] { return !queued_batches_.empty(); })) {
-      std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
-      queued_batches_.pop_front();
-      lock.unlock();
-      const std::size_t count = batch->get_datagram_count();
-      batch->copy_datagrams(sender, socket);
-      sender.flush_datagrams();
-      lock.lock();
-      unused_batches_.push_back(std::move(batch));
-      counters_ = sender.get_counters();
-      if ((queued_count_ -= count) <= max_queued_datagram_count / 2) has_room_.notify_one();
-    }
-  }
-
-  std::unique_ptr<Batch> open_batch_ = std::make_unique<Batch>();  // Only the caller uses it.
-  alignas(64) mutable std::mutex mutex_;
-  std::condition_variable_any has_work_;
-  std::condition_variable has_room_;
-  std::deque<std::unique_ptr<Batch>> queued_batches_;
-  std::vector<std::unique_ptr<Batch>> unused_batches_;
-  std::atomic<std::size_t> queued_count_ = 0;  // With the batch that is being sent.
-  UdpSendCounters counters_;
-  std::jthread thread_;
-};
-
 ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count)
-    : socket_(socket), shared_payloads_(shared_payload_count) {
-  while (workers_.size() < thread_count) workers_.push_back(std::make_unique<Worker>(socket));
+    : socket_(socket),
+      shared_payloads_(shared_payload_count),
+      open_batch_(std::make_unique<Batch>()),
+      thread_counters_(thread_count) {
+  for (UdpSendCounters& counters : thread_counters_) {
+    threads_.emplace_back(
+        [this, &counters](const std::stop_token& token) { send_batches(token, counters); });
+  }
 }
 
 ParallelSender::~ParallelSender() = default;
 
 void ParallelSender::queue_datagram(const Address& destination, ByteView header, ByteView payload) {
   // A batch ends between destinations if it can, which keeps each one's GSO buffer whole.
-  const bool is_new_destination =
-      previous_worker_ == nullptr || destination != previous_destination_;
-  if (is_new_destination) {
-    previous_destination_ = destination;
-    // UdpSender uses the low bits of the hash.
-    previous_worker_ = workers_[(std::hash<Address>{}(destination) >> 16) % workers_.size()].get();
+  const std::size_t count = open_batch_->get_datagram_count();
+  if (count >= 2 * batch_datagram_count ||
+      (count >= batch_datagram_count && destination != previous_destination_)) {
+    submit_batch();
   }
-  Worker& worker = *previous_worker_;
-  if (worker.get_open_batch().get_datagram_count() >=
-      (is_new_destination ? 1 : 2) * batch_datagram_count) {
-    worker.submit_batch();
-  }
-  worker.get_open_batch().add_datagram(destination, header, payload, share_payload(payload));
+  previous_destination_ = destination;
+  open_batch_->add_datagram(destination, header, payload, share_payload(payload));
 }
 
 const SharedBytes* ParallelSender::share_payload(ByteView payload) {
@@ -185,23 +122,54 @@ const SharedBytes* ParallelSender::share_payload(ByteView payload) {
 }
 
 void ParallelSender::flush_datagrams() {
-  for (const auto& worker : workers_) {
-    Batch& batch = worker->get_open_batch();
-    if (batch.get_datagram_count() == 0) continue;
-    if (batch.get_datagram_count() <= max_local_datagram_count && worker->is_idle()) {
-      batch.copy_datagrams(local_sender_, socket_);
-      batch.clear_datagrams();
-    } else {
-      worker->submit_batch();
-    }
+  if (open_batch_->get_datagram_count() == 0) return;
+  if (open_batch_->get_datagram_count() > max_local_datagram_count || queued_count_ > 0) {
+    submit_batch();
+    return;
   }
-  local_sender_.flush_datagrams();
+  open_batch_->send_datagrams(local_sender_, socket_);
+  open_batch_->clear_datagrams();
 }
 
 UdpSendCounters ParallelSender::get_counters() const {
   UdpSendCounters total = local_sender_.get_counters();
-  for (const auto& worker : workers_) total.add_counters(worker->get_counters());
+  const std::scoped_lock lock{mutex_};
+  for (const UdpSendCounters& counters : thread_counters_) total.add_counters(counters);
   return total;
+}
+
+void ParallelSender::submit_batch() {
+  std::unique_lock lock{mutex_};
+  queued_batches_.push_back(std::move(open_batch_));
+  if (queued_batches_.size() > max_batches_per_thread * thread_counters_.size()) {
+    open_batch_ = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    lock.unlock();
+    open_batch_->send_datagrams(local_sender_, socket_);
+  } else {
+    if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
+    open_batch_ = std::move(unused_batches_.back());
+    unused_batches_.pop_back();
+    ++queued_count_;
+    lock.unlock();
+    has_work_.notify_one();
+  }
+  open_batch_->clear_datagrams();
+}
+
+void ParallelSender::send_batches(const std::stop_token& stop_token, UdpSendCounters& counters) {
+  UdpSender sender;
+  std::unique_lock lock{mutex_};
+  while (has_work_.wait(lock, stop_token, [this] { return !queued_batches_.empty(); })) {
+    std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
+    queued_batches_.pop_front();
+    --queued_count_;
+    lock.unlock();
+    batch->send_datagrams(sender, socket_);
+    lock.lock();
+    unused_batches_.push_back(std::move(batch));
+    counters = sender.get_counters();
+  }
 }
 
 }  // namespace fogrelay

@@ -8,6 +8,7 @@
 #include "config/cluster_config.h"
 #include "config/text_file.h"
 #include "core/random.h"
+#include "protocol/channel_packet.h"
 #include "protocol/credentials.h"
 #include "runtime/fan_out_pool.h"
 
@@ -46,6 +47,17 @@ std::size_t read_send_thread_count(const ConfigTable& table, std::int64_t useful
   const std::int64_t default_count = std::min<std::int64_t>(useful_count, CPU_COUNT(&cores) - 1);
   return static_cast<std::size_t>(table.find_integer("send_thread_count", 0, 256)
                                       .value_or(default_count < 2 ? 0 : default_count));
+}
+
+// An overloaded scheduler first sheds viewers' key exchanges, then hellos, which fog nodes send
+// too, and never the messages of open channels, such as heartbeats.
+Duration get_scheduler_backlog_tolerance(ByteView datagram) {
+  if (has_packet_type(datagram, PacketType::hello)) return 30ms;
+  const bool is_viewer_connect =
+      has_packet_type(datagram, PacketType::connect) &&
+      datagram.size() > channel_packet::role_offset &&
+      static_cast<PeerRole>(datagram[channel_packet::role_offset]) == PeerRole::viewer;
+  return is_viewer_connect ? 10ms : Duration::max();
 }
 
 std::vector<Address> read_origins(const ConfigTable& table) {
@@ -159,6 +171,7 @@ SchedulerFile read_scheduler_config(const ConfigTable& table,
   config.site_id = site.id;
 
   file.host = read_host_options(table, site.scheduler);
+  file.host.loop_options.get_backlog_tolerance = get_scheduler_backlog_tolerance;
   file.host.loop_options.alternate_port =
       static_cast<std::uint16_t>(table.find_integer("alternate_port", 0, 65'535).value_or(0));
   table.reject_unknown_keys();

@@ -72,6 +72,46 @@ Bytes exchange_bytes(const FileDescriptor& connection, const Bytes& request, std
   return reply;
 }
 
+void queue_datagrams(const Address& destination, const std::vector<Bytes>& datagrams) {
+  const UdpSocket source{Address::from_ipv4(0x7f000001, 0)};
+  UdpSender sender;
+  for (const Bytes& datagram : datagrams) {
+    sender.queue_datagram(source, destination, datagram, {});
+    sender.flush_datagrams();
+  }
+}
+
+TEST(EventLoopTest, ShedsOnlyTheSheddableDatagramsOfABacklog) {
+  const Bytes costly{0};
+  const Bytes vital{1};
+  EventLoop loop{{.get_backlog_tolerance = [&](ByteView datagram) {
+    return datagram[0] == costly[0] ? 1ms : Duration::max();
+  }}};
+  std::vector<Bytes> datagrams;
+  while (datagrams.size() < 200) datagrams.insert(datagrams.end(), {costly, vital});
+  queue_datagrams(loop.get_local_address(), datagrams);
+  ScriptedNode node;
+  node.react_to_datagram = [&](const Address& /*source*/, ByteView datagram) {
+    if (datagram[0] == costly[0]) std::this_thread::sleep_for(1ms);
+    if (std::ranges::count(node.datagrams, vital) == 100) loop.request_stop();
+  };
+  loop.run_node(node);
+  EXPECT_EQ(std::ranges::count(node.datagrams, costly), 16);  // Those of the first read.
+}
+
+TEST(EventLoopTest, DefersADatagramToANearTimeout) {
+  EventLoop loop{{.max_receive_delay = 1s}};
+  queue_datagrams(loop.get_local_address(), {{1}});
+  ScriptedNode node;
+  const TimePoint timeout = node.timeout = get_monotonic_time() + 30ms;
+  node.react_to_datagram = [&](const Address&, ByteView) {
+    EXPECT_GE(get_monotonic_time(), timeout);
+  };
+  node.react_to_timeout = [&] { loop.request_stop(); };
+  loop.run_node(node);
+  EXPECT_EQ(node.datagrams.size(), 1);
+}
+
 TEST(EventLoopTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause) {
   EventLoop loop{{}};
   ScriptedNode node;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <random>
 
 namespace fogrelay {
@@ -9,7 +10,7 @@ namespace {
 
 // The payload buffer is rewritten at one address, as a role's scratch buffer is, and the flushes
 // alternate between a few datagrams, which the caller sends itself, and many.
-TEST(ParallelSenderTest, KeepsTheContentAndOrderForEachDestination) {
+TEST(ParallelSenderTest, DeliversEachDatagramOnceWithItsContent) {
   const Address loopback = Address::from_ipv4(0x7f000001, 0);
   std::mt19937 random{1};
   const UdpSocket source{loopback};
@@ -40,6 +41,7 @@ TEST(ParallelSenderTest, KeepsTheContentAndOrderForEachDestination) {
       received.emplace_back(datagram.begin(), datagram.end());
     };
     while (receiver.receive_datagrams(destinations[index], store_datagram)) continue;
+    std::ranges::sort(received);
     EXPECT_EQ(received, expected[index]);
   }
 }
