@@ -43,7 +43,10 @@ std::optional<CatalogChunk> join_observations(Observations observations, Violati
   const ChunkObservation* previous = nullptr;
   for (const ChunkObservation& entry : observations) {
     if (entry.source == ChunkSource::fetched) continue;
-    chunk.receive_time = std::min(chunk.receive_time, entry.time);
+    chunk.publish_time = std::min(chunk.publish_time, entry.time);
+    if (entry.source != ChunkSource::published) {
+      chunk.edge_time = std::min(chunk.edge_time, entry.time);
+    }
     if (entry.source == ChunkSource::announced || entry.content == chunk.content) continue;
     const bool is_played = entry.source == ChunkSource::played;
     const Promise promise = is_played ? Promise::integrity : Promise::durability;
@@ -63,7 +66,7 @@ std::optional<CatalogChunk> join_observations(Observations observations, Violati
     }
     previous = &entry;
   }
-  if (chunk.receive_time == never) return std::nullopt;
+  if (chunk.publish_time == never) return std::nullopt;
   return chunk;
 }
 
@@ -85,7 +88,7 @@ void append_chunk(std::vector<CatalogChunk>& chunks, CatalogChunk chunk) {
 void interpolate_times(std::span<CatalogChunk> chunks, RunTime start, RunTime end) {
   const auto count = static_cast<std::int64_t>(chunks.size());
   for (std::int64_t index = 0; index < count; ++index) {
-    chunks[index].t0 = std::min(start + (end - start) * index / count, chunks[index].receive_time);
+    chunks[index].t0 = std::min(start + (end - start) * index / count, chunks[index].publish_time);
   }
 }
 
@@ -109,7 +112,7 @@ void assign_times(const RunDescription& description, ChunkCatalog& catalog,
     if (is_same_epoch && offset < end_offset) {
       violations.add_violation(
           Promise::integrity, "chunk_repeats_input",
-          {.time = chunk.receive_time,
+          {.time = chunk.publish_time,
            .sequence = chunk.sequence,
            .detail = fmt::format("offset {}; expected at least {}", offset, end_offset)});
     } else if (previous != nullptr && offset > end_offset) {
@@ -128,7 +131,7 @@ void assign_times(const RunDescription& description, ChunkCatalog& catalog,
     end_time = std::min(description.get_input_time(end_offset), description.duration);
   }
   if (first_unlocated < chunks.size()) {
-    const RunTime last_time = std::max(end_time, chunks.back().receive_time);
+    const RunTime last_time = std::max(end_time, chunks.back().publish_time);
     interpolate_times(std::span{chunks}.subspan(first_unlocated), end_time, last_time);
     end_time = last_time;
   }
@@ -161,8 +164,9 @@ ChunkCatalog build_chunk_catalog(const RunDescription& description, Record& reco
   }
   // An origin publishes in order, so a chunk was available no later than its successor.
   for (std::size_t index = catalog.chunks.size(); index-- > 1;) {
-    RunTime& receive_time = catalog.chunks[index - 1].receive_time;
-    receive_time = std::min(receive_time, catalog.chunks[index].receive_time);
+    CatalogChunk& chunk = catalog.chunks[index - 1];
+    chunk.publish_time = std::min(chunk.publish_time, catalog.chunks[index].publish_time);
+    chunk.edge_time = std::min(chunk.edge_time, catalog.chunks[index].edge_time);
   }
   assign_times(description, catalog, record.violations);
   return catalog;

@@ -13,7 +13,8 @@ struct CatalogChunk {
   std::optional<ChunkContentId> content;  // Not set if only its existence is known.
   RunTime t0{};
   bool is_t0_exact = false;      // Otherwise it is interpolated between its neighbours.
-  RunTime receive_time = never;  // By this time, a node other than an origin had the chunk.
+  RunTime publish_time = never;  // By this time, the chunk was published.
+  RunTime edge_time = never;     // By this time, an edge had it or a later one.
   bool follows_gap = false;      // Input before it was never published.
 };
 

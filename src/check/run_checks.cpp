@@ -76,7 +76,7 @@ void check_audit(const ChunkCatalog& catalog, Record& record, std::size_t origin
       record.violations.add_violation(Promise::durability, "fetched_chunk_differs", example);
     }
     if (first == last && chunk.t0 >= audit_time - retention_period &&
-        chunk.receive_time < audit_time &&
+        chunk.publish_time < audit_time &&
         !is_majority_of_disks_lost(record, origin_count, chunk.t0, audit_time)) {
       record.violations.add_violation(Promise::durability, "chunk_lost", example);
     }

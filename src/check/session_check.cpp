@@ -149,9 +149,9 @@ class SessionChecker {
       ++results_.outcomes.back().due_count;
       ++results_.overdue_counts[chunk.t0 / 1s];
     }
-    // A chunk that left the origin late, or a fault on the player, postpones the logging.
+    // A chunk that reached the edges late, or a fault on the player, postpones the logging.
     const RunTime logging_deadline =
-        std::max(get_deadline(chunk), chunk.receive_time + description_.playout_deadline) +
+        std::max(get_deadline(chunk), chunk.edge_time + description_.playout_deadline) +
         skip_logging_timeout;
     if (session.end_time > logging_deadline &&
         !is_impaired(session, session.end_time - max_timely_delay, session.end_time)) {
@@ -175,7 +175,7 @@ class SessionChecker {
         skip.refusal_start <= deadline && skip.refusal_end >= deadline - skip.path_rtt;
     // Learning of the chunk and asking for it take one round trip each.
     const bool is_known_in_time =
-        std::max(chunk.receive_time, admission_time) + 2 * skip.path_rtt <= deadline;
+        std::max(chunk.edge_time, admission_time) + 2 * skip.path_rtt <= deadline;
     if (is_refused || !is_known_in_time || is_impaired(session, chunk.t0, deadline)) return;
 
     std::set<NodeIndex> silent_edges;

@@ -82,10 +82,14 @@ class ScriptedRun : public testing::Test {
                    get_payload(index));
     }
   }
-  void publish_chunks() {
+  // Edges receive the chunks before `edge_end_index`.
+  void publish_chunks(std::uint32_t edge_end_index = end_index) {
     for (std::uint32_t index = 0; index < end_index; ++index) {
       get_recorder().record_published_chunk(get_t0(index) + 110ms, get_sequence(index),
                                             get_payload(index));
+      if (index >= edge_end_index) continue;
+      trace_message(second_edge, get_t0(index) + 110ms, Direction::sent, fog,
+                    FeedStatus{.latest_sequence = get_sequence(index)});
     }
   }
 

@@ -128,5 +128,13 @@ TEST_F(SkipTest, DetectsAStartLaterThanOneKeyframeInterval) {
   EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 2}}));
 }
 
+TEST_F(ScriptedRun, ChunksThatReachNoEdgeBreakTimelinessButNotSkip) {
+  publish_chunks(100);
+  admit_player(player);
+  play_chunks(player, 0, 100);
+  EXPECT_THAT(find_violations("skip"), IsEmpty());
+  EXPECT_GT(json["violations"]["timeliness"], 0);
+}
+
 }  // namespace
 }  // namespace fogrelay::check
