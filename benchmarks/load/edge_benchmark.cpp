@@ -172,10 +172,11 @@ Json run_edge_benchmark(const Options& options) {
   return result;
 }
 
-// Nine players in ten have one direct stripe, and nine in ten then lose a fog stripe.
+// 19 players in 20 have one direct stripe, and 18 in 20 then lose a fog stripe: 16 Gbps in all
+// for 4,000 fog nodes. No player gets more than two datagrams at once, so GSO helps little.
 Json run_site_benchmark(const Options& options) {
   const std::size_t player_count = options.fog_count * players_per_fog_node;
-  const std::size_t stripe_count = options.fog_count * (1 + 2 * (players_per_fog_node - 1));
+  const std::size_t stripe_count = options.fog_count + player_count * (19 + 18) / 20;
   const double viewer_count = static_cast<double>(stripe_count) / data_stripe_count;
   TestCluster cluster(options);
   // After the storm, admission no longer matters, but before it the reserve must fit.
@@ -195,12 +196,11 @@ Json run_site_benchmark(const Options& options) {
       {player_count, options.client_thread_count, options.has_receive_offload},
       [&](const ClientContext& context) {
         const std::size_t index = context.index;
-        const PlayerPlan plan{
-            .start_delay = spread_delay(ramp_duration, index, player_count),
-            .direct_mask = index % players_per_fog_node == 0 ? 0 : 1U << index % 19,
-            .orphan_mask = index % players_per_fog_node == 1 ? 0 : 1U << 19,
-            .orphan_delay =
-                spread_delay(storm_duration, mix_bits(index) % player_count, player_count)};
+        const PlayerPlan plan{.start_delay = spread_delay(ramp_duration, index, player_count),
+                              .direct_mask = index % 20 == 0 ? 0 : 1U << index % 19,
+                              .orphan_mask = index % 10 == 1 ? 0 : 1U << 19,
+                              .orphan_delay = spread_delay(
+                                  storm_duration, mix_bits(index) % player_count, player_count)};
         return std::make_unique<EdgePlayer>(cluster, context, progress, plan, storm_time);
       });
   progress.start_time = get_monotonic_time();
