@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration renewal_interval = 2s;
 constexpr Duration failed_edge_interval = 1500ms;
-constexpr Duration min_silent_edge_interval = 150ms;
+
 constexpr Duration denied_retry_interval = 10s;
 constexpr Duration stalled_probe_interval = 300ms;
 constexpr Duration max_probe_interval = 800ms;
@@ -186,7 +186,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
   bool should_ask = true;
   for (EdgeLink& edge : edges_) {
     const bool is_first_request = !edge.is_home && should_ask;
-    if (is_first_request || (edge.is_home && is_update_due(now, edge))) {
+    if (is_first_request || (edge.is_home && now >= edge.get_due_time(now))) {
       if (is_first_request) edge.use_time = now;
       edge.is_home = true;
       send_update(now, edge);
@@ -195,10 +195,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
     if (!edge.is_home) break;
     // The next edge is asked once this one has said to wait, or is slow to answer.
     should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.link.get_retry_timeout();
-    next_time = std::min(next_time, edge.next_update_time);
-    if (edge.is_awaiting_status && !edge.link.is_silent(now)) {
-      next_time = std::min(next_time, edge.update_time + edge.link.get_retry_timeout());
-    }
+    next_time = std::min(next_time, edge.get_due_time(now));
   }
   return next_time;
 }
@@ -249,7 +246,7 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
         (is_home && (progress_age > stall_timeout || assembler_.is_near_deadline() ||
                      !assembler_.is_started() || stream_.get_missing_key_id()));
     const bool has_new_supply = is_home && is_settled && supply_count != edge.reported_supply;
-    if (has_changed || (is_home && has_just_settled) || is_update_due(now, edge) ||
+    if (has_changed || (is_home && has_just_settled) || now >= edge.get_due_time(now) ||
         ((is_home || edge.is_usable(now)) &&
          ((is_stalled && since_update > probe_interval) ||
           (has_new_supply && since_update > supply_report_interval)))) {
@@ -273,11 +270,6 @@ void EdgeClient::probe_edge(TimePoint now, std::size_t index) {
 
 void EdgeClient::close_channels() {
   for (EdgeLink& edge : edges_) edge.link.get_channel().close_channel();
-}
-
-bool EdgeClient::is_update_due(TimePoint now, const EdgeLink& edge) const {
-  return now >= edge.next_update_time || (edge.is_awaiting_status && !edge.link.is_silent(now) &&
-                                          now >= edge.update_time + edge.link.get_retry_timeout());
 }
 
 void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
@@ -312,13 +304,8 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
   edge.link.send_request(now, update);
   edge.is_awaiting_status = true;
   edge.update_time = now;
-  // A silent edge may only be behind a lossy link, so the retries slow down gradually.
-  const Duration interval = edge.is_usable(now) ? renewal_interval
-                            : edge.is_home && edge.link.is_silent(now)
-                                ? std::clamp(edge.link.get_silence(now) / 16,
-                                             min_silent_edge_interval, failed_edge_interval)
-                                : failed_edge_interval;
-  edge.next_update_time = now + random_.add_jitter(interval);
+  edge.next_update_time =
+      now + random_.add_jitter(edge.is_usable(now) ? renewal_interval : failed_edge_interval);
 }
 
 void EdgeClient::forget_session(EdgeLink& edge) {

@@ -50,7 +50,7 @@ class EdgeClient {
   void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
   void accept_admission(std::size_t index);
-  [[nodiscard]] bool is_update_due(TimePoint now, const EdgeLink& edge) const;
+
   void send_update(TimePoint now, EdgeLink& edge);
   static void forget_session(EdgeLink& edge);
 

@@ -36,6 +36,13 @@ struct EdgeLink {
   [[nodiscard]] bool is_usable(TimePoint now) const {
     return !is_unavailable && !link.is_silent(now);
   }
+  // When to send the next update. A silent home edge may only be behind a lossy link, so the
+  // retries to it slow down gradually.
+  [[nodiscard]] TimePoint get_due_time(TimePoint now) const {
+    if (!is_awaiting_status || (!is_home && link.is_silent(now))) return next_update_time;
+    const Duration timeout = std::max(link.get_retry_timeout(), link.get_silence(now) / 16);
+    return std::min(next_update_time, update_time + timeout);
+  }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
     return sequence > grant_sequence ? granted_mask : previous_mask;
   }

@@ -15,7 +15,7 @@ constexpr Duration max_tick_deferral = 100ms;
 constexpr Duration max_settle_duration = 1200ms;
 constexpr Duration first_silence_timeout = 600ms;
 constexpr Duration silence_timeout = 1500ms;
-constexpr Duration working_udp_silence_timeout = 4s;
+constexpr Duration working_silence_timeout = 6s;
 constexpr Duration udp_probe_interval = 3s;
 constexpr Duration large_datagram_timeout = 2500ms;
 constexpr Duration min_accusation_interval = 200ms;
@@ -42,8 +42,10 @@ class Player final : public Node {
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
-    if (source.transport == transport_) receive_time_ = now;
-    has_received_udp_ |= source.transport == Transport::udp;
+    if (source.transport == transport_) {
+      receive_time_ = now;
+      has_received_ = true;
+    }
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet && packet->header.session_id != 0) {
       fog_.handle_stripe_packet(now, *packet);
@@ -58,8 +60,10 @@ class Player final : public Node {
         handle_edge_control(now, *edge_index, datagram);
       }
     } else if (schedulers_.handle_datagram(now, source, datagram)) {
-      if (transport_ == Transport::tcp && !drops_large_datagrams_)
+      if (transport_ == Transport::tcp && !drops_large_datagrams_) {
         set_transport(now, Transport::udp);
+        has_received_ = true;
+      }
       next_timeout_ = now;
       can_defer_tick_ = false;
     }
@@ -178,9 +182,9 @@ class Player final : public Node {
                            is_starved_);
   }
 
-  // A change of transport drops every session, so it takes more evidence once UDP has worked.
+  // A change of transport drops every session, so it takes more evidence once one has worked.
   [[nodiscard]] Duration get_silence_timeout() const {
-    if (has_received_udp_ && transport_ == Transport::udp) return working_udp_silence_timeout;
+    if (has_received_) return working_silence_timeout;
     return has_tried_tcp_ ? silence_timeout : first_silence_timeout;
   }
 
@@ -211,6 +215,7 @@ class Player final : public Node {
   void set_transport(TimePoint now, Transport transport) {
     transport_ = transport;
     has_tried_tcp_ = true;
+    has_received_ = false;
     should_report_tcp_ = transport == Transport::tcp;
     receive_time_ = hello_time_ = now;
     if (transport == Transport::tcp) fog_.leave_all();
@@ -294,7 +299,7 @@ class Player final : public Node {
   FogSupply planned_supply_;
   Transport transport_ = Transport::udp;
   bool drops_large_datagrams_ = false;
-  bool has_received_udp_ = false;
+  bool has_received_ = false;  // On the current transport.
   bool has_tried_tcp_ = false;
   bool should_report_tcp_ = false;
   bool is_settled_ = false;
