@@ -14,6 +14,7 @@ class Follower final : public Client, ChunkListener {
         progress_(progress),
         start_delay_(start_delay),
         tally_(context.tally),
+        arrival_time_(context.arrival_time),
         identity_(cluster.create_identity(PeerRole::server, 0)),
         follower_(create_origin_follower(*cluster.get_info(), {origin_.get_address()}, identity_,
                                          context.network, *this, get_monotonic_time())) {}
@@ -35,6 +36,7 @@ class Follower final : public Client, ChunkListener {
       ++tally_.corrupt_count;
     } else if (progress_.window.contains_time(chunk->seal_time)) {
       tally_.add_delay(get_monotonic_time() - chunk->seal_time);
+      tally_.arrival_delays_us.add_value(std::max(arrival_time_ - chunk->seal_time, 0us).count());
     }
   }
 
@@ -42,6 +44,7 @@ class Follower final : public Client, ChunkListener {
   Progress& progress_;
   Duration start_delay_;
   Tally& tally_;
+  const TimePoint& arrival_time_;
   ClientIdentity identity_;
   std::unique_ptr<OriginFollower> follower_;
   bool has_chunk_ = false;
@@ -49,7 +52,9 @@ class Follower final : public Client, ChunkListener {
 
 }  // namespace
 
-// The delay runs from a chunk's last input byte until an edge has verified the chunk.
+// The delay runs from a chunk's last input byte until an edge has verified the chunk. Here the
+// edges share a few threads and wait for each other; the arrival figures end at the edge's socket
+// instead.
 Json run_origin_benchmark(const Options& options) {
   std::optional<TestCluster> cluster;
   {
@@ -58,7 +63,10 @@ Json run_origin_benchmark(const Options& options) {
   }
   Progress progress;
   const auto edges = create_udp_clients(
-      {options.client_count, options.client_thread_count}, [&](const ClientContext& context) {
+      {.client_count = options.client_count,
+       .thread_count = options.client_thread_count,
+       .records_arrival_time = true},
+      [&](const ClientContext& context) {
         return std::make_unique<Follower>(*cluster, context, progress,
                                           spread_delay(1s, context.index, options.client_count));
       });
@@ -76,8 +84,12 @@ Json run_origin_benchmark(const Options& options) {
   const std::size_t expected_count = publications.delays_us.get_count() * options.client_count;
   const std::size_t delivered_count = tally.delays_us.get_count();
   tally.delays_us.infinite_count = expected_count - delivered_count;
+  tally.arrival_delays_us.infinite_count = tally.delays_us.infinite_count;
+  const Tally arrivals{.delays_us = tally.arrival_delays_us};
   return {{"delay_p50_ms", tally.get_delay_ms(500)},
           {"delay_p99_ms", tally.get_delay_ms(990)},
+          {"arrival_p50_ms", arrivals.get_delay_ms(500)},
+          {"arrival_p99_ms", arrivals.get_delay_ms(990)},
           {"publish_p99_ms", publications.get_delay_ms(990)},
           {"cores_with_edges", usage.core_count},
           {"delivered_fraction",

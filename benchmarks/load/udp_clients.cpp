@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/socket_address.h"
 
@@ -15,7 +16,9 @@ constexpr std::uint32_t first_client_ip = 0x7f010001;
 constexpr std::size_t batch_size = 8;
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char,
+             CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))>
+      bytes;
 };
 
 // Sends from one client's address.
@@ -50,7 +53,7 @@ class ClientNetwork final : public Network {
 // One socket on the loopback device, for clients with consecutive IP addresses.
 class ClientSocket final : public Endpoint {
  public:
-  ClientSocket(std::uint32_t first_ip, bool has_receive_offload)
+  ClientSocket(std::uint32_t first_ip, const UdpClientOptions& options)
       : descriptor_(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                       "cannot create a client socket")),
         first_ip_(first_ip) {
@@ -58,14 +61,17 @@ class ClientSocket final : public Endpoint {
                       "SO_BINDTODEVICE");
     set_socket_option(get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
     set_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, 4 << 20);
-    set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, has_receive_offload ? 1 : 0);
+    set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, options.has_receive_offload ? 1 : 0);
+    set_socket_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP,
+                      options.records_arrival_time ? 1 : 0);
     port_ = bind_socket(get_descriptor(), Address::from_ipv4(0, 0)).port;
   }
 
   void add_client(std::size_t index, Tally& tally, const auto& create_client) {
     const auto ip = static_cast<std::uint32_t>(first_ip_ + clients_.size());
     Network& network = networks_.emplace_back(get_descriptor(), ip);
-    clients_.push_back(create_client({index, Address::from_ipv4(ip, port_), network, tally}));
+    clients_.push_back(
+        create_client({index, Address::from_ipv4(ip, port_), network, tally, arrival_time_}));
   }
 
   [[nodiscard]] int get_descriptor() const override { return descriptor_.get_value(); }
@@ -111,6 +117,11 @@ class ClientSocket final : public Endpoint {
          control = CMSG_NXTHDR(&message, control)) {
       if (control->cmsg_level == SOL_UDP) {
         std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
+      } else if (control->cmsg_level == SOL_SOCKET) {
+        timeval time{};
+        std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+        arrival_time_ = TimePoint{std::chrono::seconds{time.tv_sec} + Duration{time.tv_usec} -
+                                  get_wall_clock_offset()};
       } else {
         std::memcpy(&destination, CMSG_DATA(control), sizeof(destination));
       }
@@ -131,6 +142,7 @@ class ClientSocket final : public Endpoint {
   std::deque<ClientNetwork> networks_;
   std::vector<std::unique_ptr<Node>> clients_;
   TimePoint next_timeout_ = infinite_past;
+  TimePoint arrival_time_;
 };
 
 }  // namespace
@@ -142,7 +154,7 @@ std::unique_ptr<Poller> create_udp_clients(
   auto poller = std::make_unique<Poller>(options.thread_count);
   const std::size_t socket_count = std::min(options.client_count, options.max_socket_count);
   for (std::size_t socket_index = 0; socket_index < socket_count; ++socket_index) {
-    auto socket = std::make_unique<ClientSocket>(next_ip, options.has_receive_offload);
+    auto socket = std::make_unique<ClientSocket>(next_ip, options);
     for (std::size_t index = socket_index; index < options.client_count; index += socket_count) {
       socket->add_client(index, poller->get_tally(socket_index), create_client);
       ++next_ip;

@@ -19,6 +19,8 @@ struct ClientContext {
   Address address;
   Network& network;
   Tally& tally;
+  // When the kernel received the datagram that is being handled, if records_arrival_time is set.
+  const TimePoint& arrival_time;
 };
 
 struct UdpClientOptions {
@@ -26,6 +28,7 @@ struct UdpClientOptions {
   std::size_t thread_count = 1;
   bool has_receive_offload = true;
   std::size_t max_socket_count = 4000;  // More clients than this share sockets.
+  bool records_arrival_time = false;
 };
 
 // Returns a poller that is not yet started.
