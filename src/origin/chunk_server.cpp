@@ -22,13 +22,16 @@ void ChunkServer::handle_datagram(TimePoint now, const Address& source, ByteView
   channels_.handle_datagram(now, source, datagram);
 }
 
-void ChunkServer::push_chunk(TimePoint now, Audience audience, const LoggedChunk& chunk) {
+void ChunkServer::push_chunks(TimePoint now, Audience audience,
+                              const std::vector<const LoggedChunk*>& chunks) {
   std::vector<PeerIndex> peers;
   for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
     if (clients_[peer].is_in_audience(now, audience)) peers.push_back(peer);
   }
   network_.send_in_parallel(peers.size(), [&](std::size_t index, Network& network) {
-    send_stripes(network, peers[index], chunk, all_data_stripes_mask, false);
+    for (const LoggedChunk* chunk : chunks) {
+      send_stripes(network, peers[index], *chunk, all_data_stripes_mask, false);
+    }
   });
 }
 

@@ -25,7 +25,8 @@ class ChunkServer final : private ChannelListener {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void close_idle_channels(TimePoint now) { channels_.close_idle_channels(now); }
-  void push_chunk(TimePoint now, Audience audience, const LoggedChunk& chunk);
+  // One client's chunks are sent in a row, so that they share GSO buffers.
+  void push_chunks(TimePoint now, Audience audience, const std::vector<const LoggedChunk*>& chunks);
   void announce_status(TimePoint now, Audience audience);
   void collect_metrics(TimePoint now, MetricSink& sink) const;
 

@@ -309,7 +309,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     const TimePoint end_time = std::min(now, draft.first_byte_time + draft.duration);
     term_->queue.push_chunk(
         {draft.sequence, draft.duration, end_time + get_playout_deadline() / 2});
-    server_.push_chunk(now, Audience::origins, chunk);
+    server_.push_chunks(now, Audience::origins, {&chunk});
     log_.add_chunk(std::move(chunk));
   }
 
@@ -330,16 +330,17 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       return is_durable_on_quorum(sequence) && (sequence >= term_->get_first_sequence() ||
                                                 is_durable_on_quorum(term_->get_first_sequence()));
     };
-    const std::uint64_t previous_count = published_count_;
+    std::vector<const LoggedChunk*> chunks;
     while (const auto sequence = term_->queue.pop_chunk(now, is_committed)) {
       const LoggedChunk& chunk = log_.get_chunks().at(*sequence);
       published_sequence_ = std::max(published_sequence_, *sequence);
       ++published_count_;
       publication_delay_ = now - peers_.get_clocks().find_origin_time(chunk.header).value_or(now);
       if (observer_ != nullptr) observer_->handle_published_chunk(now, *sequence);
-      server_.push_chunk(now, Audience::edges, chunk);
+      chunks.push_back(&chunk);
     }
-    return published_count_ > previous_count;
+    if (!chunks.empty()) server_.push_chunks(now, Audience::edges, chunks);
+    return !chunks.empty();
   }
 
   void observe_publication(TimePoint now, SequenceNumber sequence) {
@@ -349,7 +350,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (term_) term_->predecessor = std::max(term_->predecessor, sequence);
     const LoggedChunk* chunk = log_.find_chunk(sequence);
     if (chunk != nullptr && leadership_.get_role() == OriginRole::standby) {
-      server_.push_chunk(now, Audience::relayed_edges, *chunk);
+      server_.push_chunks(now, Audience::relayed_edges, {chunk});
     }
   }
 
