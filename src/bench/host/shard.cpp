@@ -248,6 +248,8 @@ void Shard::check_readiness() {
 
 void Shard::collect_metrics(std::int64_t second) {
   std::map<std::string, Totals>& sources = result_.metrics[second];
+  TotalsSink harness_sink(sources["harness"]);
+  services_.carrier.collect_metrics(harness_sink);
   for (const NodeHost& host : hosts_) {
     if (host.get_role() == nullptr) continue;
     const NodeIndex node = host.get_node();
@@ -274,6 +276,8 @@ ShardResult Shard::finish_run() {
                                    link_outcome_names[outcome])] = static_cast<double>(count);
     }
   }
+  TotalsSink sink(result_.counters);
+  services_.carrier.collect_metrics(sink);
   result_.plan_fingerprint = plan_.fingerprint;
   result_.record = recorder_.finish_record();
   return std::move(result_);

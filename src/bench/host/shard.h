@@ -47,7 +47,6 @@ class Shard {
   // No later than the next packet, timeout or action, or the end of the run.
   [[nodiscard]] TimePoint get_next_event_time() const;
   [[nodiscard]] check::Recorder& get_recorder() { return recorder_; }
-  [[nodiscard]] Totals& get_counters() { return result_.counters; }
   // Call once, after advancing to RunPlan::get_end_time().
   [[nodiscard]] ShardResult finish_run();
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/world/world.h"
+#include "core/node.h"
 
 namespace fogrelay::bench {
 
@@ -23,6 +24,7 @@ class PacketCarrier {
  public:
   virtual ~PacketCarrier() = default;
   virtual void carry_packet(const Envelope& envelope, ByteView header, ByteView payload) = 0;
+  virtual void collect_metrics(MetricSink& /*sink*/) const {}
 };
 
 // The datagram is `prefix` followed by the body, so that packets can share one body.

@@ -11,7 +11,7 @@ namespace fogrelay::bench {
 namespace {
 
 constexpr double stream_mbps_per_thread = 500;
-constexpr std::uint32_t threads_per_fog_thread = 6;
+constexpr std::uint32_t threads_per_fog_thread = 4;
 
 std::uint32_t choose_thread_count(const RunPlan& plan, HostIndex host_count) {
   if (plan.options.thread_count != 0) return plan.options.thread_count;

@@ -45,7 +45,6 @@ class ServerProcess final : public Node {
     launch_ = host_.wait_for_launch(index_, loop_.get_local_address().port).time_since_epoch();
     tunnel_.set_addresses(host_.get_shard_addresses());
     loop_.run_node(*this);
-    tunnel_.add_counters(shard_.get_counters());
     host_.write_result(index_, shard_.finish_run());
   }
 

@@ -136,7 +136,6 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
       break;
     }
   }
-  tunnel.add_counters(shard.get_counters());
   host.write_result(index, shard.finish_run());
 }
 

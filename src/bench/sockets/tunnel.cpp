@@ -13,8 +13,10 @@ void Tunnel::carry_packet(const Envelope& envelope, ByteView header, ByteView pa
   const std::size_t size = header.size() + payload.size();
   if (is_counted(envelope.time)) ++sent_count_;
   sent_size_ += size;
-  if (deployment.shard_hosts[destination] != deployment.options.host_index)
+  if (deployment.shard_hosts[destination] != deployment.options.host_index) {
+    ++cross_host_count_;
     cross_host_size_ += size;
+  }
   const auto tunnel_header = encode_tunnel_header(envelope, size);
   header_.assign(tunnel_header.begin(), tunnel_header.end());
   header_.insert(header_.end(), header.begin(), header.end());
@@ -45,6 +47,8 @@ void Tunnel::accept_bundle(Shard& shard, std::size_t size) {
     if (is_counted(envelope.time)) ++received_count_;
     if (envelope.time < now) {
       shard.get_recorder().record_lateness(now - envelope.time);
+      ++late_count_;
+      total_lateness_ += now - envelope.time;
       envelope.time = now;
     }
     packet->order = next_order_++;
@@ -53,11 +57,17 @@ void Tunnel::accept_bundle(Shard& shard, std::size_t size) {
   }
 }
 
-void Tunnel::add_counters(Totals& counters) const {
-  counters["socket_packets_sent"] = static_cast<double>(sent_count_);
-  counters["socket_packets_received"] = static_cast<double>(received_count_);
-  counters["socket_bytes_sent"] = static_cast<double>(sent_size_);
-  counters["socket_bytes_sent_across_hosts"] = static_cast<double>(cross_host_size_);
+void Tunnel::collect_metrics(MetricSink& sink) const {
+  const auto add_count = [&](std::string_view name, auto count) {
+    sink.add_metric(name, {}, static_cast<double>(count));
+  };
+  add_count("socket_packets_sent", sent_count_);
+  add_count("socket_packets_sent_across_hosts", cross_host_count_);
+  add_count("socket_packets_received", received_count_);
+  add_count("socket_packets_late", late_count_);
+  add_count("socket_lateness_s", to_seconds(total_lateness_));
+  add_count("socket_bytes_sent", sent_size_);
+  add_count("socket_bytes_sent_across_hosts", cross_host_size_);
 }
 
 }  // namespace fogrelay::bench

@@ -17,7 +17,7 @@ class Tunnel : public PacketCarrier {
   // Adds the packets in the first `size` bytes of the buffer to `shard`. A late packet is handled
   // at once, and counts towards the lateness of the harness.
   void accept_bundle(Shard& shard, std::size_t size);
-  void add_counters(Totals& counters) const;
+  void collect_metrics(MetricSink& sink) const final;
 
  protected:
   // `header` starts with the tunnel header.
@@ -37,7 +37,10 @@ class Tunnel : public PacketCarrier {
   std::uint32_t next_order_ = 0;
   std::uint64_t sent_count_ = 0;
   std::uint64_t received_count_ = 0;
+  std::uint64_t late_count_ = 0;
+  Duration total_lateness_{};
   std::uint64_t sent_size_ = 0;
+  std::uint64_t cross_host_count_ = 0;
   std::uint64_t cross_host_size_ = 0;
 };
 
