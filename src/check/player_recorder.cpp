@@ -23,14 +23,15 @@ struct PendingRepair {
   RunTime time{};
 };
 
+constexpr std::size_t max_refusal_period_count = 4;
+
 // The state of a session in progress.
 struct Session {
   SessionRecord record;
   std::vector<EdgeContact> contacts;
   std::vector<PendingRepair> repairs;  // For chunks that are not yet released.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
-  RunTime refusal_start = -never;
-  RunTime refusal_end = -never;
+  std::vector<RefusalPeriod> refusals;
   std::optional<RunTime> unanswered_time;  // The oldest join request without an answer.
   std::optional<NodeIndex> unanswered_edge;
   RunTime previous_t0 = -never;
@@ -126,10 +127,7 @@ class PlayerRecorder final : public SenderRecorder {
                  .value = static_cast<std::uint64_t>(reason)});
     record_admission(now);
     ++shard_.progress.skipped_count;
-    SkipRecord skip{.sequence = sequence,
-                    .time = now,
-                    .refusal_start = session_->refusal_start,
-                    .refusal_end = session_->refusal_end};
+    SkipRecord skip{.sequence = sequence, .time = now, .refusals = session_->refusals};
     for (const EdgeContact& contact : session_->contacts) {
       skip.path_rtt = std::max(skip.path_rtt, shard_.description.get_path_rtt(node_, contact.edge));
       if (contact.direct_start != never) {
@@ -236,8 +234,10 @@ class PlayerRecorder final : public SenderRecorder {
   void record_refusal(RunTime now, NodeIndex edge, Duration retry_after) {
     if (retry_after <= 0us) return;
     trace_event({.time = now, .event = "refusal", .peer = edge, .value = retry_after.count()});
-    if (now > session_->refusal_end) session_->refusal_start = now;
-    session_->refusal_end = std::max(session_->refusal_end, now + retry_after);
+    std::vector<RefusalPeriod>& refusals = session_->refusals;
+    if (refusals.empty() || now > refusals.back().end) refusals.push_back({now, now});
+    if (refusals.size() > max_refusal_period_count) refusals.erase(refusals.begin());
+    refusals.back().end = std::max(refusals.back().end, now + retry_after);
   }
 
   void record_answer(RunTime now) {

@@ -87,23 +87,31 @@ struct EdgeRequest {
   }
 };
 
+// A period in which a refusal was continuously in force.
+struct RefusalPeriod {
+  RunTime start{};
+  RunTime end{};
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.start);
+    visit(2, self.end);
+  }
+};
+
 // A logged skip, with the evidence that can only be judged once t0 is known.
 struct SkipRecord {
   SequenceNumber sequence;
   RunTime time{};
-  Duration path_rtt{};  // The longest to an edge that the player has contacted.
-  // The latest period in which a refusal was continuously in force.
-  RunTime refusal_start{};
-  RunTime refusal_end{};
+  Duration path_rtt{};                  // The longest to an edge that the player has contacted.
+  std::vector<RefusalPeriod> refusals;  // The latest few: a skip may be logged after its deadline.
   std::vector<EdgeRequest> requests;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.sequence);
     visit(2, self.time);
     visit(3, self.path_rtt);
-    visit(4, self.refusal_start);
-    visit(5, self.refusal_end);
-    visit(6, self.requests);
+    visit(4, self.refusals);
+    visit(5, self.requests);
   }
 };
 

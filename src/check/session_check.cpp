@@ -171,8 +171,9 @@ class SessionChecker {
                       to_milliseconds(skip.path_rtt)));
       return;
     }
-    const bool is_refused =
-        skip.refusal_start <= deadline && skip.refusal_end >= deadline - skip.path_rtt;
+    const bool is_refused = std::ranges::any_of(skip.refusals, [&](const RefusalPeriod& refusal) {
+      return refusal.start <= deadline && refusal.end >= deadline - skip.path_rtt;
+    });
     // Learning of the chunk and asking for it take one round trip each.
     const bool is_known_in_time =
         std::max(chunk.edge_time, admission_time) + 2 * skip.path_rtt <= deadline;

@@ -66,6 +66,18 @@ TEST_F(SkipTest, AllowsARefusalInForce) {
   EXPECT_THAT(skip_chunk(), IsEmpty());
 }
 
+TEST_F(SkipTest, AllowsARefusalAtTheDeadlineIfAnotherPrecedesTheLogEntry) {
+  trace_message(player, 10100ms, Direction::received, edge, RepairRefusal{.retry_after = 2s});
+  trace_message(player, 12500ms, Direction::received, edge, RepairRefusal{.retry_after = 1s});
+  EXPECT_THAT(skip_chunk(12600ms), IsEmpty());
+}
+
+TEST_F(SkipTest, DetectsAGapBetweenTwoRefusalsAtTheDeadline) {
+  trace_message(player, 10100ms, Direction::received, edge, RepairRefusal{.retry_after = 1s});
+  trace_message(player, 12500ms, Direction::received, edge, RepairRefusal{.retry_after = 1s});
+  EXPECT_EQ(skip_chunk(12600ms), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
 TEST_F(SkipTest, DetectsAnExpiredRefusal) {
   trace_message(player, 10100ms, Direction::received, edge,
                 EdgeStatus{.is_admitted = true, .retry_after = 1s});
