@@ -16,7 +16,8 @@ constexpr Duration maintenance_interval = 333ms;
 // Above the pacer's own 8 ms bursts plus ordinary jitter, and below what a household notices.
 constexpr Duration uplink_delay_threshold = 20ms;
 constexpr Duration max_burst_delay = 45ms;  // A longer queue is there between bursts too.
-constexpr Duration burst_probe_interval = 1s;
+// Between two periodic feed updates, because a probe just after one would be deferred.
+constexpr Duration burst_probe_interval = 800ms;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
 constexpr Duration pause_threshold = 3 * maintenance_interval;
 constexpr Duration stale_input_duration = 30ms;
