@@ -113,6 +113,8 @@ class FogNodeImpl final : public FogNode {
   void collect_metrics(MetricSink& sink) const override {
     sink.add_metric("fog_subscribers", "Subscriptions being served.", table_.get_active_count());
     sink.add_metric("fog_slots", "Subscriptions that fit the upload.", table_.get_slot_count());
+    sink.add_metric("fog_token_refused", "1 while the scheduler refuses the enrolment token.",
+                    registration_.get_channel().is_denied() ? 1 : 0);
     sink.add_metric("fog_stripes", "Stripes held.", static_cast<double>(held_indices_.size()));
     sink.add_metric("fog_sent_bytes_total", "Wire bytes sent.",
                     static_cast<double>(get_sent_byte_count()));

@@ -24,6 +24,21 @@ class MetricFormatter final : public MetricSink {
   std::string text_;
 };
 
+void report_refused_token(EventLoop& loop, const FogNode& node) {
+  loop.add_periodic_task(2s, [&node, was_refused = false](TimePoint) mutable {
+    if (node.is_ready()) {
+      was_refused = false;
+      return;
+    }
+    MetricFormatter metrics;
+    node.collect_metrics(metrics);
+    if (metrics.get_text().find("fog_token_refused: 1") != std::string::npos &&
+        !std::exchange(was_refused, true)) {
+      spdlog::error("the scheduler refuses the token, or server_public_key is another cluster's");
+    }
+  });
+}
+
 // The owner's controls and their socket.
 class OwnerService {
  public:
@@ -75,6 +90,7 @@ void run_fog_node(FogFile file, const FogHooks& hooks) {
 
   spdlog::info("fog node {} uses UDP {}", parse_fog_token(file.config.token).value_or(0),
                format_address(file.config.local_address));
+  report_refused_token(loop, *node);
   run_service(loop, *node, [] { spdlog::info("ready"); });
   if (owner_service) owner_service->store_exact_usage();
   spdlog::info("stopped");

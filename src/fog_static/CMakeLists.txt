@@ -23,7 +23,9 @@ target_include_directories(fogrelay-fog PRIVATE ..)
 target_compile_definitions(fogrelay-fog PRIVATE FMT_HEADER_ONLY _FILE_OFFSET_BITS=64)
 target_compile_options(fogrelay-fog PRIVATE -O2 -g0 -fPIE -ffunction-sections -fdata-sections
                        -fstack-protector-strong -Wno-psabi)
-target_link_options(fogrelay-fog PRIVATE -static-pie -s -Wl,--gc-sections)
+# glibc has no static position-independent executables for 32-bit ARM.
+target_link_options(fogrelay-fog PRIVATE $<IF:$<EQUAL:${CMAKE_SIZEOF_VOID_P},4>,-static,-static-pie>
+                    -s -Wl,--gc-sections)
 target_link_libraries(fogrelay-fog PRIVATE sodium miniupnpc natpmp)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")  # The sanitizer runtimes cannot be linked statically.
   set_target_properties(fogrelay-fog PROPERTIES EXCLUDE_FROM_ALL ON)

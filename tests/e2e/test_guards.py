@@ -99,6 +99,7 @@ def test_expired_and_forged_tokens_are_refused(start_cluster, stream_path):
     wait_for_playback([cluster.start_player(token=sign_token(key))], 2)
 
     assert all(player.read_events("play") == [] for player in refused_players)
+    wait_for_log(forged_node.process, "refuses the token")
     status = forged_node.run_control("status")
     assert (status["state"], status["fog_stripes"]) == ("connecting", "0")
 
