@@ -55,4 +55,9 @@ Restarting one of three sites, with 30 fog nodes and 10 measured viewers on loop
 
 Failover alone already avoids skips here, where round trips are near zero and edges have room. So the
 rolling restart test cannot rely on the absence of skips, and also asserts that a drained site carries no
-lease, feed or fog node. The gain on a full cluster with real round trips was not measured.
+lease, feed or fog node. The gain with real round trips was not measured.
+
+On the demo cluster at its limit (27 playing, 10 waiting), draining one of three sites did not finish in 12 s:
+the other edges had no room for the last direct stripes, so the draining edge kept sending them and nothing
+was skipped. That run also showed "reserve left" rising from 11.6 to 19.8 Mbps, because it counted the
+draining edge's idle egress. It no longer does.

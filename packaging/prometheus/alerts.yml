@@ -30,7 +30,7 @@ groups:
           summary: New viewers wait for admission.
       - alert: FogrelayReserveLow
         expr: >-
-          sum(fogrelay_edge_spare_bytes_per_second)
+          sum(fogrelay_edge_spare_bytes_per_second unless fogrelay_draining == 1)
           < sum(fogrelay_edge_reserve_bytes_per_second)
         for: 30s
         labels: { severity: warning }

@@ -81,10 +81,14 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
     return sum;
   };
   double delay_p99_seconds = 0;
+  double spare_rate = 0;
   for (const ServerReply& reply : replies) {
     if (!reply.status) continue;
     delay_p99_seconds =
         std::max(delay_p99_seconds, reply.status->get_metric("edge_player_delay_p99_seconds"));
+    if (!reply.status->controls.is_draining) {
+      spare_rate += reply.status->get_metric("edge_spare_bytes_per_second");
+    }
   }
   const double fog_stripe_count = sum_metric("edge_player_fog_stripes");
   const double stripe_count = fog_stripe_count + sum_metric("edge_direct_stripes");
@@ -98,7 +102,7 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
           .fog_share = stripe_count > 0 ? fog_stripe_count / stripe_count : 0,
           .egress_cap = 8 * sum_metric("edge_egress_cap_bytes_per_second"),
           .reserve_needed = 8 * sum_metric("edge_reserve_bytes_per_second"),
-          .spare_egress = 8 * sum_metric("edge_spare_bytes_per_second"),
+          .spare_egress = 8 * spare_rate,
           .fog_node_count = sum_metric("scheduler_fog_nodes"),
           .slot_count = sum_metric("scheduler_slots"),
           .needed_slot_count = sum_metric("scheduler_slots_needed"),

@@ -20,7 +20,7 @@ struct ClusterSummary {
   double fog_share = 0;          // Of the stripes that players receive.
   double egress_cap = 0;
   double reserve_needed = 0;  // To replace the configured fog loss.
-  double spare_egress = 0;
+  double spare_egress = 0;    // A draining edge takes no new load, so it has none.
   double fog_node_count = 0;
   double slot_count = 0;
   double needed_slot_count = 0;

@@ -31,6 +31,7 @@ struct FakeEdge final : Edge {
   void collect_metrics(MetricSink& sink) const override {
     sink.add_metric("edge_players_admitted", "Admitted.", 12);
     sink.add_metric("edge_sent_bytes_total", "Sent.", 345);
+    sink.add_metric("edge_spare_bytes_per_second", "Spare.", 1000);
   }
   void set_joins_frozen(bool value) override { is_frozen = value; }
   void set_fog_loss_reserve(double fraction) override { reserve = fraction; }
@@ -188,11 +189,13 @@ TEST_F(AdminServerTest, SummaryNamesPartialControlsAndOmitsWrongServers) {
   const RunningEdge first{directory / "1", 1};
   const RunningEdge second{directory / "2", 2};
   EXPECT_EQ(first.send_request({ControlAction::freeze_joins}), "");
+  EXPECT_EQ(second.send_request({ControlAction::start_drain}), "");
   const AdminEndpoint wrong_endpoint{{Role::edge, 5}, second.endpoint.address};
   const auto replies = fetch_statuses({first.endpoint, second.endpoint, wrong_endpoint}, 9s);
   EXPECT_EQ(replies.at(2).error, "the server at this address is edge 2");
   const ClusterSummary summary = summarize_cluster(replies);
   EXPECT_EQ(summary.playing_count, 24);
+  EXPECT_EQ(summary.spare_egress, 8000);
   EXPECT_THAT(summary.control_notes, ElementsAre("joins frozen (only on 1 of 2 edges)"));
 }
 
