@@ -11,7 +11,7 @@ namespace fogrelay {
 inline std::string_view get_notice_sentence(PlayerNotice notice) {
   switch (notice) {
     case PlayerNotice::waiting:
-      return "The service is full. Waiting for admission.";
+      return "Waiting for admission: the service is full, or the stream has not started.";
     case PlayerNotice::admitted:
       return "Admitted.";
     case PlayerNotice::access_denied:
