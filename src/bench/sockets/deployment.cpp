@@ -64,8 +64,9 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
   const bool has_pool_per_host = host_count <= plan.get_scenario().edges.site_count;
   // Fog nodes have threads of their own. Their pacing then never waits for the bursts in which
   // players verify a chunk, and fewer pairs of threads exchange larger bundles.
-  const std::uint32_t fog_thread_count =
-      world.get_nodes(NodeRole::fog).empty() ? 0 : (thread_count + 1) / threads_per_fog_thread;
+  const std::uint32_t fog_thread_count = world.get_nodes(NodeRole::fog).empty() || thread_count == 2
+                                             ? 0
+                                             : (thread_count + 2) / threads_per_fog_thread;
   std::vector<std::uint32_t> home_counts(host_count);
   for (NodeIndex node = server_count; node < world.get_node_count(); ++node) {
     const HostIndex host = host_count > 1 && has_pool_per_host
