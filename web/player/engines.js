@@ -34,9 +34,9 @@ export function startMpegTs(video, handleEnd) {
       liveBufferLatencyMinRemain: 0.45,
     },
   );
-  player.on(mpegts.Events.ERROR, (type, detail) =>
-    handleEnd(String(detail), type === mpegts.ErrorTypes.MEDIA_ERROR),
-  );
+  /** @type {(type: string, detail: string) => void} */
+  const handleError = (type, detail) => handleEnd(detail, type === mpegts.ErrorTypes.MEDIA_ERROR);
+  player.on(mpegts.Events.ERROR, handleError);
   player.on(mpegts.Events.LOADING_COMPLETE, () => handleEnd());
   player.attachMediaElement(video);
   player.load();
@@ -59,11 +59,13 @@ export function startHls(video, handleEnd) {
     liveSyncOnStallIncrease: 0,
     backBufferLength: 30,
   });
-  player.on(Hls.Events.ERROR, (_event, data) => {
+  /** @type {(event: string, data: {fatal: boolean, type: string, details: string}) => void} */
+  const handleError = (_event, data) => {
     if (data.fatal) {
       handleEnd(data.details, data.type === Hls.ErrorTypes.MEDIA_ERROR);
     }
-  });
+  };
+  player.on(Hls.Events.ERROR, handleError);
   player.loadSource("stream.m3u8");
   player.attachMedia(video);
   return () => player.destroy();

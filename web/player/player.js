@@ -19,6 +19,8 @@ let progressDeadline = 0;
 let lastMediaTime = 0;
 let isPlaying = false;
 let lastError = "";
+let playedCount = 0;
+let lastIdleTime = 0; // When fogrelay play last reported no new chunk.
 let startEngine = format === "hls" ? startHls : startMpegTs;
 
 /** @param {string} id */
@@ -61,7 +63,9 @@ function checkProgress() {
     getElement("message").textContent = "";
     progressDeadline = performance.now() + STALL_TIMEOUT_MS;
   } else if (performance.now() > progressDeadline) {
-    const isUndecodable = !isPlaying && video.buffered.length > 0;
+    // mpegts.js buffers nothing while it waits for audio that the PMT lists.
+    const isStreamLive = performance.now() - lastIdleTime > START_TIMEOUT_MS;
+    const isUndecodable = !isPlaying && (video.buffered.length > 0 || isStreamLive);
     scheduleRestart(isUndecodable ? "playback did not start" : undefined, isUndecodable);
   }
   const bufferedEnd = video.buffered.length > 0 ? video.buffered.end(video.buffered.length - 1) : 0;
@@ -74,6 +78,10 @@ async function updateStatus() {
   let message;
   try {
     const status = await (await fetch("status.json")).json();
+    if (status.played_count === playedCount) {
+      lastIdleTime = performance.now();
+    }
+    playedCount = status.played_count;
     const totalBytes = status.fog_bytes + status.edge_bytes;
     if (totalBytes > 0) {
       getElement("delay").textContent = `${status.delay_ms} ms`;
@@ -86,6 +94,7 @@ async function updateStatus() {
       message = `This browser could not play the stream (${lastError}). Retrying.`;
     }
   } catch {
+    lastIdleTime = performance.now();
     message = "fogrelay play is not reachable. Retrying.";
   }
   getElement("message").textContent = isPlaying ? "" : message;

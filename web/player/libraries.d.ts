@@ -1,0 +1,3 @@
+// index.html loads these as classic scripts.
+declare const Hls: any;
+declare const mpegts: any;
