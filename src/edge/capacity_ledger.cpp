@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::size_t repair_sample_count = 11;
 constexpr double recent_repair_gain = 0.4;
+constexpr double outage_share = 0.04;  // Of the leases. Viewers who merely leave are far fewer.
+constexpr double min_outage_count = 3;
+constexpr Duration hold_duration = 30s;
 
 }  // namespace
 
@@ -29,6 +32,17 @@ void CapacityLedger::update_commitment(Commitment& current, const Commitment& re
   current = replacement;
 }
 
+void CapacityLedger::record_overdue_leases(TimePoint now, int lease_count) {
+  if (now >= hold_end_time_) held_lease_count_ = 0;
+  if (lease_count < std::max(min_outage_count, outage_share * total_.lease_count)) return;
+  held_lease_count_ = std::max(held_lease_count_, lease_count);
+  hold_end_time_ = now + hold_duration;
+}
+
+void CapacityLedger::record_returned_lease() {
+  held_lease_count_ = std::max(0, held_lease_count_ - 1);
+}
+
 void CapacityLedger::add_repair_sample(double slot_count) {
   recent_repair_slots_ += (slot_count - recent_repair_slots_) * recent_repair_gain;
   repair_samples_.push_back(slot_count);
@@ -42,6 +56,7 @@ void CapacityLedger::add_repair_sample(double slot_count) {
 double CapacityLedger::get_committed() const {
   const double repair_floor = settings_.repair_reserve * data_stripe_count * total_.lease_count;
   return total_.feed_slots + total_.direct_slots + total_.unfilled_slots + get_reserve() +
+         1.0 * data_stripe_count * held_lease_count_ +
          std::max({repair_floor, steady_repair_slots_, recent_repair_slots_});
 }
 

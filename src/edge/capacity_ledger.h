@@ -31,6 +31,11 @@ class CapacityLedger {
   void update_commitment(Commitment& current, const Commitment& replacement);
   void set_capacity(double slot_count) { capacity_slots_ = slot_count; }
   void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
+  // Call about once per second with the leases whose renewal is overdue. Many at once mean a
+  // network outage, whose players will return with valid leases, so their capacity is held for a
+  // while.
+  void record_overdue_leases(TimePoint now, int lease_count);
+  void record_returned_lease();
   // Call about once per second with the repaired stripes per chunk.
   void add_repair_sample(double slot_count);
 
@@ -52,6 +57,9 @@ class CapacityLedger {
   double fog_loss_reserve_;
   double capacity_slots_ = 0;
   Commitment total_;
+
+  int held_lease_count_ = 0;
+  TimePoint hold_end_time_;
   std::deque<double> repair_samples_;
   // The median ignores the burst after a power cut, which direct stripes then take over.
   double steady_repair_slots_ = 0;

@@ -216,6 +216,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_sweep() {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
+    if (now_ >= warm_time_)
+      context_.ledger.record_overdue_leases(now_, players_.count_overdue_leases(now_));
     const std::uint64_t sent_count = context_.paced_network.get_sent_byte_count();
     is_saturated_ = static_cast<double>(sent_count - std::exchange(sent_byte_count_, sent_count)) >
                     saturated_utilization * context_.paced_network.get_rate() * elapsed;

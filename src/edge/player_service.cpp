@@ -36,6 +36,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   PlayerSession& session = sessions_.get_session(peer);
   if (update.send_time < session.send_time) return;
   session.send_time = update.send_time;
+  session.renewal_time = now;
   if (sessions_.adopt_lease(now, peer, update.lease) || !update.is_home) {
     leave_queue(session);
   } else if (session.queue_position == 0) {
@@ -55,6 +56,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
                             : update.is_urgent   ? Urgency::urgent
                             : update.is_optional ? Urgency::optional
                                                  : Urgency::ordinary;
+    if (update.is_home && !session.is_home) context_.ledger.record_returned_lease();
     session.is_home = update.is_home;
     session.is_settled |= update.is_settled;
     session.is_edge_only = update.is_edge_only;

@@ -27,6 +27,9 @@ class PlayerService {
   [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
   // True if more than a few of the recent reports name a skip.
   [[nodiscard]] bool are_players_skipping() const { return skipping_share_ > 0.005; }
+  [[nodiscard]] int count_overdue_leases(TimePoint now) const {
+    return sessions_.count_overdue_leases(now);
+  }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
   void collect_metrics(MetricSink& sink) const;
 

@@ -9,6 +9,7 @@ namespace {
 // player renews its session, so the lifetime costs no capacity.
 constexpr Duration lease_lifetime = 15min;
 constexpr Duration lease_refresh_interval = 1min;
+constexpr Duration overdue_renewal_age = 3500ms;
 constexpr Duration waiting_retry_interval = 3s;
 constexpr Duration unavailable_duration = 1200ms;
 constexpr std::uint32_t min_repair_slots = 2;
@@ -83,6 +84,13 @@ std::vector<PeerIndex> PlayerSessions::list_direct_peers() const {
     if (direct_masks_[peer] != 0) peers.push_back(peer);
   }
   return peers;
+}
+
+int PlayerSessions::count_overdue_leases(TimePoint now) const {
+  return static_cast<int>(std::ranges::count_if(sessions_, [&](const PlayerSession& session) {
+    return session.is_home && session.is_settled &&
+           now - session.renewal_time > overdue_renewal_age;
+  }));
 }
 
 EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {

@@ -23,6 +23,7 @@ struct PlayerSession {
   TimePoint refusal_end_time = infinite_past;
   TimePoint move_end_time = infinite_past;  // Until then the player is asked to use another edge.
   TimePoint lease_time = infinite_past;
+  TimePoint renewal_time;
   Duration send_time = Duration::min();
   SequenceNumber start_sequence;
   std::uint64_t queue_position = 0;    // Non-zero while the player waits for admission.
@@ -47,6 +48,7 @@ class PlayerSessions {
   void update_commitment(TimePoint now, PeerIndex peer);
   void set_direct_mask(TimePoint now, PeerIndex peer, StripeMask mask);
   void remove_session(PeerIndex peer);
+  [[nodiscard]] int count_overdue_leases(TimePoint now) const;
   // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
   [[nodiscard]] const std::vector<StripeMask>& get_direct_masks() const { return direct_masks_; }
   [[nodiscard]] std::vector<PeerIndex> list_direct_peers() const;

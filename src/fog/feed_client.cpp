@@ -8,6 +8,7 @@ namespace {
 constexpr Duration primary_update_interval = 333ms;  // Also samples the uplink's queue.
 constexpr Duration standby_update_interval = 2s;
 constexpr Duration probe_interval = 80ms;
+constexpr Duration max_probe_age = 1500ms;
 constexpr Duration reorder_timeout = 10ms;
 constexpr Duration max_resume_age = 1s;  // Players have repaired an older gap elsewhere.
 constexpr std::uint64_t max_missing_count = 8;
@@ -43,16 +44,22 @@ std::optional<FeedClient::Result> FeedClient::handle_datagram(TimePoint now, con
     return result;
   }
   const std::uint32_t generation = channel.get_generation();
+  const bool had_keys = channel.has_keys();
   const auto message = edge->link.handle_datagram(now, datagram);
+  if (channel.has_keys() != had_keys) {
+    // The edge behind a new channel may have restarted with another clock.
+    edge->baseline = edge->downlink_baseline = {};
+    edge->edge_time = {};
+  }
   if (channel.get_generation() != generation) {
     edge->is_confirmed = false;
-    edge->baseline = {};
-    edge->edge_time = {};
     if (!channel.is_denied()) next_timeout_ = edge->next_update_time = now;
   }
   if (const auto* status = message ? std::get_if<FeedStatus>(&*message) : nullptr) {
     const Duration queue_delay = handle_status(now, *edge, *status);
-    if (&*edge == &edges_[primary_index_]) result.queue_delay = queue_delay;
+    // A much older update has waited in a paused edge's socket.
+    const bool is_timely = now - TimePoint{status->echoed_send_time} < max_probe_age;
+    if (&*edge == &edges_[primary_index_] && is_timely) result.queue_delay = queue_delay;
   } else if (const auto* page = message ? std::get_if<SiteListPage>(&*message) : nullptr) {
     site_list_.handle_page(now, *page);
   }
@@ -97,8 +104,10 @@ Duration FeedClient::handle_status(TimePoint now, EdgeState& edge, const FeedSta
     latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
   }
   next_timeout_ = now;
-  // One-way, so that a queue at the edge's egress does not count.
-  return edge.baseline.add_sample(now, status.edge_time - status.echoed_send_time);
+  // A queue on the uplink delays one direction. A stall of this host, or a delay spike in the
+  // provider's network, delays both, and sending less would not end it.
+  return edge.baseline.add_sample(now, status.edge_time - status.echoed_send_time) -
+         edge.downlink_baseline.add_sample(now, now.time_since_epoch() - status.edge_time);
 }
 
 void FeedClient::handle_timeout(TimePoint now) {
@@ -141,8 +150,9 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
   const Duration data_age = now - data_time_;
   const bool is_stalled = data_age >= get_stall_timeout();
   update_.send_time = now.time_since_epoch();
-  update_.echoed_edge_time =
-      edge.edge_time == 0us ? Duration{} : edge.edge_time + (now - edge.status_time);
+  update_.echoed_edge_time = edge.edge_time == 0us || !edge.link.get_channel().has_keys()
+                                 ? Duration{}
+                                 : edge.edge_time + (now - edge.status_time);
   update_.site_list = site_list_.get_progress();
   update_.stripe_indices.clear();
   update_.missing_sequences.clear();

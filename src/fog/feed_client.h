@@ -37,6 +37,7 @@ class FeedClient {
   void request_probe(TimePoint now);
 
   [[nodiscard]] bool has_feed(TimePoint now) const;
+  [[nodiscard]] bool are_edges_silent(TimePoint now) const { return are_all_silent(now, edges_); }
   // Wire bytes per second of one stripe; 0 until an edge has answered.
   [[nodiscard]] double get_stripe_rate() const { return stripe_rate_; }
   [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
@@ -50,6 +51,7 @@ class FeedClient {
     ServerLink link;
     StripeReceiver receiver;
     DelayBaseline baseline;
+    DelayBaseline downlink_baseline;
     bool is_unavailable = false;
     bool is_feeding = false;
     bool is_confirmed = false;  // The edge has answered since the feed last changed.

@@ -43,9 +43,8 @@ class FogNodeImpl final : public FogNode {
         network_(network, config_.upload_cap, now),
         estimator_(config_.upload_cap, uplink_delay_threshold, now),
         site_list_(*config_.cluster),
-        feed_(get_sites(*config_.cluster, SiteService::edge), identity_, network_, site_list_),
-        registration_(get_sites(*config_.cluster, SiteService::scheduler), identity_, network_,
-                      random_),
+        feed_(get_sites(SiteService::edge), identity_, network_, site_list_),
+        registration_(get_sites(SiteService::scheduler), identity_, network_, random_),
         table_(network_, registration_, random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, table_),
         now_(now) {}
@@ -75,10 +74,7 @@ class FogNodeImpl final : public FogNode {
     if (now >= maintenance_time_) {
       maintenance_time_ = now + maintenance_interval;
       table_.remove_expired(now);
-      if (const auto cluster = site_list_.take_update()) {
-        feed_.set_sites(now, get_sites(*cluster, SiteService::edge));
-        registration_.set_sites(now, get_sites(*cluster, SiteService::scheduler));
-      }
+      update_sites();
       update_stripe_indices();
       update_capacity();
     }
@@ -148,8 +144,24 @@ class FogNodeImpl final : public FogNode {
     std::uint32_t remaining_count = punch_count;
   };
 
-  [[nodiscard]] std::vector<Site> get_sites(const ClusterInfo& cluster, SiteService service) const {
-    return rank_sites(cluster, service, node_id_, config_.location, max_site_link_count);
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
+                                            std::uint32_t fallback_round = 0) const {
+    return rank_sites(*cluster_, service, node_id_, config_.location, max_site_link_count,
+                      fallback_round);
+  }
+
+  // Follows a new site list, and tries further sites once all the present ones are silent.
+  void update_sites() {
+    const std::shared_ptr<const ClusterInfo> cluster = site_list_.take_update();
+    if (cluster) cluster_ = cluster;
+    const bool has_more_sites = cluster_->sites.size() > max_site_link_count;
+    if (cluster || (has_more_sites && feed_.are_edges_silent(now_))) {
+      feed_.set_sites(now_, get_sites(SiteService::edge, cluster ? 0 : ++fallback_round_));
+    }
+    if (cluster || (has_more_sites && registration_.are_schedulers_silent(now_))) {
+      registration_.set_sites(now_,
+                              get_sites(SiteService::scheduler, cluster ? 0 : ++fallback_round_));
+    }
   }
 
   void advance_time(TimePoint now) {
@@ -162,7 +174,7 @@ class FogNodeImpl final : public FogNode {
 
   // Only a queue on the node's own uplink delays the paths to both servers.
   void handle_edge_delay(Duration edge_delay) {
-    const bool has_scheduler = registration_.is_assignable(now_);
+    const bool has_scheduler = !registration_.are_schedulers_silent(now_);
     has_edge_delay_ = edge_delay > uplink_delay_threshold;
     if (has_edge_delay_ && sends_bursts() && edge_delay < max_burst_delay) {
       burst_probe_time_ = std::min(burst_probe_time_, now_ + min_burst_probe_interval);
@@ -256,6 +268,7 @@ class FogNodeImpl final : public FogNode {
   }
 
   FogConfig config_;
+  std::shared_ptr<const ClusterInfo> cluster_ = config_.cluster;  // With the latest site list.
   std::uint64_t node_id_;
   Random random_;
   ClientIdentity identity_;
@@ -269,6 +282,7 @@ class FogNodeImpl final : public FogNode {
   Heartbeat heartbeat_;
   Bytes held_indices_;
   std::vector<PunchTarget> punch_targets_;
+  std::uint32_t fallback_round_ = 0;
   bool is_paused_ = false;
   bool has_edge_delay_ = false;
   Duration scheduler_delay_{};

@@ -37,6 +37,9 @@ class Registration {
 
   // True once the scheduler knows that the node has a feed.
   [[nodiscard]] bool is_assignable(TimePoint now) const;
+  [[nodiscard]] bool are_schedulers_silent(TimePoint now) const {
+    return are_all_silent(now, schedulers_);
+  }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   [[nodiscard]] const Bytes& get_stripe_indices() const { return stripe_indices_; }
   [[nodiscard]] const ChannelClient& get_channel() const {

@@ -43,6 +43,7 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeLi
   const auto usable_count = static_cast<std::size_t>(
       std::ranges::count_if(edges, [&](const EdgeLink& edge) { return edge.is_usable(now); }));
   is_starved_ |= usable_count > 0 && urgent_refusal_count_ >= usable_count;
+  has_starved_ |= is_starved_;
   if (is_starved_ && is_essential && kept_mask != 0 && usable_count > 0) return {};
 
   // An edge that drains keeps serving until another one has taken over.

@@ -25,6 +25,7 @@ class DirectPlanner {
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
   [[nodiscard]] bool is_optional() const { return is_optional_; }
   [[nodiscard]] bool is_starved() const { return is_starved_; }
+  [[nodiscard]] bool has_starved() const { return has_starved_; }
   // True while a refusal of stripes that the player cannot do without is in force.
   [[nodiscard]] bool is_refused(TimePoint now) const { return now < refusal_end_time_; }
   // True if live fog nodes and usable edges supply 20 stripes.
@@ -38,6 +39,7 @@ class DirectPlanner {
   bool is_optional_ = false;
   TimePoint refusal_end_time_ = infinite_past;
   bool is_starved_ = false;
+  bool has_starved_ = false;
   bool is_complete_ = false;
   std::size_t urgent_refusal_count_ = 0;
 };

@@ -38,6 +38,7 @@ class EdgeClient {
   void close_channels();
 
   [[nodiscard]] bool is_admitted() const { return !lease_.empty(); }
+  [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }
   [[nodiscard]] const Bytes& get_lease() const { return lease_; }
   [[nodiscard]] std::vector<EdgeLink>& get_edges() { return edges_; }
   [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }

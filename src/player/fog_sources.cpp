@@ -8,9 +8,8 @@ namespace {
 
 constexpr std::size_t max_source_count = 48;
 constexpr std::size_t max_exclusion_count = 48;
-constexpr Duration connect_retry_interval = 180ms;
-constexpr Duration connect_grace = 400ms;  // Until then, no edge needs to stand in.
-constexpr Duration connect_timeout = 900ms;
+constexpr double connect_grace_count = 2.2;  // For this many attempts, no edge needs to stand in.
+constexpr std::int64_t connect_attempt_count = 5;
 constexpr std::uint64_t suspect_chunk_count = 3;
 // A node whose feed has stalled comes back with its backlog, so a suspect is kept for a while.
 constexpr Duration suspect_timeout = 2500ms;
@@ -150,8 +149,9 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
       check_time_ = std::min(check_time_, suspect_time);
       if (now >= suspect_time) set_state(now, source, State::suspect);
     }
-  } else if (now - source.state_time >
-             (source.state == State::connecting ? connect_timeout : suspect_timeout)) {
+  } else if (now - source.state_time > (source.state == State::connecting
+                                            ? connect_attempt_count * connect_interval_
+                                            : suspect_timeout)) {
     failure_count_ += source.state == State::connecting ? 1 : 0;
     exclude_node({.node_id = source.grant.node_id, .end_time = now + failure_exclusion});
     return true;
@@ -200,7 +200,9 @@ void FogSources::update_supply(TimePoint now) {
   for (const Source& source : sources_) {
     const std::uint8_t index = source.grant.ticket.stripe_index;
     const bool is_live = source.state == State::live;
-    if (!is_live && (source.state == State::suspect || now - source.state_time > connect_grace)) {
+    if (!is_live &&
+        (source.state == State::suspect ||
+         now - source.state_time > scale_duration(connect_interval_, connect_grace_count))) {
       continue;
     }
     supply_.delivering.set(index);
@@ -244,7 +246,7 @@ void FogSources::add_expected(TimePoint now, SequenceNumber sequence, const Pend
             ? sequence >= source.first_sequence && !chunk.was_corrupt &&
                   !source.tracker.is_overdue(now, sequence, chunk.reference_time, chunk_interval)
             : source.state == State::connecting && chunk.known_time > source.state_time &&
-                  now - source.state_time < connect_retry_interval;
+                  now - source.state_time < connect_interval_;
     if (is_expected) expected.set(source.grant.ticket.stripe_index);
   }
 }
@@ -329,7 +331,7 @@ void FogSources::send_update(TimePoint now, Source& source, SubscriptionUpdate u
                            source.grant.key, ++source.counter, encode_control_message(update));
   source.update_time = now;
   source.next_update_time =
-      now + (source.state == State::connecting ? connect_retry_interval
+      now + (source.state == State::connecting ? connect_interval_
              : source.state == State::suspect  ? suspect_update_interval
                                                : random_.add_jitter(subscription_renewal_interval));
 }

@@ -31,6 +31,8 @@ class FogSources {
   // `is_complete`: the player has 20 stripes without the sources that are to be replaced.
   void run_tick(TimePoint now, bool is_complete);
   void leave_all();
+  // Connection timeouts grow with the round-trip time to the home edge.
+  void set_path_rtt(Duration rtt) { connect_interval_ = std::max<Duration>(180ms, rtt * 3 / 2); }
   void mark_corrupt(TimePoint now, std::uint64_t node_id);
 
   // Adds the stripes of `chunk` that are probably still on their way.
@@ -105,6 +107,7 @@ class FogSources {
   std::uint32_t failure_count_ = 0;
   std::uint64_t checked_due_count_ = 0;
   TimePoint check_time_;
+  Duration connect_interval_ = 180ms;  // Between attempts.
   bool has_new_accusation_ = false;
 };
 

@@ -32,10 +32,9 @@ class Player final : public Node {
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_),
         assembler_(config_, stream_, output),
         fog_(network, random_, stream_, assembler_),
-        edges_(config_, get_sites(*config_.cluster, SiteService::edge), identity_, network, random_,
-               stream_, assembler_, output),
-        schedulers_(config_, get_sites(*config_.cluster, SiteService::scheduler), identity_,
-                    network, random_, fog_),
+        edges_(config_, get_sites(SiteService::edge), identity_, network, random_, stream_,
+               assembler_, output),
+        schedulers_(config_, get_sites(SiteService::scheduler), identity_, network, random_, fog_),
         repairs_(settings_, stream_, assembler_, fog_, edges_),
         next_timeout_(now) {
     edges_.connect_edges(now, Transport::udp);
@@ -75,8 +74,8 @@ class Player final : public Node {
     can_defer_tick_ = false;
     // After its own pause, the player gives the network time to answer before judging it.
     if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
-    if (const auto cluster = edges_.get_site_list().take_update()) set_sites(*cluster);
     check_transport(now);
+    update_sites(now);
     if (!edges_.is_admitted()) {
       next_timeout_ = std::min(edges_.run_join(now), now + first_silence_timeout / 4);
       return;
@@ -89,7 +88,8 @@ class Player final : public Node {
     const FogSupply& supply = fog_.get_supply();
     const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
     if (!is_settled_ &&
-        (!uses_fog() || has_connected || now - admission_time_ > max_settle_duration)) {
+        (!uses_fog() || has_connected ||
+         now - admission_time_ > std::max(max_settle_duration, 5 * get_home_link().get_rtt()))) {
       is_settled_ = true;
       catch_up_end_time_ = now + 2 * stream_.get_chunk_interval();
     }
@@ -143,9 +143,15 @@ class Player final : public Node {
   }
 
  private:
-  [[nodiscard]] std::vector<Site> get_sites(const ClusterInfo& cluster, SiteService service) const {
-    if (cluster.sites.empty()) throw std::invalid_argument("the site list is empty");
-    return rank_sites(cluster, service, node_id_, config_.location, max_site_link_count);
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
+                                            std::uint32_t fallback_round = 0) const {
+    if (cluster_->sites.empty()) throw std::invalid_argument("the site list is empty");
+    return rank_sites(*cluster_, service, node_id_, config_.location, max_site_link_count,
+                      fallback_round);
+  }
+
+  [[nodiscard]] const ServerLink& get_home_link() const {
+    return edges_.get_edges()[edges_.get_home_index()].link;
   }
 
   [[nodiscard]] bool uses_fog() const {
@@ -173,13 +179,12 @@ class Player final : public Node {
   }
 
   void run_fog_tick(TimePoint now) {
+    fog_.set_path_rtt(get_home_link().get_rtt());
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, edges_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
     if (is_downlink_slow_) return;
-    schedulers_.run_search(now, edges_.get_lease(),
-                           edges_.get_edges()[edges_.get_home_index()].link.get_channel(),
-                           is_starved_);
+    schedulers_.run_search(now, edges_.get_lease(), get_home_link(), is_starved_);
   }
 
   // A change of transport drops every session, so it takes more evidence once one has worked.
@@ -223,10 +228,20 @@ class Player final : public Node {
     edges_.connect_edges(now, transport);
   }
 
-  void set_sites(const ClusterInfo& cluster) {
-    forget_repairs();
-    edges_.set_sites(cluster, get_sites(cluster, SiteService::edge));
-    schedulers_.set_sites(get_sites(cluster, SiteService::scheduler));
+  // Follows a new site list, and tries further sites once all the present ones are silent.
+  void update_sites(TimePoint now) {
+    const std::shared_ptr<const ClusterInfo> cluster = edges_.get_site_list().take_update();
+    if (cluster) cluster_ = cluster;
+    const bool has_more_sites = cluster_->sites.size() > max_site_link_count;
+    const bool lacks_edges = has_more_sites && are_all_silent(now, edges_.get_edges());
+    if (cluster || lacks_edges) {
+      forget_repairs();
+      edges_.set_sites(*cluster_, get_sites(SiteService::edge, cluster ? 0 : ++fallback_round_));
+    }
+    if (cluster || (lacks_edges && !edges_.is_admitted()) ||
+        (has_more_sites && schedulers_.are_schedulers_silent(now))) {
+      schedulers_.set_sites(get_sites(SiteService::scheduler, cluster ? 0 : ++fallback_round_));
+    }
   }
 
   // Repairs refer to sessions at edges by index.
@@ -285,6 +300,7 @@ class Player final : public Node {
   }
 
   PlayerConfig config_;
+  std::shared_ptr<const ClusterInfo> cluster_ = config_.cluster;  // With the latest site list.
   const Settings& settings_;
   PlayerOutput& output_;
   Random random_;
@@ -300,6 +316,7 @@ class Player final : public Node {
   Transport transport_ = Transport::udp;
   bool drops_large_datagrams_ = false;
   bool has_received_ = false;  // On the current transport.
+  std::uint32_t fallback_round_ = 0;
   bool has_tried_tcp_ = false;
   bool should_report_tcp_ = false;
   bool is_settled_ = false;

@@ -29,7 +29,11 @@ void RepairPlanner::run_tick(TimePoint now, TimePoint catch_up_end_time) {
     if (chunk.needs_audit) {
       plan_audit(now, sequence, chunk);
     } else {
-      plan_repair(now, sequence, chunk, chunk.known_time < catch_up_end_time);
+      // A new player whose search for fog nodes drags on is owed its first live chunks regardless.
+      const bool is_owed = !edges_.get_planner().has_starved() &&
+                           sequence > edges_.get_admission_sequence() &&
+                           now - chunk.known_time > settings_.playout_deadline / 4;
+      plan_repair(now, sequence, chunk, chunk.known_time < catch_up_end_time && !is_owed);
     }
   }
   send_requests(now);

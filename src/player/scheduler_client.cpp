@@ -12,6 +12,7 @@ constexpr Duration max_backoff = 8s;
 constexpr Duration starved_search_interval = 1s;
 constexpr Duration extra_search_interval = 20s;
 constexpr Duration silent_retry_interval = 3s;
+constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
 
 }  // namespace
 
@@ -33,7 +34,9 @@ void SchedulerClient::set_sites(const std::vector<Site>& sites) {
   asked_index_.reset();
 }
 
-void SchedulerClient::send_hello() { schedulers_.front().link.get_channel().send_hello(); }
+void SchedulerClient::send_hello() {
+  schedulers_[hello_count_++ % schedulers_.size()].link.get_channel().send_hello();
+}
 
 bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   const auto scheduler = std::ranges::find_if(schedulers_, [&](const SchedulerState& candidate) {
@@ -51,7 +54,7 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
   const std::optional<Address>& own_address = channel.get_observed_address();
   // A late answer may name nodes that have failed since.
   if (assignment == nullptr || !own_address || !is_asked || assignment->request_id != request_id_ ||
-      now - scheduler->request_time > 1s) {
+      now - scheduler->request_time > max_answer_age) {
     return true;
   }
   for (const FogGrant& grant : assignment->grants) {
@@ -66,13 +69,13 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
   return true;
 }
 
-void SchedulerClient::run_search(TimePoint now, const Bytes& lease,
-                                 const ChannelClient& edge_channel, bool is_starved) {
+void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const ServerLink& home_edge,
+                                 bool is_starved) {
   std::size_t index = 0;
   if (asked_index_) {
     const SchedulerState& asked = schedulers_[*asked_index_];
     if (is_awaiting_answer_ && !should_repeat_ &&
-        now - asked.request_time < 2 * asked.link.get_retry_timeout()) {
+        now - asked.request_time < 2 * asked.link.get_retry_timeout() + 50ms) {
       return;
     }
     index = *asked_index_ + (std::exchange(should_repeat_, false) ? 0 : 1);
@@ -101,7 +104,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease,
     return scheduler.link.get_channel().has_keys();
   });
   if (observer != schedulers_.end()) {
-    nat_type_ = classify_nat(edge_channel, observer->link.get_channel());
+    nat_type_ = classify_nat(home_edge.get_channel(), observer->link.get_channel());
   }
   request.nat_type = nat_type_;
   request.request_id = ++request_id_;
@@ -109,6 +112,8 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease,
   is_awaiting_answer_ = true;
   received_grant_count_ = 0;
   expected_grant_count_.reset();
+  if (!schedulers_[index].link.has_rtt())
+    schedulers_[index].link.add_rtt_sample(home_edge.get_rtt());
   schedulers_[index].request_time = now;
   schedulers_[index].link.send_request(now, request);
 }

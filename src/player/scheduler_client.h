@@ -17,17 +17,19 @@ class SchedulerClient {
                   FogSources& fog);
 
   void set_sites(const std::vector<Site>& sites);
-  // Starts the handshake with the first scheduler, which also reveals the player's NAT type and
-  // whether UDP works.
+  // Starts a handshake, which also reveals the player's NAT type and whether UDP works. Each call
+  // goes to the next scheduler.
   void send_hello();
   // Returns false if the datagram is from none of the schedulers.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  // `edge_channel` leads to the home edge. A starved player searches more often.
-  void run_search(TimePoint now, const Bytes& lease, const ChannelClient& edge_channel,
-                  bool is_starved);
+  // A starved player searches more often.
+  void run_search(TimePoint now, const Bytes& lease, const ServerLink& home_edge, bool is_starved);
   void send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask);
   void close_channels();
 
+  [[nodiscard]] bool are_schedulers_silent(TimePoint now) const {
+    return are_all_silent(now, schedulers_);
+  }
   [[nodiscard]] bool has_searched() const { return has_searched_; }
 
  private:
@@ -48,6 +50,7 @@ class SchedulerClient {
   std::optional<std::size_t> asked_index_;  // Set during a search.
   bool is_awaiting_answer_ = false;
   bool should_repeat_ = false;
+  std::size_t hello_count_ = 0;
   std::uint32_t request_id_ = 0;
   std::uint32_t received_grant_count_ = 0;
   std::optional<std::uint32_t> expected_grant_count_;

@@ -5,17 +5,18 @@ namespace {
 
 constexpr std::uint32_t silent_request_count = 3;
 constexpr Duration min_silence = 300ms;
-constexpr Duration max_rtt_sample = 600ms;  // A longer one reflects a pause, not the path.
+constexpr Duration max_rtt_sample = 900ms;  // A longer one reflects a pause, not the path.
 
 }  // namespace
 
 std::optional<ControlMessage> ServerLink::handle_datagram(TimePoint now, ByteView datagram) {
   const bool had_keys = channel_.has_keys();
   const std::optional<ByteView> message = channel_.handle_datagram(now, datagram);
-  if (!had_keys && channel_.has_keys() && unanswered_count_ == 1) {
-    // The cookie answers the hello. The request itself leaves only now.
-    add_rtt_sample(now - first_unanswered_time_);
-    first_unanswered_time_ = now;
+  if (!had_keys && channel_.has_keys() && unanswered_count_ > 0 && !is_silent(now)) {
+    // The cookie answers a hello. The request itself leaves only now.
+    if (unanswered_count_ == 1 || !has_rtt_) add_rtt_sample(now - first_unanswered_time_);
+    unanswered_count_ = 1;
+    first_unanswered_time_ = last_unanswered_time_ = now;
   }
   if (!message) return std::nullopt;
   record_response();

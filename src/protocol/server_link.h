@@ -35,6 +35,7 @@ class ServerLink {
   [[nodiscard]] Duration get_silence(TimePoint now) const { return now - first_unanswered_time_; }
   [[nodiscard]] bool is_awaiting_response() const { return unanswered_count_ > 0; }
   [[nodiscard]] bool has_missed_response() const { return unanswered_count_ > 1; }
+  [[nodiscard]] bool has_rtt() const { return has_rtt_; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   // How long to wait for an answer before repeating a request.
   [[nodiscard]] Duration get_retry_timeout() const;
@@ -52,6 +53,11 @@ class ServerLink {
   Duration smoothed_rtt_ = 80ms;
   Duration rtt_variation_ = 15ms;
 };
+
+// `states` is a range of structs with a ServerLink `link`.
+[[nodiscard]] bool are_all_silent(TimePoint now, const auto& states) {
+  return std::ranges::all_of(states, [&](const auto& state) { return state.link.is_silent(now); });
+}
 
 // Classifies the node's NAT from its channels to two servers, the second of them a scheduler.
 [[nodiscard]] NatType classify_nat(const ChannelClient& edge, const ChannelClient& scheduler);
