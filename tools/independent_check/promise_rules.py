@@ -14,6 +14,7 @@ RETENTION_S = 60.0
 DEAD_NODE_TIMEOUT_S = 5.0
 ANSWER_TIMEOUT_S = 5.0
 OVERLOAD_GRACE_S = 2.5
+ALL_STRIPES = (1 << 20) - 1
 STRIPE_PATHS = {("origin", "edge"), ("edge", "fog"), ("edge", "player"), ("fog", "player")}
 STRIPE_PATHS |= {("origin", "origin"), ("origin", "unknown")}  # Replication, and `fogrelay fetch`.
 
@@ -107,8 +108,9 @@ def get_delays(record: Record) -> Iterator[tuple[Session, float, float]]:
             chunk = record.chunks.get(sequence)
             if chunk is None or chunk.t0 < session.admission_time:
                 continue
-            if sequence in play_times or chunk.t0 + MAX_DELAY_S < session.leave_time:
-                yield session, chunk.t0, play_times.get(sequence, math.inf) - chunk.t0
+            is_lost = chunk.t0 + MAX_DELAY_S < session.leave_time
+            play_time = play_times.get(sequence, math.inf if is_lost else session.leave_time)
+            yield session, chunk.t0, play_time - chunk.t0
 
 
 def check_timeliness(record: Record) -> Verdicts:
@@ -145,10 +147,10 @@ def check_skip_time(record: Record) -> Verdicts:
 
 
 def get_asked_edges(session: Session, sequence: int, t0: float, end: float) -> dict[str, float]:
-    """The edges asked for the chunk or for direct stripes from `t0` to `end`, and since when."""
+    """The edges asked for the chunk or for all stripes from `t0` to `end`, and since when."""
     masks = {edge: mask for time, edge, mask in session.direct_requests if time <= t0}
-    requests = [(t0, edge) for edge, mask in masks.items() if mask]
-    requests += [(time, edge) for time, edge, mask in session.direct_requests if mask and time > t0]
+    requests = [(t0, edge) for edge, mask in masks.items() if mask == ALL_STRIPES]
+    requests += [(t, e) for t, e, mask in session.direct_requests if mask == ALL_STRIPES and t > t0]
     requests += session.repair_requests.get(sequence, [])
     return {edge: time for time, edge in sorted(requests, reverse=True) if time <= end}
 
