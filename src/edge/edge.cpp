@@ -17,6 +17,8 @@ constexpr Duration maintenance_interval = 250ms;
 constexpr Duration report_interval = 500ms;
 constexpr Duration sweep_interval = 1s;
 constexpr Duration pause_threshold = 1s;
+constexpr Duration stall_threshold = 2 * tick_interval;
+constexpr Duration stale_input_duration = 250ms;
 // Admitted players draw little from an edge, so one that has been away takes its reserve for free
 // capacity. Within this time those players renew, and the other edges report.
 constexpr Duration warm_up_duration = 3s;
@@ -172,6 +174,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
 
   void advance_time(TimePoint now) {
     const bool was_paused = now - now_ > pause_threshold;
+    if (now - now_ > stall_threshold) context_.stale_input_end_time = now + stale_input_duration;
     now_ = now;
     context_.paced_network.advance_time(now);
     if (was_paused) {

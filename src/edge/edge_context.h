@@ -51,7 +51,8 @@ struct EdgeContext {
   StreamMeter meter;
   EgressQueue queue;
   CapacityLedger ledger;
-  bool is_unavailable = true;  // Draining, or behind the origin.
+  TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.
+  bool is_unavailable = true;      // Draining, or behind the origin.
 };
 
 }  // namespace fogrelay

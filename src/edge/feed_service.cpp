@@ -33,14 +33,15 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
     feed.stripe_indices = update.stripe_indices;
     ledger.update_commitment(feed.commitment, requested);
   }
-  context_.send_message(peer,
-                        FeedStatus{.echoed_send_time = update.send_time,
-                                   .is_unavailable = context_.is_unavailable || !has_room,
-                                   .latest_sequence = context_.store.get_latest_header().sequence,
-                                   .stripe_rate = Bitrate::from_bytes_per_second(
-                                       context_.meter.get_planning_cost().bytes_per_second),
-                                   .chunk_interval = context_.meter.get_chunk_interval(),
-                                   .edge_time = now.time_since_epoch()});
+  context_.send_message(
+      peer,
+      FeedStatus{.echoed_send_time = update.send_time,
+                 .is_unavailable = context_.is_unavailable || !has_room,
+                 .latest_sequence = context_.store.get_latest_header().sequence,
+                 .stripe_rate = Bitrate::from_bytes_per_second(
+                     context_.meter.get_planning_cost().bytes_per_second),
+                 .chunk_interval = context_.meter.get_chunk_interval(),
+                 .edge_time = now < context_.stale_input_end_time ? 0us : now.time_since_epoch()});
 
   const auto resend_chunk = [&](SequenceNumber sequence, bool is_repair) {
     if (!feed.repair_bucket.try_consume_tokens(now, 1)) return;

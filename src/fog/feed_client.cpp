@@ -8,7 +8,7 @@ namespace {
 constexpr Duration primary_update_interval = 333ms;  // Also samples the uplink's queue.
 constexpr Duration standby_update_interval = 2s;
 constexpr Duration probe_interval = 80ms;
-constexpr Duration max_probe_age = 1500ms;
+
 constexpr Duration reorder_timeout = 10ms;
 constexpr Duration max_resume_age = 1s;  // Players have repaired an older gap elsewhere.
 constexpr std::uint64_t max_missing_count = 8;
@@ -56,10 +56,8 @@ std::optional<FeedClient::Result> FeedClient::handle_datagram(TimePoint now, con
     if (!channel.is_denied()) next_timeout_ = edge->next_update_time = now;
   }
   if (const auto* status = message ? std::get_if<FeedStatus>(&*message) : nullptr) {
-    const Duration queue_delay = handle_status(now, *edge, *status);
-    // A much older update has waited in a paused edge's socket.
-    const bool is_timely = now - TimePoint{status->echoed_send_time} < max_probe_age;
-    if (&*edge == &edges_[primary_index_] && is_timely) result.queue_delay = queue_delay;
+    const std::optional<Duration> queue_delay = handle_status(now, *edge, *status);
+    if (&*edge == &edges_[primary_index_]) result.queue_delay = queue_delay;
   } else if (const auto* page = message ? std::get_if<SiteListPage>(&*message) : nullptr) {
     site_list_.handle_page(now, *page);
   }
@@ -89,7 +87,8 @@ void FeedClient::handle_stripe(TimePoint now, EdgeState& edge, const StripeHeade
   for (EdgeState& other : edges_) other.receiver.add_reference(sequence);
 }
 
-Duration FeedClient::handle_status(TimePoint now, EdgeState& edge, const FeedStatus& status) {
+std::optional<Duration> FeedClient::handle_status(TimePoint now, EdgeState& edge,
+                                                  const FeedStatus& status) {
   const TimePoint send_time{status.echoed_send_time};
   edge.link.add_rtt_sample(now - send_time);
   edge.receiver.add_reference(status.latest_sequence);
@@ -104,6 +103,7 @@ Duration FeedClient::handle_status(TimePoint now, EdgeState& edge, const FeedSta
     latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
   }
   next_timeout_ = now;
+  if (status.edge_time == 0us) return std::nullopt;
   // A queue on the uplink delays one direction. A stall of this host, or a delay spike in the
   // provider's network, delays both, and sending less would not end it.
   return edge.baseline.add_sample(now, status.edge_time - status.echoed_send_time) -

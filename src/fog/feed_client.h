@@ -63,7 +63,8 @@ class FeedClient {
     Duration edge_time{};
   };
   void handle_stripe(TimePoint now, EdgeState& edge, const StripeHeader& header);
-  [[nodiscard]] Duration handle_status(TimePoint now, EdgeState& edge, const FeedStatus& status);
+  [[nodiscard]] std::optional<Duration> handle_status(TimePoint now, EdgeState& edge,
+                                                      const FeedStatus& status);
   void send_update(TimePoint now, EdgeState& edge, bool is_primary);
   [[nodiscard]] std::size_t find_working_edge(TimePoint now, std::size_t first_index) const;
   [[nodiscard]] Duration get_stall_timeout() const { return 2 * chunk_interval_ + 30ms; }

@@ -73,7 +73,9 @@ class Player final : public Node {
     if (now - next_timeout_ > subscription_timeout) fog_.leave_all();  // They have all expired.
     can_defer_tick_ = false;
     // After its own pause, the player gives the network time to answer before judging it.
-    if (now - next_timeout_ > 500ms || receive_time_ == infinite_past) receive_time_ = now;
+    const bool was_paused = now - next_timeout_ > 500ms;
+    if (was_paused || receive_time_ == infinite_past) receive_time_ = now;
+    was_starved_ |= was_paused;
     check_transport(now);
     update_sites(now);
     if (!edges_.is_admitted()) {
@@ -93,8 +95,7 @@ class Player final : public Node {
       is_settled_ = true;
       catch_up_end_time_ = now + 2 * stream_.get_chunk_interval();
     }
-    // A slow downlink loses stripes from any source, so replacing sources would only add load.
-    if (!is_downlink_slow_) planned_supply_ = supply;
+    planned_supply_ = supply;
     edges_.run_tick(now, planned_supply_, is_settled_);
     report_starvation(now);
     repairs_.run_tick(now, catch_up_end_time_);
@@ -183,6 +184,7 @@ class Player final : public Node {
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, edges_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
+    // A slow downlink loses stripes from any source, so new sources would only add load.
     if (is_downlink_slow_) return;
     schedulers_.run_search(now, edges_.get_lease(), get_home_link(), is_starved_);
   }
@@ -321,7 +323,7 @@ class Player final : public Node {
   bool should_report_tcp_ = false;
   bool is_settled_ = false;
   bool is_starved_ = false;
-  bool was_starved_ = false;  // Since the last receipt.
+  bool was_starved_ = false;  // Or paused, since the last receipt.
   bool is_downlink_slow_ = false;
   PlaybackCounters receipt_counters_;
   std::uint64_t receipt_due_count_ = 0;

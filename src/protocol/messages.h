@@ -229,7 +229,7 @@ struct FeedStatus {
   SequenceNumber latest_sequence;
   Bitrate stripe_rate;  // Planning wire rate of one stripe over IPv4.
   Duration chunk_interval{};
-  Duration edge_time{};
+  Duration edge_time{};  // Zero if the update may have waited while the edge was stalled.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.echoed_send_time);
