@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration lag_decay_time = 5s;
 constexpr std::int64_t min_decay_chunk_count = 20;
+constexpr Duration max_plausible_lag = 1500ms;
 constexpr std::uint64_t max_counted_gap = 64;
 
 }  // namespace
@@ -28,6 +29,8 @@ void ArrivalTracker::add_arrival(TimePoint now, SequenceNumber sequence,
   }
   if (!reference_time) return;
   const Duration lag = std::max(0us, now - *reference_time);
+  // Stripes that queued while the player was frozen would make a dead source look merely slow.
+  if (lag > max_plausible_lag) return;
   Duration max_lag = max_lag_.value_or(lag + chunk_interval);
   if (is_new) {
     max_lag -= (max_lag - lag) / std::max(min_decay_chunk_count, lag_decay_time / chunk_interval);

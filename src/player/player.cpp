@@ -36,7 +36,8 @@ class Player final : public Node {
                assembler_, output),
         schedulers_(config_, get_sites(SiteService::scheduler), identity_, network, random_, fog_),
         repairs_(settings_, stream_, assembler_, fog_, edges_),
-        next_timeout_(now) {
+        next_timeout_(now),
+        tick_time_(now) {
     edges_.connect_edges(now, Transport::udp);
   }
 
@@ -70,10 +71,11 @@ class Player final : public Node {
 
   void handle_timeout(TimePoint now) override {
     if (now < next_timeout_) return;
-    if (now - next_timeout_ > subscription_timeout) fog_.leave_all();  // They have all expired.
+    const Duration tick_gap = now - std::exchange(tick_time_, now);
+    if (tick_gap > subscription_timeout) fog_.leave_all();  // They have all expired.
     can_defer_tick_ = false;
     // After its own pause, the player gives the network time to answer before judging it.
-    const bool was_paused = now - next_timeout_ > 500ms;
+    const bool was_paused = tick_gap > 700ms;
     if (was_paused || receive_time_ == infinite_past) receive_time_ = now;
     was_starved_ |= was_paused;
     check_transport(now);
@@ -329,6 +331,7 @@ class Player final : public Node {
   std::uint64_t receipt_due_count_ = 0;
   Duration receipt_interval_{};
   TimePoint next_timeout_;
+  TimePoint tick_time_;
   bool can_defer_tick_ = false;
   TimePoint receive_time_ = infinite_past;
   TimePoint hello_time_ = infinite_past;
