@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include "runtime/unix_socket.h"
 
@@ -33,8 +34,13 @@ FileDescriptor lock_directory(const std::filesystem::path& directory) {
   FileDescriptor descriptor{
       check_system_call(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
                         "cannot open the directory " + directory.string())};
-  if (flock(descriptor.get_value(), LOCK_EX | LOCK_NB) < 0) {
-    throw std::runtime_error("another process uses the directory " + directory.string());
+  // A killed predecessor keeps its lock until its last thread has left fsync.
+  const TimePoint deadline = get_monotonic_time() + 3s;
+  while (flock(descriptor.get_value(), LOCK_EX | LOCK_NB) < 0) {
+    if (get_monotonic_time() >= deadline) {
+      throw std::runtime_error("another process uses the directory " + directory.string());
+    }
+    std::this_thread::sleep_for(20ms);
   }
   return descriptor;
 }

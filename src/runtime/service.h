@@ -16,7 +16,7 @@ bool notify_supervisor();
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready);
 
 // Creates `directory` with mode 0700 if it is absent, and locks it while the result is open.
-// Throws std::runtime_error if another process holds the lock.
+// Throws std::runtime_error if another process holds the lock for 3 s.
 [[nodiscard]] FileDescriptor lock_directory(const std::filesystem::path& directory);
 
 }  // namespace fogrelay

@@ -91,6 +91,7 @@ def test_owner_controls_apply_at_once_and_survive_restarts(start_cluster, pool, 
 
 def test_port_mapping_is_opt_in_and_lets_symmetric_players_in(internet, start_servers, stream_path):
     cluster = start_servers("--site-count", 1)
+    cluster.kill_member(*cluster.get_members("player"))  # It has a public address.
     home = internet.add_home()
     options = {"program": [STATIC_FOG], "prefix": home.prefix}
     with run_gateway(home) as gateway:
