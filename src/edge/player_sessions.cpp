@@ -12,7 +12,8 @@ constexpr Duration lease_refresh_interval = 1min;
 constexpr Duration overdue_renewal_age = 3500ms;
 constexpr Duration waiting_retry_interval = 3s;
 constexpr Duration unavailable_duration = 1200ms;
-constexpr std::uint32_t min_repair_slots = 2;
+constexpr double control_slots = 0.5;  // A player's control replies count towards its limit.
+constexpr double min_repair_slots = 0.5;
 
 }  // namespace
 
@@ -56,8 +57,8 @@ void PlayerSessions::update_commitment(TimePoint now, PeerIndex peer) {
   context_.ledger.update_commitment(session.commitment, commitment);
 
   const double chunk_rate = 1 / to_seconds(context_.meter.get_planning_cost().chunk_interval + 1us);
-  const std::uint32_t repair_slots = std::max(
-      min_repair_slots, max_stripes_per_player - std::min(max_stripes_per_player, supplied_count));
+  const double repair_slots =
+      std::max(min_repair_slots, max_stripes_per_player - control_slots - supplied_count);
   const double burst_chunk_count = 2 + chunk_rate * to_seconds(context_.settings.playout_deadline);
   session.repair_bucket.set_limits(now, repair_slots * chunk_rate,
                                    data_stripe_count * burst_chunk_count);

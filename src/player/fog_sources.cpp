@@ -157,6 +157,7 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
     return true;
   }
   if (source.is_ending && is_complete) return true;
+  if (source.state == State::suspect && !keeps_suspects_) return true;
   if (now >= source.next_update_time) send_update(now, source);
   if (source.state == State::connecting) check_time_ = std::min(check_time_, now + 30ms);
   return false;

@@ -31,6 +31,8 @@ class FogSources {
   // `is_complete`: the player has 20 stripes without the sources that are to be replaced.
   void run_tick(TimePoint now, bool is_complete);
   void leave_all();
+  // On a slow downlink a silent source is probably still sending, so it is left at once.
+  void set_keeps_suspects(bool keeps_suspects) { keeps_suspects_ = keeps_suspects; }
   // Connection timeouts grow with the round-trip time to the home edge.
   void set_path_rtt(Duration rtt) { connect_interval_ = std::max<Duration>(180ms, rtt * 3 / 2); }
   void mark_corrupt(TimePoint now, std::uint64_t node_id);
@@ -109,6 +111,7 @@ class FogSources {
   TimePoint check_time_;
   Duration connect_interval_ = 180ms;  // Between attempts.
   bool has_new_accusation_ = false;
+  bool keeps_suspects_ = true;
 };
 
 }  // namespace fogrelay

@@ -19,7 +19,8 @@ constexpr Duration working_silence_timeout = 6s;
 constexpr Duration udp_probe_interval = 3s;
 constexpr Duration large_datagram_timeout = 2500ms;
 constexpr Duration min_accusation_interval = 200ms;
-constexpr double slow_downlink_loss = 0.15;
+constexpr double slow_downlink_loss = 0.1;
+constexpr double max_slow_played_share = 0.7;
 
 class Player final : public Node {
  public:
@@ -294,13 +295,17 @@ class Player final : public Node {
     }
     const auto played_count = static_cast<double>(counters.played_count - before.played_count);
     const bool is_slow = !std::exchange(was_starved_, is_starved_) && chunk_count > 20 &&
-                         played_count < 0.7 * chunk_count && lost_count < 0.95 * expected_count &&
+                         played_count < max_slow_played_share * chunk_count &&
+                         lost_count < 0.95 * expected_count &&
                          lost_count > slow_downlink_loss * expected_count;
     if (is_slow && !is_downlink_slow_) {
       output_.report_notice(PlayerNotice::downlink_too_slow,
                             "the connection delivers less than the stream's rate");
     }
-    is_downlink_slow_ = is_slow;
+    // Only playback clears the state: the losses cease whenever the player draws less.
+    is_downlink_slow_ = is_slow || (is_downlink_slow_ && !is_starved_ &&
+                                    played_count < max_slow_played_share * chunk_count);
+    fog_.set_keeps_suspects(!is_downlink_slow_);
   }
 
   PlayerConfig config_;

@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "small_cluster.h"
+
+namespace fogrelay {
+namespace {
+
+bool is_admitted(const TestNode& player) { return player.notices.contains(PlayerNotice::admitted); }
+
+TEST(AdmissionTest, AdmitsWaitingPlayersInOrderOfArrivalAndOffersTheOverflowUrl) {
+  SmallCluster cluster{{.overflow_url = "https://cdn.example/live"}, 10, 0};  // Room for two.
+  std::vector<TestNode*> players;
+  for (int index = 0; index < 6; ++index) {
+    players.push_back(&cluster.add_player());
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(players[5]->notices[PlayerNotice::waiting], "https://cdn.example/live");
+  const std::vector<Duration>& durations = players[5]->retry_durations;
+  EXPECT_THAT(durations.size(), testing::AllOf(testing::Ge(3), testing::Le(6)));
+  EXPECT_EQ(std::set(durations.begin(), durations.end()).size(), durations.size());
+
+  for (std::size_t left_count = 0; left_count < 4; ++left_count) {
+    for (std::size_t index = 0; index < players.size(); ++index) {
+      EXPECT_EQ(is_admitted(*players[index]), index < left_count + 2) << index;
+    }
+    EXPECT_GT(players[left_count]->played_count, 0);
+    EXPECT_EQ(players[left_count]->skipped_count, 0);
+    cluster.remove_player(*players[left_count]);
+    cluster.run_for(2s);
+  }
+}
+
+TEST(AdmissionTest, LimitsEdgeOnlyViewersWithoutBlockingOthers) {
+  SmallCluster cluster{{.max_edge_only_fraction = 0.2}, 30, 24};
+  const TestNode& first = cluster.add_player(true);
+  cluster.run_for(100ms);
+  const TestNode& second = cluster.add_player(true);
+  cluster.run_for(100ms);
+  const TestNode& third = cluster.add_player();
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_admitted(first));
+  EXPECT_FALSE(is_admitted(second));
+  EXPECT_TRUE(is_admitted(third));
+}
+
+class SlowDownlinkTest : public testing::TestWithParam<std::tuple<double, std::uint32_t>> {};
+
+TEST_P(SlowDownlinkTest, TellsThePlayerAndLimitsWhatItDraws) {
+  const auto [downlink_mbps, fog_count] = GetParam();
+  SmallCluster cluster{{}, 40, fog_count};
+  const TestNode& healthy = cluster.add_player();
+  TestNode& slow = cluster.add_player();
+  slow.downlink.emplace(downlink_mbps * 1e6 / 8, 30'000);
+  cluster.run_for(15s);
+  EXPECT_TRUE(slow.notices.contains(PlayerNotice::downlink_too_slow));
+  slow.offered_byte_count = 0;
+  cluster.run_for(30s);
+  const double stream_wire_mbps = 4.126;
+  EXPECT_LE(slow.offered_byte_count * 8e-6 / 30, 1.25 * stream_wire_mbps);
+  EXPECT_EQ(healthy.skipped_count, 0);
+  EXPECT_FALSE(healthy.notices.contains(PlayerNotice::downlink_too_slow));
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, SlowDownlinkTest,
+                         testing::Combine(testing::Values(1.0, 2.0, 3.5),
+                                          testing::Values(0U, 30U)));
+
+}  // namespace
+}  // namespace fogrelay

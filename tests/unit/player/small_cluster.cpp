@@ -1,0 +1,121 @@
+#include "small_cluster.h"
+
+#include "core/random.h"
+#include "fog/fog_node.h"
+#include "protocol/credentials.h"
+#include "scheduler/scheduler.h"
+
+namespace fogrelay {
+
+void TestNode::send(const Address& destination, ByteView header, ByteView payload) {
+  Bytes datagram(header.size() + payload.size());
+  copy_bytes(header, datagram.data());
+  copy_bytes(payload, datagram.data() + header.size());
+  cluster.transmit_datagram(address, destination, std::move(datagram));
+}
+
+void TestNode::trace_message(Direction direction, const Address& /*peer*/, ByteView plaintext) {
+  const auto message = decode_control_message(plaintext);
+  const auto* status = message ? std::get_if<EdgeStatus>(&*message) : nullptr;
+  if (direction == Direction::received && status != nullptr && !status->is_admitted) {
+    retry_durations.push_back(status->retry_after);
+  }
+}
+
+template <typename Config>
+Config SmallCluster::make_config() {
+  Config config;
+  config.cluster = info_;
+  config.random_seed = expand_test_seed(nodes_.size());
+  if constexpr (std::is_base_of_v<ServerConfig, Config>) {
+    config.cluster_secret = secret_;
+    config.wall_clock_offset = 1'800'000'000s;
+    config.verify_viewer_token = [](std::string_view token, Duration) {
+      return std::string{token};
+    };
+  }
+  return config;
+}
+
+SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count)
+    : secret_(expand_test_seed(1000)), disk_(1) {
+  TestNode& origin = add_node();
+  TestNode& edge = add_node();
+  TestNode& scheduler = add_node();
+  *info_ = {.settings = settings,
+            .sites = {{.edge = edge.address, .scheduler = scheduler.address}},
+            .origin_public_key = derive_origin_public_key(secret_),
+            .server_public_key = derive_server_public_key(secret_)};
+
+  auto origin_config = make_config<OriginConfig>();
+  origin_config.signing_seed = secret_;
+  origin_config.origins = {origin.address};
+  origin_config.declared_mean_rate = origin_config.declared_peak_rate = Bitrate::from_mbps(4);
+  auto created_origin = create_origin(origin_config, {origin, disk_}, now_);
+  origin_ = created_origin.get();
+  origin.node = std::move(created_origin);
+
+  auto edge_config = make_config<EdgeConfig>();
+  edge_config.origins = {origin.address};
+  edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
+  edge.node = create_edge(edge_config, edge, now_);
+  scheduler.node = create_scheduler(make_config<SchedulerConfig>(), scheduler, now_);
+  for (std::uint32_t index = 0; index < fog_count; ++index) {
+    TestNode& fog = add_node();
+    auto config = make_config<FogConfig>();
+    config.token = issue_fog_token(secret_, index);
+    config.location.domain_id = index;
+    config.upload_cap = Bitrate::from_mbps(4);
+    fog.node = create_fog_node(config, fog, now_);
+  }
+  run_for(6s);
+}
+
+TestNode& SmallCluster::add_node() {
+  return nodes_.emplace_back(*this,
+                             Address::from_ipv4(static_cast<std::uint32_t>(nodes_.size()), 1));
+}
+
+TestNode& SmallCluster::add_player(bool is_edge_only) {
+  TestNode& player = add_node();
+  auto config = make_config<PlayerConfig>();
+  config.token = std::to_string(nodes_.size());
+  config.is_edge_only = is_edge_only;
+  player.node = create_player(config, player, player, now_);
+  return player;
+}
+
+void SmallCluster::remove_player(TestNode& player) {
+  player.node->shut_down(now_);
+  player.node.reset();
+}
+
+void SmallCluster::run_for(Duration duration) {
+  const Bytes frame(10'000);
+  for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+    if (now_.time_since_epoch() % 20ms == 0us) {
+      origin_->handle_input(
+          now_, {.bytes = frame, .is_random_access = now_.time_since_epoch() % 1s == 0us});
+    }
+    for (; !packets_.empty() && packets_.front().arrival_time <= now_; packets_.pop_front()) {
+      const Packet& packet = packets_.front();
+      TestNode& target = nodes_.at(packet.destination.get_ipv4());
+      const std::size_t size = packet.datagram.size() + packet.source.get_wire_overhead();
+      target.offered_byte_count += size;
+      if (target.node && (!target.downlink ||
+                          target.downlink->try_consume_tokens(now_, static_cast<double>(size)))) {
+        target.node->handle_datagram(now_, packet.source, packet.datagram);
+      }
+    }
+    for (TestNode& target : nodes_) {
+      if (target.node && target.node->get_next_timeout() <= now_) target.node->handle_timeout(now_);
+    }
+  }
+}
+
+void SmallCluster::transmit_datagram(const Address& source, const Address& destination,
+                                     Bytes datagram) {
+  packets_.push_back({now_ + 10ms, source, destination, std::move(datagram)});
+}
+
+}  // namespace fogrelay

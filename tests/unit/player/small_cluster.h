@@ -1,0 +1,68 @@
+// One site with all roles on an ideal network in virtual time, for tests of what a player is told.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/token_bucket.h"
+#include "edge/edge.h"
+#include "origin/origin.h"
+#include "player/player.h"
+#include "storage/virtual_disk.h"
+
+namespace fogrelay {
+
+class SmallCluster;
+
+struct TestNode final : Network, PlayerOutput {
+  TestNode(SmallCluster& cluster, const Address& address) : cluster(cluster), address(address) {}
+  void send(const Address& destination, ByteView header, ByteView payload) override;
+  void trace_message(Direction direction, const Address& peer, ByteView plaintext) override;
+  void play_chunk(const PlayedChunk& /*chunk*/) override { ++played_count; }
+  void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override { ++skipped_count; }
+  void report_notice(PlayerNotice notice, std::string_view detail) override {
+    notices[notice] = detail;
+  }
+
+  SmallCluster& cluster;
+  Address address;
+  std::unique_ptr<Node> node;  // Null once it has left.
+  std::optional<TokenBucket> downlink;
+  std::uint64_t offered_byte_count = 0;  // Wire bytes sent towards the node.
+  int played_count = 0;
+  int skipped_count = 0;
+  std::map<PlayerNotice, std::string> notices;
+  std::vector<Duration> retry_durations;
+};
+
+// The stream has 4 Mbps and one keyframe per second.
+class SmallCluster {
+ public:
+  SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count);
+
+  TestNode& add_player(bool is_edge_only = false);
+  void remove_player(TestNode& player);
+  void run_for(Duration duration);
+  void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
+
+ private:
+  struct Packet {
+    TimePoint arrival_time;
+    Address source;
+    Address destination;
+    Bytes datagram;
+  };
+  TestNode& add_node();
+  template <typename Config>
+  Config make_config();
+
+  TimePoint now_{1s};
+  Key256 secret_;
+  std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
+  VirtualDisk disk_;
+  std::deque<TestNode> nodes_;  // The index is the IPv4 address.
+  Origin* origin_ = nullptr;
+  std::deque<Packet> packets_;
+};
+
+}  // namespace fogrelay
