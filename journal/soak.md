@@ -1,0 +1,37 @@
+# The 30-minute soak
+
+`tests/e2e/measure_soak.py` exists because the other tests with real processes last seconds, while
+content keys rotate every 5 minutes and leases last 15. All runs were on a machine shared with
+builds and simulations.
+
+## Seed 1, commit d4b105f: failed
+
+Nine minutes were clean. Then, 600 s after the start, three of four players began to skip every
+chunk, 6,855 skips by minute 12, and the run ended on a stopped player at minute 15.
+
+- 600 s is two key rotations, and a player receives the current and the next key at admission.
+- The edges had counted only 737 played chunks, so almost no player updates were reaching them.
+  Keys are delivered in the replies to those updates.
+- In that commit, two fields of `PlayerUpdate` had the same number. Commit 6f198e3 had fixed that
+  for another symptom, and added a test of all field numbers.
+
+That this defect caused the skips is inferred, not reproduced in isolation. The first suspect, the
+key logic itself, was read and found correct. The lesson: a player can look healthy on fog stripes for
+ten minutes while its control traffic is lost.
+
+## Seed 2, commit 6076c40: passed
+
+| Minute | Faults | Skips | Fog % | p50 ms | p99 ms | Max ms | origin MiB | edge MiB | scheduler MiB | fog MiB | play MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 38 | 0 | 100 | 68.8 | 106.7 | 202.8 | 96.2 | 16 | 10.3 | 9.6 | 53.7 |
+| 6 | 91 | 0 | 99.9 | 70.4 | 118.2 | 192.5 | 96.4 | 16.3 | 10.3 | 9.6 | 54.4 |
+| 9 | 148 | 0 | 100 | 68.5 | 108.2 | 170.2 | 96.5 | 16.7 | 10.3 | 9.6 | 54.3 |
+| 12 | 196 | 0 | 99.9 | 68.7 | 110.5 | 180 | 96.5 | 16.7 | 10.3 | 9.6 | 54.1 |
+| 15 | 240 | 0 | 100 | 69.7 | 111.9 | 158.7 | 96.2 | 16.4 | 9.9 | 9.2 | 54.2 |
+| 18 | 289 | 0 | 100 | 69 | 106.4 | 149.1 | 96.3 | 16.4 | 9.9 | 9.2 | 54.4 |
+| 21 | 349 | 0 | 99.9 | 68.6 | 111.9 | 171.8 | 96.3 | 16.5 | 9.9 | 9.2 | 55.3 |
+| 24 | 400 | 0 | 99.9 | 68.9 | 124 | 209.8 | 96.3 | 16.5 | 9.9 | 9.2 | 55.2 |
+| 27 | 443 | 0 | 100 | 68.6 | 105.5 | 165.3 | 96.3 | 16.3 | 9.9 | 9.2 | 55.5 |
+| 30 | 482 | 0 | 100 | 69.1 | 118.4 | 195.1 | 96.4 | 16.3 | 9.9 | 9.2 | 55.1 |
+
+No skip, gap, decoding error or growth.
