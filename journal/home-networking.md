@@ -19,10 +19,10 @@ so all paths have almost no base delay or loss.
   two NATed homes stayed on the edge for 9 to 10 s. Not improved.
 - **UDP blocked mid-stream** first cost a worst delay of 1.5 s, and no skip. The player's silence
   timeout during playback later rose to 6 s, and the same test then skipped 68 chunks. From the
-  player, blocked UDP and an outage of all edges look alike. A TCP probe beside the silent UDP
-  channels would tell them apart within a second; it is not built, and the test now allows one logged
-  gap. It allows one too for a path that loses large datagrams, where 13 chunks expired before the
-  first was played.
+  player, blocked UDP and an outage of all edges look alike. The test was briefly relaxed to allow that
+  gap, which was the wrong fix. A TCP probe beside the silent UDP channels now tells the two apart,
+  and the test again allows no skip. A path that loses large datagrams expired 13 chunks with a
+  2.5 s timeout from admission; the timeout is now 0.6 s plus three round trips from the first request.
 - **Port mapping** is worth a switch: a player behind a symmetric NAT got stripes from the two mapped
   nodes of a port-restricted home, and none from the unmapped one.
 

@@ -11,7 +11,7 @@ constexpr std::ptrdiff_t max_unconfirmed_count = 12;  // Per node.
 constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;
-constexpr Duration max_skip_advance = 15ms;
+
 constexpr double min_interval_ratio = 0.8;
 constexpr double near_deadline_ratio = 0.65;
 
@@ -286,9 +286,8 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;
     if (!header) continue;
-    // Skipping slightly early lets that later chunk still play by its own deadline.
-    const Duration advance = std::min(max_skip_advance, stream_.get_clock_error());
-    return stream_.get_origin_time(*header).value_or(infinite_future) - advance <= cutoff_time;
+    return stream_.get_origin_time(*header).value_or(infinite_future) + stream_.get_clock_error() <=
+           cutoff_time;
   }
   return false;
 }

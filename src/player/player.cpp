@@ -17,7 +17,8 @@ constexpr Duration first_silence_timeout = 600ms;
 constexpr Duration silence_timeout = 1500ms;
 constexpr Duration working_silence_timeout = 6s;
 constexpr Duration udp_probe_interval = 3s;
-constexpr Duration large_datagram_timeout = 2500ms;
+constexpr Duration large_datagram_timeout = 600ms;
+constexpr Duration tcp_probe_silence = 500ms;
 constexpr Duration min_accusation_interval = 200ms;
 constexpr double slow_downlink_loss = 0.1;
 constexpr double max_slow_played_share = 0.7;
@@ -27,6 +28,7 @@ class Player final : public Node {
   Player(PlayerConfig config, Network& network, PlayerOutput& output, TimePoint now)
       : config_(std::move(config)),
         settings_(config_.cluster->settings),
+        network_(network),
         output_(output),
         random_(config_.random_seed),
         node_id_(random_.generate_integer()),
@@ -46,6 +48,11 @@ class Player final : public Node {
     if (source.transport == transport_) {
       receive_time_ = now;
       has_received_ = true;
+    }
+    if (tcp_probe_ && source == tcp_probe_->get_server_address()) {
+      (void)tcp_probe_->handle_datagram(now, datagram);
+      if (tcp_probe_->has_keys()) tcp_answer_time_ = std::min(tcp_answer_time_, now);
+      return;
     }
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet && packet->header.session_id != 0) {
@@ -212,17 +219,43 @@ class Player final : public Node {
                                                          : edge.link.is_awaiting_response()) &&
                  !edge.link.get_channel().is_denied();
         });
-    const bool lacks_stripes = is_udp && assembler_.get_counters().stripe_count == 0 &&
-                               !is_starved_ && repairs_.get_requested_count() > data_stripe_count &&
-                               now - admission_time_ > large_datagram_timeout &&
-                               now - assembler_.get_progress_time() < silence_timeout;
+    const bool lacks_stripes = is_udp && lacks_large_datagrams(now);
     if (lacks_stripes) drops_large_datagrams_ = true;
-    if (lacks_stripes || (are_edges_silent && !drops_large_datagrams_)) {
+    if (lacks_stripes || (are_edges_silent && !drops_large_datagrams_) ||
+        (is_udp && is_udp_blocked(now))) {
       set_transport(now, is_udp ? Transport::tcp : Transport::udp);
     }
   }
 
+  // The home edge answers, and has been asked for stripes, but none has ever arrived.
+  [[nodiscard]] bool lacks_large_datagrams(TimePoint now) {
+    if (assembler_.get_counters().stripe_count > 0) return false;
+    const EdgeLink& home = edges_.get_edges()[edges_.get_home_index()];
+    if (repairs_.get_requested_count() == 0 || is_starved_ || home.link.has_missed_response() ||
+        home.is_unavailable) {
+      first_request_time_ = now;
+    }
+    return now - first_request_time_ > large_datagram_timeout + 3 * home.link.get_rtt();
+  }
+
+  // When playback stops dead, blocked UDP and an outage look alike. An edge that answers over TCP
+  // while UDP stays silent tells them apart.
+  [[nodiscard]] bool is_udp_blocked(TimePoint now) {
+    const Duration silence = now - receive_time_;
+    if (silence < tcp_probe_silence) {
+      tcp_probe_.reset();
+    } else if (!tcp_probe_ && is_ready() && !is_starved_ &&
+               edges_.get_edges().front().link.is_silent(now)) {
+      Address address = get_home_link().get_channel().get_server_address();
+      address.transport = Transport::tcp;
+      tcp_probe_.emplace(identity_, network_, address).send_hello();
+      tcp_answer_time_ = infinite_future;
+    }
+    return tcp_probe_ && now - tcp_answer_time_ > tcp_probe_silence / 2;
+  }
+
   void set_transport(TimePoint now, Transport transport) {
+    tcp_probe_.reset();
     transport_ = transport;
     has_tried_tcp_ = true;
     has_received_ = false;
@@ -311,6 +344,7 @@ class Player final : public Node {
   PlayerConfig config_;
   std::shared_ptr<const ClusterInfo> cluster_ = config_.cluster;  // With the latest site list.
   const Settings& settings_;
+  Network& network_;
   PlayerOutput& output_;
   Random random_;
   std::uint64_t node_id_;
@@ -323,6 +357,9 @@ class Player final : public Node {
   RepairPlanner repairs_;
   FogSupply planned_supply_;
   Transport transport_ = Transport::udp;
+  std::optional<ChannelClient> tcp_probe_;
+  TimePoint tcp_answer_time_;
+  TimePoint first_request_time_;
   bool drops_large_datagrams_ = false;
   bool has_received_ = false;  // On the current transport.
   std::uint32_t fallback_round_ = 0;

@@ -6,7 +6,6 @@ from namespaces import SERVER_IPV4, SERVER_IPV6
 from processes import wait_until
 from stream_checks import assert_flawless_playback
 
-CHUNK_DURATION_S = 0.055
 RECENT_EVENTS = -40  # The last 2 s.
 
 
@@ -82,14 +81,5 @@ def test_players_without_usable_udp_play_over_tcp_and_are_told_why(
     assert "UDP is probably blocked" in players[0].read_log()
     assert "path MTU" in players[1].read_log()
     assert "UDP is probably blocked" in players[3].read_log()
-    for player in (players[0], players[2]):
+    for player in players:
         assert_flawless_playback(player, stream_path)
-    # Detecting these two faults takes longer than the playout deadline: one gap, fully logged.
-    for player, max_gap_s in ((players[1], 2), (players[3], 5)):
-        player.stop()
-        skipped = [event["sequence"] for event in player.read_events("skip")]
-        played = [event["sequence"] for event in player.read_events("play")]
-        due = sorted(skipped + played)
-        assert due == list(range(due[0], due[-1] + 1)) and played == sorted(played)
-        assert not skipped or skipped[-1] - skipped[0] < max_gap_s / CHUNK_DURATION_S
-        assert played[RECENT_EVENTS:] == due[RECENT_EVENTS:]
