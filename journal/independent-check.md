@@ -23,7 +23,7 @@ unusual values. Those use seed 1 and, unless stated, 4 sites with 120 Mbps in al
 |---|---|
 | A 3 Mbps fog node sent 1.0104 times its cap in one second; the limit is 1.01. The pacer budgeted exactly 10 ms of burst, so any delay between its clock reading and the system call exceeded it. The simulator has no such delay. | A batch is now charged when it is flushed. No breach in four later runs, of which the first preceded the fix, so they are weak evidence. |
 | After the active origin was cut off, `fogrelay fetch` returned 19 chunks that were never published, and repeated 0.5 s of input. | `fetch` follows the predecessor chain. |
-| `play --events /dev/stdout` into a pipe failed with "cannot make canonical path". | Reported; not tested again. |
+| `play --events /dev/stdout` into a pipe failed with "cannot make canonical path". | Open. |
 | Beyond the reserve, edges withdraw 16 to 21 direct grants per run, although the contract allows no revocation without a replacement. The rule first failed on them. | Smallest-deficit-first needs this. The rule was narrowed to grants older than 3 s, and prints the count of the others. This departs from the contract's wording. |
 
 Three more failures of the first run were the check's own. It took replication between origins for
@@ -43,7 +43,7 @@ that SIGTERM had cut at its first byte.
 | Joins while all schedulers are down | 5 windows over 3 s, 23 skips | Probably: catch-up has the lowest priority on a full edge. | 1 window, 7 skips |
 
 At commit `106f5ca`, 43 of the 56 scenarios break no promise. Nine break `timeliness` because they
-stop players or all edges, or remove more supply than the reserve. The other four are the last three
+stop players or all edges, raise the bitrate, or exceed the reserve. The other four are the last three
 rows. None crashed, hung, or broke `integrity`, `order` or `durability`.
 
 A limit that remains: an edge admits a player only if it has room for a whole stream. Four edges of
@@ -54,7 +54,7 @@ epoch's last skips. That had just been fixed, and both scenarios for it logged e
 
 ## `src/check` against the contract
 
-On ten further traces, the recomputed delay quantiles and carried players agreed with the report.
+On eleven further traces, the recomputed delay quantiles and carried players agreed with the report.
 `on_time_fraction` differed once, by 0.3 points. The report was right: the independent check had
 left out unplayed chunks from 2 to 3 s before the end. In two traces `src/check` found one or two
 skips without a request that the independent rule excuses, so it is the stricter there.
