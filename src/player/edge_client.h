@@ -42,6 +42,7 @@ class EdgeClient {
   [[nodiscard]] const Bytes& get_lease() const { return lease_; }
   [[nodiscard]] std::vector<EdgeLink>& get_edges() { return edges_; }
   [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }
+  [[nodiscard]] const EdgeLink& get_home_edge() const { return edges_[home_index_]; }
   [[nodiscard]] std::size_t get_home_index() const { return home_index_; }
   [[nodiscard]] SiteListClient& get_site_list() { return site_list_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }

@@ -68,8 +68,7 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
     edges_.probe_edge(now, edges_.get_home_index());  // The answer confirms that it has expired.
     return;
   }
-  const Duration retry_timeout =
-      edges_.get_edges()[edges_.get_home_index()].link.get_retry_timeout();
+  const Duration retry_timeout = edges_.get_home_edge().link.get_retry_timeout();
   const bool is_last_chance =
       remaining < std::min(2 * retry_timeout + stream_.get_chunk_interval() + 100ms,
                            settings_.playout_deadline / 3);

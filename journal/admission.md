@@ -1,0 +1,81 @@
+# Who admits, and against what
+
+## Problem
+
+Every viewer beyond the fog's capacity costs an edge 20 slots, and the same slots are the reserve for
+a power cut. Admitting 1% too few loses 36 players; admitting 1% too many starves several hundred,
+because a cut spreads the shortfall over everyone who lost a stripe.
+
+## The rule
+
+Options considered:
+
+- **The scheduler admits**, since it knows the free fog slots. Its state is soft, so a restart or a
+  split could over-admit, and it does not know whether a player can reach those slots.
+- **The edge admits against the fog slots that its feeds report.** Wrong behind NATs, and wrong once
+  pools lend to each other.
+- **The edge admits against what its own players report** (chosen). Each renewal says how many
+  stripes come from fog nodes. A new player counts as 20 edge slots until it has found some, which
+  takes about 300 ms. No edge needs to know the fog's capacity, and the rule slows admission by
+  itself as the system fills.
+
+We feared that the 20 provisional slots would throttle the surge. They do not: `wait_p99` is about
+150 ms, the same as the first answer.
+
+## Where the rest of the bound goes
+
+For `final.toml`, by arithmetic, against 3,801:
+
+| Loss | Players left |
+|---|---|
+| IP, UDP and stripe headers (37 of 1,400 bytes) and the chunk header and signature | 3,685 |
+| Repairs: 0.96% measured, of which 0.57% is the droppers' unused slots | 3,650 |
+| Whole slots per node (174 of 174.5), control traffic | 3,637 |
+| `edge_margin`, 2% of the edges | 3,629 |
+
+The margin stays. After the cut the edges average 97% of their cap, and a smaller margin would buy
+at most 8 players.
+
+`repair_reserve` sets 1% aside even while less is measured. It costs about 24 players when no node
+drops anything, and nothing in `final.toml`. Without it, droppers that start after admission has
+ended would take half a percent of all stripes out of the reserve
+(`scenarios/stress/late-droppers.toml`).
+
+For granting direct stripes the edge uses the median of the last 11 repair samples. A mean would
+count the burst after a cut twice: once as repair, and once as the direct stripes that replace it.
+
+## Peaks
+
+Sizing for the declared peak wastes the gap to the mean; sizing for the mean needs queues. On a full
+2 Mbps system with `peak_ratio` 1.3 and a cut during a peak (bound 1,140):
+
+| `peak_absorption` | Peak | Carried | p99 | Note |
+|---|---|---|---|---|
+| 0.06 | 4 s | 880 | 584 ms | |
+| 0.12 | 2 s | 936 | 463 ms | |
+| 0.12 | 10 s | 10 | infinite | Before the fix in [repair-timing.md](repair-timing.md) |
+| 0.08 | 10 s | 79 | infinite | The same. We had blamed the setting; it was the repairs |
+| 0.08 | 10 s | 900 | 1,101 ms | After it |
+| 0.10 | 10 s | 918 | 1,184 ms | Chosen |
+| 0.11 | 10 s | 923 | 1,404 ms | 20 skips |
+
+Learning the peaks' length from the stream would carry more, but admission cannot be taken back when
+a longer peak comes later.
+
+## Players that return
+
+The independent check found that edges gave the slots of players with a dead link to waiting ones,
+and then honoured the old leases: 135 admitted on a supply of 120, and starvation to the end.
+Holding every silent lease for 30 s would cost 5% at a mean session of 300 s. Holding them only when
+4% fall silent together costs nothing in ordinary churn.
+
+The first version counted expired leases, at 7 s. Fog nodes free the slots at 5 s, and 12 players
+got in between. It now counts renewals that are 3.5 s overdue. With 10% of 1,087 players frozen for
+15 s, 1,089 are admitted afterwards and none starves. An outage longer than 30 s still over-admits,
+and so does a small one, out of the reserve.
+
+## No leak
+
+`scenarios/hour-of-churn.toml` (sim, seed 1): the mean number admitted per five minutes is 107.9 at
+the start, 109.0 at the end, and between 108.3 and 109.3 in between. After the last viewer leaves,
+leases, direct stripes and subscriptions all return to 0.

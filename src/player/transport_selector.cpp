@@ -1,0 +1,108 @@
+#include "player/transport_selector.h"
+
+#include <algorithm>
+
+namespace fogrelay {
+namespace {
+
+// A change of transport drops every session, so it takes more evidence once one has worked.
+constexpr Duration first_silence_timeout = 600ms;
+constexpr Duration silence_timeout = 1500ms;
+constexpr Duration working_silence_timeout = 6s;
+constexpr Duration udp_probe_interval = 3s;
+constexpr Duration large_datagram_timeout = 600ms;
+constexpr Duration tcp_probe_silence = 500ms;
+
+}  // namespace
+
+bool TransportSelector::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  if (source.transport == transport_) {
+    receive_time_ = now;
+    has_received_ = true;
+  }
+  if (!tcp_probe_ || source != tcp_probe_->get_server_address()) return false;
+  (void)tcp_probe_->handle_datagram(now, datagram);
+  if (tcp_probe_->has_keys()) tcp_answer_time_ = std::min(tcp_answer_time_, now);
+  return true;
+}
+
+bool TransportSelector::handle_udp_answer(TimePoint now) {
+  if (transport_ == Transport::udp || drops_large_datagrams_) return false;
+  set_transport(now, Transport::udp);
+  has_received_ = true;
+  return true;
+}
+
+bool TransportSelector::take_hello(TimePoint now) {
+  const bool is_udp = transport_ == Transport::udp;
+  if (now < hello_time_ || drops_large_datagrams_ || (is_udp && edges_.is_admitted())) return false;
+  hello_time_ = is_udp ? infinite_future : now + udp_probe_interval;
+  return true;
+}
+
+bool TransportSelector::check_transport(TimePoint now, bool has_requested_stripes) {
+  if (drops_large_datagrams_) return false;
+  if (receive_time_ == infinite_past) receive_time_ = now;
+  const bool is_udp = transport_ == Transport::udp;
+  drops_large_datagrams_ = is_udp && lacks_large_datagrams(now, has_requested_stripes);
+  const bool has_failed =
+      drops_large_datagrams_ || are_edges_silent(now) || (is_udp && is_udp_blocked(now));
+  if (has_failed) set_transport(now, is_udp ? Transport::tcp : Transport::udp);
+  return has_failed;
+}
+
+std::optional<std::string_view> TransportSelector::take_fallback_reason() {
+  if (!std::exchange(should_report_tcp_, false)) return std::nullopt;
+  return drops_large_datagrams_ ? "small UDP packets arrive, but large ones do not (path MTU)"
+                                : "no UDP packet arrives, so UDP is probably blocked";
+}
+
+bool TransportSelector::are_edges_silent(TimePoint now) const {
+  const Duration timeout = has_received_    ? working_silence_timeout
+                           : has_tried_tcp_ ? silence_timeout
+                                            : first_silence_timeout;
+  const bool is_first_attempt = !has_tried_tcp_ && !edges_.is_admitted();
+  return now - receive_time_ > timeout &&
+         std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
+           return (is_first_attempt ? edge.link.is_awaiting_response()
+                                    : edge.link.is_silent(now)) &&
+                  !edge.link.get_channel().is_denied();
+         });
+}
+
+// The home edge answers, and has been asked for stripes, but none has ever arrived.
+bool TransportSelector::lacks_large_datagrams(TimePoint now, bool has_requested_stripes) {
+  if (assembler_.get_counters().stripe_count > 0) return false;
+  const EdgeLink& home = edges_.get_home_edge();
+  if (!has_requested_stripes || edges_.get_planner().is_starved() ||
+      home.link.has_missed_response() || home.is_unavailable) {
+    first_request_time_ = now;
+  }
+  return now - first_request_time_ > large_datagram_timeout + 3 * home.link.get_rtt();
+}
+
+// When playback stops dead, blocked UDP and an outage look alike. An edge that answers over TCP
+// while UDP stays silent tells them apart.
+bool TransportSelector::is_udp_blocked(TimePoint now) {
+  if (now - receive_time_ < tcp_probe_silence) {
+    tcp_probe_.reset();
+  } else if (!tcp_probe_ && assembler_.get_counters().played_count > 0 &&
+             !edges_.get_planner().is_starved() && edges_.get_edges().front().link.is_silent(now)) {
+    Address address = edges_.get_home_edge().link.get_channel().get_server_address();
+    address.transport = Transport::tcp;
+    tcp_probe_.emplace(identity_, network_, address).send_hello();
+    tcp_answer_time_ = infinite_future;
+  }
+  return tcp_probe_ && now - tcp_answer_time_ > tcp_probe_silence / 2;
+}
+
+void TransportSelector::set_transport(TimePoint now, Transport transport) {
+  tcp_probe_.reset();
+  transport_ = transport;
+  has_tried_tcp_ = true;
+  has_received_ = false;
+  should_report_tcp_ = transport == Transport::tcp;
+  receive_time_ = hello_time_ = now;
+}
+
+}  // namespace fogrelay
