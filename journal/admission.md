@@ -30,8 +30,8 @@ For `final.toml`, by arithmetic, against 3,801:
 |---|---|
 | IP, UDP and stripe headers (37 of 1,400 bytes) and the chunk header and signature | 3,685 |
 | Repairs: 0.96% measured, of which 0.57% is the droppers' unused slots | 3,650 |
-| Whole slots per node (174 of 174.5), control traffic | 3,637 |
-| `edge_margin`, 2% of the edges | 3,629 |
+| Whole slots per node (174 of 174.5), control traffic | 3,639 |
+| `edge_margin`, 2% of the edges | 3,631 |
 
 The margin stays. After the cut the edges average 97% of their cap, and a smaller margin would buy
 at most 8 players.

@@ -1,8 +1,7 @@
 # What random faults and an independent reader found
 
-All eleven scenarios that we started with passed, or failed only where allowed, within an hour of the first
-run. The faults below came from seeded random schedules and from the independent check, and none showed in
-those scenarios.
+The given scenarios passed at or near their first run. The faults below came from seeded random schedules,
+from real processes and from the independent check, and none showed in those scenarios.
 
 ## Feeds
 
@@ -32,7 +31,7 @@ both servers share a host.
 | The first chunk is lost | Due chunks neither played nor logged | The start is fixed at the first keyframe after admission, even if it has expired |
 | A pause across an origin failover | The old epoch's last chunks were never logged | Edges name the epoch's predecessor |
 | All four of a node's sites are down | 16 of 100 joins never answered | Nodes draw further sites |
-| Three dead edges in a row | 2.6 s to reach the fourth | After a second failure the rest are tried together. After the first they are not: with few sites, the handshakes would swamp the survivors |
+| Three dead edges in a row | 2 s to reach the fourth | After a second failure the rest are tried together. After the first they are not: with few sites, the handshakes would swamp the survivors |
 | A player on TCP loses its edge | It switched transport every 1.5 s, and each time began again at the dead edge | It switches only when every edge is silent |
 | The same fix, with a 6 s timeout | UDP blocked mid-stream skipped 68 chunks | A TCP probe beside the silent channels |
 | A downlink of 3.5 Mbps | It drew 1.53 times the stream, since replaced sources kept sending | A slow player leaves a silent source at once |

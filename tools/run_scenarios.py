@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the scenarios behind docs/results.md, and prints their reports as a Markdown table.
 
-A case is a scenario name, optionally followed by settings: final,max_extra_stripes=0.
+A case is a scenario name, optionally followed by settings and options:
+final,max_extra_stripes=0,--scale=0.5.
 """
 
 import argparse
@@ -42,7 +43,7 @@ def run_case(arguments: argparse.Namespace, case: str, seed: int) -> None:
     report_path = arguments.output / f"{case.replace('/', '-')}.{arguments.mode}.{seed}.json"
     command = [arguments.binary, "bench", REPOSITORY / "scenarios" / f"{name}.toml"]
     command += ["--mode", arguments.mode, "--seed", str(seed), "--report", report_path]
-    command += [f"--set={setting}" for setting in settings]
+    command += [item if item.startswith("--") else f"--set={item}" for item in settings]
     # A broken promise is a result: the table names it.
     subprocess.run(command, check=False, stdout=sys.stderr)
 
