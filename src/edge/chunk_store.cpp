@@ -21,6 +21,7 @@ ByteView StoredChunk::get_stripe(std::uint8_t index) {
   return entry->second;
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace moves it.
 void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk) {
   if (header.sequence > latest_header_.sequence) {
     latest_header_ = header;

@@ -38,8 +38,9 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
                             const Address& own_address) {
   if (sources_.size() == max_source_count) return;
   // Session id 0 belongs to edges.
-  while (++last_session_id_ == 0 || std::ranges::count(session_ids_, last_session_id_) > 0) {
-  }
+  do {
+    ++last_session_id_;
+  } while (last_session_id_ == 0 || std::ranges::count(session_ids_, last_session_id_) > 0);
   session_ids_.push_back(last_session_id_);
   Source& source = sources_.emplace_back(Source{.session_id = last_session_id_,
                                                 .state_time = now,

@@ -189,7 +189,7 @@ def test_floods_of_joins_and_repairs_do_not_hurt_players(start_cluster, pool, st
     print(f"the repair flooder received {8e-6 * byte_count / duration_s:.1f} Mbps")
     assert sum(sent_counts) > 20_000 and request_count > 1000
     # A player may draw 1.25 times the planning rate, and one playout deadline of it at once.
-    planning_rate = 5_000_000 / 8 / 1.06  # The declared peak, less peak_absorption.
+    planning_rate = 5_000_000 / 8 / 1.10  # The declared peak, less peak_absorption.
     assert byte_count < 1.02 * planning_rate * (1.25 * duration_s + 2.2)
     for player in players:
         assert_flawless_playback(player, stream_path)

@@ -25,7 +25,8 @@ Scenario parse_with(const std::string& suffix) {
 
 TEST(ScenarioReaderTest, ReadsEveryShippedScenario) {
   std::size_t file_count = 0;
-  for (const auto& entry : std::filesystem::directory_iterator{SCENARIO_DIRECTORY}) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator{SCENARIO_DIRECTORY}) {
+    if (entry.path().extension() != ".toml") continue;
     EXPECT_EQ(read_scenario(entry.path()).name, entry.path().stem());
     ++file_count;
   }
