@@ -89,6 +89,10 @@ void add_distributed_options(CLI::App& command, BenchArguments& arguments) {
                    "Largest UDP payload between swarm threads; keep it below the path MTU")
       ->check(CLI::Range(max_datagram_size, std::size_t{65'000}))
       ->capture_default_str();
+  group
+      ->add_flag("--gateway", sockets.uses_gateway,
+                 "Bundle all traffic between hosts, over two hops; for more than about 50 hosts")
+      ->needs(hosts);
   CLI::Option* merge = group
                            ->add_flag("--merge", arguments.is_merge,
                                       "Run nothing; build the report from --record-dir")

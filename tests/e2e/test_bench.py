@@ -140,13 +140,14 @@ def test_run_is_invalid_if_the_harness_stalls_or_a_process_dies(
     assert not is_running(swarm_pid)
 
 
-def test_records_of_two_hosts_merge_into_one_report(tmp_path):
+@pytest.mark.parametrize("routing", [[], ["--gateway"]], ids=["direct", "gateway"])
+def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     # Loopback addresses that depend on the process keep the fixed ports of parallel runs apart.
     prefix = socket.inet_ntoa((127 << 24 | os.getpid() % 65536 << 8).to_bytes(4, "big"))[:-1]
     scenario = write_scenario(tmp_path)
     record_directory = tmp_path / "records"
     options = ["--mode", "sockets", "--threads", "1", "--record-dir", record_directory]
-    options += ["--hosts", f"{prefix}1:7000,{prefix}2:7000"]
+    options += ["--hosts", f"{prefix}1:7000,{prefix}2:7000", *routing]
     command = [FOGRELAY, "bench", scenario, *options, "--start-time", str(time.time() + 4)]
     hosts = [subprocess.Popen([*command, "--host-index", str(index)]) for index in range(2)]
     assert [host.wait() for host in hosts] == [0, 0]

@@ -79,8 +79,10 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
     placement.place_node(node, server_count + host * thread_count + thread);
   }
 
-  // A host's first port answers clock requests, and its shards take the next ones.
-  std::vector<Address> next_addresses = options.hosts;
+  // A host's first port answers clock requests, the second is its gateway's, and its shards follow.
+  std::vector<Address> next_addresses;
+  for (HostIndex host = 0; host < options.hosts.size(); ++host)
+    next_addresses.push_back(get_gateway_address(host));
   for (const HostIndex host : shard_hosts) {
     if (!is_distributed()) {
       shard_addresses.push_back(Address::from_ipv4(0x7f000001, 0));
@@ -93,6 +95,12 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
     ++next_addresses[host].port;
     shard_addresses.push_back(next_addresses[host]);
   }
+}
+
+Address Deployment::get_gateway_address(HostIndex host) const {
+  Address address = options.hosts[host];
+  ++address.port;
+  return address;
 }
 
 std::vector<ShardIndex> Deployment::get_host_shards(HostIndex host) const {

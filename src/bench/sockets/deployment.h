@@ -17,6 +17,9 @@ struct SocketsOptions {
   // Each site's servers run this many hosts after the host of their pool.
   HostIndex server_host_offset = 0;
   std::size_t max_bundle_size = 58'000;
+  // See gateway.h. It is off because it adds up to 15 ms between hosts, and a lost host takes other
+  // hosts' traffic with it. Turn it on beyond about 50 hosts; see journal/scale-out.md.
+  bool uses_gateway = false;
 };
 
 class Deployment {
@@ -27,6 +30,11 @@ class Deployment {
   [[nodiscard]] bool is_distributed() const { return !options.hosts.empty(); }
   [[nodiscard]] ShardIndex get_shard_count() const { return shard_hosts.size(); }
   [[nodiscard]] bool is_server_shard(ShardIndex shard) const { return shard < server_count; }
+  // A server's event loop accepts only datagrams of the size that roles send.
+  [[nodiscard]] std::size_t get_max_bundle_size(ShardIndex shard) const {
+    return is_server_shard(shard) ? max_datagram_size : options.max_bundle_size;
+  }
+  [[nodiscard]] Address get_gateway_address(HostIndex host) const;
   [[nodiscard]] std::vector<ShardIndex> get_host_shards(HostIndex host) const;
 
   SocketsOptions options;

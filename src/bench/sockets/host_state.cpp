@@ -17,6 +17,10 @@ HostState::HostState(const RunPlan& run_plan, const Deployment& run_deployment,
 
 TimePoint HostState::wait_for_launch(ShardIndex shard, std::uint16_t port) const {
   bound_ports[shard] = port;
+  return wait_for_launch();
+}
+
+TimePoint HostState::wait_for_launch() const {
   while (launch_time_us[0] == 0) std::this_thread::sleep_for(5ms);
   return TimePoint{Duration{launch_time_us[0].load()}};
 }
@@ -26,6 +30,8 @@ std::vector<Address> HostState::get_shard_addresses() const {
   for (ShardIndex shard = 0; shard < addresses.size(); ++shard) {
     if (bound_ports[shard] != 0) addresses[shard].port = bound_ports[shard];
   }
+  if (deployment.options.uses_gateway)
+    addresses.push_back(deployment.get_gateway_address(deployment.options.host_index));
   return addresses;
 }
 

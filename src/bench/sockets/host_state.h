@@ -37,7 +37,8 @@ struct HostState {
   // Announces that a shard is built and listens on `port`, and waits for the supervisor to set the
   // launch. Returns the launch on the monotonic clock.
   [[nodiscard]] TimePoint wait_for_launch(ShardIndex shard, std::uint16_t port) const;
-  // Valid after wait_for_launch.
+  [[nodiscard]] TimePoint wait_for_launch() const;
+  // By shard, followed by this host's gateway if it has one. Valid after wait_for_launch.
   [[nodiscard]] std::vector<Address> get_shard_addresses() const;
   // Adds the calling thread's CPU time or, for a server, the process's, and writes the file.
   void write_result(ShardIndex shard, ShardResult result) const;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/sockets/gateway.h"
 #include "bench/sockets/launch_clock.h"
 #include "bench/sockets/real_origin_backend.h"
 #include "bench/sockets/server_process.h"
@@ -72,6 +73,8 @@ void start_shards(const HostState& host, std::span<const ShardIndex> shards,
                                         world.get_role_index(shard)),
                             [&] { run_server(host, shard); });
   }
+  if (host.deployment.options.uses_gateway)
+    processes.fork_function("gateway", [&] { run_gateway(host); });
   processes.fork_function("swarm", [&] { run_swarm(host); });
 }
 

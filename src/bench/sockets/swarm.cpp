@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
-#include <sys/socket.h>
 
 #include <thread>
 
+#include "bench/sockets/bundle_socket.h"
 #include "bench/sockets/process_group.h"
 #include "bench/sockets/tunnel.h"
 #include "runtime/clock.h"
-#include "runtime/socket_address.h"
-#include "runtime/udp_socket.h"
 
 namespace fogrelay::bench {
 namespace {
@@ -23,7 +21,6 @@ constexpr Duration max_lag = 10s;  // A thread that is further behind gives up.
 constexpr std::size_t heap_size_per_shard = 24 << 20;
 constexpr std::size_t heap_size_per_node = 192 << 10;
 constexpr std::size_t heap_size_per_probe = 4 << 10;
-constexpr int socket_buffer_size = 32 << 20;
 
 // Sends one bundle per destination shard and step, or more if it is full.
 class BundlingTunnel final : public Tunnel {
@@ -31,61 +28,29 @@ class BundlingTunnel final : public Tunnel {
   BundlingTunnel(const HostState& host, ShardIndex index)
       : Tunnel(host, index),
         deployment_(host.deployment),
-        socket_(deployment_.shard_addresses[index], {socket_buffer_size, socket_buffer_size}),
-        bundles_(deployment_.get_shard_count()) {}
+        socket_(deployment_.shard_addresses[index]) {}
 
-  [[nodiscard]] std::uint16_t get_port() const { return socket_.get_local_address().port; }
+  [[nodiscard]] BundleSocket& get_socket() { return socket_; }
 
   void set_addresses(const std::vector<Address>& addresses) {
-    for (const Address& address : addresses) {
-      addresses_.push_back(to_socket_address(address, get_address_family(address)));
+    for (ShardIndex shard = 0; shard < addresses.size(); ++shard) {
+      socket_.add_destination(addresses[shard], deployment_.get_max_bundle_size(shard));
     }
   }
 
-  // The kernel may join a server's datagrams (GRO); the result is still a sequence of records.
   void receive_bundles(Shard& shard) {
-    while (true) {
-      const MutableByteView buffer = get_receive_buffer(shard);
-      const ssize_t size = recv(socket_.get_descriptor(), buffer.data(), buffer.size(), 0);
-      if (size < 0) return;
-      accept_bundle(shard, static_cast<std::size_t>(size));
+    while (const std::size_t size = socket_.receive_bundle(get_receive_buffer(shard))) {
+      accept_bundle(shard, size);
     }
-  }
-
-  void flush_bundles() {
-    for (const ShardIndex destination : pending_destinations_) send_bundle(destination);
-    pending_destinations_.clear();
   }
 
  private:
   void send_record(ShardIndex destination, ByteView header, ByteView payload) override {
-    Bytes& bundle = bundles_[destination];
-    const std::size_t max_size = deployment_.is_server_shard(destination)
-                                     ? max_datagram_size
-                                     : deployment_.options.max_bundle_size;
-    if (bundle.empty()) {
-      pending_destinations_.push_back(destination);
-    } else if (bundle.size() + header.size() + payload.size() > max_size) {
-      send_bundle(destination);
-    }
-    bundle.insert(bundle.end(), header.begin(), header.end());
-    bundle.insert(bundle.end(), payload.begin(), payload.end());
-  }
-
-  // A bundle that the kernel refuses shows in the counters as sent and not received.
-  void send_bundle(ShardIndex destination) {
-    Bytes& bundle = bundles_[destination];
-    const SocketAddress& address = addresses_[destination];
-    sendto(socket_.get_descriptor(), bundle.data(), bundle.size(), 0, &address.generic,
-           address.get_size());
-    bundle.clear();
+    socket_.add_record(destination, header, payload);
   }
 
   const Deployment& deployment_;
-  UdpSocket socket_;
-  std::vector<SocketAddress> addresses_;
-  std::vector<Bytes> bundles_;
-  std::vector<ShardIndex> pending_destinations_;
+  BundleSocket socket_;
 };
 
 // The first access to a page costs up to 20 us in a virtual machine, and growing a heap blocks the
@@ -111,7 +76,8 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
   touch_heap(heap_size_per_shard +
              (plan.options.has_payloads ? heap_size_per_node : heap_size_per_probe) *
                  host.deployment.placement.shard_nodes[index].size());
-  const Duration launch = host.wait_for_launch(index, tunnel.get_port()).time_since_epoch();
+  const Duration launch =
+      host.wait_for_launch(index, tunnel.get_socket().get_port()).time_since_epoch();
   tunnel.set_addresses(host.get_shard_addresses());
 
   Duration worst_lateness{};
@@ -121,7 +87,7 @@ void run_swarm_shard(const HostState& host, ShardIndex index) {
     std::this_thread::sleep_for(end - (get_monotonic_time() - launch));
     tunnel.receive_bundles(shard);
     const std::size_t packet_count = shard.advance_to(end);
-    tunnel.flush_bundles();
+    tunnel.get_socket().flush_bundles();
     // Every packet of the step counts with the lateness of the earliest possible one.
     const Duration lateness = get_monotonic_time() - launch - start;
     shard.get_recorder().record_lateness(lateness, packet_count + 1);

@@ -1,11 +1,6 @@
 #include "bench/sockets/tunnel.h"
 
 namespace fogrelay::bench {
-namespace {
-
-constexpr std::size_t max_udp_payload_size = 1 << 16;
-
-}  // namespace
 
 void Tunnel::carry_packet(const Envelope& envelope, ByteView header, ByteView payload) {
   const Deployment& deployment = host_.deployment;
@@ -13,14 +8,17 @@ void Tunnel::carry_packet(const Envelope& envelope, ByteView header, ByteView pa
   const std::size_t size = header.size() + payload.size();
   if (is_counted(envelope.time)) ++sent_count_;
   sent_size_ += size;
-  if (deployment.shard_hosts[destination] != deployment.options.host_index) {
+  const bool is_remote = deployment.shard_hosts[destination] != deployment.options.host_index;
+  if (is_remote) {
     ++cross_host_count_;
     cross_host_size_ += size;
   }
   const auto tunnel_header = encode_tunnel_header(envelope, size);
   header_.assign(tunnel_header.begin(), tunnel_header.end());
   header_.insert(header_.end(), header.begin(), header.end());
-  send_record(destination, header_, payload);
+  send_record(
+      is_remote && deployment.options.uses_gateway ? deployment.get_shard_count() : destination,
+      header_, payload);
 }
 
 MutableByteView Tunnel::get_receive_buffer(const Shard& shard) {

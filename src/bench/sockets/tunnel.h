@@ -20,7 +20,7 @@ class Tunnel : public PacketCarrier {
   void collect_metrics(MetricSink& sink) const final;
 
  protected:
-  // `header` starts with the tunnel header.
+  // `destination` indexes HostState::get_shard_addresses. `header` starts with the tunnel header.
   virtual void send_record(ShardIndex destination, ByteView header, ByteView payload) = 0;
 
  private:

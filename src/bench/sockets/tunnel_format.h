@@ -10,6 +10,7 @@
 namespace fogrelay::bench {
 
 inline constexpr std::size_t tunnel_header_size = 18;
+inline constexpr std::size_t max_udp_payload_size = 1 << 16;
 
 [[nodiscard]] std::array<std::uint8_t, tunnel_header_size> encode_tunnel_header(
     const Envelope& envelope, std::size_t datagram_size);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "bench/sim/task_pool.h"
+#include "bench/sockets/gateway.h"
 #include "bench/sockets/tunnel_format.h"
 #include "bench/world/fast_random.h"
 
@@ -53,6 +54,24 @@ TEST(TunnelFormatTest, RestoresEnvelopeAcrossTimeWraparoundAndRejectsTruncation)
   EXPECT_EQ(packet.envelope.time, envelope.time);
   EXPECT_EQ(encode_tunnel_header(packet.envelope, packet.get_size()), header);
   EXPECT_EQ(packet.body[2], 0xab);
+}
+
+TEST(GatewayTest, ReachesEveryHostInTwoHopsThroughFewPeers) {
+  for (const HostIndex host_count : {2, 3, 7, 16, 17, 300}) {
+    for (HostIndex source = 0; source < host_count; ++source) {
+      std::set<HostIndex> peers;
+      for (HostIndex destination = 0; destination < host_count; ++destination) {
+        if (destination == source) continue;
+        const HostIndex hop = get_next_hop(source, destination, host_count);
+        ASSERT_LT(hop, host_count);
+        ASSERT_NE(hop, source);
+        ASSERT_TRUE(hop == destination ||
+                    get_next_hop(hop, destination, host_count) == destination);
+        peers.insert(hop);
+      }
+      EXPECT_LE(peers.size(), 2 * std::sqrt(host_count));
+    }
+  }
 }
 
 TEST(TaskPoolTest, RunsEachTaskOncePerRoundAndRethrows) {

@@ -1,0 +1,48 @@
+# Thousands of homes on real sockets, in real time
+
+## Problem
+
+`final.toml` is 1.3 million packets and 66,000 signature checks per second. One system call per
+packet costs about 5 microseconds to send and 3 to receive, which is 10 cores before any role runs.
+The kernel here has no `netem`, so delay, jitter and NAT must be modelled in user space anyway.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One socket per home | 44,000 homes exceed the limit of 20,000 descriptors per process. Not built. |
+| Wildcard sockets with 127.x.y.z addresses | A symmetric NAT needs many real ports per home, and the addresses do not route between machines. Not built. |
+| Virtual addresses in an 18-byte prefix; one socket per thread; bundles per destination thread | Chosen. The same world runs in the simulator, on one machine and on 300. |
+
+The cost of the choice is that the kernel's per-packet work is not what a real edge pays, so the
+swarm says nothing about an edge's capacity. `docs/bench.md` lists what is emulated.
+
+Roles get the scheduled time of each event, not the real time. A fog node paces at 99.5% of its cap
+with an 8 ms bucket, so every late wake-up of a shared thread would cost it capacity that a real box
+with its own processor keeps. The lateness is measured instead, and invalidates the run.
+
+## Getting to real time
+
+All runs are `final.toml` or its first 30 s on 32 vCPUs, with other jobs on the machine.
+
+| Step | Result |
+|---|---|
+| 18 threads, each with fog nodes and players | Fine with the 555 players of the reference layout (p99 lateness 4.6 ms). With 2,800 players: 30 ms in the short run, 379 ms in the full one, and 35% of the chunks skipped. |
+| 29 threads, of which 5 hold only fog nodes | Worse: 8.4 s late. Threads were in uninterruptible sleep at 18% CPU, and the process grew to 4.2 GB. |
+| Heaps made resident before the launch, and never trimmed | 5.2 ms with 2,786 players, valid. |
+
+The wrong guess was that system calls dominate. The profile was: role and harness code 31%, kernel
+20%, libsodium (Ed25519) 19%, OpenSSL 9%, ISA-L 8%, libc 5%, for 15 microseconds per packet in all.
+The stall came from memory. The first access to a page cost 2.5 microseconds, and 17 when the
+hypervisor had to supply it (measured by touching 1 GiB twice, with small and with huge pages). A
+thread that falls behind allocates, which probably blocks the others on the address space's lock.
+The cure was confirmed, the lock was not.
+
+Fog nodes have their own threads because players verify a chunk within the same few milliseconds,
+and a fog node that waits behind them measures a queue that is not there. The gain of that split
+alone was not measured; `scale-out.md` shows what a late fog thread does.
+
+## Shaper against the kernel
+
+At 4 Mbps with a 100 ms queue and twice that load offered for 2 s, `Shaper` passed 728 packets with
+a median delay of 102.0 ms, and `tc tbf` 730 with 101.1 ms.
