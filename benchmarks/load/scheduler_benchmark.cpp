@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration heartbeat_interval = 900ms;
 constexpr Duration join_timeout = 1s;
-constexpr std::uint32_t slot_count = 175;
+// One site's slots. A smaller pool has larger nodes, so that it can take the same join rate.
+constexpr std::size_t pool_slot_count = 700'000;
 constexpr std::uint32_t domain_count = 20;
 constexpr std::size_t players_per_fog_node = 10;
 constexpr double connection_rate = 5000;
@@ -17,7 +18,7 @@ constexpr double connection_rate = 5000;
 class HeartbeatSender final : public ChannelPeer {
  public:
   HeartbeatSender(const TestCluster& cluster, const ClientContext& context, Progress& progress,
-                  Duration start_delay)
+                  Duration start_delay, std::uint32_t slot_count)
       : ChannelPeer(cluster, context, PeerRole::fog, cluster.get_site().scheduler),
         progress_(progress),
         start_delay_(start_delay),
@@ -164,7 +165,8 @@ Json run_scheduler_benchmark(const Options& options) {
   Progress progress;
   const auto fog_nodes = create_udp_clients({fog_count, 2}, [&](const ClientContext& context) {
     return std::make_unique<HeartbeatSender>(cluster, context, progress,
-                                             spread_delay(ramp_duration, context.index, fog_count));
+                                             spread_delay(ramp_duration, context.index, fog_count),
+                                             pool_slot_count / fog_count);
   });
   const auto players = create_udp_clients({player_count, 1}, [&](const ClientContext& context) {
     return std::make_unique<ReceiptSender>(cluster, context, progress,

@@ -16,7 +16,7 @@
 namespace fogrelay {
 
 // For one calling thread. Batches start in order, but run at the same time, so datagrams that are
-// queued within about a millisecond can change places, as they can on any network.
+// queued within about a millisecond can be reordered, as they can on any network.
 class ParallelSender {
  public:
   // `socket` must outlive *this. `thread_count` is at least 1.
@@ -41,6 +41,7 @@ class ParallelSender {
   std::vector<std::shared_ptr<const Bytes>> shared_payloads_;  // By the caller's address.
   std::unique_ptr<Batch> open_batch_;
   Address previous_destination_;
+  std::size_t destination_count_ = 0;  // Runs of one destination in open_batch_.
 
   // The threads share the members from here on, which therefore start a cache line.
   alignas(64) mutable std::mutex mutex_;
