@@ -32,8 +32,8 @@ struct Session {
   std::vector<PendingRepair> repairs;  // For chunks that are not yet released.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
   std::vector<RefusalPeriod> refusals;
-  std::optional<RunTime> unanswered_time;  // The oldest join request without an answer.
-  std::optional<NodeIndex> unanswered_edge;
+  std::optional<RunTime> unanswered_time;   // The oldest join request without an answer.
+  std::vector<NodeIndex> unanswered_edges;  // Those that were asked since then.
   RunTime previous_t0 = -never;
 };
 
@@ -66,9 +66,9 @@ class PlayerRecorder final : public SenderRecorder {
   void record_send(RunTime now, std::optional<NodeIndex> destination, ByteView header,
                    std::size_t wire_size) override {
     SenderRecorder::record_send(now, destination, header, wire_size);
-    if (session_ && session_->unanswered_time && !session_->unanswered_edge &&
-        is_edge(destination)) {
-      session_->unanswered_edge = destination;
+    if (session_ && session_->unanswered_time && destination && is_edge(destination) &&
+        std::ranges::count(session_->unanswered_edges, *destination) == 0) {
+      session_->unanswered_edges.push_back(*destination);
     }
   }
 
@@ -179,7 +179,7 @@ class PlayerRecorder final : public SenderRecorder {
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
     if (!session_->record.admission_time && !session_->unanswered_time) {
       session_->unanswered_time = now;
-      session_->unanswered_edge = edge;
+      session_->unanswered_edges = {edge};
     }
     EdgeContact& contact = get_contact(edge);
     const bool was_requested = contact.direct_end == never;
@@ -247,12 +247,13 @@ class PlayerRecorder final : public SenderRecorder {
 
   void close_join_request(RunTime now) {
     const auto start = std::exchange(session_->unanswered_time, std::nullopt);
-    const auto edge = std::exchange(session_->unanswered_edge, std::nullopt);
+    const auto edges = std::exchange(session_->unanswered_edges, {});
     if (!start || now - *start <= answer_timeout) return;
     if (is_ever_unreachable(description_, Role::edge, *start, now)) return;
-    if (edge && is_ever_unreachable(shard_.description.nodes[*edge], Role::player, *start, now)) {
-      return;
-    }
+    const auto was_down = [&](NodeIndex edge) {
+      return is_ever_unreachable(shard_.description.nodes[edge], Role::player, *start, now);
+    };
+    if (!edges.empty() && std::ranges::all_of(edges, was_down)) return;
     shard_.record.violations.add_violation(
         Promise::admission, "join_unanswered",
         {.time = *start,

@@ -135,10 +135,11 @@ TEST_F(PromiseTest, DeadAssignmentDetectsANewSubscriptionButNoRetry) {
 
 TEST_F(PromiseTest, AdmissionDetectsAnUnansweredJoinWhileItsEdgeIsUp) {
   description.nodes[second_edge].outages = {{0s}};
-  for (const auto& [node, peer] : {std::pair{player, edge}, {second_player, second_edge}}) {
+  for (const NodeIndex node : {player, second_player}) {
     get_node(node).record_join(1s);
-    get_node(node).record_send(1s, peer, Bytes{0x10}, 100);
+    get_node(node).record_send(1s, second_edge, Bytes{0x10}, 100);
   }
+  get_node(player).record_send(2s, edge, Bytes{0x10}, 100);
   EXPECT_EQ(find_violations(), (RuleCounts{{"join_unanswered", 1}}));
   EXPECT_TRUE(json["join_ms"]["answer_p99"].is_null());
 }
