@@ -44,6 +44,23 @@ ended would take half a percent of all stripes out of the reserve
 For granting direct stripes the edge uses the median of the last 11 repair samples. A mean would
 count the burst after a cut twice: once as repair, and once as the direct stripes that replace it.
 
+## A cut of 5% of the nodes is not 5% of the capacity
+
+A cut takes whole nodes, and may hit large ones. We noticed when a scaled-down test failed: 5% of 42
+nodes is 3, or 7.1%. The reserve now covers the rounded-up count plus two standard deviations of the
+lost capacity, less half of the margin. With 400 equal nodes that adds nothing.
+
+On a full 1 Mbps system with 110 nodes of 2 to 16 Mbps, six seeds:
+
+| Reserve | Runs that broke `timeliness` | Carried |
+|---|---|---|
+| 5% of the stripes | 2 | 978 to 1,019 |
+| With rounding and variation | 0 | 955 to 1,002 |
+
+Idle fog slots could stand in for part of the reserve, and would carry more viewers where edges are
+below 6.7% of the supply. They are reachable only through a scheduler, and playback must survive a cut
+with every scheduler down, so they do not count.
+
 ## Peaks
 
 Sizing for the declared peak wastes the gap to the mean; sizing for the mean needs queues. On a full

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/stripes.h"
+#include "protocol/capacity.h"
 
 namespace fogrelay {
 namespace {
@@ -51,6 +52,15 @@ void CapacityLedger::add_repair_sample(double slot_count) {
   const auto median = samples.begin() + (std::ssize(samples) - 1) / 2;
   std::ranges::nth_element(samples, median);
   steady_repair_slots_ = *median;
+}
+
+void CapacityLedger::set_fog_population(double node_count, double size_variation) {
+  cut_excess_ = get_cut_excess(fog_loss_reserve_, node_count, size_variation);
+}
+
+double CapacityLedger::get_reserve() const {
+  return get_cut_reserve(settings_, fog_loss_reserve_, cut_excess_, total_.fog_slots,
+                         capacity_slots_);
 }
 
 double CapacityLedger::get_committed() const {

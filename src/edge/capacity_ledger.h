@@ -30,6 +30,8 @@ class CapacityLedger {
   // Replaces a session's `current` commitment.
   void update_commitment(Commitment& current, const Commitment& replacement);
   void set_capacity(double slot_count) { capacity_slots_ = slot_count; }
+  // `node_count` is for the whole system.
+  void set_fog_population(double node_count, double size_variation);
   void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
   // Call about once per second with the leases whose renewal is overdue. Many at once mean a
   // network outage, whose players will return with valid leases, so their capacity is held for a
@@ -44,7 +46,7 @@ class CapacityLedger {
   [[nodiscard]] double get_admission_capacity() const {
     return capacity_slots_ * (1 - settings_.edge_margin);
   }
-  [[nodiscard]] double get_reserve() const { return total_.fog_slots * fog_loss_reserve_; }
+  [[nodiscard]] double get_reserve() const;
   // Everything that admitted players may call on, the reserve included.
   [[nodiscard]] double get_committed() const;
   // What the edge sends continuously now.
@@ -55,6 +57,7 @@ class CapacityLedger {
  private:
   const Settings& settings_;
   double fog_loss_reserve_;
+  double cut_excess_ = 0;
   double capacity_slots_ = 0;
   Commitment total_;
 

@@ -203,6 +203,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     }
     if (now_ >= report_time_) {
       report_time_ = now_ + report_interval;
+      feed_count_ = static_cast<std::uint32_t>(feeds_.get_feed_count());
+      context_.ledger.set_fog_population(feed_count_ + exchange_.get_feed_count(now_),
+                                         feeds_.get_size_variation());
       exchange_.send_reports(now_, make_report());
     }
     if (now_ - sweep_time_ >= sweep_interval) run_sweep();
@@ -256,7 +259,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     };
     return {.committed_rate = to_rate(ledger.get_committed()),
             .capacity = to_rate(context_.is_unavailable ? 0 : ledger.get_admission_capacity()),
-            .has_starved_players = has_starved_players()};
+            .has_starved_players = has_starved_players(),
+            .feed_count = feed_count_};
   }
 
   EdgeContext context_;
@@ -270,6 +274,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   bool are_joins_frozen_ = false;
   bool is_draining_ = false;
   bool is_saturated_ = false;
+  std::uint32_t feed_count_ = 0;
   std::uint64_t sent_byte_count_ = 0;
   double control_rate_ = 0;
   std::uint64_t control_byte_count_ = 0;

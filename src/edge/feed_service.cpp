@@ -1,12 +1,14 @@
 #include "edge/feed_service.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fogrelay {
 namespace {
 
 constexpr std::size_t min_delay_sample_count = 5;
 constexpr std::size_t max_delay_sample_count = 4096;
+
 constexpr double max_feed_share = 0.98;
 
 }  // namespace
@@ -17,6 +19,7 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
     return;
   }
   feed.send_time = update.send_time;
+  feed.slot_count = std::min(update.slot_count, max_slot_count);
   if (update.echoed_edge_time != 0us && delay_samples_.size() < max_delay_sample_count) {
     delay_samples_.push_back(
         feed.baseline.add_sample(now, update.send_time - update.echoed_edge_time));
@@ -75,6 +78,19 @@ std::optional<Duration> FeedService::take_egress_delay() {
   const Duration delay = *median;
   delay_samples_.clear();
   return delay;
+}
+
+double FeedService::get_size_variation() const {
+  double count = 0;
+  double sum = 0;
+  double square_sum = 0;
+  for (const auto& [peer, feed] : feeds_) {
+    if (feed.stripe_indices.empty() || feed.slot_count == 0) continue;
+    count += 1;
+    sum += feed.slot_count;
+    square_sum += 1.0 * feed.slot_count * feed.slot_count;
+  }
+  return count == 0 ? 0 : std::sqrt(std::max(0.0, square_sum * count / (sum * sum) - 1));
 }
 
 std::size_t FeedService::get_feed_count() const {

@@ -22,10 +22,13 @@ class FeedService {
   // are enough samples. Only a queue at the edge's own egress delays most of them.
   [[nodiscard]] std::optional<Duration> take_egress_delay();
   [[nodiscard]] std::size_t get_feed_count() const;
+  // The standard deviation of the fed nodes' slot counts over their mean.
+  [[nodiscard]] double get_size_variation() const;
 
  private:
   struct Feed {
     Bytes stripe_indices;
+    std::uint32_t slot_count = 0;
     Commitment commitment;
     Duration send_time = Duration::min();
     DelayBaseline baseline;

@@ -49,11 +49,22 @@ void HeadroomExchange::send_reports(TimePoint now, const HeadroomReport& report)
 }
 
 double HeadroomExchange::get_headroom(TimePoint now) const {
+  return estimate_sum(now, [](const HeadroomReport& report) {
+    return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
+  });
+}
+
+double HeadroomExchange::get_feed_count(TimePoint now) const {
+  return estimate_sum(now,
+                      [](const HeadroomReport& report) -> double { return report.feed_count; });
+}
+
+double HeadroomExchange::estimate_sum(TimePoint now,
+                                      double (*get_value)(const HeadroomReport&)) const {
   double sum = 0;
   for (const Neighbor& neighbor : neighbors_) {
     if (now - neighbor.report_time > report_lifetime) continue;
-    sum += neighbor.report.capacity.get_bytes_per_second() -
-           neighbor.report.committed_rate.get_bytes_per_second();
+    sum += get_value(neighbor.report);
   }
   return sum * static_cast<double>(other_site_count_) /
          static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));

@@ -22,6 +22,7 @@ class HeadroomExchange {
 
   // The estimated sum over all other edges, in bytes per second. It may be negative.
   [[nodiscard]] double get_headroom(TimePoint now) const;
+  [[nodiscard]] double get_feed_count(TimePoint now) const;  // Likewise.
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
 
  private:
@@ -34,6 +35,9 @@ class HeadroomExchange {
   std::uint32_t site_id_;
   const ClientIdentity& identity_;
   Network& network_;
+  [[nodiscard]] double estimate_sum(TimePoint now,
+                                    double (*get_value)(const HeadroomReport&)) const;
+
   std::vector<Neighbor> neighbors_;
   std::size_t other_site_count_ = 0;
 };

@@ -32,6 +32,7 @@ class FeedClient {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   void close_channels();
 
+  void set_slot_count(std::uint32_t slot_count) { update_.slot_count = slot_count; }
   void set_stripe_indices(TimePoint now, const Bytes& stripe_indices);
   // Measures the uplink's queue again soon.
   void request_probe(TimePoint now);

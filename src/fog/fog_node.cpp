@@ -215,6 +215,7 @@ class FogNodeImpl final : public FogNode {
       registration_.request_heartbeat(now_);
     }
     table_.set_slot_count(now_, slot_count);
+    feed_.set_slot_count(slot_count);
     forwarder_.set_stream(now_, stripe_rate, feed_.get_chunk_interval());
   }
 

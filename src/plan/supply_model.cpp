@@ -56,7 +56,10 @@ EdgeBudget get_edge_budget(const Supply& supply, double viewer_count) {
   return {.feed_gbps = supply.fog_count * std::max(1U, settings.stripes_per_node) * slot_gbps,
           .direct_gbps = (demand - fog_stripes) * slot_gbps,
           .repair_gbps = repair_stripes * slot_gbps,
-          .reserve_gbps = fog_stripes * settings.fog_loss_reserve * slot_gbps};
+          .reserve_gbps =
+              get_cut_reserve(settings, settings.fog_loss_reserve,
+                              get_cut_excess(settings.fog_loss_reserve, supply.fog_count, 0),
+                              fog_stripes * slot_gbps, supply.edge_gbps)};
 }
 
 std::uint64_t get_viewer_capacity(const Supply& supply) {

@@ -1,6 +1,7 @@
 #include "protocol/capacity.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "coding/chunk.h"
 #include "core/stripes.h"
@@ -12,7 +13,8 @@ namespace {
 constexpr double fog_control_rate = 700;  // Bytes per second.
 // Without idle time, a backlog after a keyframe or a stall would never drain.
 constexpr double max_fog_utilization = 0.998;
-constexpr double max_slot_count = 8192;
+
+constexpr double cut_deviation_count = 2;
 
 }  // namespace
 
@@ -39,10 +41,24 @@ double get_stripe_weight(const Settings& settings, std::size_t wire_overhead) {
   return 1 + static_cast<double>(wire_overhead - ipv4_udp_overhead) / settings.max_packet_size;
 }
 
+double get_cut_excess(double node_share, double node_count, double size_variation) {
+  if (node_count < 1) return 0;
+  const double cut_count = std::ceil(node_share * node_count - 1e-9);
+  const double deviation =
+      size_variation * std::sqrt(std::max(0.0, cut_count * (1 - cut_count / node_count)));
+  return std::min(1.0, (cut_count + cut_deviation_count * deviation) / node_count) - node_share;
+}
+
+double get_cut_reserve(const Settings& settings, double node_share, double cut_excess,
+                       double fog_load, double edge_capacity) {
+  const double usable_margin = settings.edge_margin * edge_capacity / 2;
+  return fog_load * node_share + std::max(0.0, fog_load * cut_excess - usable_margin);
+}
+
 std::uint32_t get_slot_count(double upload_rate, double stripe_rate) {
   if (stripe_rate <= 0) return 0;
   const double count = (upload_rate - fog_control_rate) * max_fog_utilization / stripe_rate;
-  return static_cast<std::uint32_t>(std::clamp(count, 0.0, max_slot_count));
+  return static_cast<std::uint32_t>(std::clamp<double>(count, 0, max_slot_count));
 }
 
 }  // namespace fogrelay

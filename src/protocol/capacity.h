@@ -5,6 +5,8 @@
 
 namespace fogrelay {
 
+inline constexpr std::uint32_t max_slot_count = 8192;  // Of one fog node.
+
 struct StripeCost {
   double bytes_per_second = 0;  // On the wire, over IPv4 and UDP.
   Duration chunk_interval{};
@@ -16,6 +18,13 @@ struct StripeCost {
 [[nodiscard]] StripeCost get_stripe_cost(const Settings& settings, Bitrate payload_rate);
 // The cost of a stripe to a destination with this Address::get_wire_overhead, relative to IPv4.
 [[nodiscard]] double get_stripe_weight(const Settings& settings, std::size_t wire_overhead);
+// By how much the share of fog capacity that a cut takes may exceed the share `node_share` of the
+// nodes: it takes whole nodes, and may hit large ones. `size_variation` is the standard deviation
+// of the nodes' slot counts over their mean.
+[[nodiscard]] double get_cut_excess(double node_share, double node_count, double size_variation);
+// Edge capacity for a cut. The margin that admission leaves anyway covers part of the excess.
+[[nodiscard]] double get_cut_reserve(const Settings& settings, double node_share, double cut_excess,
+                                     double fog_load, double edge_capacity);
 // How many stripes an upload carries. Both rates are in bytes per second.
 [[nodiscard]] std::uint32_t get_slot_count(double upload_rate, double stripe_rate);
 

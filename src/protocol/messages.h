@@ -212,6 +212,7 @@ struct FeedUpdate {
   std::vector<SequenceNumber> missing_sequences;
   Duration echoed_edge_time{};  // FeedStatus::edge_time plus the time since it arrived.
   std::optional<SiteListProgress> site_list;
+  std::uint32_t slot_count = 0;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -220,6 +221,7 @@ struct FeedUpdate {
     visit(4, self.missing_sequences);
     visit(5, self.echoed_edge_time);
     visit(6, self.site_list);
+    visit(7, self.slot_count);
   }
 };
 
@@ -246,11 +248,13 @@ struct HeadroomReport {
   Bitrate committed_rate;
   Bitrate capacity;
   bool has_starved_players = false;
+  std::uint32_t feed_count = 0;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.committed_rate);
     visit(2, self.capacity);
     visit(3, self.has_starved_players);
+    visit(4, self.feed_count);
   }
 };
 
