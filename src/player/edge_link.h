@@ -40,7 +40,9 @@ struct EdgeLink {
   // retries to it slow down gradually.
   [[nodiscard]] TimePoint get_due_time(TimePoint now) const {
     if (!is_awaiting_status || (!is_home && link.is_silent(now))) return next_update_time;
-    const Duration timeout = std::max(link.get_retry_timeout(), link.get_silence(now) / 16);
+    const Duration timeout = link.is_silent(now)
+                                 ? std::max<Duration>(100ms, link.get_silence(now) / 16)
+                                 : link.get_retry_timeout();
     return std::min(next_update_time, update_time + timeout);
   }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {

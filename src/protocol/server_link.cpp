@@ -14,7 +14,12 @@ std::optional<ControlMessage> ServerLink::handle_datagram(TimePoint now, ByteVie
   const std::optional<ByteView> message = channel_.handle_datagram(now, datagram);
   if (!had_keys && channel_.has_keys() && unanswered_count_ > 0 && !is_silent(now)) {
     // The cookie answers a hello. The request itself leaves only now.
-    if (unanswered_count_ == 1 || !has_rtt_) add_rtt_sample(now - first_unanswered_time_);
+    const bool is_exact = unanswered_count_ == 1;
+    if (is_exact || !has_rtt_) {
+      add_rtt_sample(now - first_unanswered_time_);
+      // After several hellos this is only an upper bound, which the first exact sample replaces.
+      has_rtt_ = has_rtt_ && is_exact;
+    }
     unanswered_count_ = 1;
     first_unanswered_time_ = last_unanswered_time_ = now;
   }
