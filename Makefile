@@ -41,7 +41,7 @@ bench: configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog fogrelay-load fogrelay-library-player
 	benchmarks/run_benchmarks.py $(BENCH_FLAGS)
 
-lint: configure ci-packages
+lint: ci-packages configure
 	tools/run-linters
 
 # The unit tests and some end-to-end tests, under ASan and UBSan.
