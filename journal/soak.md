@@ -35,3 +35,22 @@ ten minutes while its control traffic is lost.
 | 30 | 482 | 0 | 100 | 69.1 | 118.4 | 195.1 | 96.4 | 16.3 | 9.9 | 9.2 | 55.1 |
 
 No skip, gap, decoding error or growth.
+
+## Seed 3, commit 434604b: passed
+
+This run includes the deferred tick of [player-cpu.md](player-cpu.md).
+
+| Minute | Faults | Skips | Fog % | p50 ms | p99 ms | Max ms | origin MiB | edge MiB | scheduler MiB | fog MiB | play MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 55 | 0 | 100 | 68.7 | 108.2 | 176.1 | 96.2 | 16.1 | 10.3 | 9.7 | 53.1 |
+| 6 | 102 | 0 | 100 | 69.1 | 129.4 | 216.5 | 96.4 | 16.3 | 10.3 | 9.7 | 53.2 |
+| 9 | 145 | 0 | 100 | 68.7 | 105.7 | 140.8 | 96.4 | 16.5 | 10.3 | 9.7 | 52.9 |
+| 12 | 185 | 0 | 100 | 69.2 | 134 | 199.6 | 96.5 | 16.6 | 10.3 | 9.7 | 53.1 |
+| 15 | 229 | 0 | 99.9 | 69 | 108.4 | 179 | 96.5 | 16.6 | 10.3 | 9.7 | 53.6 |
+| 18 | 273 | 0 | 99.9 | 69.1 | 113.9 | 182.7 | 96.5 | 16.6 | 10.3 | 9.7 | 53.6 |
+| 21 | 330 | 0 | 99.9 | 69 | 116.8 | 195 | 96.5 | 16.7 | 10.3 | 9.7 | 53.8 |
+| 24 | 374 | 0 | 100 | 68.3 | 105.6 | 168.9 | 96.5 | 16.7 | 10.3 | 9.7 | 53.5 |
+| 27 | 424 | 0 | 100 | 68.6 | 106.1 | 205.2 | 96.5 | 17 | 10.3 | 9.7 | 53.4 |
+| 30 | 476 | 0 | 99.9 | 68.3 | 104.2 | 174.3 | 96.5 | 16.8 | 10.3 | 9.7 | 53.8 |
+
+No skip, gap, decoding error or growth.
