@@ -109,7 +109,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                     follower_->is_current(now_) ? 1 : 0);
   }
 
-  void set_joins_frozen(bool is_frozen) override { are_joins_frozen_ = is_frozen; }
+  void set_joins_frozen(bool is_frozen) override {
+    are_joins_frozen_ = is_frozen;
+    if (is_frozen) players_.admit_players(now_, std::nullopt);  // Discards the last tick's budget.
+  }
   void set_fog_loss_reserve(double fraction) override {
     context_.ledger.set_fog_loss_reserve(fraction);
   }
