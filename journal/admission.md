@@ -88,7 +88,8 @@ Holding every silent lease for 30 s would cost 5% at a mean session of 300 s. Ho
 
 The first version counted expired leases, at 7 s. Fog nodes free the slots at 5 s, and 12 players
 got in between. It now counts renewals that are 3.5 s overdue. With 10% of 1,087 players frozen for
-15 s, 1,089 are admitted afterwards and none starves. An outage longer than 30 s still over-admits,
+15 s, 1,089 are admitted afterwards and none starves. Holding regardless of load stopped all joins for 30 s after the cut in
+`real-homes.toml`, with room to spare, so only an edge that is 90% committed holds. An outage longer than 30 s still over-admits,
 and so does a small one, out of the reserve.
 
 ## No leak

@@ -13,6 +13,7 @@ constexpr std::size_t repair_sample_count = 11;
 constexpr double recent_repair_gain = 0.4;
 constexpr double outage_share = 0.04;  // Of the leases. Viewers who merely leave are far fewer.
 constexpr double min_outage_count = 3;
+constexpr double min_hold_utilization = 0.9;
 constexpr Duration hold_duration = 30s;
 
 }  // namespace
@@ -36,6 +37,8 @@ void CapacityLedger::update_commitment(Commitment& current, const Commitment& re
 void CapacityLedger::record_overdue_leases(TimePoint now, int lease_count) {
   if (now >= hold_end_time_) held_lease_count_ = 0;
   if (lease_count < std::max(min_outage_count, outage_share * total_.lease_count)) return;
+  // With room to spare, returning players fit anyway, and a hold would only stop the joins.
+  if (get_committed() < min_hold_utilization * get_admission_capacity()) return;
   held_lease_count_ = std::max(held_lease_count_, lease_count);
   hold_end_time_ = now + hold_duration;
 }
