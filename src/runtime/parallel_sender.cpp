@@ -3,9 +3,7 @@
 namespace fogrelay {
 namespace {
 
-// The kernel's cost is mostly per GSO buffer, so a batch is sized by its destinations.
-constexpr std::size_t batch_destination_count = 64;
-constexpr std::size_t max_batch_datagram_count = 2048;
+constexpr std::size_t batch_datagram_count = 128;
 constexpr std::size_t max_batches_per_thread = 8;  // About 5 ms of work.
 // Waking a thread costs more than sending this many datagrams.
 constexpr std::size_t max_local_datagram_count = 8;
@@ -104,11 +102,9 @@ ParallelSender::~ParallelSender() = default;
 void ParallelSender::queue_datagram(const Address& destination, ByteView header, ByteView payload) {
   // A batch ends between destinations if it can, which keeps each one's GSO buffer whole.
   const std::size_t count = open_batch_->get_datagram_count();
-  if (count == 0) destination_count_ = 0;
-  destination_count_ += count == 0 || destination != previous_destination_ ? 1 : 0;
-  if (count == max_batch_datagram_count || destination_count_ > batch_destination_count) {
+  if (count >= 2 * batch_datagram_count ||
+      (count >= batch_datagram_count && destination != previous_destination_)) {
     submit_batch();
-    destination_count_ = 1;
   }
   previous_destination_ = destination;
   open_batch_->add_datagram(destination, header, payload, share_payload(payload));

@@ -41,7 +41,6 @@ class ParallelSender {
   std::vector<std::shared_ptr<const Bytes>> shared_payloads_;  // By the caller's address.
   std::unique_ptr<Batch> open_batch_;
   Address previous_destination_;
-  std::size_t destination_count_ = 0;  // Runs of one destination in open_batch_.
 
   // The threads share the members from here on, which therefore start a cache line.
   alignas(64) mutable std::mutex mutex_;
