@@ -10,6 +10,7 @@ namespace fogrelay::bench {
 namespace {
 
 constexpr Duration server_step = 1ms;
+constexpr double edge_mbps_per_send_thread = 750;
 constexpr int socket_buffer_size = 16 << 20;
 
 // Gives each datagram of the role to the event loop, as a bundle of one record.
@@ -35,7 +36,9 @@ class ServerProcess final : public Node {
       : host_(host),
         index_(index),
         loop_({.bind_address = host.deployment.shard_addresses[index],
-               .socket_options = {socket_buffer_size, socket_buffer_size}}),
+               .socket_options = {socket_buffer_size, socket_buffer_size},
+               .send_thread_count = static_cast<std::size_t>(
+                   host.plan.world.get_node(index).rate_mbps / edge_mbps_per_send_thread)}),
         tunnel_(host, index, loop_.get_network()),
         shard_(host.plan, host.deployment.placement,
                {index, server_step, tunnel_, host.progress[index], host.origin_ledger[0],
