@@ -42,6 +42,18 @@ Fog nodes have their own threads because players verify a chunk within the same 
 and a fog node that waits behind them measures a queue that is not there. The gain of that split
 alone was not measured; `scale-out.md` shows what a late fog thread does.
 
+Full runs of `final.toml` carried 3,628, 3,627 and 3,626 players without a skip (the simulator:
+3,627), but were 35, 18 and 60 ms late at p99, while other jobs kept the machine 50 to 100% busy.
+Raising the run's scheduling weight prevented collapses, but did not make it valid.
+
+## One full-size site
+
+`one-site.toml` at a tenth of the bitrate collapsed at 67 s and 32,825 players. The swarm was on
+time; the single edge thread was at 100% once it sent 1.2 Gbps, and it never recovered, because the
+players' repair requests kept it saturated. With two send threads for the edge, a second run
+collapsed earlier, at 40 s, after the swarm itself had run 120 ms late. Fog nodes then got a third
+of the threads at reduced bitrates.
+
 ## Shaper against the kernel
 
 At 4 Mbps with a 100 ms queue and twice that load offered for 2 s, `Shaper` passed 728 packets with

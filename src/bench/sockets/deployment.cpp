@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "bench/run/core_count.h"
@@ -11,7 +12,8 @@ namespace fogrelay::bench {
 namespace {
 
 constexpr double stream_mbps_per_thread = 500;
-constexpr std::uint32_t threads_per_fog_thread = 4;
+constexpr double fog_thread_share = 0.25;
+constexpr double scaled_fog_thread_share = 0.34;  // Renewals do not slow down with the bitrate.
 
 std::uint32_t choose_thread_count(const RunPlan& plan, HostIndex host_count) {
   if (plan.options.thread_count != 0) return plan.options.thread_count;
@@ -64,9 +66,12 @@ Deployment::Deployment(const RunPlan& plan, SocketsOptions sockets_options)
   const bool has_pool_per_host = host_count <= plan.get_scenario().edges.site_count;
   // Fog nodes have threads of their own. Their pacing then never waits for the bursts in which
   // players verify a chunk, and fewer pairs of threads exchange larger bundles.
-  const std::uint32_t fog_thread_count = world.get_nodes(NodeRole::fog).empty() || thread_count == 2
-                                             ? 0
-                                             : (thread_count + 2) / threads_per_fog_thread;
+  const double fog_share =
+      plan.options.bitrate_scale < 1 ? scaled_fog_thread_share : fog_thread_share;
+  const auto fog_thread_count =
+      static_cast<std::uint32_t>(world.get_nodes(NodeRole::fog).empty() || thread_count == 2
+                                     ? 0
+                                     : std::lround(thread_count * fog_share));
   std::vector<std::uint32_t> home_counts(host_count);
   for (NodeIndex node = server_count; node < world.get_node_count(); ++node) {
     const HostIndex host = host_count > 1 && has_pool_per_host
