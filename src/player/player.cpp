@@ -72,8 +72,10 @@ class Player final : public Node {
       downlink_.excuse_interval();
     }
     if (transport_.take_hello(now)) schedulers_.send_hello();
-    if (transport_.check_transport(now, repairs_.get_requested_count() > 0)) reconnect_edges(now);
-    update_sites(now);
+    const bool has_switched = transport_.check_transport(now, repairs_.get_requested_count() > 0);
+    if (has_switched) reconnect_edges(now);
+    // Silence before admission may mean either a blocked transport or dead sites.
+    update_sites(now, has_switched && !edges_.is_admitted());
     if (!edges_.is_admitted()) {
       next_timeout_ = std::min(edges_.run_join(now), now + max_join_tick_interval);
       return;
@@ -187,11 +189,17 @@ class Player final : public Node {
   }
 
   // Follows a new site list, and tries further sites once all the present ones are silent.
-  void update_sites(TimePoint now) {
+  void update_sites(TimePoint now, bool were_edges_silent) {
     const std::shared_ptr<const ClusterInfo> cluster = edges_.get_site_list().take_update();
     if (cluster) cluster_ = cluster;
     const bool has_more_sites = cluster_->sites.size() > max_site_link_count;
-    const bool lacks_edges = has_more_sites && are_all_silent(now, edges_.get_edges());
+    // A playing viewer cannot wait until the last edge counts as silent.
+    const bool have_all_missed = is_ready() && edges_.get_edges().front().link.is_silent(now) &&
+                                 std::ranges::all_of(edges_.get_edges(), [](const EdgeLink& edge) {
+                                   return edge.link.has_missed_response();
+                                 });
+    const bool lacks_edges = has_more_sites && (were_edges_silent || have_all_missed ||
+                                                are_all_silent(now, edges_.get_edges()));
     if (cluster || lacks_edges) {
       forget_repairs();
       edges_.set_sites(*cluster_, get_sites(SiteService::edge, cluster ? 0 : ++fallback_round_));
