@@ -27,7 +27,17 @@ The two rows also differ in scale. At 0.25 a pool has 25 nodes and a player take
 no locality. In the first version, repairs for players that were about to be starved built a backlog of a
 second, and at the power's return restored players asked for 269,000 stripes per second.
 
-BEYOND_TABLE
+Each setting by itself, at full size in the simulator:
+
+| Setting | Skip-free, seed 101 | Seed 102 |
+|---|---|---|
+| Defaults | 86.1% | 83.4% |
+| `smallest_deficit_first=false` | 83.4% | 79.9% |
+| `parity_stripes=false` | 80.5% | 74.4% |
+| `prefer_same_site=false` | 53.2% | 59.3% |
+
+Locality is worth 27 points and the withdrawal of grants only 3, so most of the gain comes from the
+scheduler, before any cut.
 
 ## Withdrawing a grant
 

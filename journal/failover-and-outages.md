@@ -31,6 +31,7 @@ both servers share a host.
 | The first chunk is lost | Due chunks neither played nor logged | The start is fixed at the first keyframe after admission, even if it has expired |
 | A pause across an origin failover | The old epoch's last chunks were never logged | Edges name the epoch's predecessor |
 | All four of a node's sites are down | 16 of 100 joins never answered | Nodes draw further sites |
+| The same, while joining | Up to 7 s, as each change of transport began at the same dead sites | A change of transport draws new sites too: under 3 s |
 | Three dead edges in a row | 2 s to reach the fourth | After a second failure the rest are tried together. After the first they are not: with few sites, the handshakes would swamp the survivors |
 | A player on TCP loses its edge | It switched transport every 1.5 s, and each time began again at the dead edge | It switches only when every edge is silent |
 | The same fix, with a 6 s timeout | UDP blocked mid-stream skipped 68 chunks | A TCP probe beside the silent channels |

@@ -20,6 +20,8 @@ enum class PoolPolicy : std::uint8_t {
 struct Settings {
   // Chunks.
   std::uint32_t max_packet_size = 1400;
+  // 2 saves a third of a fog node's CPU time, but adds 116 ms at 4 Mbps. Use it for very weak
+  // routers. See journal/stripe-layout.md.
   std::uint32_t datagrams_per_stripe = 1;
   Duration max_chunk_duration = 250ms;
   Duration playout_deadline = 2s;
@@ -29,9 +31,14 @@ struct Settings {
   bool pack_chunks = false;
 
   // Layout.
+  // false with 18 stripes per node is the reference layout, which carries a thirteenth as many. It
+  // is kept for comparison. See journal/stripe-layout.md.
   bool parity_stripes = true;
   std::uint32_t stripes_per_node = 0;
   std::uint32_t max_extra_stripes = 2;
+  // `geographic` cuts cross-site traffic by nearly two thirds, but carries 2% fewer and skips in a
+  // regional cut. Use it where transit is dear. `regional` keeps all traffic inside a region, and
+  // wastes the capacity of idle ones. See journal/pools.md.
   PoolPolicy pool_policy = PoolPolicy::hashed;
   std::uint32_t region_size = 16;
   bool prefer_same_site = true;
