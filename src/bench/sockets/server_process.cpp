@@ -10,6 +10,8 @@ namespace fogrelay::bench {
 namespace {
 
 constexpr Duration server_step = 1ms;
+constexpr Duration max_slice = 2ms;
+constexpr Duration max_backlog = 200ms;  // Beyond it, datagrams are lost as from a full socket.
 constexpr double edge_mbps_per_send_thread = 750;
 constexpr int socket_buffer_size = 16 << 20;
 
@@ -52,13 +54,20 @@ class ServerProcess final : public Node {
   }
 
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/, ByteView datagram) override {
+    if (backlog_ > max_backlog) return;
     copy_bytes(datagram, tunnel_.get_receive_buffer(shard_).data());
     tunnel_.accept_bundle(shard_, datagram.size());
   }
 
   void handle_timeout(TimePoint now) override {
     const TimePoint time = std::min(now - launch_, host_.plan.get_end_time() - 1us);
-    shard_.advance_to(time + 1us, time);
+    // An overloaded role takes its backlog in slices, with its timeouts in between, as it would
+    // from a socket. Otherwise its pacer would stop for as long as the backlog takes.
+    const TimePoint end =
+        std::min(time + 1us, std::max(shard_.get_time(), shard_.get_next_event_time()) + max_slice);
+    shard_.advance_to(end, time);
+    backlog_ = time - end;
+    if (backlog_ > 0us) shard_.wake_nodes(time);
     if (shard_.get_time() == host_.plan.get_end_time()) loop_.request_stop();
   }
 
@@ -86,6 +95,7 @@ class ServerProcess final : public Node {
   const HostState& host_;
   ShardIndex index_;
   Duration launch_{};
+  Duration backlog_{};  // The age of the oldest packet that is due and not yet handled.
   EventLoop loop_;
   EventLoopTunnel tunnel_;
   Shard shard_;
