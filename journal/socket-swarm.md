@@ -49,10 +49,17 @@ Raising the run's scheduling weight prevented collapses, but did not make it val
 ## One full-size site
 
 `one-site.toml` at a tenth of the bitrate collapsed at 67 s and 32,825 players. The swarm was on
-time; the single edge thread was at 100% once it sent 1.2 Gbps, and it never recovered, because the
-players' repair requests kept it saturated. With two send threads for the edge, a second run
-collapsed earlier, at 40 s, after the swarm itself had run 120 ms late. Fog nodes then got a third
-of the threads at reduced bitrates.
+time, and the edge's thread was at 100% once it sent 1.2 Gbps.
+
+| Change | Result |
+|---|---|
+| Two send threads for the edge | Collapse at 40 s, after the swarm itself had run 120 ms late. |
+| A third of the swarm's threads for fog nodes, instead of a quarter | 36,058 players, then collapse at the power cut. |
+| The server's shard takes a backlog in slices of 2 ms, with timeouts in between | Passed: 36,058 carried, 2 skips. |
+
+The wrong guess was that repair requests kept the edge saturated. The clue was an edge at 100% CPU
+that sent 16 Mbps. The harness gave it its whole backlog at one timestamp, so its pacer ran once per
+backlog instead of once per millisecond. The production loop limits its receive time and has no such fault.
 
 ## Shaper against the kernel
 
