@@ -24,7 +24,8 @@ build: configure
 test: configure
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
-	$(PYTEST) -m 'not routers'
+	$(PYTEST) -m 'not routers and not idle'
+	$(PYTEST) -n 0 -m idle
 
 demo: configure
 	ninja -C build -j $(JOBS) fogrelay

@@ -11,7 +11,7 @@ stripes, 18 per fog node, no redundancy, gaps filled from an edge.
 | Delay p50 / p99 / worst window | 196 / 535 / 607 ms |
 | Edge peak, and edge bytes per played byte | 100.3%, 122% |
 
-BASELINE_TABLE
+The edges alone, with no fog (`edges-alone.toml`, simulator, a later commit), carry 376.
 
 ## Why it is so low
 

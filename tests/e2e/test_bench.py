@@ -58,7 +58,7 @@ def find_child(process, name):
     )
 
 
-@pytest.mark.parametrize("mode", ["sim", "sockets"])
+@pytest.mark.parametrize("mode", ["sim", pytest.param("sockets", marks=pytest.mark.idle)])
 def test_smoke_scenario_carries_everyone(tmp_path, mode):
     # 200 players verify each chunk at about the same time, and two cores run 8 ms late.
     scale = 0.5 if mode == "sockets" and len(os.sched_getaffinity(0)) < 4 else 1
@@ -107,6 +107,7 @@ def test_invalid_option_is_named(tmp_path, options, message):
     assert result.returncode != 0 and message in result.stderr
 
 
+@pytest.mark.idle
 def test_sockets_mode_fails_over_between_origins_on_real_etcd(tmp_path):
     event = 'at_s = 3\nkind = "kill"\nrole = "origin"\ndisk = "empty"\nduration_s = 1\n'
     scenario = write_scenario(tmp_path, event, duration_s=10, origin_count=3)
@@ -141,6 +142,7 @@ def test_run_is_invalid_if_the_harness_stalls_or_a_process_dies(
 
 
 @pytest.mark.parametrize("routing", [[], ["--gateway"]], ids=["direct", "gateway"])
+@pytest.mark.idle
 def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     # Loopback addresses that depend on the process keep the fixed ports of parallel runs apart.
     prefix = socket.inet_ntoa((127 << 24 | os.getpid() % 65536 << 8).to_bytes(4, "big"))[:-1]
@@ -166,6 +168,7 @@ def test_records_of_two_hosts_merge_into_one_report(tmp_path, routing):
     assert run_bench(tmp_path, scenario, *options, "--merge", "--lost-host", 1)[1]["valid"]
 
 
+@pytest.mark.idle
 def test_payloads_off_measures_joins_without_a_stream(tmp_path):
     options = ["--mode", "sim", "--payloads-off"]
     exit_code, report = run_bench(tmp_path, write_scenario(tmp_path), *options)
