@@ -11,7 +11,14 @@ stripes, 18 per fog node, no redundancy, gaps filled from an edge.
 | Delay p50 / p99 / worst window | 196 / 535 / 607 ms |
 | Edge peak, and edge bytes per played byte | 100.3%, 122% |
 
-The edges alone, with no fog (`edges-alone.toml`, simulator, a later commit), carry 376.
+Sockets mode on an idle machine, seeds 101, 102 and 103, alternating with commit 36ffb49:
+
+| `final.toml` | Carried | p99, ms | Broken promises |
+|---|---|---|---|
+| Baseline | 271, 280, 270 | 532, 496, 511 | None |
+| Baseline, edges alone | 376, 376, 376 | 228, 227, 228 | None |
+| Baseline, `fog_loss_reserve=0` | 1,439, 1,406, 1,459 | 1,477, 1,938, 1,869 | `timeliness` in two of three |
+| 36ffb49 | 3,627 each time | 284, 282, 286 | None |
 
 ## Why it is so low
 
