@@ -8,6 +8,7 @@
 #include "fog/forwarder.h"
 #include "protocol/capacity.h"
 #include "protocol/credentials.h"
+#include "protocol/site_selector.h"
 
 namespace fogrelay {
 namespace {
@@ -42,9 +43,9 @@ class FogNodeImpl final : public FogNode {
         identity_(PeerRole::fog, config_.token, config_.cluster->server_public_key, random_),
         network_(network, config_.upload_cap, now),
         estimator_(config_.upload_cap, uplink_delay_threshold, now),
-        site_list_(*config_.cluster),
-        feed_(get_sites(SiteService::edge), identity_, network_, site_list_),
-        registration_(get_sites(SiteService::scheduler), identity_, network_, random_),
+        sites_(*config_.cluster, node_id_, config_.location),
+        feed_(sites_.get_sites(SiteService::edge), identity_, network_, sites_.get_site_list()),
+        registration_(sites_.get_sites(SiteService::scheduler), identity_, network_, random_),
         table_(network_, registration_, random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, table_),
         now_(now) {}
@@ -144,24 +145,11 @@ class FogNodeImpl final : public FogNode {
     std::uint32_t remaining_count = punch_count;
   };
 
-  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
-                                            std::uint32_t fallback_round = 0) const {
-    return rank_sites(*cluster_, service, node_id_, config_.location, max_site_link_count,
-                      fallback_round);
-  }
-
-  // Follows a new site list, and tries further sites once all the present ones are silent.
   void update_sites() {
-    const std::shared_ptr<const ClusterInfo> cluster = site_list_.take_update();
-    if (cluster) cluster_ = cluster;
-    const bool has_more_sites = cluster_->sites.size() > max_site_link_count;
-    if (cluster || (has_more_sites && feed_.are_edges_silent(now_))) {
-      feed_.set_sites(now_, get_sites(SiteService::edge, cluster ? 0 : ++fallback_round_));
-    }
-    if (cluster || (has_more_sites && registration_.are_schedulers_silent(now_))) {
-      registration_.set_sites(now_,
-                              get_sites(SiteService::scheduler, cluster ? 0 : ++fallback_round_));
-    }
+    const auto [edge_sites, scheduler_sites] = sites_.update_sites(
+        feed_.are_edges_silent(now_), registration_.are_schedulers_silent(now_));
+    if (edge_sites) feed_.set_sites(now_, *edge_sites);
+    if (scheduler_sites) registration_.set_sites(now_, *scheduler_sites);
   }
 
   void advance_time(TimePoint now) {
@@ -269,13 +257,12 @@ class FogNodeImpl final : public FogNode {
   }
 
   FogConfig config_;
-  std::shared_ptr<const ClusterInfo> cluster_ = config_.cluster;  // With the latest site list.
   std::uint64_t node_id_;
   Random random_;
   ClientIdentity identity_;
   PacedNetwork network_;
   UplinkEstimator estimator_;
-  SiteListClient site_list_;
+  SiteSelector sites_;
   FeedClient feed_;
   Registration registration_;
   SubscriberTable table_;
@@ -283,7 +270,6 @@ class FogNodeImpl final : public FogNode {
   Heartbeat heartbeat_;
   Bytes held_indices_;
   std::vector<PunchTarget> punch_targets_;
-  std::uint32_t fallback_round_ = 0;
   bool is_paused_ = false;
   bool has_edge_delay_ = false;
   Duration scheduler_delay_{};

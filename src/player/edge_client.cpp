@@ -17,11 +17,12 @@ constexpr Duration max_retry_after = 5s;
 
 }  // namespace
 
-EdgeClient::EdgeClient(const PlayerConfig& config, std::vector<Site> sites,
+EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& site_selector,
                        const ClientIdentity& identity, Network& network, Random& random,
                        StreamInfo& stream, ChunkAssembler& assembler, PlayerOutput& output)
     : config_(config),
-      sites_(std::move(sites)),
+      site_selector_(site_selector),
+      sites_(site_selector.get_sites(SiteService::edge)),
       identity_(identity),
       network_(network),
       random_(random),
@@ -32,27 +33,34 @@ EdgeClient::EdgeClient(const PlayerConfig& config, std::vector<Site> sites,
 void EdgeClient::connect_edges(TimePoint now, Transport transport) {
   close_channels();
   edges_.clear();
-  for (const Site& site : sites_) {
-    Address address = site.edge;
-    address.transport = transport;
-    edges_.push_back({.link = {identity_, network_, address}});
-  }
-  home_index_ = 0;
+  link_edges(transport);
   edges_.front().next_update_time = now;
 }
 
-void EdgeClient::set_sites(const ClusterInfo& cluster, std::vector<Site> ranked_sites) {
+void EdgeClient::set_sites(std::vector<Site> ranked_sites) {
+  const ClusterInfo& cluster = site_selector_.get_cluster();
   if (is_admitted() && std::ranges::find(cluster.sites, sites_.front()) != cluster.sites.end()) {
     if (std::erase(ranked_sites, sites_.front()) == 0) ranked_sites.pop_back();
     ranked_sites.insert(ranked_sites.begin(), sites_.front());
   }
   sites_ = std::move(ranked_sites);
+  link_edges(edges_.front().link.get_channel().get_server_address().transport);
+}
+
+void EdgeClient::link_edges(Transport transport) {
   std::vector<Address> addresses = get_site_addresses(sites_, SiteService::edge);
-  for (Address& address : addresses) {
-    address.transport = edges_.front().link.get_channel().get_server_address().transport;
-  }
+  for (Address& address : addresses) address.transport = transport;
   replace_links(edges_, addresses, identity_, network_);
   home_index_ = 0;
+}
+
+bool EdgeClient::are_edges_silent(TimePoint now) const {
+  // A playing viewer cannot wait until the last edge counts as silent.
+  const bool is_playing = assembler_.get_counters().played_count > 0;
+  return edges_.front().link.is_silent(now) &&
+         std::ranges::all_of(edges_, [&](const EdgeLink& edge) {
+           return is_playing ? edge.link.has_missed_response() : edge.link.is_silent(now);
+         });
 }
 
 std::optional<std::size_t> EdgeClient::find_edge(const Address& source) const {
@@ -103,7 +111,7 @@ std::optional<ControlMessage> EdgeClient::handle_control_packet(TimePoint now, s
     return std::nullopt;
   }
   if (const auto* page = message ? std::get_if<SiteListPage>(&*message) : nullptr) {
-    site_list_.handle_page(now, *page);
+    site_selector_.get_site_list().handle_page(now, *page);
     return std::nullopt;
   }
   edge.is_lease_confirmed |= message.has_value();
@@ -191,7 +199,6 @@ TimePoint EdgeClient::run_join(TimePoint now) {
       edge.is_home = true;
       send_update(now, edge);
     }
-    if (edge.link.get_channel().is_denied()) edge.is_home = true;
     if (!edge.is_home) break;
     // The next edge is asked once this one has said to wait, or is slow to answer.
     should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.link.get_retry_timeout();
@@ -203,10 +210,7 @@ TimePoint EdgeClient::run_join(TimePoint now) {
 void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settled) {
   const bool has_just_settled = is_settled && !std::exchange(is_settled_, is_settled);
   fog_stripe_count_ = static_cast<std::uint32_t>(supply.tolerated.count());
-  const auto usable =
-      std::ranges::find_if(edges_, [&](const EdgeLink& edge) { return edge.is_usable(now); });
-  const auto usable_index = static_cast<std::size_t>(usable - edges_.begin());
-  if (usable != edges_.end()) home_index_ = usable_index;
+  const std::size_t usable_index = select_home_edge(now);
   for (EdgeLink& edge : edges_) {
     if (edge.link.is_silent(now) && now - edge.data_time > 3 * stream_.get_chunk_interval()) {
       edge.granted_mask = edge.previous_mask = 0;
@@ -214,14 +218,7 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
   }
   const DirectPlanner::Masks masks =
       is_settled ? planner_.plan_stripes(now, edges_, supply) : DirectPlanner::Masks{};
-  std::uint32_t supply_count = std::min(fog_stripe_count_, data_stripe_count);
-  for (const EdgeLink& edge : edges_) supply_count += 32 * count_stripes(edge.granted_mask);
-
-  const Duration stall_timeout = 3 * stream_.get_chunk_interval() + 60ms;
-  // While the stream itself is paused, every player probes.
-  const Duration progress_age = now - assembler_.get_progress_time();
-  const Duration probe_interval =
-      std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
+  const SupplyCounts supply_counts = count_supply();
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     EdgeLink& edge = edges_[index];
     const bool is_home = index == home_index_;
@@ -234,30 +231,55 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
     // Failed edges that rank above the home edge are polled, so that the player can return.
     if (!has_changed && !is_home && mask == 0 && index >= usable_index &&
         !edge.is_awaiting_status) {
-      if (edge.link.get_channel().has_keys() && now - edge.use_time > idle_close_timeout) {
-        edge.link.get_channel().close_channel();
-        forget_session(edge);
-      }
+      close_if_idle(now, edge);
       continue;
     }
-    const Duration since_update = now - edge.update_time;
-    const bool is_stalled =
-        (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
-        (is_home && (progress_age > stall_timeout || assembler_.is_near_deadline() ||
-                     !assembler_.is_started() || stream_.get_missing_key_id()));
-    const bool has_new_supply = is_home && is_settled && supply_count != edge.reported_supply;
-    if (has_changed || (is_home && has_just_settled) || now >= edge.get_due_time(now) ||
-        ((is_home || edge.is_usable(now)) &&
-         ((is_stalled && since_update > probe_interval) ||
-          (has_new_supply && since_update > supply_report_interval)))) {
+    const bool has_new_supply = is_home && is_settled && supply_counts != edge.reported_supply &&
+                                now - edge.update_time > supply_report_interval;
+    if (has_changed || has_new_supply || (is_home && has_just_settled) ||
+        now >= edge.get_due_time(now) || needs_stall_probe(now, edge, is_home)) {
       if (has_changed) edge.change_time = now;
       edge.is_home = is_home;
       edge.requested_mask = mask;
       edge.is_urgent = planner_.is_urgent();
-      edge.reported_supply = supply_count;
+      edge.reported_supply = supply_counts;
       edge.use_time = now;
       send_update(now, edge);
     }
+  }
+}
+
+std::size_t EdgeClient::select_home_edge(TimePoint now) {
+  const auto usable =
+      std::ranges::find_if(edges_, [&](const EdgeLink& edge) { return edge.is_usable(now); });
+  const auto usable_index = static_cast<std::size_t>(usable - edges_.begin());
+  if (usable != edges_.end()) home_index_ = usable_index;
+  return usable_index;
+}
+
+SupplyCounts EdgeClient::count_supply() const {
+  SupplyCounts counts{.fog_count = std::min(fog_stripe_count_, data_stripe_count)};
+  for (const EdgeLink& edge : edges_) counts.direct_count += count_stripes(edge.granted_mask);
+  return counts;
+}
+
+bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeLink& edge, bool is_home) const {
+  const Duration stall_timeout = 3 * stream_.get_chunk_interval() + 60ms;
+  // While the stream itself is paused, every player probes.
+  const Duration progress_age = now - assembler_.get_progress_time();
+  const bool is_stalled =
+      (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
+      (is_home && (progress_age > stall_timeout || assembler_.is_near_deadline() ||
+                   !assembler_.is_started() || stream_.get_missing_key_id()));
+  return is_stalled && (is_home || edge.is_usable(now)) &&
+         now - edge.update_time >
+             std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
+}
+
+void EdgeClient::close_if_idle(TimePoint now, EdgeLink& edge) {
+  if (edge.link.get_channel().has_keys() && now - edge.use_time > idle_close_timeout) {
+    edge.link.get_channel().close_channel();
+    forget_session(edge);
   }
 }
 
@@ -284,7 +306,7 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
                       .needs_start = !assembler_.is_started(),
                       .missing_key_id = stream_.get_missing_key_id(),
                       .newest_key_id = stream_.get_newest_key_id(),
-                      .site_list = site_list_.get_progress()};
+                      .site_list = site_selector_.get_site_list().get_progress()};
   for (const EdgeLink& other : edges_) {
     if (&other != &edge) update.other_direct_count += count_stripes(other.granted_mask);
     update.is_queued_elsewhere |= !is_admitted() && &other < &edge &&

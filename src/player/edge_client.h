@@ -5,7 +5,7 @@
 
 #include "player/chunk_assembler.h"
 #include "player/direct_planner.h"
-#include "protocol/site_list.h"
+#include "protocol/site_selector.h"
 
 namespace fogrelay {
 
@@ -14,14 +14,15 @@ namespace fogrelay {
 class EdgeClient {
  public:
   // The references must outlive *this.
-  EdgeClient(const PlayerConfig& config, std::vector<Site> sites, const ClientIdentity& identity,
-             Network& network, Random& random, StreamInfo& stream, ChunkAssembler& assembler,
-             PlayerOutput& output);
+  EdgeClient(const PlayerConfig& config, SiteSelector& site_selector,
+             const ClientIdentity& identity, Network& network, Random& random, StreamInfo& stream,
+             ChunkAssembler& assembler, PlayerOutput& output);
 
   // Drops all sessions and connects anew. The lease stays valid.
   void connect_edges(TimePoint now, Transport transport);
-  // Changes the indices of the edges. An admitted player keeps its first edge if `cluster` has it.
-  void set_sites(const ClusterInfo& cluster, std::vector<Site> ranked_sites);
+  // Changes the indices of the edges. An admitted player keeps its first edge if that is still
+  // listed.
+  void set_sites(std::vector<Site> ranked_sites);
   // Returns the index of the edge that `source` is, if any.
   [[nodiscard]] std::optional<std::size_t> find_edge(const Address& source) const;
   void handle_stripe_packet(TimePoint now, std::size_t index, const StripePacket& packet);
@@ -37,6 +38,7 @@ class EdgeClient {
   void probe_edge(TimePoint now, std::size_t index);
   void close_channels();
 
+  [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_admitted() const { return !lease_.empty(); }
   [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }
   [[nodiscard]] const Bytes& get_lease() const { return lease_; }
@@ -44,7 +46,6 @@ class EdgeClient {
   [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }
   [[nodiscard]] const EdgeLink& get_home_edge() const { return edges_[home_index_]; }
   [[nodiscard]] std::size_t get_home_index() const { return home_index_; }
-  [[nodiscard]] SiteListClient& get_site_list() { return site_list_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
 
  private:
@@ -52,11 +53,19 @@ class EdgeClient {
   void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
   void accept_admission(std::size_t index);
+  void link_edges(Transport transport);
 
+  // Returns the index of the first usable edge, or edges_.size().
+  [[nodiscard]] std::size_t select_home_edge(TimePoint now);
+  [[nodiscard]] SupplyCounts count_supply() const;
+  // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
+  [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeLink& edge, bool is_home) const;
+  static void close_if_idle(TimePoint now, EdgeLink& edge);
   void send_update(TimePoint now, EdgeLink& edge);
   static void forget_session(EdgeLink& edge);
 
   const PlayerConfig& config_;
+  SiteSelector& site_selector_;
   std::vector<Site> sites_;
   const ClientIdentity& identity_;
   Network& network_;
@@ -66,7 +75,6 @@ class EdgeClient {
   PlayerOutput& output_;
   std::vector<EdgeLink> edges_;
   DirectPlanner planner_;
-  SiteListClient site_list_{*config_.cluster};
   Bytes lease_;
   SequenceNumber admission_sequence_;
   std::size_t home_index_ = 0;

@@ -6,6 +6,12 @@
 
 namespace fogrelay {
 
+struct SupplyCounts {
+  std::uint32_t fog_count = 0;  // At most data_stripe_count.
+  std::uint32_t direct_count = 0;
+  bool operator==(const SupplyCounts&) const = default;
+};
+
 struct EdgeLink {
   ServerLink link;
   StripeReceiver receiver;
@@ -18,7 +24,7 @@ struct EdgeLink {
   bool is_home = false;
   StripeMask requested_mask = 0;
   bool is_urgent = false;
-  std::uint32_t reported_supply = 0;
+  SupplyCounts reported_supply;
   TimePoint change_time;  // When requested_mask last changed.
   TimePoint update_time = infinite_past;
   TimePoint next_update_time = infinite_future;

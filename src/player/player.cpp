@@ -1,7 +1,5 @@
 #include "player/player.h"
 
-#include <stdexcept>
-
 #include "player/downlink_monitor.h"
 #include "player/edge_client.h"
 #include "player/repair_planner.h"
@@ -26,13 +24,13 @@ class Player final : public Node {
         settings_(config_.cluster->settings),
         output_(output),
         random_(config_.random_seed),
-        node_id_(random_.generate_integer()),
+        sites_(*config_.cluster, random_.generate_integer(), config_.location),
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_),
         assembler_(config_, stream_, output),
         fog_(network, random_, stream_, assembler_),
-        edges_(config_, get_sites(SiteService::edge), identity_, network, random_, stream_,
-               assembler_, output),
-        schedulers_(config_, get_sites(SiteService::scheduler), identity_, network, random_, fog_),
+        edges_(config_, sites_, identity_, network, random_, stream_, assembler_, output),
+        schedulers_(config_, sites_.get_sites(SiteService::scheduler), identity_, network, random_,
+                    fog_),
         repairs_(settings_, stream_, assembler_, fog_, edges_),
         transport_(identity_, network, edges_, assembler_),
         next_timeout_(now),
@@ -74,8 +72,7 @@ class Player final : public Node {
     if (transport_.take_hello(now)) schedulers_.send_hello();
     const bool has_switched = transport_.check_transport(now, repairs_.get_requested_count() > 0);
     if (has_switched) reconnect_edges(now);
-    // Silence before admission may mean either a blocked transport or dead sites.
-    update_sites(now, has_switched && !edges_.is_admitted());
+    update_sites(now, has_switched);
     if (!edges_.is_admitted()) {
       next_timeout_ = std::min(edges_.run_join(now), now + max_join_tick_interval);
       return;
@@ -143,13 +140,6 @@ class Player final : public Node {
   }
 
  private:
-  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
-                                            std::uint32_t fallback_round = 0) const {
-    if (cluster_->sites.empty()) throw std::invalid_argument("the site list is empty");
-    return rank_sites(*cluster_, service, node_id_, config_.location, max_site_link_count,
-                      fallback_round);
-  }
-
   [[nodiscard]] bool uses_fog() const {
     return !config_.is_edge_only && transport_.get_transport() == Transport::udp;
   }
@@ -188,26 +178,17 @@ class Player final : public Node {
     edges_.connect_edges(now, transport_.get_transport());
   }
 
-  // Follows a new site list, and tries further sites once all the present ones are silent.
-  void update_sites(TimePoint now, bool were_edges_silent) {
-    const std::shared_ptr<const ClusterInfo> cluster = edges_.get_site_list().take_update();
-    if (cluster) cluster_ = cluster;
-    const bool has_more_sites = cluster_->sites.size() > max_site_link_count;
-    // A playing viewer cannot wait until the last edge counts as silent.
-    const bool have_all_missed = is_ready() && edges_.get_edges().front().link.is_silent(now) &&
-                                 std::ranges::all_of(edges_.get_edges(), [](const EdgeLink& edge) {
-                                   return edge.link.has_missed_response();
-                                 });
-    const bool lacks_edges = has_more_sites && (were_edges_silent || have_all_missed ||
-                                                are_all_silent(now, edges_.get_edges()));
-    if (cluster || lacks_edges) {
+  void update_sites(TimePoint now, bool has_switched_transport) {
+    // Silence before admission may mean either a blocked transport or dead sites.
+    const bool is_joining = !edges_.is_admitted();
+    const bool lacks_edges = (is_joining && has_switched_transport) || edges_.are_edges_silent(now);
+    const auto [edge_sites, scheduler_sites] = sites_.update_sites(
+        lacks_edges, (is_joining && lacks_edges) || schedulers_.are_schedulers_silent(now));
+    if (edge_sites) {
       forget_repairs();
-      edges_.set_sites(*cluster_, get_sites(SiteService::edge, cluster ? 0 : ++fallback_round_));
+      edges_.set_sites(*edge_sites);
     }
-    if (cluster || (lacks_edges && !edges_.is_admitted()) ||
-        (has_more_sites && schedulers_.are_schedulers_silent(now))) {
-      schedulers_.set_sites(get_sites(SiteService::scheduler, cluster ? 0 : ++fallback_round_));
-    }
+    if (scheduler_sites) schedulers_.set_sites(*scheduler_sites);
   }
 
   // Repairs refer to sessions at edges by index.
@@ -248,11 +229,10 @@ class Player final : public Node {
   }
 
   PlayerConfig config_;
-  std::shared_ptr<const ClusterInfo> cluster_ = config_.cluster;  // With the latest site list.
   const Settings& settings_;
   PlayerOutput& output_;
   Random random_;
-  std::uint64_t node_id_;
+  SiteSelector sites_;
   ClientIdentity identity_;
   StreamInfo stream_;
   ChunkAssembler assembler_;
@@ -263,7 +243,6 @@ class Player final : public Node {
   FogSupply planned_supply_;
   TransportSelector transport_;
   DownlinkMonitor downlink_;
-  std::uint32_t fallback_round_ = 0;
   bool is_settled_ = false;
   bool is_starved_ = false;
   Duration receipt_interval_{};

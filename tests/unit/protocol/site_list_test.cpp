@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "coding/chunk.h"
+#include "protocol/site_selector.h"
 
 namespace fogrelay {
 namespace {
@@ -124,6 +125,32 @@ TEST_F(SiteListTest, PagesTakeHalfAPercentOfTheEgressHoweverManyHomesAsk) {
     }
   }
   EXPECT_NEAR(byte_count / 10 / Bitrate::from_mbps(100).get_bytes_per_second(), 0.005, 0.0002);
+}
+
+TEST(SiteSelectorTest, DrawsOtherSitesOnlyForTheSilentServiceAndKeepsTheFirstSite) {
+  const ClusterInfo cluster = make_cluster(100, 0);
+  SiteSelector selector{cluster, 7, {}};
+  const std::vector<Site> initial_sites = selector.get_sites(SiteService::edge);
+  EXPECT_FALSE(selector.update_sites(false, false).edge_sites);
+
+  const SiteSelector::Update update = selector.update_sites(true, false);
+  EXPECT_FALSE(update.scheduler_sites);
+  const std::vector<Site> sites = update.edge_sites.value_or(initial_sites);
+  EXPECT_NE(sites, initial_sites);
+  EXPECT_EQ(sites.front(), initial_sites.front());
+  EXPECT_NE(selector.update_sites(true, false).edge_sites, sites);
+}
+
+TEST(SiteSelectorTest, ReplacesTheSitesOfBothServicesOncePerSiteList) {
+  const ClusterInfo cluster = make_cluster(2, 1);
+  SiteSelector selector{cluster, 7, {}};
+  EXPECT_FALSE(selector.update_sites(true, true).edge_sites);  // No other site exists.
+  selector.get_site_list().handle_page(
+      {}, {.version = 2, .is_last = true, .bytes = make_signed_list(3, 2)});
+  const SiteSelector::Update update = selector.update_sites(false, false);
+  EXPECT_THAT(update.edge_sites, testing::Optional(testing::SizeIs(3)));
+  EXPECT_THAT(update.scheduler_sites, testing::Optional(testing::SizeIs(3)));
+  EXPECT_FALSE(selector.update_sites(false, false).edge_sites);
 }
 
 }  // namespace

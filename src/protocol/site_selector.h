@@ -1,0 +1,38 @@
+// Selects the sites that a fog node or a player uses.
+#pragma once
+
+#include "protocol/site_list.h"
+
+namespace fogrelay {
+
+// Follows the signed site list, and draws further sites once all the current ones are silent.
+class SiteSelector {
+ public:
+  // Each member is set if the node must replace its links to that service.
+  struct Update {
+    std::optional<std::vector<Site>> edge_sites;
+    std::optional<std::vector<Site>> scheduler_sites;
+  };
+
+  // `cluster` must outlive *this. Throws std::invalid_argument if cluster.sites is empty.
+  SiteSelector(const ClusterInfo& cluster, std::uint64_t node_id, Location location);
+
+  // Returns at most max_site_link_count sites, in the order in which the node should try them.
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
+                                            std::uint32_t fallback_round = 0) const;
+  [[nodiscard]] Update update_sites(bool are_edges_silent, bool are_schedulers_silent);
+
+  // The cluster with the latest site list.
+  [[nodiscard]] const ClusterInfo& get_cluster() const { return latest_ ? *latest_ : configured_; }
+  [[nodiscard]] SiteListClient& get_site_list() { return site_list_; }
+
+ private:
+  const ClusterInfo& configured_;
+  std::unique_ptr<const ClusterInfo> latest_;
+  SiteListClient site_list_;
+  std::uint64_t node_id_;
+  Location location_;
+  std::uint32_t fallback_round_ = 0;
+};
+
+}  // namespace fogrelay
