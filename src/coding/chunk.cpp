@@ -17,6 +17,9 @@ constexpr std::uint8_t format_version = 1;
 constexpr std::uint8_t random_access_flag = 1;
 constexpr std::uint8_t discontinuity_flag = 2;
 constexpr std::uint8_t packed_flag = 4;
+constexpr int flag_bit_count = 3;
+constexpr Duration age_unit = 8ms;
+constexpr std::int64_t max_age_unit_count = 0xff >> flag_bit_count;
 
 namespace offsets {
 constexpr std::size_t flags = 1, sequence = 2, predecessor = 10, origin_time = 18, key_id = 26,
@@ -94,9 +97,11 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
       (chunk_overhead + body_size + data_stripe_count - 1) / data_stripe_count;
   Bytes chunk(stripe_size * data_stripe_count);
   chunk[0] = format_version;
-  chunk[offsets::flags] = (header.random_access_offset ? random_access_flag : 0) |
-                          (header.is_discontinuity ? discontinuity_flag : 0) |
-                          (header.is_packed ? packed_flag : 0);
+  const auto age_unit_count = static_cast<std::uint8_t>(
+      std::clamp<std::int64_t>(header.predecessor_age / age_unit, 0, max_age_unit_count));
+  chunk[offsets::flags] =
+      (age_unit_count << flag_bit_count) | (header.random_access_offset ? random_access_flag : 0) |
+      (header.is_discontinuity ? discontinuity_flag : 0) | (header.is_packed ? packed_flag : 0);
   write_big_endian(&chunk[offsets::sequence], header.sequence.value);
   write_big_endian(&chunk[offsets::predecessor], header.predecessor.value);
   write_big_endian(&chunk[offsets::origin_time], header.origin_time.count());
@@ -139,6 +144,7 @@ std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
       .sequence = {read_64(offsets::sequence)},
       .predecessor = {read_64(offsets::predecessor)},
       .origin_time = Duration{static_cast<std::int64_t>(read_64(offsets::origin_time))},
+      .predecessor_age = (flags >> flag_bit_count) * age_unit,
       .key_id = read_32(offsets::key_id),
       .declared_mean_rate = {std::uint64_t{read_32(offsets::mean_rate)} * 1000},
       .declared_peak_rate = {std::uint64_t{read_32(offsets::peak_rate)} * 1000},

@@ -1,8 +1,8 @@
 // The sealed chunk: the signed, encrypted unit that the origin stores and stripes carry.
 //
 // Layout, big-endian:
-//   version (1), flags (1), sequence (8), predecessor (8), origin_time (8), key_id (4),
-//   declared mean and peak rate in kbit/s (4 + 4), body size (4),
+//   version (1), predecessor_age and flags (5 + 3 bits), sequence (8), predecessor (8),
+//   origin_time (8), key_id (4), declared mean and peak rate in kbit/s (4 + 4), body size (4),
 //   random access offset (4), preamble size (2), body, zero padding, Ed25519 signature (64).
 // The body is the preamble followed by the payload, encrypted with AES-256-CTR. The padding
 // makes the total a multiple of data_stripe_count. The signature covers the SHA-256 of all
@@ -27,6 +27,8 @@ struct ChunkHeader {
   SequenceNumber predecessor;  // Not set if the origin does not know it.
   // When the first payload byte reached the origin, on the stream clock of this epoch.
   Duration origin_time{};
+  // At most origin_time minus the predecessor's. Stored in units of 8 ms, up to 248 ms.
+  Duration predecessor_age{};
   std::uint32_t key_id = 0;
   Bitrate declared_mean_rate;
   Bitrate declared_peak_rate;

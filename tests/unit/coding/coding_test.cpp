@@ -72,6 +72,19 @@ TEST_F(ChunkTest, OpensToWhatWasSealed) {
   EXPECT_THAT(payload, testing::ElementsAreArray(content.payload));
 }
 
+TEST_F(ChunkTest, NeverOverstatesThePredecessorAge) {
+  for (const auto& [age, expected_age] :
+       {std::pair{-9ms, 0ms}, {7ms, 0ms}, {60ms, 56ms}, {248ms, 248ms}, {5000ms, 248ms}}) {
+    ChunkHeader aged_header = header;
+    aged_header.predecessor_age = age;
+    const Bytes chunk = seal_chunk(aged_header, preamble, payload, content_key, SigningKey{});
+    const ChunkHeader parsed = parse_chunk_header(chunk).value_or(ChunkHeader{});
+    EXPECT_EQ(parsed.predecessor_age, expected_age);
+    EXPECT_TRUE(parsed.is_discontinuity);
+    EXPECT_FALSE(parsed.is_packed);
+  }
+}
+
 TEST_F(ChunkTest, DoesNotContainThePayloadInTheClear) {
   EXPECT_TRUE(std::ranges::search(sealed, ByteView{payload}.first(8)).empty());
 }
