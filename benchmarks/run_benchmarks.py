@@ -17,6 +17,7 @@ Figures = dict[str, float]
 Case = Callable[[], Figures]
 
 FULL_SIZE_CORE_COUNT = 24
+MAX_BURST_MS = 10
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
 
@@ -62,6 +63,17 @@ class Runner:
         if figures["delivered_fraction"] >= MIN_DELIVERED_FRACTION:
             return figures | {"thread_count": 1}
         return self.run_edge(3, has_receive_offload=True) | {"thread_count": self.scale_count(3)}
+
+    def run_rate_cap(self) -> Figures:
+        figures = self.run_load(
+            "rate_cap",
+            client_count=self.scale_count(1000),
+            server_thread_count=self.scale_count(4),
+            client_thread_count=self.scale_count(8),
+        )
+        if figures["peak_burst_ms"] > MAX_BURST_MS:
+            raise RuntimeError(f"the edge exceeded its cap by over {MAX_BURST_MS} ms: {figures}")
+        return figures
 
     def run_site(self, fog_count: int, thread_count: int) -> Figures:
         return self.run_load(
@@ -117,6 +129,7 @@ class Runner:
             "nginx_tls": lambda: self.run_http(uses_tls=True, uses_wrk=False),
             "nginx_tls_wrk": lambda: self.run_http(uses_tls=True, uses_wrk=True),
             "edge_without_gro": lambda: self.run_edge(8, has_receive_offload=False),
+            "edge_rate_cap": self.run_rate_cap,
             "nginx_http": lambda: self.run_http(uses_tls=False, uses_wrk=False),
             "nginx_http_wrk": lambda: self.run_http(uses_tls=False, uses_wrk=True),
             "nginx_rtmp_tuned": lambda: self.run_rtmp(60_000, self.scale_count(1000), 8),

@@ -1,5 +1,9 @@
 // An edge process under whole streams, and under one site's feeds and orphans.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <csignal>
 
 #include "load/channel_peer.h"
 
@@ -133,43 +137,108 @@ class FeedReceiver final : public ChannelPeer {
   bool is_served_ = false;
 };
 
-// The cap leaves room for headers and the admission reserves above `viewer_count` streams.
+// Leaves room for headers and the admission reserves above `viewer_count` streams.
+Bitrate get_egress_cap(const Options& options, double viewer_count) {
+  return Bitrate::from_mbps(1.25 * options.stream_mbps * viewer_count + 20);
+}
+
 pid_t start_pinned_edge(TestCluster& cluster, const Options& options, double viewer_count) {
   const ServerCores cores(options.server_thread_count);
-  return cluster.start_edge(Bitrate::from_mbps(1.25 * options.stream_mbps * viewer_count + 20),
-                            options.server_thread_count);
+  return cluster.start_edge(get_egress_cap(options, viewer_count), options.server_thread_count);
 }
 
 Duration get_ramp_duration(std::size_t client_count) {
   return std::max<Duration>(2s, from_seconds(static_cast<double>(client_count) / connection_rate));
 }
 
+// An edge process that serves whole streams to --client-count players.
+struct WholeStreamLoad {
+  // Returns once every player is served.
+  explicit WholeStreamLoad(const Options& options, WireMeter* wire_meter = nullptr)
+      : viewer_count(static_cast<double>(options.client_count)),
+        cluster(options),
+        pid(start_pinned_edge(cluster, options, viewer_count)) {
+    players = create_udp_clients(
+        {.client_count = options.client_count,
+         .thread_count = options.client_thread_count,
+         .has_receive_offload = options.has_receive_offload,
+         .records_arrival_time = wire_meter != nullptr,
+         .wire_meter = wire_meter},
+        [&](const ClientContext& context) {
+          const PlayerPlan plan{spread_delay(get_ramp_duration(options.client_count), context.index,
+                                             options.client_count),
+                                all_data_stripes_mask};
+          return std::make_unique<EdgePlayer>(cluster, context, progress, plan, storm_time);
+        });
+    progress.start_time = get_monotonic_time();
+    players->start_threads();
+    wait_until("the edge serves every player", 30s,
+               [&] { return progress.ready_count == options.client_count; });
+    std::this_thread::sleep_for(1s);
+  }
+
+  double viewer_count;
+  TestCluster cluster;
+  pid_t pid;
+  Progress progress;
+  const std::atomic<TimePoint> storm_time = infinite_future;
+  std::unique_ptr<Poller> players;
+};
+
+void pause_process(pid_t pid, Duration duration) {
+  kill(pid, SIGSTOP);
+  std::this_thread::sleep_for(duration);
+  kill(pid, SIGCONT);
+}
+
+// Keeps the server's cores busy, which starves each thread of `pid` but the first.
+void starve_send_threads(pid_t pid, std::size_t core_count, Duration duration) {
+  for (const auto& task : std::filesystem::directory_iterator{fmt::format("/proc/{}/task", pid)}) {
+    const pid_t thread_id = std::stoi(task.path().filename());
+    if (thread_id != pid) setpriority(PRIO_PROCESS, static_cast<id_t>(thread_id), 19);
+  }
+  const ServerCores cores(core_count);
+  const TimePoint end_time = get_monotonic_time() + duration;
+  std::vector<std::jthread> threads;
+  while (threads.size() < core_count) {
+    threads.emplace_back([end_time] {
+      while (get_monotonic_time() < end_time) continue;
+    });
+  }
+}
+
 }  // namespace
 
 Json run_edge_benchmark(const Options& options) {
-  const auto viewer_count = static_cast<double>(options.client_count);
-  TestCluster cluster(options);
-  const pid_t pid = start_pinned_edge(cluster, options, viewer_count);
-  Progress progress;
-  const std::atomic<TimePoint> storm_time = infinite_future;
-  const auto players = create_udp_clients(
-      {options.client_count, options.client_thread_count, options.has_receive_offload},
-      [&](const ClientContext& context) {
-        const PlayerPlan plan{spread_delay(get_ramp_duration(options.client_count), context.index,
-                                           options.client_count),
-                              all_data_stripes_mask};
-        return std::make_unique<EdgePlayer>(cluster, context, progress, plan, storm_time);
-      });
-  progress.start_time = get_monotonic_time();
-  players->start_threads();
-  wait_until("the edge serves every player", 30s,
-             [&] { return progress.ready_count == options.client_count; });
-  std::this_thread::sleep_for(1s);
-  const Usage usage = measure_process(pid, progress.window, options.get_duration());
-  const Tally tally = players->stop_threads();
-  Json result = describe_delivery(usage, tally, viewer_count);
+  WholeStreamLoad load(options);
+  const Usage usage = measure_process(load.pid, load.progress.window, options.get_duration());
+  const Tally tally = load.players->stop_threads();
+  Json result = describe_delivery(usage, tally, load.viewer_count);
   result["delay_p99_ms"] = tally.get_delay_ms(990);
   return result;
+}
+
+// Pauses leave the edge a backlog, so it sends at its cap in between. Its send threads then fall
+// behind for a moment, and catch up.
+Json run_rate_cap_benchmark(const Options& options) {
+  WireMeter wire_meter(get_monotonic_time(), options.get_duration() + 90s);
+  WholeStreamLoad load(options, &wire_meter);
+  load.progress.window.set_interval(get_monotonic_time(), infinite_future);
+  Duration running_duration{};
+  while (running_duration < options.get_duration()) {
+    pause_process(load.pid, 500ms);
+    const TimePoint resume_time = get_monotonic_time();
+    std::this_thread::sleep_for(200ms);
+    starve_send_threads(load.pid, options.server_thread_count, 30ms);
+    std::this_thread::sleep_for(1500ms);
+    running_duration += get_monotonic_time() - resume_time;
+  }
+  const Tally tally = load.players->stop_threads();
+  const double cap = get_egress_cap(options, load.viewer_count).get_bytes_per_second();
+  return {{"peak_burst_ms", (static_cast<double>(wire_meter.find_peak_size()) / cap - 1) * 1e3},
+          {"cap_utilization",
+           static_cast<double>(tally.wire_bytes) / cap / to_seconds(running_duration)},
+          {"corrupt_count", tally.corrupt_count}};
 }
 
 // 19 players in 20 have one direct stripe, and 18 in 20 then lose a fog stripe: 16 Gbps in all

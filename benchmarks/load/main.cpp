@@ -11,13 +11,10 @@ namespace fogrelay::load {
 namespace {
 
 const std::map<std::string, Json (*)(const Options&)> benchmarks{
-    {"edge", run_edge_benchmark},
-    {"site", run_site_benchmark},
-    {"fog", run_fog_benchmark},
-    {"player", run_player_benchmark},
-    {"scheduler", run_scheduler_benchmark},
-    {"origin", run_origin_benchmark},
-    {"http", run_http_benchmark},
+    {"edge", run_edge_benchmark},     {"rate_cap", run_rate_cap_benchmark},
+    {"site", run_site_benchmark},     {"fog", run_fog_benchmark},
+    {"player", run_player_benchmark}, {"scheduler", run_scheduler_benchmark},
+    {"origin", run_origin_benchmark}, {"http", run_http_benchmark},
     {"rtmp", run_rtmp_benchmark}};
 
 int run_program(int argument_count, char** arguments) {

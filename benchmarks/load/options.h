@@ -28,6 +28,7 @@ struct Options {
 };
 
 [[nodiscard]] Json run_edge_benchmark(const Options& options);
+[[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);
 [[nodiscard]] Json run_player_benchmark(const Options& options);

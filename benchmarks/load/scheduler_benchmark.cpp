@@ -1,5 +1,9 @@
 // A scheduler process with one pool's heartbeats and receipts, under a stream of joins.
+#include <arpa/inet.h>
+#include <fmt/format.h>
+
 #include <bitset>
+#include <fstream>
 
 #include "load/channel_peer.h"
 
@@ -147,6 +151,18 @@ class Joiner final : public ChannelPeer {
   std::bitset<stripe_index_count> stripes_;
 };
 
+// The datagrams that found the receive buffer of the socket at `address` full.
+std::uint64_t read_socket_drop_count(const Address& address) {
+  const std::string local_address =
+      fmt::format(": {:08X}:{:04X} ", htonl(address.get_ipv4()), address.port);
+  std::ifstream table("/proc/net/udp");
+  for (std::string line; std::getline(table, line);) {
+    if (line.find(local_address) == std::string::npos) continue;
+    return std::stoull(line.substr(line.rfind(' ', line.find_last_not_of(' '))));
+  }
+  throw std::runtime_error("/proc/net/udp has no socket at " + format_address(address));
+}
+
 }  // namespace
 
 // --client-count players report; by default ten for each fog node.
@@ -173,10 +189,11 @@ Json run_scheduler_benchmark(const Options& options) {
                                            spread_delay(ramp_duration, context.index, player_count),
                                            fog_count);
   });
+  Window join_window;
   const auto joiners = create_udp_clients(
       {join_count, options.client_thread_count}, [&](const ClientContext& context) {
         return std::make_unique<Joiner>(
-            cluster, context, progress.window,
+            cluster, context, join_window,
             spread_delay(options.get_duration(), context.index, join_count));
       });
   progress.start_time = get_monotonic_time();
@@ -187,7 +204,8 @@ Json run_scheduler_benchmark(const Options& options) {
   std::this_thread::sleep_for(2s);
   Window idle_window;
   const Usage idle_usage = measure_process(pid, idle_window, 5s);
-  progress.window.set_interval(get_monotonic_time(), infinite_future);
+  // Not progress.window: a heartbeat and its reply must be counted against the same interval.
+  join_window.set_interval(get_monotonic_time(), infinite_future);
   joiners->start_threads();
   const Usage usage = measure_process(pid, progress.window, options.get_duration());
   std::this_thread::sleep_for(join_timeout);
@@ -207,6 +225,7 @@ Json run_scheduler_benchmark(const Options& options) {
           {"resident_mib", usage.peak_resident_mib},
           {"answered_heartbeat_fraction", static_cast<double>(heartbeats.delays_us.get_count()) /
                                               static_cast<double>(heartbeats.request_count)},
+          {"socket_drop_count", read_socket_drop_count(cluster.get_site().scheduler)},
           {"heartbeat_p99_ms", heartbeats.get_delay_ms(990)},
           {"corrupt_count", joins.corrupt_count}};
 }

@@ -56,7 +56,8 @@ class ClientSocket final : public Endpoint {
   ClientSocket(std::uint32_t first_ip, const UdpClientOptions& options)
       : descriptor_(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                       "cannot create a client socket")),
-        first_ip_(first_ip) {
+        first_ip_(first_ip),
+        wire_meter_(options.wire_meter) {
     check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 3),
                       "SO_BINDTODEVICE");
     set_socket_option(get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
@@ -130,6 +131,8 @@ class ClientSocket final : public Endpoint {
     if (index >= clients_.size()) return;
     while (!buffer.empty()) {
       const std::size_t size = std::min<std::size_t>(segment_size, buffer.size());
+      if (wire_meter_ != nullptr)
+        wire_meter_->add_bytes(arrival_time_, size + source.get_wire_overhead());
       clients_[index]->handle_datagram(now, source, buffer.first(size));
       buffer = buffer.subspan(size);
     }
@@ -138,6 +141,7 @@ class ClientSocket final : public Endpoint {
 
   FileDescriptor descriptor_;
   std::uint32_t first_ip_;
+  WireMeter* wire_meter_;
   std::uint16_t port_ = 0;
   std::deque<ClientNetwork> networks_;
   std::vector<std::unique_ptr<Node>> clients_;

@@ -3,6 +3,7 @@
 
 #include "core/node.h"
 #include "load/poller.h"
+#include "load/wire_meter.h"
 
 namespace fogrelay::load {
 
@@ -29,6 +30,7 @@ struct UdpClientOptions {
   bool has_receive_offload = true;
   std::size_t max_socket_count = 4000;  // More clients than this share sockets.
   bool records_arrival_time = false;
+  WireMeter* wire_meter = nullptr;  // Needs records_arrival_time.
 };
 
 // Returns a poller that is not yet started.

@@ -148,7 +148,6 @@ class ChannelServer {
   void close_idle_channels(TimePoint now);
 
   [[nodiscard]] const Peer& get_peer(PeerIndex peer) const { return channels_[peer].peer; }
-  [[nodiscard]] std::size_t get_peer_count() const { return indices_.size(); }
   [[nodiscard]] std::uint64_t get_denied_count() const { return denied_count_; }
 
  private:
