@@ -14,10 +14,11 @@ constexpr std::size_t max_random_access_count = 256;
 }  // namespace
 
 ByteView StoredChunk::get_stripe(std::uint8_t index) {
-  const std::size_t size = sealed_chunk_.size() / data_stripe_count;
-  if (index < data_stripe_count) return ByteView{sealed_chunk_}.subspan(index * size, size);
-  const auto [entry, is_new] = parity_stripes_.try_emplace(index, size);
-  if (is_new) encode_stripe(sealed_chunk_, index, entry->second);
+  const std::size_t size = get_stripe_size();
+  const ByteView sealed_chunk = stripes_->sealed_chunk;
+  if (index < data_stripe_count) return sealed_chunk.subspan(index * size, size);
+  const auto [entry, is_new] = stripes_->parity_stripes.try_emplace(index, size);
+  if (is_new) encode_stripe(sealed_chunk, index, entry->second);
   return entry->second;
 }
 

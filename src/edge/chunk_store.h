@@ -2,28 +2,41 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "coding/chunk.h"
 #include "core/settings.h"
+#include "core/stripes.h"
 
 namespace fogrelay {
 
 class StoredChunk {
  public:
   StoredChunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk)
-      : header_(header), origin_time_(origin_time), sealed_chunk_(std::move(sealed_chunk)) {}
+      : header_(header),
+        origin_time_(origin_time),
+        stripes_(std::make_shared<Stripes>(Stripes{std::move(sealed_chunk)})) {}
 
   // Computes a parity stripe on first use.
   [[nodiscard]] ByteView get_stripe(std::uint8_t index);
+  [[nodiscard]] std::size_t get_stripe_size() const {
+    return stripes_->sealed_chunk.size() / data_stripe_count;
+  }
+  // Keeps the results of get_stripe valid, also for other threads.
+  [[nodiscard]] std::shared_ptr<const void> share_stripes() const { return stripes_; }
   [[nodiscard]] const ChunkHeader& get_header() const { return header_; }
   [[nodiscard]] TimePoint get_origin_time() const { return origin_time_; }
 
  private:
+  struct Stripes {
+    Bytes sealed_chunk;
+    std::map<std::uint8_t, Bytes> parity_stripes;
+  };
+
   ChunkHeader header_;
   TimePoint origin_time_;
-  Bytes sealed_chunk_;
-  std::map<std::uint8_t, Bytes> parity_stripes_;
+  std::shared_ptr<Stripes> stripes_;
 };
 
 class ChunkStore {

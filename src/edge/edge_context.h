@@ -20,7 +20,7 @@ struct EdgeContext {
         server(config, {}, paced_network, listener, random),
         store(settings),
         meter(settings),
-        queue(settings, paced_network, server, store),
+        queue({config.cluster, &settings}, paced_network, server, store),
         ledger(settings) {}
 
   template <typename Message>

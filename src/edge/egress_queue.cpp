@@ -11,9 +11,13 @@ constexpr std::size_t max_feed_job_count = 1 << 20;
 
 }  // namespace
 
-EgressQueue::EgressQueue(const Settings& settings, PacedNetwork& network,
+EgressQueue::EgressQueue(const std::shared_ptr<const Settings>& settings, PacedNetwork& network,
                          const ChannelServer& server, ChunkStore& store)
-    : settings_(settings), network_(network), server_(server), store_(store) {}
+    : settings_(*settings),
+      network_(network),
+      server_(server),
+      store_(store),
+      batch_(settings, network) {}
 
 void EgressQueue::add_feed(PeerIndex peer, SequenceNumber sequence, ByteView stripe_indices,
                            bool is_repair) {
@@ -78,8 +82,10 @@ StripeMask EgressQueue::get_queued_mask(PeerIndex peer, SequenceNumber sequence)
 }
 
 void EgressQueue::send_stripes() {
+  available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
   const bool is_empty =
       send_feeds() && send_jobs(player_jobs_, false) && send_jobs(catch_up_jobs_, true);
+  batch_.flush_stripes();
   next_timeout_ = is_empty ? infinite_future : network_.get_batch_time();
 }
 
@@ -93,7 +99,7 @@ bool EgressQueue::send_feeds() {
     const FeedJob& job = feed_jobs_.front();
     StoredChunk* chunk = store_.find_chunk(job.sequence);
     if (chunk == nullptr || job.generation != peers_[job.peer].generation) continue;
-    if (!send_one(job.peer, *chunk, job.stripe_index, job.is_repair)) return false;
+    if (send_run(job.peer, *chunk, {job.stripe_index, job.is_repair}) == 0) return false;
     ++counters_.feed_count;
   }
   return true;
@@ -120,12 +126,11 @@ bool EgressQueue::send_jobs(JobMap& jobs, bool includes_catch_up) {
 bool EgressQueue::send_pending(PeerIndex peer, StoredChunk* chunk, PendingChunk& pending,
                                bool includes_catch_up) {
   const auto send_mask = [&](StripeMask& mask, bool is_repair, std::uint64_t& counter) {
-    for (; mask != 0; mask &= mask - 1) {
-      const auto stripe_index = static_cast<std::uint8_t>(std::countr_zero(mask));
-      if (chunk != nullptr && !send_one(peer, *chunk, stripe_index, is_repair)) return false;
-      ++(chunk == nullptr ? counters_.expired_count : counter);
-    }
-    return true;
+    const StripeMask done_mask =
+        chunk == nullptr || mask == 0 ? mask : send_run(peer, *chunk, {0, is_repair, mask});
+    (chunk == nullptr ? counters_.expired_count : counter) += count_stripes(done_mask);
+    mask &= ~done_mask;
+    return mask == 0;
   };
   if (!send_mask(pending.direct_mask, false, counters_.direct_count)) return false;
   if (pending.is_catch_up && !includes_catch_up && chunk != nullptr) return true;
@@ -133,18 +138,18 @@ bool EgressQueue::send_pending(PeerIndex peer, StoredChunk* chunk, PendingChunk&
                    pending.is_catch_up ? counters_.catch_up_count : counters_.repair_count);
 }
 
-bool EgressQueue::send_one(PeerIndex peer, StoredChunk& chunk, std::uint8_t stripe_index,
-                           bool is_repair) {
+StripeMask EgressQueue::send_run(PeerIndex peer, StoredChunk& chunk, StripeRun run) {
   const Peer& destination = server_.get_peer(peer);
-  const SequenceNumber sequence = chunk.get_header().sequence;
-  const ByteView stripe = chunk.get_stripe(stripe_index);
-  if (!network_.can_send(get_stripe_wire_size(settings_, sequence, stripe.size(),
-                                              destination.address.get_wire_overhead()))) {
-    return false;
-  }
-  send_stripe(network_, destination.address, destination.keys.tag_key, settings_,
-              {.sequence = sequence, .stripe_index = stripe_index, .is_repair = is_repair}, stripe);
-  return true;
+  const std::size_t stripe_wire_size =
+      get_stripe_wire_size(settings_, chunk.get_header().sequence, chunk.get_stripe_size(),
+                           destination.address.get_wire_overhead());
+  const auto count = static_cast<std::uint32_t>(
+      std::min<std::size_t>(count_stripes(run.mask), available_size_ / stripe_wire_size));
+  if (count == 0) return 0;
+  run.mask = take_stripes(run.mask, count);
+  available_size_ -= count * stripe_wire_size;
+  batch_.add_stripes(destination, chunk, run, count * stripe_wire_size);
+  return run.mask;
 }
 
 }  // namespace fogrelay

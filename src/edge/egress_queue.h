@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/stripes.h"
-#include "edge/chunk_store.h"
+#include "edge/stripe_batch.h"
 #include "protocol/channel.h"
 #include "protocol/paced_network.h"
 
@@ -26,8 +26,8 @@ struct EgressCounters {
 class EgressQueue {
  public:
   // The references must outlive *this.
-  EgressQueue(const Settings& settings, PacedNetwork& network, const ChannelServer& server,
-              ChunkStore& store);
+  EgressQueue(const std::shared_ptr<const Settings>& settings, PacedNetwork& network,
+              const ChannelServer& server, ChunkStore& store);
 
   void add_feed(PeerIndex peer, SequenceNumber sequence, ByteView stripe_indices, bool is_repair);
   // Ignores the stripes that are already queued for `peer`.
@@ -75,13 +75,15 @@ class EgressQueue {
   [[nodiscard]] bool send_jobs(JobMap& jobs, bool includes_catch_up);
   [[nodiscard]] bool send_pending(PeerIndex peer, StoredChunk* chunk, PendingChunk& pending,
                                   bool includes_catch_up);
-  [[nodiscard]] bool send_one(PeerIndex peer, StoredChunk& chunk, std::uint8_t stripe_index,
-                              bool is_repair);
+  // Returns the lowest stripes of `run.mask` that the egress limit allowed.
+  [[nodiscard]] StripeMask send_run(PeerIndex peer, StoredChunk& chunk, StripeRun run);
 
   const Settings& settings_;
   PacedNetwork& network_;
   const ChannelServer& server_;
   ChunkStore& store_;
+  StripeBatch batch_;
+  std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
   std::deque<FeedJob> feed_jobs_;
   JobMap player_jobs_;
   JobMap catch_up_jobs_;

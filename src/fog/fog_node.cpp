@@ -157,7 +157,6 @@ class FogNodeImpl final : public FogNode {
     if (now - now_ > pause_threshold) fresh_input_time_ = now + stale_input_duration;
     now_ = now;
     network_.advance_time(now);
-    network_.account_for_flush();
   }
 
   // Only a queue on the node's own uplink delays the paths to both servers.

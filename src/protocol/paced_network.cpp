@@ -27,6 +27,21 @@ bool is_handshake_reply(ByteView header) {
 PacedNetwork::PacedNetwork(Network& network, Bitrate limit, TimePoint now)
     : network_(network), now_(now), bucket_(0, unlimited), handshake_bucket_(0, unlimited) {
   set_limit(limit);
+  advance_time(now);
+}
+
+void PacedNetwork::advance_time(TimePoint now) {
+  now_ = now;
+  const std::optional<SendProgress> progress = network_.get_send_progress();
+  if (!progress) {
+    window_size_ = unlimited;
+    return;
+  }
+  window_.record_progress(now, progress->time,
+                          sent_byte_count_ - std::min(sent_byte_count_, progress->unsent_size));
+  // For a second after a decrease, the window still holds what the higher limit allowed.
+  const double size = get_rate() + bucket_.get_depth();
+  window_size_ = now > decrease_time_ + 1s ? size : std::max(window_size_, size);
 }
 
 void PacedNetwork::set_limit(Bitrate limit) {
@@ -34,18 +49,10 @@ void PacedNetwork::set_limit(Bitrate limit) {
   const double depth = std::max(min_depth, rate * depth_seconds);
   max_debt_ = std::max(min_debt, rate * debt_seconds);
   const double excess_burst = std::max(0.0, depth + max_debt_ - rate * burst_seconds);
-  bucket_.set_limits(now_, std::max(0.0, rate - excess_burst), depth);
+  const double sustained_rate = std::max(0.0, rate - excess_burst);
+  if (sustained_rate < get_rate()) decrease_time_ = now_;
+  bucket_.set_limits(now_, sustained_rate, depth);
   handshake_bucket_.set_limits(now_, rate * handshake_share, rate * handshake_share);
-}
-
-void PacedNetwork::account_for_flush() {
-  const TimePoint flush_time = network_.get_flush_time();
-  if (flush_time == std::exchange(flush_time_, flush_time)) return;
-  const auto batch_size =
-      static_cast<double>(sent_byte_count_ - std::exchange(flushed_byte_count_, sent_byte_count_));
-  const double max_token_count =
-      bucket_.get_depth() - batch_size + get_rate() * to_seconds(now_ - flush_time);
-  bucket_.consume_tokens(now_, std::max(0.0, bucket_.get_token_count(now_) - max_token_count));
 }
 
 TimePoint PacedNetwork::get_batch_time() const {
@@ -58,7 +65,7 @@ void PacedNetwork::send(const Address& destination, ByteView header, ByteView pa
   const std::size_t size = header.size() + payload.size() + destination.get_wire_overhead();
   const auto token_count = static_cast<double>(size);
   if (!is_stripe_packet(header)) {
-    if (bucket_.get_token_count(now_) - token_count < -max_debt_) return;
+    if (get_available_size() - token_count < -max_debt_) return;
     if (is_handshake_reply(header) && !handshake_bucket_.try_consume_tokens(now_, token_count)) {
       return;
     }
@@ -67,6 +74,12 @@ void PacedNetwork::send(const Address& destination, ByteView header, ByteView pa
   bucket_.consume_tokens(now_, token_count);
   sent_byte_count_ += size;
   network_.send(destination, header, payload);
+}
+
+void PacedNetwork::send_in_background(std::size_t wire_size, BackgroundTask task) {
+  bucket_.consume_tokens(now_, static_cast<double>(wire_size));
+  sent_byte_count_ += wire_size;
+  network_.send_in_background(wire_size, std::move(task));
 }
 
 }  // namespace fogrelay

@@ -54,17 +54,29 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
-    has_queued_datagrams_ = true;
-    if (destination.transport == Transport::tcp) {
-      if (tcp_) tcp_->queue_datagram(now_, destination, header, payload);
-    } else if (parallel_sender_) {
+    if (parallel_sender_ && destination.transport == Transport::udp) {
       parallel_sender_->queue_datagram(destination, header, payload);
-    } else {
+      return;
+    }
+    unflushed_size_ += header.size() + payload.size() + destination.get_wire_overhead();
+    if (destination.transport == Transport::udp) {
       sender_.queue_datagram(*socket_, destination, header, payload);
+    } else if (tcp_) {
+      tcp_->queue_datagram(now_, destination, header, payload);
     }
   }
 
-  [[nodiscard]] TimePoint get_flush_time() const override { return flush_time_; }
+  void send_in_background(std::size_t wire_size, BackgroundTask task) override {
+    if (!parallel_sender_) return task(*this);
+    parallel_sender_->queue_task(wire_size, std::move(task));
+  }
+
+  [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
+    SendProgress progress =
+        parallel_sender_ ? parallel_sender_->get_progress() : SendProgress{flush_time_};
+    progress.unsent_size += unflushed_size_;
+    return progress;
+  }
 
   void send_in_parallel(std::size_t task_count, const SendTask& task) override {
     if (!fan_out_pool_) return Network::send_in_parallel(task_count, task);
@@ -221,9 +233,9 @@ class EventLoop::Implementation final : public Network {
 
   void flush_datagrams() {
     sender_.flush_datagrams();
-    if (std::exchange(has_queued_datagrams_, false)) flush_time_ = get_monotonic_time();
     if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
+    if (std::exchange(unflushed_size_, 0) > 0) flush_time_ = get_monotonic_time();
   }
 
   Duration max_receive_delay_;
@@ -243,8 +255,8 @@ class EventLoop::Implementation final : public Network {
   std::list<PeriodicTask> periodic_tasks_;
   std::vector<std::function<void(MetricSink&)>> metric_sources_;
   TimePoint now_ = get_monotonic_time();
-  TimePoint flush_time_ = infinite_past;
-  bool has_queued_datagrams_ = false;
+  TimePoint flush_time_ = now_;
+  std::uint64_t unflushed_size_ = 0;  // In wire bytes, without those in parallel_sender_.
   std::uint64_t received_count_ = 0;
   std::uint64_t shed_count_ = 0;
   std::atomic<bool> is_stop_requested_ = false;

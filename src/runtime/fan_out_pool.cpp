@@ -36,7 +36,7 @@ void FanOutPool::run_tasks(std::size_t task_count, const SendTask& task) {
 
 void FanOutPool::add_counters(UdpSendCounters& sum) const {
   for (const SocketNetwork& network : networks_) {
-    sum.add_counters(network.sender.get_counters());
+    sum.add_counters(network.get_counters());
   }
 }
 
@@ -57,7 +57,7 @@ void FanOutPool::claim_tasks(SocketNetwork& network) {
        first_index = next_task_index_.fetch_add(claim_size)) {
     const std::size_t end_index = std::min(first_index + claim_size, task_count_);
     for (std::size_t index = first_index; index < end_index; ++index) (*task_)(index, network);
-    network.sender.flush_datagrams();
+    network.flush_datagrams();
   }
 }
 

@@ -10,8 +10,7 @@
 #include <mutex>
 #include <thread>
 
-#include "core/node.h"
-#include "runtime/udp_socket.h"
+#include "runtime/socket_network.h"
 
 namespace fogrelay {
 
@@ -27,17 +26,6 @@ class FanOutPool {
   void add_counters(UdpSendCounters& sum) const;
 
  private:
-  class SocketNetwork final : public Network {
-   public:
-    explicit SocketNetwork(const UdpSocket& socket) : socket_{socket} {}
-    void send(const Address& destination, ByteView header, ByteView payload) override {
-      sender.queue_datagram(socket_, destination, header, payload);
-    }
-    UdpSender sender;
-
-   private:
-    const UdpSocket& socket_;
-  };
   void run_worker(const std::stop_token& stop_token, SocketNetwork& network);
   void claim_tasks(SocketNetwork& network);
 

@@ -1,99 +1,70 @@
 #include "runtime/parallel_sender.h"
 
+#include "runtime/clock.h"
+
 namespace fogrelay {
 namespace {
 
-constexpr std::size_t batch_datagram_count = 128;
-constexpr std::size_t max_batches_per_thread = 8;  // About 5 ms of work.
-// Waking a thread costs more than sending this many datagrams.
+constexpr std::size_t batch_datagram_count = 64;
+constexpr std::size_t batch_task_size = 64'000;    // Smaller tasks share a batch.
+constexpr std::size_t max_batches_per_thread = 8;  // About 3 ms of work.
+// Waking a thread costs more than sending this much.
 constexpr std::size_t max_local_datagram_count = 8;
-
-constexpr std::size_t shared_payload_count = 1 << 14;  // Few collisions among 256 stripes.
-constexpr std::size_t min_shared_size = 256;           // Smaller payloads are control messages.
-
-using SharedBytes = std::shared_ptr<const Bytes>;
-
-std::size_t hash_pointer(const void* pointer) {
-  return static_cast<std::size_t>(mix_bits(reinterpret_cast<std::uintptr_t>(pointer)));
-}
+constexpr std::size_t max_local_size = 30'000;
 
 }  // namespace
 
-// Memory that one core writes and another reads is what limits the
-// calling thread, so an entry is small, and a stripe is referenced and not copied.
 class ParallelSender::Batch {
  public:
-  void add_datagram(const Address& destination, ByteView header, ByteView payload,
-                    const SharedBytes* shared_payload) {
-    const bool is_shared = shared_payload != nullptr;
-    const std::size_t size = header.size() + (is_shared ? 0 : payload.size());
-    const Entry entry{destination, static_cast<std::uint32_t>(size),
-                      is_shared ? retain_payload(*shared_payload) : nullptr};
-    if (used_size_ + sizeof(entry) + size + prefetch_distance > bytes_.size()) {
-      bytes_.resize(2 * (used_size_ + sizeof(entry) + size + prefetch_distance));
+  void add_datagram(const Address& destination, ByteView header, ByteView payload) {
+    const std::size_t size = header.size() + payload.size();
+    datagrams_.push_back({destination, static_cast<std::uint32_t>(size)});
+    bytes_.insert(bytes_.end(), header.begin(), header.end());
+    bytes_.insert(bytes_.end(), payload.begin(), payload.end());
+  }
+  void add_task(BackgroundTask task) { tasks_.push_back(std::move(task)); }
+
+  void send_datagrams(SocketNetwork& network) const {
+    ByteView bytes = bytes_;
+    for (const Datagram& datagram : datagrams_) {
+      network.send(datagram.destination, bytes.first(datagram.size), {});
+      bytes = bytes.subspan(datagram.size);
     }
-    std::uint8_t* cursor = &bytes_[used_size_];
-    __builtin_prefetch(cursor + prefetch_distance, 1);
-    std::memcpy(cursor, &entry, sizeof(entry));
-    cursor = copy_bytes(header, cursor + sizeof(entry));
-    if (!is_shared) copy_bytes(payload, cursor);
-    used_size_ += sizeof(entry) + size;
-    ++datagram_count_;
+    for (const BackgroundTask& task : tasks_) task(network);
+    network.flush_datagrams();
   }
 
-  void send_datagrams(UdpSender& sender, const UdpSocket& socket) const {
-    for (std::size_t offset = 0; offset < used_size_;) {
-      Entry entry;
-      std::memcpy(&entry, &bytes_[offset], sizeof(entry));
-      offset += sizeof(entry);
-      sender.queue_datagram(socket, entry.destination, ByteView{bytes_}.subspan(offset, entry.size),
-                            entry.payload == nullptr ? ByteView{} : *entry.payload);
-      offset += entry.size;
-    }
-    sender.flush_datagrams();
-  }
-
-  // Only the calling thread changes reference counts.
+  // Only the calling thread frees what the tasks own.
   void clear_datagrams() {
-    used_size_ = datagram_count_ = 0;
-    payloads_.clear();
-    retained_payloads_ = {};
+    datagrams_.clear();
+    bytes_.clear();
+    tasks_.clear();
+    wire_size = 0;
   }
 
-  [[nodiscard]] std::size_t get_datagram_count() const { return datagram_count_; }
+  [[nodiscard]] std::size_t get_datagram_count() const { return datagrams_.size(); }
+
+  std::size_t wire_size = 0;
 
  private:
-  static constexpr std::size_t prefetch_distance = 512;
-
-  // In bytes_, `size` bytes of the datagram follow the entry.
-  struct Entry {
+  struct Datagram {
     Address destination;
     std::uint32_t size = 0;
-    const Bytes* payload = nullptr;
   };
 
-  const Bytes* retain_payload(const SharedBytes& payload) {
-    const Bytes*& retained =
-        retained_payloads_[hash_pointer(payload.get()) % retained_payloads_.size()];
-    if (retained != payload.get()) retained = payloads_.emplace_back(payload).get();
-    return retained;
-  }
-
+  std::vector<Datagram> datagrams_;
   Bytes bytes_;
-  std::size_t used_size_ = 0;
-  std::size_t datagram_count_ = 0;
-  std::vector<SharedBytes> payloads_;
-  std::array<const Bytes*, 128> retained_payloads_{};
+  std::vector<BackgroundTask> tasks_;
 };
 
 ParallelSender::ParallelSender(const UdpSocket& socket, std::size_t thread_count)
-    : socket_(socket),
-      shared_payloads_(shared_payload_count),
+    : local_network_(socket),
       open_batch_(std::make_unique<Batch>()),
       thread_counters_(thread_count) {
   for (UdpSendCounters& counters : thread_counters_) {
     threads_.emplace_back(
-        [this, &counters](const std::stop_token& token) { send_batches(token, counters); });
+        [this, &counters, network = std::make_unique<SocketNetwork>(socket)](
+            const std::stop_token& stop_token) { send_batches(stop_token, *network, counters); });
   }
 }
 
@@ -107,68 +78,80 @@ void ParallelSender::queue_datagram(const Address& destination, ByteView header,
     submit_batch();
   }
   previous_destination_ = destination;
-  open_batch_->add_datagram(destination, header, payload, share_payload(payload));
+  open_batch_->add_datagram(destination, header, payload);
+  open_batch_->wire_size += header.size() + payload.size() + destination.get_wire_overhead();
 }
 
-const SharedBytes* ParallelSender::share_payload(ByteView payload) {
-  if (payload.size() < min_shared_size) return nullptr;
-  SharedBytes& shared = shared_payloads_[hash_pointer(payload.data()) % shared_payloads_.size()];
-  // The address only suggests a match: the caller may have reused its buffer.
-  if (!shared || shared->size() != payload.size() ||
-      std::memcmp(shared->data(), payload.data(), payload.size()) != 0) {
-    shared = std::make_shared<const Bytes>(payload.begin(), payload.end());
-  }
-  return &shared;
+void ParallelSender::queue_task(std::size_t wire_size, BackgroundTask task) {
+  open_batch_->add_task(std::move(task));
+  open_batch_->wire_size += wire_size;
+  if (open_batch_->wire_size >= batch_task_size) submit_batch();
 }
 
 void ParallelSender::flush_datagrams() {
-  if (open_batch_->get_datagram_count() == 0) return;
-  if (open_batch_->get_datagram_count() > max_local_datagram_count || queued_count_ > 0) {
+  if (open_batch_->wire_size == 0) return;
+  if (open_batch_->get_datagram_count() > max_local_datagram_count ||
+      open_batch_->wire_size > max_local_size || queued_count_ > 0) {
     submit_batch();
-    return;
+  } else {
+    submitted_size_ += open_batch_->wire_size;
+    send_open_batch();
   }
-  open_batch_->send_datagrams(local_sender_, socket_);
-  open_batch_->clear_datagrams();
+}
+
+SendProgress ParallelSender::get_progress() const {
+  // In this order, the time is no earlier than the departure of any byte that counts as sent.
+  const std::uint64_t sent_size = sent_size_;
+  return {.time = get_monotonic_time(),
+          .unsent_size = submitted_size_ - sent_size + open_batch_->wire_size};
 }
 
 UdpSendCounters ParallelSender::get_counters() const {
-  UdpSendCounters total = local_sender_.get_counters();
+  UdpSendCounters total = local_network_.get_counters();
   const std::scoped_lock lock{mutex_};
   for (const UdpSendCounters& counters : thread_counters_) total.add_counters(counters);
   return total;
 }
 
 void ParallelSender::submit_batch() {
+  submitted_size_ += open_batch_->wire_size;
   std::unique_lock lock{mutex_};
   queued_batches_.push_back(std::move(open_batch_));
   if (queued_batches_.size() > max_batches_per_thread * thread_counters_.size()) {
     open_batch_ = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     lock.unlock();
-    open_batch_->send_datagrams(local_sender_, socket_);
-  } else {
-    if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
-    open_batch_ = std::move(unused_batches_.back());
-    unused_batches_.pop_back();
-    ++queued_count_;
-    lock.unlock();
-    has_work_.notify_one();
+    send_open_batch();
+    return;
   }
+  if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
+  open_batch_ = std::move(unused_batches_.back());
+  unused_batches_.pop_back();
+  ++queued_count_;
+  lock.unlock();
+  has_work_.notify_one();
   open_batch_->clear_datagrams();
 }
 
-void ParallelSender::send_batches(const std::stop_token& stop_token, UdpSendCounters& counters) {
-  UdpSender sender;
+void ParallelSender::send_open_batch() {
+  open_batch_->send_datagrams(local_network_);
+  sent_size_ += open_batch_->wire_size;
+  open_batch_->clear_datagrams();
+}
+
+void ParallelSender::send_batches(const std::stop_token& stop_token, SocketNetwork& network,
+                                  UdpSendCounters& counters) {
   std::unique_lock lock{mutex_};
   while (has_work_.wait(lock, stop_token, [this] { return !queued_batches_.empty(); })) {
     std::unique_ptr<Batch> batch = std::move(queued_batches_.front());
     queued_batches_.pop_front();
     --queued_count_;
     lock.unlock();
-    batch->send_datagrams(sender, socket_);
+    batch->send_datagrams(network);
     lock.lock();
+    sent_size_ += batch->wire_size;
     unused_batches_.push_back(std::move(batch));
-    counters = sender.get_counters();
+    counters = network.get_counters();
   }
 }
 

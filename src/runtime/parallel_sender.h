@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "runtime/udp_socket.h"
+#include "runtime/socket_network.h"
 
 namespace fogrelay {
 
@@ -26,19 +26,21 @@ class ParallelSender {
   // Copies the datagram. While the threads are more than a few milliseconds behind, the caller
   // sends too, so a backlog stays in the node's own queue, which knows the priorities.
   void queue_datagram(const Address& destination, ByteView header, ByteView payload);
+  // See Network::send_in_background.
+  void queue_task(std::size_t wire_size, BackgroundTask task);
   void flush_datagrams();
+  [[nodiscard]] SendProgress get_progress() const;
   [[nodiscard]] UdpSendCounters get_counters() const;
 
  private:
   class Batch;
-  // Returns an immutable copy of `payload`, or nullptr if it is too small to be worth sharing.
-  [[nodiscard]] const std::shared_ptr<const Bytes>* share_payload(ByteView payload);
   void submit_batch();
-  void send_batches(const std::stop_token& stop_token, UdpSendCounters& counters);
+  void send_open_batch();
+  void send_batches(const std::stop_token& stop_token, SocketNetwork& network,
+                    UdpSendCounters& counters);
 
-  const UdpSocket& socket_;
-  UdpSender local_sender_;
-  std::vector<std::shared_ptr<const Bytes>> shared_payloads_;  // By the caller's address.
+  SocketNetwork local_network_;
+  std::uint64_t submitted_size_ = 0;  // In wire bytes, without the open batch.
   std::unique_ptr<Batch> open_batch_;
   Address previous_destination_;
 
@@ -47,6 +49,7 @@ class ParallelSender {
   std::condition_variable_any has_work_;
   std::deque<std::unique_ptr<Batch>> queued_batches_;
   std::atomic<std::size_t> queued_count_ = 0;  // Its size, for reading without the lock.
+  std::atomic<std::uint64_t> sent_size_ = 0;
   std::vector<std::unique_ptr<Batch>> unused_batches_;
   std::vector<UdpSendCounters> thread_counters_;
   std::vector<std::jthread> threads_;

@@ -57,8 +57,9 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
     : descriptor_(check_system_call(
           socket(get_address_family(bind_address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
           "cannot create a UDP socket for " + format_address(bind_address))),
-      local_address_(bind_socket(get_descriptor(), bind_address)),
       has_segmentation_offload_(set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)) {
+  if (options.shares_port) set_socket_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  local_address_ = bind_socket(get_descriptor(), bind_address);
   set_buffer_size(get_descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   set_buffer_size(get_descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);

@@ -14,6 +14,7 @@ namespace fogrelay {
 struct UdpSocketOptions {
   int receive_buffer_size = 4 << 20;  // Without CAP_NET_ADMIN, net.core.rmem_max limits it.
   int send_buffer_size = 4 << 20;
+  bool shares_port = false;  // SO_REUSEPORT.
 };
 
 class UdpSocket {

@@ -24,11 +24,13 @@ class RecordingNetwork final : public Network {
   void send_from_alternate_port(const Address& destination, ByteView datagram) override {
     send(destination, datagram, {});
   }
-  [[nodiscard]] TimePoint get_flush_time() const override { return flush_time; }
+  [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
+    return send_progress;
+  }
   std::vector<SentDatagram> take_datagrams() { return std::exchange(datagrams, {}); }
 
   std::vector<SentDatagram> datagrams;
-  TimePoint flush_time = infinite_past;
+  std::optional<SendProgress> send_progress;
 };
 
 }  // namespace fogrelay
