@@ -16,12 +16,13 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
-.PHONY: bench build test demo package lint sanitize fuzz routers test-routers configure packages ci-packages clean
+.PHONY: bench build test demo package lint sanitize fuzz routers test-routers clean
+.PHONY: configure packages etcd test-packages ci-packages
 
-build: configure
+build: etcd configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog
 
-test: configure
+test: test-packages configure
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
 	$(PYTEST) -m 'not routers and not idle'
@@ -37,7 +38,7 @@ package: configure
 	cd build && cpack
 
 # Each role beside nginx; writes build/bench.json. docs/performance.md lists the BENCH_FLAGS.
-bench: configure
+bench: test-packages configure
 	@tools/install-packages packaging/debian-packages-bench.txt
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog fogrelay-load fogrelay-library-player
 	benchmarks/run_benchmarks.py $(BENCH_FLAGS)
@@ -46,7 +47,7 @@ lint: ci-packages configure
 	tools/run-linters
 
 # The unit tests and some end-to-end tests, under ASan and UBSan.
-sanitize: packages
+sanitize: test-packages
 	$(CONFIGURE) -B build/sanitize -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS='-O1 -g1 $(SANITIZERS)'
 	ninja -C build/sanitize -j $(JOBS)
 	$(CTEST) build/sanitize
@@ -63,7 +64,7 @@ fuzz: packages ci-packages
 routers: packages ci-packages
 	for architecture in amd64 arm64 armhf; do tools/build-static-fog $$architecture || exit; done
 
-test-routers: build routers
+test-routers: test-packages build routers
 	$(PYTEST) -m routers
 
 configure: packages
@@ -72,7 +73,14 @@ configure: packages
 packages:
 	@tools/install-packages packaging/debian-packages.txt
 
-ci-packages:
+# For clusters with three origins. Debian starts it as a service, so `make demo` leaves it out.
+etcd: packages
+	@echo etcd-server | tools/install-packages -
+
+test-packages: etcd
+	@tools/install-packages packaging/debian-packages-test.txt
+
+ci-packages: test-packages
 	@tools/install-packages packaging/debian-packages-ci.txt
 
 clean:
