@@ -1,1 +1,1 @@
-add_fogrelay_library(election fogrelay_core Threads::Threads)
+add_fogrelay_library(election fogrelay_core OpenSSL::SSL Threads::Threads)

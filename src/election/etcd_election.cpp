@@ -4,26 +4,19 @@
 #include <sodium.h>
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <boost/beast/http.hpp>
 #include <charconv>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "core/random.h"
+#include "election/etcd_client.h"
 
 namespace fogrelay {
 namespace {
 
-namespace asio = boost::asio;
-namespace http = boost::beast::http;
 using Json = nlohmann::json;
 using SteadyClock = std::chrono::steady_clock;
 
-// A frozen member, or one that has lost etcd's own leader, accepts a request and never answers.
-constexpr Duration attempt_timeout = 300ms;
 constexpr Duration attempt_interval = 20ms;
 
 std::string encode_base64(std::string_view text) {
@@ -44,37 +37,6 @@ std::string decode_base64(const std::string& text) {
   return {result.begin(), result.begin() + static_cast<std::ptrdiff_t>(size)};
 }
 
-// Throws std::exception on any failure, a timeout included.
-Json post_json(const Address& endpoint, const std::string& target, const Json& body) {
-  asio::io_context context;
-  boost::beast::tcp_stream stream{context};
-  const auto wait_for = [&](auto&& start_operation) {
-    start_operation([](const boost::system::error_code& error, auto&&...) {
-      if (error) throw std::runtime_error{error.message()};
-    });
-    context.restart();
-    context.run();
-  };
-  const asio::ip::address ip = endpoint.is_ipv4()
-                                   ? asio::ip::address{asio::ip::address_v4{endpoint.get_ipv4()}}
-                                   : asio::ip::address{asio::ip::address_v6{endpoint.ip}};
-  http::request<http::string_body> request{http::verb::post, target, 11, body.dump()};
-  request.set(http::field::host, format_address(endpoint));
-  request.prepare_payload();
-  boost::beast::flat_buffer buffer;
-  http::response<http::string_body> response;
-
-  stream.expires_after(attempt_timeout);
-  wait_for([&](auto handler) { stream.async_connect({ip, endpoint.port}, handler); });
-  wait_for([&](auto handler) { http::async_write(stream, request, handler); });
-  wait_for([&](auto handler) { http::async_read(stream, buffer, response, handler); });
-  if (response.result() != http::status::ok) {
-    throw std::runtime_error{
-        fmt::format("HTTP status {}: {:?}", response.result_int(), response.body().substr(0, 200))};
-  }
-  return Json::parse(response.body());
-}
-
 // The key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
 // has won.
 struct EpochRegister {
@@ -83,8 +45,8 @@ struct EpochRegister {
   std::string revision = "0";  // The gateway writes 64-bit integers as strings.
 };
 
-EpochRegister read_register(const Address& endpoint, const std::string& key) {
-  const Json response = post_json(endpoint, "/v3/kv/range", {{"key", encode_base64(key)}});
+EpochRegister read_register(const EtcdMember& member, const std::string& key) {
+  const Json response = post_json(member, "/v3/kv/range", {{"key", encode_base64(key)}});
   if (!response.contains("header")) throw std::runtime_error{"the response is not from etcd"};
   if (!response.contains("kvs")) return {};
   const Json& entry = response.at("kvs").at(0);
@@ -97,7 +59,7 @@ EpochRegister read_register(const Address& endpoint, const std::string& key) {
   return result;
 }
 
-bool replace_register(const Address& endpoint, const std::string& key, const std::string& revision,
+bool replace_register(const EtcdMember& member, const std::string& key, const std::string& revision,
                       const std::string& value) {
   const Json comparison{{"key", encode_base64(key)},
                         {"target", "MOD"},
@@ -105,7 +67,7 @@ bool replace_register(const Address& endpoint, const std::string& key, const std
                         {"mod_revision", revision}};
   const Json put{{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
   const Json transaction{{"compare", Json::array({comparison})}, {"success", Json::array({put})}};
-  return post_json(endpoint, "/v3/kv/txn", transaction).value("succeeded", false);
+  return post_json(member, "/v3/kv/txn", transaction).value("succeeded", false);
 }
 
 class EtcdElection final : public Election {
@@ -137,17 +99,17 @@ class EtcdElection final : public Election {
     const SteadyClock::time_point deadline = SteadyClock::now() + options_.request_timeout;
     std::string error = "etcd: the campaign timed out";
     while (SteadyClock::now() < deadline && !stop_token.stop_requested()) {
-      const Address& endpoint = options_.endpoints[endpoint_index_];
+      const EtcdMember member{options_.endpoints[endpoint_index_], options_.tls_context.get()};
       try {
-        const EpochRegister stored = read_register(endpoint, options_.key);
+        const EpochRegister stored = read_register(member, options_.key);
         if (!campaign.can_replace(stored.epoch)) {
           return {.is_elected = stored.value == value, .epoch = stored.epoch};
         }
-        if (replace_register(endpoint, options_.key, stored.revision, value)) {
+        if (replace_register(member, options_.key, stored.revision, value)) {
           return {.is_elected = true, .epoch = campaign.proposed_epoch};
         }
       } catch (const std::exception& failure) {
-        error = fmt::format("etcd at {}: {}", format_address(endpoint), failure.what());
+        error = fmt::format("etcd at {}: {}", format_address(member.address), failure.what());
         endpoint_index_ = (endpoint_index_ + 1) % options_.endpoints.size();
         std::this_thread::sleep_for(attempt_interval);
       }

@@ -8,13 +8,15 @@
 
 #include "core/address.h"
 #include "election/election.h"
+#include "election/etcd_client.h"
 
 namespace fogrelay {
 
 struct EtcdOptions {
-  std::vector<Address> endpoints;       // The client addresses of the etcd members. Not empty.
-  std::string key = "/fogrelay/epoch";  // Must differ between streams that share an etcd.
-  Duration request_timeout = 3s;        // For a whole campaign; covers an election within etcd.
+  std::vector<Address> endpoints;           // The client addresses of the etcd members. Not empty.
+  std::string key = "/fogrelay/epoch";      // Must differ between streams that share an etcd.
+  Duration request_timeout = 3s;            // For a whole campaign; covers an election within etcd.
+  std::shared_ptr<TlsContext> tls_context;  // Null selects plain HTTP.
 };
 
 // The worker thread calls `notify_completion` after each campaign. It must make the origin's thread
