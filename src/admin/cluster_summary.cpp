@@ -72,6 +72,10 @@ std::string_view get_health_name(Health health) {
   return names.at(static_cast<std::size_t>(health));
 }
 
+double get_input_rate(const ServerStatus& origin_status) {
+  return 8 * origin_status.get_metric("origin_input_bytes_per_second");
+}
+
 ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
   const auto sum_metric = [&](std::string_view name) {
     double sum = 0;
@@ -82,10 +86,16 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
   };
   double delay_p99_seconds = 0;
   double spare_rate = 0;
+  double input_rate = 0;
+  bool is_above_declared_rate = false;
   for (const ServerReply& reply : replies) {
     if (!reply.status) continue;
     delay_p99_seconds =
         std::max(delay_p99_seconds, reply.status->get_metric("edge_player_delay_p99_seconds"));
+    if (reply.status->is_active) {
+      input_rate = std::max(input_rate, get_input_rate(*reply.status));
+      is_above_declared_rate |= reply.status->get_metric("origin_input_rate_alarm") > 0;
+    }
     if (!reply.status->controls.is_draining) {
       spare_rate += reply.status->get_metric("edge_spare_bytes_per_second");
     }
@@ -93,7 +103,9 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies) {
   const double fog_stripe_count = sum_metric("edge_player_fog_stripes");
   const double stripe_count = fog_stripe_count + sum_metric("edge_direct_stripes");
   const double starved_count = sum_metric("edge_players_starved");
-  return {.playing_count = std::max(0.0, sum_metric("edge_players_admitted") - starved_count),
+  return {.input_rate = input_rate,
+          .is_above_declared_rate = is_above_declared_rate,
+          .playing_count = std::max(0.0, sum_metric("edge_players_admitted") - starved_count),
           .waiting_count = sum_metric("edge_players_waiting"),
           .starved_count = starved_count,
           .played_chunk_count = sum_metric("edge_player_played_chunks_total"),
@@ -127,7 +139,9 @@ nlohmann::json describe_cluster(const std::vector<ServerReply>& replies) {
 
 void to_json(nlohmann::json& json, const ClusterSummary& summary) {
   const auto to_integer = [](double value) { return std::llround(value); };
-  json = {{"playing", to_integer(summary.playing_count)},
+  json = {{"input_mbps", summary.input_rate / 1e6},
+          {"above_declared_rate", summary.is_above_declared_rate},
+          {"playing", to_integer(summary.playing_count)},
           {"waiting", to_integer(summary.waiting_count)},
           {"starved", to_integer(summary.starved_count)},
           {"played_chunks", to_integer(summary.played_chunk_count)},

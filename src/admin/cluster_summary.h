@@ -8,9 +8,12 @@ namespace fogrelay {
 enum class Health : std::uint8_t { ready, not_ready, draining, drained, unreachable };
 [[nodiscard]] Health get_health(const ServerReply& reply);
 [[nodiscard]] std::string_view get_health_name(Health health);
+[[nodiscard]] double get_input_rate(const ServerStatus& origin_status);  // In bits per second.
 
 // Covers the servers that answered. Rates are in bits per second.
 struct ClusterSummary {
+  double input_rate = 0;  // From the encoder to the active origin, in the last second.
+  bool is_above_declared_rate = false;
   double playing_count = 0;  // Admitted and not starved.
   double waiting_count = 0;
   double starved_count = 0;

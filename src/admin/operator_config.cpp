@@ -17,8 +17,15 @@ std::string format_endpoint(const AdminEndpoint& endpoint) {
 
 OperatorConfig read_operator_config(const ConfigTable& table) {
   OperatorConfig config;
-  if (table.has_key("control_secret") || table.has_key("control_secret_file")) {
-    config.control_secret = read_key(table, "control_secret");
+  std::ignore = table.find_string("control_secret");
+  std::ignore = table.find_path("control_secret_file");
+  config.read_control_secret = [table] { return read_key(table, "control_secret"); };
+  config.dashboard_address =
+      table.find_address("dashboard_listen").value_or(config.dashboard_address);
+  config.video_url = table.find_string("video_url").value_or("");
+  if (table.has_key("video_url") && !config.video_url.starts_with("http://") &&
+      !config.video_url.starts_with("https://")) {
+    table.reject_value("video_url", "expected an http:// or https:// URL");
   }
   std::uint32_t origin_index = 0;
   for (const Address& address : table.get_addresses("origin_admins")) {

@@ -1,7 +1,7 @@
 // Reads operator.toml: the admin address of every server, and the secret for controls.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -20,7 +20,10 @@ struct AdminEndpoint {
 
 struct OperatorConfig {
   std::vector<AdminEndpoint> endpoints;  // The origins, then each site's edge and scheduler.
-  std::optional<Key256> control_secret;  // Reading a status needs none.
+  // Throws ConfigError. Only controls call it, so other commands need no access to the secret.
+  std::function<Key256()> read_control_secret;
+  Address dashboard_address = Address::from_ipv4(0x7f000001, 8090);
+  std::string video_url;  // Empty if the operations page shows no video.
 };
 
 // Throws ConfigError, also for an unknown key.

@@ -85,7 +85,7 @@ int run_control(const ControlOptions& options, ControlAction action) {
         fmt::format("the operator file lists no server for {}", get_action_name(action)));
   }
   const auto replies =
-      send_control(config.endpoints, get_control_secret(config), request, admin_request_timeout);
+      send_control(config.endpoints, config.read_control_secret(), request, admin_request_timeout);
   const std::size_t failure_count = print_failures(replies);
   fmt::print("{}: confirmed by {} of {} {}s\n", get_action_name(action),
              replies.size() - failure_count, replies.size(),

@@ -8,6 +8,7 @@
 #include "cli/listen_flag.h"
 #include "cli/operator_options.h"
 #include "config/cluster_config.h"
+#include "config/config_flags.h"
 #include "dashboard/dashboard_server.h"
 #include "runtime/service.h"
 
@@ -16,7 +17,7 @@ namespace {
 
 struct DashboardOptions {
   std::filesystem::path config_path;
-  std::string listen_address = "127.0.0.1:8090";
+  std::string listen_address;
   std::string video_url;
   std::filesystem::path demo_path;
 };
@@ -42,14 +43,14 @@ DemoConfig read_demo_config(const std::filesystem::path& path) {
   return config;
 }
 
-void run_dashboard(const DashboardOptions& options) {
-  const Address address = parse_listen_flag("--listen", options.listen_address);
-  if (!options.video_url.empty() && !options.video_url.starts_with("http://") &&
-      !options.video_url.starts_with("https://")) {
-    throw std::invalid_argument(
-        fmt::format("--video-url {} is invalid: expected http:// or https://", options.video_url));
-  }
-  const OperatorConfig config = read_operator_config(ConfigTable::read_file(options.config_path));
+void run_dashboard(const DashboardOptions& options, bool is_check) {
+  ConfigTable table = ConfigTable::read_file(options.config_path);
+  if (!options.video_url.empty()) table.override_string("video_url", options.video_url);
+  const OperatorConfig config = read_operator_config(table);
+  const Address address = options.listen_address.empty()
+                              ? config.dashboard_address
+                              : parse_listen_flag("--listen", options.listen_address);
+  if (is_check) return;
 
   // Blocked before any thread starts, so that only sigtimedwait receives them.
   sigset_t stop_signals;
@@ -61,7 +62,7 @@ void run_dashboard(const DashboardOptions& options) {
   if (!options.demo_path.empty()) {
     demo = std::make_unique<DemoAudience>(read_demo_config(options.demo_path));
   }
-  const DashboardServer server{{address, config.endpoints, options.video_url}, demo.get()};
+  const DashboardServer server{{address, config.endpoints, config.video_url}, demo.get()};
   fmt::print("operations page: http://{}/\n", format_address(server.get_local_address()));
   std::fflush(stdout);
   bool has_notified = false;
@@ -78,16 +79,16 @@ void add_dashboard_command(CLI::App& app, int& /*exit_code*/) {
   const auto options = std::make_shared<DashboardOptions>();
   CLI::App* command = app.add_subcommand("dashboard", "Serve the operations page");
   add_operator_config_option(*command, options->config_path);
-  command->add_option("--listen", options->listen_address, "Address of the page")
-      ->type_name("IP:PORT")
-      ->capture_default_str();
+  command->add_option("--listen", options->listen_address, "Replaces dashboard_listen")
+      ->type_name("IP:PORT");
   command->add_option("--video-url", options->video_url, "Page of a `fogrelay play --listen`")
       ->type_name("URL");
   command
       ->add_option("--demo-config", options->demo_path,
                    "Run the fog nodes and viewers of `fogrelay up --demo`, and show its buttons")
       ->type_name("FILE");
-  command->callback([options] { run_dashboard(*options); });
+  command->callback(
+      [options, check = add_check_flag(*command)] { run_dashboard(*options, check->count() > 0); });
 }
 
 }  // namespace fogrelay

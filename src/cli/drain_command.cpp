@@ -82,7 +82,7 @@ bool wait_for_health(const std::vector<AdminEndpoint>& targets, Health expected,
 
 int run_drain(const DrainOptions& options) {
   const OperatorConfig config = read_operator_config(ConfigTable::read_file(options.config_path));
-  const Key256 secret = get_control_secret(config);
+  const Key256 secret = config.read_control_secret();
   const std::vector<AdminEndpoint> targets = select_targets(config, options);
   const TimePoint deadline = get_monotonic_time() + from_seconds(options.timeout_seconds);
   if (options.is_cancel) {

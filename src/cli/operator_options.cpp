@@ -10,14 +10,7 @@ void add_operator_config_option(CLI::App& command, std::filesystem::path& path) 
   command.add_option("--config", path, "The operator file, which lists the admin addresses")
       ->envname("FOGRELAY_OPERATOR_CONFIG")
       ->type_name("FILE")
-      ->required();
-}
-
-Key256 get_control_secret(const OperatorConfig& config) {
-  if (!config.control_secret) {
-    throw ConfigError("a control needs control_secret_file in the operator file");
-  }
-  return *config.control_secret;
+      ->default_val("/etc/fogrelay/operator.toml");
 }
 
 std::size_t print_failures(const std::vector<ServerReply>& replies) {

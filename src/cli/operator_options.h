@@ -10,10 +10,8 @@ namespace fogrelay {
 
 inline constexpr Duration admin_request_timeout = 3s;
 
-// Adds --config, which FOGRELAY_OPERATOR_CONFIG can replace.
+// Adds --config, which defaults to $FOGRELAY_OPERATOR_CONFIG and then to the package's file.
 void add_operator_config_option(CLI::App& command, std::filesystem::path& path);
-// Throws ConfigError if `config` has no secret.
-[[nodiscard]] Key256 get_control_secret(const OperatorConfig& config);
 // Names each server that failed on standard error, and returns their number.
 std::size_t print_failures(const std::vector<ServerReply>& replies);
 

@@ -25,10 +25,12 @@ void add_origin_command(CLI::App& app, int& /*exit_code*/) {
   command->add_option("--input", *source, "An MPEG-TS file, udp://, srt://, rtmp:// or clock")
       ->type_name("SOURCE");
   flags->add_number_flag("origin_index", "Index of this origin in the list of origins");
-  command->callback([flags, source] {
+  command->callback([flags, source, check = add_check_flag(*command)] {
     ConfigTable table = flags->read_config();
     if (!source->empty()) table.override_string("input", make_source_absolute(*source));
-    run_origin(read_origin_config(table, flags->get_setting_assignments()));
+    OriginFile file = read_origin_config(table, flags->get_setting_assignments());
+    if (*check) return validate_ingest_options(file.ingest);
+    run_origin(std::move(file));
   });
 }
 
@@ -37,8 +39,9 @@ void add_edge_command(CLI::App& app, int& /*exit_code*/) {
   const auto flags = add_server_flags(*command);
   flags->add_number_flag("site_id", "Id of this edge's site");
   flags->add_number_flag("egress_mbps", "Egress cap in Mbit/s");
-  command->callback([flags] {
-    run_edge(read_edge_config(flags->read_config(), flags->get_setting_assignments()));
+  command->callback([flags, check = add_check_flag(*command)] {
+    const EdgeFile file = read_edge_config(flags->read_config(), flags->get_setting_assignments());
+    if (!*check) run_edge(file);
   });
 }
 
@@ -46,8 +49,10 @@ void add_scheduler_command(CLI::App& app, int& /*exit_code*/) {
   CLI::App* command = app.add_subcommand("scheduler", "Match players with fog nodes");
   const auto flags = add_server_flags(*command);
   flags->add_number_flag("site_id", "Id of this scheduler's site");
-  command->callback([flags] {
-    run_scheduler(read_scheduler_config(flags->read_config(), flags->get_setting_assignments()));
+  command->callback([flags, check = add_check_flag(*command)] {
+    const SchedulerFile file =
+        read_scheduler_config(flags->read_config(), flags->get_setting_assignments());
+    if (!*check) run_scheduler(file);
   });
 }
 

@@ -17,6 +17,10 @@ struct StatusOptions {
 
 std::string describe_load(const ServerStatus& status) {
   if (status.name.role == Role::edge) {
+    if (status.get_metric("edge_origin_current") == 0) {
+      return fmt::format("{:.0f} admitted, not current with an active origin",
+                         status.get_metric("edge_players_admitted"));
+    }
     return fmt::format("{:.0f} admitted, {:.0f} waiting, {:.0f} feeds, {:.1f} of {:.1f} Mbps spare",
                        status.get_metric("edge_players_admitted"),
                        status.get_metric("edge_players_waiting"),
@@ -29,11 +33,20 @@ std::string describe_load(const ServerStatus& status) {
         "{:.0f} fog nodes, {:.0f} of {:.0f} slots needed", status.get_metric("scheduler_fog_nodes"),
         status.get_metric("scheduler_slots_needed"), status.get_metric("scheduler_slots"));
   }
-  return status.is_active ? "active" : "standby";
+  return fmt::format("{}, input {:.1f} of {:.1f} Mbps declared",
+                     status.is_active ? "active" : "standby", get_input_rate(status) / 1e6,
+                     status.get_metric("origin_declared_mean_bytes_per_second") * 8e-6);
+}
+
+std::string describe_stream(const ClusterSummary& summary) {
+  if (summary.input_rate == 0) return "STOPPED: no active origin receives input";
+  return fmt::format("{:.1f} Mbps{}", summary.input_rate / 1e6,
+                     summary.is_above_declared_rate ? ", ABOVE the declared rate" : "");
 }
 
 void print_status(const std::vector<ServerReply>& replies) {
   const ClusterSummary summary = summarize_cluster(replies);
+  fmt::print("Stream    {}\n", describe_stream(summary));
   fmt::print("Viewers   {:.0f} playing, {:.0f} waiting, {:.0f} starved\n", summary.playing_count,
              summary.waiting_count, summary.starved_count);
   fmt::print("Delay     {:.0f} ms at p99 on the worst edge\n", summary.delay_p99_seconds * 1000);

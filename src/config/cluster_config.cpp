@@ -54,8 +54,11 @@ std::shared_ptr<const ClusterInfo> read_cluster_info(
     read_cluster_keys(cluster_table, *cluster);
     read_settings(cluster_table, cluster->settings);
     cluster_table.reject_unknown_keys();
-  } else {
+  } else if (table.has_key("origin_public_key") || table.has_key("origin_public_key_file") ||
+             table.has_key("sites")) {
     read_cluster_keys(table, *cluster);
+  } else {
+    table.reject_value("cluster_file", "set it, or the public keys and [[sites]] in this file");
   }
   read_settings(table, cluster->settings);
   for (const std::string& assignment : setting_assignments) {

@@ -8,6 +8,12 @@
 
 namespace fogrelay {
 
+// The flag --check, after which a service only reads its configuration.
+inline const CLI::Option* add_check_flag(CLI::App& command) {
+  return command.add_flag("--check")->description(
+      "Validate the configuration and its key files, and exit");
+}
+
 // Must outlive the parsing of `command`, and not move.
 class ConfigFlags {
  public:

@@ -185,7 +185,13 @@ struct ConfigTable::Implementation {
     const toml::node* node = read_node(key);
     if (node == nullptr) return decltype(convert(*node)){};
     auto value = convert(*node);
-    if (!value) reject_node(key, *node, fmt::format("expected {}", description));
+    if (!value) {
+      const bool is_quoted_number =
+          node->is_string() && description.find(" from ") != std::string_view::npos;
+      reject_node(key, *node,
+                  fmt::format("expected {}{}", description,
+                              is_quoted_number ? ", without quotes or a unit" : ""));
+    }
     return value;
   }
 
@@ -227,6 +233,7 @@ ConfigTable ConfigTable::read_file(const std::filesystem::path& path) {
   } catch (const std::runtime_error& error) {
     throw ConfigError(error.what());
   }
+  if (text.empty()) throw ConfigError(path.string() + " is empty");
   return parse_text(text, path);
 }
 

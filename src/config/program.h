@@ -2,11 +2,11 @@
 #pragma once
 
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+
+#include "config/logging.h"
 
 namespace fogrelay {
 
@@ -17,7 +17,7 @@ int run_program(const char* name, const char* description, int argument_count, c
                 Configure configure) {
   std::signal(SIGPIPE, SIG_IGN);  // A write to a closed pipe or socket reports EPIPE instead.
   try {
-    spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
+    configure_logging(name);
     CLI::App app{description, name};
     app.set_version_flag("--version", fmt::format("{} {}", name, FOGRELAY_VERSION));
     int exit_code = 0;
@@ -29,7 +29,8 @@ int run_program(const char* name, const char* description, int argument_count, c
     }
     return exit_code;
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "%s: error: %s\n", name, error.what());
+    std::fprintf(stderr, "%s%s: error: %s\n", is_logging_to_journal() ? "<3>" : "", name,
+                 error.what());
     return 1;
   }
 }

@@ -17,6 +17,12 @@ def find_free_address():
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def find_free_udp_port():
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return probe.getsockname()[1]
+
+
 class Operator:
     def __init__(self, cluster):
         self.cluster = cluster

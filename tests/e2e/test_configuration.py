@@ -1,9 +1,11 @@
 """The configuration reference, and errors in the files of each role."""
 
+import os
 import re
+import subprocess
 
 import pytest
-from processes import REPOSITORY, run_fogrelay
+from processes import BUILD_DIRECTORY, REPOSITORY, run_fogrelay
 
 READER_PATHS = [
     "config/cluster_config.cpp",
@@ -33,6 +35,14 @@ CONFIGS = {
 }
 
 
+def write_config(directory, role, text):
+    public_keys = run_fogrelay("keygen", "--key-dir", directory / "keys").stdout
+    (directory / "cluster.toml").write_text(public_keys + CLUSTER)
+    config_path = directory / f"{role}.toml"
+    config_path.write_text(text)
+    return config_path
+
+
 def test_reference_covers_every_key_and_setting():
     source = "".join((REPOSITORY / "src" / path).read_text() for path in READER_PATHS)
     keys = set(re.findall(r'(?:\.(?:find|get)_\w+\(|read_\w+\(\w*table, )\s*"(\w+)"', source))
@@ -49,6 +59,9 @@ def test_reference_covers_every_key_and_setting():
     ("role", "old_text", "new_text", "expected_message"),
     [
         ("edge", "egress_mbps = 9", 'egress_mbps = "9 Mbps"', 'egress_mbps = "9 Mbps" is invalid'),
+        ("edge", "egress_mbps = 9", 'egress_mbps = "9"', "without quotes"),
+        ("edge", 'cluster_file = "cluster.toml"', "", "the key cluster_file is missing"),
+        ("edge", CONFIGS["edge"], "", "is empty"),
         ("edge", "127.0.0.1:7002", "origin.example:7002", 'origins[0] = "origin.example:7002"'),
         ("edge", "keys/cluster_secret", "keys/signing_seed", "does not belong to the cluster"),
         ("edge", "site_id = 0", "site_id = 0\nsite = 1", "unknown key site = 1"),
@@ -63,11 +76,39 @@ def test_reference_covers_every_key_and_setting():
     ],
 )
 def test_error_names_the_file_and_the_cause(tmp_path, role, old_text, new_text, expected_message):
-    public_keys = run_fogrelay("keygen", "--key-dir", tmp_path / "keys").stdout
-    (tmp_path / "cluster.toml").write_text(public_keys + CLUSTER)
-    config_path = tmp_path / f"{role}.toml"
-    config_path.write_text(CONFIGS[role].replace(old_text, new_text, 1))
-
+    config_path = write_config(tmp_path, role, CONFIGS[role].replace(old_text, new_text, 1))
     result = run_fogrelay(role, "--config", config_path, check=False, timeout_s=10)
     assert result.returncode == 1
     assert str(config_path) in result.stderr and expected_message in result.stderr
+
+
+@pytest.mark.parametrize("role", ["origin", "edge", "scheduler"])
+def test_check_validates_without_starting(tmp_path, role):
+    arguments = [role, "--config", write_config(tmp_path, role, CONFIGS[role]), "--check"]
+    run_fogrelay(*arguments, timeout_s=10)
+    assert not (tmp_path / "state").exists()
+    (tmp_path / "keys" / "cluster_secret").unlink()
+    assert "cluster_secret: No such file" in run_fogrelay(*arguments, check=False).stderr
+
+
+def test_only_controls_read_the_control_secret(tmp_path):
+    config_path = tmp_path / "operator.toml"
+    config_path.write_text('control_secret_file = "absent"\norigin_admins = ["127.0.0.1:1"]\n')
+    run_fogrelay("dashboard", "--config", config_path, "--check", timeout_s=10)
+    result = run_fogrelay("control", "--config", config_path, "reset-rate", check=False)
+    assert result.returncode == 1 and "absent: No such file" in result.stderr
+
+
+def test_logs_carry_a_priority_only_in_the_journal(tmp_path):
+    text = CONFIGS["origin"] + 'bind = "127.0.0.1:0"\nadmin_listen = "192.0.2.1:1"\n'
+    command = [BUILD_DIRECTORY / "bin/fogrelay", "origin", "--config"]
+    command.append(write_config(tmp_path, "origin", text))
+    for inode_offset, expected_prefixes in [(0, ("<6>rec", "<3>fog")), (1, ("[20", "fogrelay:"))]:
+        with (tmp_path / "log").open("w+") as log:
+            status = os.fstat(log.fileno())
+            environment = {"JOURNAL_STREAM": f"{status.st_dev}:{status.st_ino + inode_offset}"}
+            subprocess.run(command, stderr=log, env=environment, timeout=10, check=False)
+            log.seek(0)
+            lines = log.readlines()
+        assert lines[0].startswith(expected_prefixes[0])
+        assert lines[-1].startswith(expected_prefixes[1])

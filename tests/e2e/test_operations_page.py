@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 from browser import Browser
 from operations_page import OperationsPage
-from operator_commands import Operator
+from operator_commands import Operator, find_free_udp_port
 from processes import wait_until
 from selenium.webdriver.common.by import By
 
@@ -52,6 +52,21 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         assert page.get_count("playing") >= playing_count and page.get_count("skips") == 0
         assert 0 < page.get_count("delay") < 3000
         assert page.get_console_errors() == []
+
+
+def test_status_and_page_report_a_stopped_encoder(start_cluster, pool, stream_path):
+    url = f"udp://127.0.0.1:{find_free_udp_port()}"
+    cluster = start_cluster("--input", url, "--site-count", 1, "--fog-count", 0)
+    operator = Operator(cluster)
+    arguments = [*"ffmpeg -v error -re -i".split(), stream_path, *"-c copy -f mpegts".split(), url]
+    with Browser() as browser:
+        page = OperationsPage(browser, cluster.description["operations_url"])
+        encoder = pool.start_process("encoder", arguments)
+        page.wait_for_text("headline", "All viewers on time")
+        assert "STOPPED" not in operator.run_command("status").stdout
+        encoder.kill()
+        page.wait_for_text("headline", "No input from the encoder")
+        assert "STOPPED" in operator.run_command("status").stdout
 
 
 def test_page_shows_controls_and_failures_and_has_no_buttons(start_cluster, stream_path):

@@ -9,15 +9,10 @@ from pathlib import Path
 
 import pytest
 from cluster import wait_for_playback
+from operator_commands import find_free_udp_port
 from processes import REPOSITORY, is_running, run_command, run_fogrelay, stop_process, wait_until
 
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 2]
-
-
-def find_free_udp_port():
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
 
 
 @pytest.mark.sanitize

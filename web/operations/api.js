@@ -4,6 +4,8 @@
  * Cluster totals at one moment.
  * @typedef {object} Sample
  * @property {number} time_s
+ * @property {number} input_mbps
+ * @property {boolean} above_declared_rate
  * @property {number} playing
  * @property {number} waiting
  * @property {number} starved

@@ -65,9 +65,11 @@ function assessCluster(cluster, sample, hasRecentSkips) {
   ];
   const unreadyCount = servers.filter((server) => server.health !== "ready").length;
   if (!cluster.origins.some((origin) => origin.active)) return ["critical", "No active origin"];
+  if (sample.input_mbps === 0) return ["critical", "No input from the encoder"];
   if (sample.starved > 0) return ["critical", "Viewers lack stripes"];
   if (hasRecentSkips) return ["critical", "Viewers skip chunks"];
   if (unreadyCount > 0) return ["warning", `${unreadyCount} of ${servers.length} servers not ready`];
+  if (sample.above_declared_rate) return ["warning", "Input above the declared rate"];
   if (sample.waiting > 0) return ["warning", "New viewers wait"];
   return ["good", "All viewers on time"];
 }

@@ -21,7 +21,7 @@ TEST(OperatorConfigTest, ListsOriginsThenSitesAndNeedsNoSecret) {
   EXPECT_EQ(format_endpoint(config.endpoints[0]), "origin 0 (127.0.0.1:1)");
   EXPECT_EQ(format_endpoint(config.endpoints[1]), "edge 7 (127.0.0.1:2)");
   EXPECT_EQ(format_endpoint(config.endpoints[2]), "scheduler 7 ([::1]:3)");
-  EXPECT_FALSE(config.control_secret);
+  EXPECT_THROW(config.read_control_secret(), ConfigError);
 }
 
 TEST(OperatorConfigTest, RejectsAmbiguousOrEmptyFiles) {
