@@ -162,7 +162,11 @@ void PlayerService::count_as_waiting(PlayerSession& session, bool is_counted) {
 
 void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence) {
   PlayerSession& session = sessions_.get_session(peer);
-  if (session.start_sequence > context_.store.get_expired_sequence()) return;
+  // A player that sends `admission_sequence` has declined any earlier start as too old.
+  if (session.start_sequence >
+      std::max(context_.store.get_expired_sequence(), admission_sequence)) {
+    return;
+  }
   session.start_sequence = admission_sequence.is_set()
                                ? context_.store.find_start_after(admission_sequence)
                                : context_.store.choose_start_sequence(now);
