@@ -12,8 +12,9 @@ constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;
 
-constexpr double min_interval_ratio = 0.8;
 constexpr double near_deadline_ratio = 0.65;
+constexpr Duration skip_tick_margin = 15ms;
+constexpr Duration edge_clock_error = 5ms;
 
 // A chunk that plays at once borrows this buffer, which therefore stays in the processor's cache
 // however many players share the thread.
@@ -56,7 +57,6 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
 }
 
 void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence) {
-  // Chunks follow each other faster during a peak.
   const Duration step = scale_duration(stream_.get_chunk_interval(), min_interval_ratio);
   for (TimePoint time = now; sequence >= next_sequence_; --sequence.value, time -= step) {
     if (sequence <= stream_.get_expired_sequence() || chunks_.size() >= max_pending_count) return;
@@ -118,6 +118,15 @@ void ChunkAssembler::run_tick(TimePoint now) {
   }
 }
 
+SequenceNumber ChunkAssembler::find_first_unknown() const {
+  SequenceNumber unknown_sequence = next_sequence_;
+  for (const auto& [sequence, chunk] : chunks_) {
+    if (sequence != unknown_sequence || !chunk.is_known) break;
+    unknown_sequence = sequence.get_next();
+  }
+  return unknown_sequence;
+}
+
 bool ChunkAssembler::may_create_chunk(SequenceNumber sequence, StripeSender sender) const {
   if (chunks_.size() >= max_pending_count) return false;
   if (!sender) return true;
@@ -171,6 +180,7 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
              ? config_.verify_chunk_override(chunk.sealed_chunk)
              : verify_chunk(chunk.sealed_chunk, config_.cluster->origin_public_key))) {
       chunk.header = header;
+      stream_.add_verified_chunk(*header);
       verified_sequence_ = std::max(verified_sequence_, sequence);
       for (const OutstandingRepair& repair : chunk.repairs) {
         if (repair.edge_index && (repair.mask & ~get_data_mask(chunk.stripes.get_indices())) != 0) {
@@ -285,11 +295,22 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   if (sequence > verified_sequence_) return false;
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;
-    if (!header) continue;
-    return stream_.get_origin_time(*header).value_or(infinite_future) + stream_.get_clock_error() <=
-           cutoff_time;
+    if (header) return now >= get_skip_time(*header);
   }
   return false;
+}
+
+// The skip waits out the clock's error. If the successor would then be late, it comes sooner by up
+// to half a round trip, in which no request could be answered.
+TimePoint ChunkAssembler::get_skip_time(const ChunkHeader& successor) const {
+  const std::optional<TimePoint> origin_time = stream_.get_origin_time(successor);
+  if (!origin_time) return infinite_future;
+  const TimePoint successor_deadline = *origin_time + config_.cluster->settings.playout_deadline;
+  const Duration clock_error = stream_.get_clock_error();
+  const TimePoint latest_time = successor_deadline - successor.predecessor_age + clock_error;
+  return std::clamp(successor_deadline - clock_error - skip_tick_margin,
+                    latest_time - std::max(0us, stream_.get_min_rtt() / 2 - edge_clock_error),
+                    latest_time);
 }
 
 // Two fog nodes can start repairs for a chunk that does not exist, but cannot make it skipped.

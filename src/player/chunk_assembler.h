@@ -49,6 +49,8 @@ class ChunkAssembler {
 
   [[nodiscard]] bool is_started() const { return next_sequence_.is_set(); }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
+  // The first chunk from get_next_sequence() on that is not known to exist.
+  [[nodiscard]] SequenceNumber find_first_unknown() const;
   [[nodiscard]] bool has_pending_work() const {
     return !chunks_.empty() || !cancellations_.empty();
   }
@@ -79,6 +81,8 @@ class ChunkAssembler {
   [[nodiscard]] bool cross_epoch(TimePoint now);
   [[nodiscard]] bool play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header);
   [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
+  // When to skip the missing chunks before `successor`, if its origin time is known.
+  [[nodiscard]] TimePoint get_skip_time(const ChunkHeader& successor) const;
   [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
   void skip_next(SkipReason reason);
   void remove_chunk(ChunkMap::iterator entry);

@@ -14,6 +14,12 @@ constexpr Duration max_probe_interval = 800ms;
 constexpr Duration supply_report_interval = 100ms;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 constexpr Duration max_retry_after = 5s;
+// The status, the request and two repairs take this many round trips.
+constexpr std::int64_t catch_up_round_trip_count = 4;
+constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
+// A scheduler's handshake and answer, a subscription, and the first stripe.
+constexpr std::int64_t fog_search_round_trip_count = 4;
+constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
 
 }  // namespace
 
@@ -79,6 +85,7 @@ void EdgeClient::handle_stripe_packet(TimePoint now, std::size_t index,
   edge.receiver.add_reference(stream_.get_latest_sequence());
   const auto stripe = edge.receiver.receive_packet(packet, channel.get_keys().tag_key);
   if (!stripe) return;
+  edge.receive_time = now;
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.link.record_response();
@@ -95,6 +102,7 @@ std::optional<ControlMessage> EdgeClient::handle_control_packet(TimePoint now, s
   const ChannelClient& channel = edge.link.get_channel();
   const std::uint32_t generation = channel.get_generation();
   std::optional<ControlMessage> message = edge.link.handle_datagram(now, datagram);
+  if (message) edge.receive_time = now;
   if (channel.get_generation() != generation) {
     forget_session(edge);
     edge.next_update_time = now;
@@ -122,7 +130,9 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   EdgeLink& edge = edges_[index];
   const TimePoint send_time{status.echoed_send_time};
   const bool is_reply = status.echoed_send_time != 0us;
-  if (is_reply) edge.link.add_rtt_sample(now - send_time);
+  const Duration rtt =
+      is_reply ? now - edge.link.get_departure_time(send_time) : edge.link.get_rtt();
+  if (is_reply) edge.link.add_rtt_sample(rtt);
   if (is_reply && send_time < edge.change_time) return;  // It answers an earlier request.
   edge.is_awaiting_status &= !is_reply;
   edge.is_unavailable = status.is_unavailable;
@@ -133,15 +143,16 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   }
   if (!is_admitted() && status.lease.empty()) return;
 
-  stream_.handle_status(now, status, is_reply ? now - send_time : edge.link.get_rtt());
+  stream_.handle_status(now, status, rtt);
   handle_grant(now, edge, status);
   const bool was_admitted = is_admitted();
   if (!status.lease.empty()) lease_ = status.lease;
   if (!was_admitted) {
     admission_sequence_ = status.latest_sequence;
+    admission_time_ = now;
     accept_admission(index);
   }
-  if (!assembler_.is_started() && status.start_sequence.is_set()) {
+  if (!assembler_.is_started() && status.start_sequence.is_set() && !is_start_too_old(status)) {
     assembler_.start_playback(now, status.start_sequence);
   }
   assembler_.add_known_sequence(now, status.latest_sequence);
@@ -176,6 +187,15 @@ void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& s
   edge.previous_mask = std::exchange(edge.granted_mask, mask);
   edge.grant_sequence = status.latest_sequence;
   edge.data_time = now;
+}
+
+bool EdgeClient::is_start_too_old(const EdgeStatus& status) const {
+  if (status.start_sequence > admission_sequence_) return false;
+  const auto chunk_count = static_cast<std::int64_t>(status.latest_sequence.get_index()) -
+                           status.start_sequence.get_index() + 1;
+  return chunk_count * stream_.get_chunk_interval() +
+             catch_up_round_trip_count * stream_.get_min_rtt() >
+         scale_duration(config_.cluster->settings.playout_deadline, max_catch_up_ratio);
 }
 
 void EdgeClient::accept_admission(std::size_t index) {
@@ -216,8 +236,14 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, bool is_settle
       edge.granted_mask = edge.previous_mask = 0;
     }
   }
-  const DirectPlanner::Masks masks =
-      is_settled ? planner_.plan_stripes(now, edges_, supply) : DirectPlanner::Masks{};
+  // Direct stripes bridge a search for fog nodes that would leave too much to catch up on.
+  const bool is_search_slow =
+      now - admission_time_ + fog_search_round_trip_count * stream_.get_min_rtt() >
+      scale_duration(config_.cluster->settings.playout_deadline, max_fog_search_ratio);
+  DirectPlanner::Masks masks = is_settled || is_search_slow
+                                   ? planner_.plan_stripes(now, edges_, supply)
+                                   : DirectPlanner::Masks{};
+  if (is_stream_position_stale(now)) request_all_stripes(now, masks);
   const SupplyCounts supply_counts = count_supply();
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     EdgeLink& edge = edges_[index];
@@ -255,6 +281,29 @@ std::size_t EdgeClient::select_home_edge(TimePoint now) {
   const auto usable_index = static_cast<std::size_t>(usable - edges_.begin());
   if (usable != edges_.end()) home_index_ = usable_index;
   return usable_index;
+}
+
+std::size_t EdgeClient::find_other_edge(TimePoint now, std::size_t index) const {
+  for (std::size_t step = 1; step < edges_.size(); ++step) {
+    const std::size_t other_index = (index + step) % edges_.size();
+    if (edges_[other_index].is_usable(now)) return other_index;
+  }
+  return (index + 1) % edges_.size();
+}
+
+bool EdgeClient::is_stream_position_stale(TimePoint now) const {
+  // Each status covers the chunks up to its latest_sequence, and says whether playback can start.
+  return stream_.is_status_stale(now) &&
+         (!assembler_.is_started() || stream_.is_request_due(now, assembler_.find_first_unknown()));
+}
+
+void EdgeClient::request_all_stripes(TimePoint now, DirectPlanner::Masks& masks) const {
+  const std::size_t other_index = find_other_edge(now, home_index_);
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    if (index == home_index_ || index == other_index || edges_[index].requested_mask != 0) {
+      masks.at(index) = all_data_stripes_mask;
+    }
+  }
 }
 
 SupplyCounts EdgeClient::count_supply() const {

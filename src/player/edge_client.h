@@ -41,10 +41,13 @@ class EdgeClient {
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_admitted() const { return !lease_.empty(); }
   [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }
+  [[nodiscard]] TimePoint get_admission_time() const { return admission_time_; }
   [[nodiscard]] const Bytes& get_lease() const { return lease_; }
   [[nodiscard]] std::vector<EdgeLink>& get_edges() { return edges_; }
   [[nodiscard]] const std::vector<EdgeLink>& get_edges() const { return edges_; }
   [[nodiscard]] const EdgeLink& get_home_edge() const { return edges_[home_index_]; }
+  // Returns the next edge after `index`, preferably a usable one; `index` if there is no other.
+  [[nodiscard]] std::size_t find_other_edge(TimePoint now, std::size_t index) const;
   [[nodiscard]] std::size_t get_home_index() const { return home_index_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
 
@@ -52,11 +55,17 @@ class EdgeClient {
   void handle_status(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
+  // True if the start is a past chunk that could not be fetched and repaired by its deadline.
+  [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
   void accept_admission(std::size_t index);
   void link_edges(Transport transport);
 
   // Returns the index of the first usable edge, or edges_.size().
   [[nodiscard]] std::size_t select_home_edge(TimePoint now);
+  // True if chunks may be nearing their deadline without the player's knowledge.
+  [[nodiscard]] bool is_stream_position_stale(TimePoint now) const;
+  // Requests the whole stream from the home edge, from another, and from those already asked.
+  void request_all_stripes(TimePoint now, DirectPlanner::Masks& masks) const;
   [[nodiscard]] SupplyCounts count_supply() const;
   // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeLink& edge, bool is_home) const;
@@ -77,6 +86,7 @@ class EdgeClient {
   DirectPlanner planner_;
   Bytes lease_;
   SequenceNumber admission_sequence_;
+  TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;
   bool is_settled_ = false;

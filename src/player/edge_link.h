@@ -17,6 +17,7 @@ struct EdgeLink {
   StripeReceiver receiver;
   ArrivalTracker tracker;  // Of direct stripes.
 
+  TimePoint receive_time = infinite_past;  // Of the latest authentic packet.
   bool is_unavailable = false;
   bool is_lease_confirmed = false;
 

@@ -60,6 +60,11 @@ struct OutstandingRepair {
   TimePoint expiry_time;
 };
 
+struct EdgeRequest {
+  std::size_t edge_index = 0;
+  TimePoint time;
+};
+
 struct PendingChunk {
   // A chunk is known to exist once an edge or two fog nodes have named it.
   bool is_known = false;
@@ -80,10 +85,18 @@ struct PendingChunk {
   bool was_corrupt = false;
 
   std::vector<OutstandingRepair> repairs;
+  std::optional<EdgeRequest> first_request;
+  bool has_asked_second_edge = false;
   std::uint32_t attempt_count = 0;  // Requests to edges that timed out.
   bool has_asked_fog = false;
   bool was_refused = false;
   TimePoint audit_time = infinite_past;
+
+  void forget_repairs() {
+    repairs.clear();
+    first_request.reset();
+    has_asked_second_edge = false;
+  }
 };
 
 }  // namespace fogrelay

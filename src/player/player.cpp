@@ -79,14 +79,13 @@ class Player final : public Node {
     }
     next_timeout_ =
         now + std::max(min_tick_interval, stream_.get_chunk_interval() / ticks_per_chunk);
-    admission_time_ = std::min(admission_time_, now);
     assembler_.run_tick(now);
     if (uses_fog()) run_fog_tick(now);
     const FogSupply& supply = fog_.get_supply();
     const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
     if (!is_settled_ &&
         (!uses_fog() || has_connected ||
-         now - admission_time_ >
+         now - edges_.get_admission_time() >
              std::max(max_settle_duration, 5 * edges_.get_home_edge().link.get_rtt()))) {
       is_settled_ = true;
       catch_up_end_time_ = now + 2 * stream_.get_chunk_interval();
@@ -193,7 +192,7 @@ class Player final : public Node {
 
   // Repairs refer to sessions at edges by index.
   void forget_repairs() {
-    for (auto& [sequence, chunk] : assembler_.get_chunks()) chunk.repairs.clear();
+    for (auto& [sequence, chunk] : assembler_.get_chunks()) chunk.forget_repairs();
     assembler_.get_cancellations().clear();
   }
 
@@ -234,7 +233,7 @@ class Player final : public Node {
   Random random_;
   SiteSelector sites_;
   ClientIdentity identity_;
-  StreamInfo stream_;
+  StreamInfo stream_{settings_};
   ChunkAssembler assembler_;
   FogSources fog_;
   EdgeClient edges_;
@@ -250,7 +249,6 @@ class Player final : public Node {
   TimePoint tick_time_;
   bool can_defer_tick_ = false;
   TimePoint receipt_time_ = infinite_past;
-  TimePoint admission_time_ = infinite_future;
   TimePoint catch_up_end_time_ = infinite_future;
 };
 

@@ -35,6 +35,7 @@ void RepairPlanner::run_tick(TimePoint now, TimePoint catch_up_end_time) {
                            now - chunk.known_time > settings_.playout_deadline / 4;
       plan_repair(now, sequence, chunk, chunk.known_time < catch_up_end_time && !is_owed);
     }
+    plan_due_requests(now, sequence, chunk);
   }
   send_requests(now);
 }
@@ -56,7 +57,7 @@ void RepairPlanner::handle_refusal(TimePoint now, std::size_t edge_index,
 void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                                 bool is_catch_up) {
   // Repairs for a player that may end up starved would only delay those who can be completed.
-  if (edges_.get_planner().is_refused(now)) {
+  if (is_refused(now)) {
     for (const OutstandingRepair& repair : std::exchange(chunk.repairs, {})) {
       if (repair.edge_index) queued_requests_.push_back({*repair.edge_index, false, {sequence}});
     }
@@ -86,22 +87,52 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
   const std::optional<std::size_t> edge_index = choose_edge(now, chunk.attempt_count);
   if (!edge_index) return;
 
+  const Duration timeout = edges_.get_edges()[*edge_index].link.get_retry_timeout();
+  request_stripes(
+      now, sequence, chunk, expected, *edge_index, is_catch_up,
+      (is_last_chance ? 0us : timeout * std::min(chunk.attempt_count, max_backoff_step) / 4) +
+          (is_catch_up ? stream_.get_chunk_interval() : 0us));
+}
+
+void RepairPlanner::plan_due_requests(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {
+  const std::optional<EdgeRequest> first = chunk.first_request;
+  if (chunk.has_asked_second_edge || is_refused(now) ||
+      (first && edges_.get_edges()[first->edge_index].receive_time > first->time) ||
+      !stream_.is_request_due(now, sequence)) {
+    return;
+  }
+  // No time is left to find out which stripes are corrupt.
+  if (std::exchange(chunk.needs_audit, false)) chunk.stripes.clear_stripes();
+  const StripeSet& received = chunk.stripes.get_indices();
+  const std::size_t first_index = first ? first->edge_index : edges_.get_home_index();
+  if (!first) request_stripes(now, sequence, chunk, received, first_index, false, 0us);
+  if (const std::size_t index = edges_.find_other_edge(now, first_index); index != first_index) {
+    request_stripes(now, sequence, chunk, received, index, false, 0us);
+  }
+}
+
+// A refusal that ends before the next tick no longer counts.
+bool RepairPlanner::is_refused(TimePoint now) const {
+  return edges_.get_planner().is_refused(
+      now + std::max<Duration>(15ms, stream_.get_chunk_interval() / 4));
+}
+
+void RepairPlanner::request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                                    const StripeSet& expected, std::size_t edge_index,
+                                    bool is_catch_up, Duration extra_timeout) {
   // Naming its own late direct stripes lets an edge with a backlog drop the request as a duplicate.
-  const EdgeLink& edge = edges_.get_edges()[*edge_index];
+  const EdgeLink& edge = edges_.get_edges()[edge_index];
   const auto missing_count = static_cast<std::uint32_t>(data_stripe_count - expected.count());
   const StripeMask candidates = all_data_stripes_mask & ~get_data_mask(expected);
   StripeMask mask = take_stripes(candidates & edge.get_direct_mask(sequence), missing_count);
   mask |= take_stripes(candidates & ~mask, missing_count - count_stripes(mask));
 
-  const Duration timeout = edge.link.get_retry_timeout();
-  chunk.repairs.push_back(
-      {.edge_index = edge_index,
-       .mask = mask,
-       .expiry_time =
-           now + timeout +
-           (is_last_chance ? 0us : timeout * std::min(chunk.attempt_count, max_backoff_step) / 4) +
-           (is_catch_up ? stream_.get_chunk_interval() : 0us)});
-  queued_requests_.push_back({*edge_index, is_catch_up, {sequence, mask}});
+  chunk.repairs.push_back({.edge_index = edge_index,
+                           .mask = mask,
+                           .expiry_time = now + edge.link.get_retry_timeout() + extra_timeout});
+  queued_requests_.push_back({edge_index, is_catch_up, {sequence, mask}});
+  if (!chunk.first_request) chunk.first_request = {edge_index, now};
+  chunk.has_asked_second_edge |= chunk.first_request->edge_index != edge_index;
 
   const double chunk_rate = 1 / to_seconds(stream_.get_chunk_interval());
   const double depth = data_stripe_count * chunk_rate * to_seconds(settings_.playout_deadline);

@@ -8,7 +8,8 @@
 namespace fogrelay {
 
 // The order is the fog node itself if it has spare upload, the home edge twice, then each other
-// edge in turn, until the chunk is complete or skipped.
+// edge in turn, until the chunk is complete or skipped. However those retries are timed, by the
+// time that a request is due the chunk has been asked of an edge that answered, or of two.
 class RepairPlanner {
  public:
   // The references must outlive *this.
@@ -23,6 +24,12 @@ class RepairPlanner {
 
  private:
   void plan_repair(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_catch_up);
+  void plan_due_requests(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
+  // Asks for the stripes that `expected` lacks, and waits `extra_timeout` longer than usual.
+  void request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
+                       const StripeSet& expected, std::size_t edge_index, bool is_catch_up,
+                       Duration extra_timeout);
+  [[nodiscard]] bool is_refused(TimePoint now) const;
   void plan_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
   // With `is_last_chance`, a stripe that is merely slow no longer counts.
   [[nodiscard]] StripeSet get_expected(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,

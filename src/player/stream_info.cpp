@@ -7,6 +7,11 @@ namespace {
 
 constexpr std::size_t max_key_count = 6;
 constexpr double clock_aging_ratio = 0.001;  // Lets a newer sample win, as clocks drift.
+// Origin storage and the path to an edge.
+constexpr Duration publication_delay = 100ms;
+// With half a chunk interval, covers a deferred tick and an edge that is farther than the home
+// edge.
+constexpr Duration request_margin = 100ms;
 
 }  // namespace
 
@@ -25,7 +30,42 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   }
   add_expired_sequence(status.expired_sequence);
   if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
+  update_clock(now, status, rtt);
+  add_status_bounds(now - rtt, status);
+}
 
+void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
+  if (const std::optional<TimePoint> origin_time = get_origin_time(header)) {
+    bounds_.add_bound(header.sequence, *origin_time - get_clock_error());
+  }
+}
+
+bool StreamInfo::is_request_due(TimePoint now, SequenceNumber sequence) const {
+  return bounds_.may_precede(sequence, get_due_origin_time(now), chunk_interval_);
+}
+
+TimePoint StreamInfo::get_due_origin_time(TimePoint now) const {
+  // An edge without a channel needs a second round trip, if the deadline can spare it.
+  const Duration margin = request_margin + chunk_interval_ / 2;
+  const Duration lead_time =
+      std::clamp(settings_.playout_deadline / 3, min_rtt_ + margin, 2 * min_rtt_ + margin);
+  return now + lead_time - settings_.playout_deadline;
+}
+
+void StreamInfo::add_status_bounds(TimePoint request_time, const EdgeStatus& status) {
+  bounds_.add_bound(status.expired_sequence.get_next(), request_time - settings_.playout_deadline);
+  // The next chunk may have been filling for some time. An unavailable edge sends a refusal
+  // instead.
+  status_bound_ = request_time - publication_delay -
+                  std::min(2 * chunk_interval_, settings_.max_chunk_duration);
+  bounds_.add_bound(status.latest_sequence.get_next(), status_bound_);
+}
+
+void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration rtt) {
+  if (rtt < min_rtt_ + scale_duration(now - min_rtt_time_, clock_aging_ratio)) {
+    min_rtt_ = rtt;
+    min_rtt_time_ = now;
+  }
   const std::uint32_t epoch = status.latest_sequence.get_epoch();
   const bool is_more_exact =
       rtt < clock_rtt_ + scale_duration(now - clock_time_, clock_aging_ratio);

@@ -1,22 +1,35 @@
 // What a player learns about the stream from edges: its clock, its pace and its keys.
 #pragma once
 
-#include <map>
-
 #include "coding/chunk.h"
+#include "core/settings.h"
+#include "player/origin_time_bounds.h"
 #include "protocol/messages.h"
 
 namespace fogrelay {
 
 class StreamInfo {
  public:
+  // `settings` must outlive *this.
+  explicit StreamInfo(const Settings& settings) : settings_(settings) {}
+
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
+  void add_verified_chunk(const ChunkHeader& header);
 
   // The chunk's origin time on the player's clock, if that epoch's clock is known.
   [[nodiscard]] std::optional<TimePoint> get_origin_time(const ChunkHeader& header) const;
   // Half the round trip behind the clock estimate, which bounds its error.
   [[nodiscard]] Duration get_clock_error() const { return clock_rtt_ / 2; }
+  // The shortest recent round trip to an edge.
+  [[nodiscard]] Duration get_min_rtt() const { return min_rtt_; }
+  // True if a request for `sequence` might be too late if it waited for another tick. The estimate
+  // errs on the early side, also for a chunk that is not yet known to exist.
+  [[nodiscard]] bool is_request_due(TimePoint now, SequenceNumber sequence) const;
+  // True if a request could be due for a chunk that is newer than the last status.
+  [[nodiscard]] bool is_status_stale(TimePoint now) const {
+    return status_bound_ <= get_due_origin_time(now);
+  }
   [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
   [[nodiscard]] SequenceNumber get_latest_sequence() const { return latest_sequence_; }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
@@ -34,6 +47,16 @@ class StreamInfo {
   [[nodiscard]] std::uint32_t get_newest_key_id() const { return newest_key_id_; }
 
  private:
+  // Requests are due for the chunks that reached the origin up to this time.
+  [[nodiscard]] TimePoint get_due_origin_time(TimePoint now) const;
+  void update_clock(TimePoint now, const EdgeStatus& status, Duration rtt);
+  void add_status_bounds(TimePoint request_time, const EdgeStatus& status);
+
+  const Settings& settings_;
+  OriginTimeBounds bounds_;
+  TimePoint status_bound_ = infinite_future;
+  Duration min_rtt_{};
+  TimePoint min_rtt_time_ = infinite_past;
   std::uint32_t clock_epoch_ = 0;
   Duration clock_offset_{};
   Duration clock_rtt_{};

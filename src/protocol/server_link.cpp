@@ -12,7 +12,9 @@ constexpr Duration max_rtt_sample = 900ms;  // A longer one reflects a pause, no
 std::optional<ControlMessage> ServerLink::handle_datagram(TimePoint now, ByteView datagram) {
   const bool had_keys = channel_.has_keys();
   const std::optional<ByteView> message = channel_.handle_datagram(now, datagram);
-  if (!had_keys && channel_.has_keys() && unanswered_count_ > 0 && !is_silent(now)) {
+  const bool is_cookie = !had_keys && channel_.has_keys();
+  if (is_cookie) cookie_time_ = now;
+  if (is_cookie && unanswered_count_ > 0 && !is_silent(now)) {
     // The cookie answers a hello. The request itself leaves only now.
     const bool is_exact = unanswered_count_ == 1;
     if (is_exact || !has_rtt_) {

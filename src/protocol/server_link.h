@@ -28,6 +28,10 @@ class ServerLink {
   // Call for an authenticated packet that did not pass through handle_datagram.
   void record_response() { unanswered_count_ = 0; }
   void add_rtt_sample(Duration rtt);
+  // When a request of `request_time` left: one made during the handshake waits for the cookie.
+  [[nodiscard]] TimePoint get_departure_time(TimePoint request_time) const {
+    return std::max(request_time, cookie_time_);
+  }
 
   // True after several requests without any response. It lasts until the next response.
   [[nodiscard]] bool is_silent(TimePoint now) const;
@@ -46,6 +50,7 @@ class ServerLink {
   void record_request(TimePoint now);
 
   ChannelClient channel_;
+  TimePoint cookie_time_ = infinite_past;
   TimePoint first_unanswered_time_;
   TimePoint last_unanswered_time_;
   std::uint32_t unanswered_count_ = 0;

@@ -14,19 +14,21 @@ void TestNode::send(const Address& destination, ByteView header, ByteView payloa
   cluster.transmit_datagram(address, destination, std::move(datagram));
 }
 
-void TestNode::trace_message(Direction direction, const Address& /*peer*/, ByteView plaintext) {
+void TestNode::trace_message(Direction direction, const Address& peer, ByteView plaintext) {
   const auto message = decode_control_message(plaintext);
   const auto* status = message ? std::get_if<EdgeStatus>(&*message) : nullptr;
   if (direction == Direction::received && status != nullptr && !status->is_admitted) {
     retry_durations.push_back(status->retry_after);
   }
+  const auto* update = message ? std::get_if<PlayerUpdate>(&*message) : nullptr;
+  if (update != nullptr && update->direct_mask != 0) direct_request_edges.insert(peer);
 }
 
 template <typename Config>
 Config SmallCluster::make_config() {
   Config config;
   config.cluster = info_;
-  config.random_seed = expand_test_seed(nodes_.size());
+  config.random_seed = expand_test_seed(++seed_count_);
   if constexpr (std::is_base_of_v<ServerConfig, Config>) {
     config.cluster_secret = secret_;
     config.wall_clock_offset = 1'800'000'000s;
@@ -37,15 +39,16 @@ Config SmallCluster::make_config() {
   return config;
 }
 
-SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count)
+SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count,
+                           std::uint32_t site_count)
     : secret_(expand_test_seed(1000)), disk_(1) {
   TestNode& origin = add_node();
-  TestNode& edge = add_node();
-  TestNode& scheduler = add_node();
   *info_ = {.settings = settings,
-            .sites = {{.edge = edge.address, .scheduler = scheduler.address}},
             .origin_public_key = derive_origin_public_key(secret_),
             .server_public_key = derive_server_public_key(secret_)};
+  for (std::uint32_t id = 0; id < site_count; ++id) {
+    info_->sites.push_back({.id = id, .edge = add_node().address, .scheduler = add_node().address});
+  }
 
   auto origin_config = make_config<OriginConfig>();
   origin_config.signing_seed = secret_;
@@ -55,11 +58,18 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
   origin_ = created_origin.get();
   origin.node = std::move(created_origin);
 
-  auto edge_config = make_config<EdgeConfig>();
-  edge_config.origins = {origin.address};
-  edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
-  edge.node = create_edge(edge_config, edge, now_);
-  scheduler.node = create_scheduler(make_config<SchedulerConfig>(), scheduler, now_);
+  for (const Site& site : info_->sites) {
+    TestNode& edge = nodes_.at(site.edge.get_ipv4());
+    TestNode& scheduler = nodes_.at(site.scheduler.get_ipv4());
+    auto edge_config = make_config<EdgeConfig>();
+    edge_config.site_id = site.id;
+    edge_config.origins = {origin.address};
+    edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
+    edge.node = create_edge(edge_config, edge, now_);
+    auto scheduler_config = make_config<SchedulerConfig>();
+    scheduler_config.site_id = site.id;
+    scheduler.node = create_scheduler(scheduler_config, scheduler, now_);
+  }
   for (std::uint32_t index = 0; index < fog_count; ++index) {
     TestNode& fog = add_node();
     auto config = make_config<FogConfig>();
@@ -90,6 +100,10 @@ void SmallCluster::remove_player(TestNode& player) {
   player.node.reset();
 }
 
+bool SmallCluster::is_edge(const Address& address) const {
+  return std::ranges::count(info_->sites, address, &Site::edge) > 0;
+}
+
 void SmallCluster::run_for(Duration duration) {
   const Bytes frame(10'000);
   for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
@@ -97,11 +111,13 @@ void SmallCluster::run_for(Duration duration) {
       origin_->handle_input(
           now_, {.bytes = frame, .is_random_access = now_.time_since_epoch() % 1s == 0us});
     }
-    for (; !packets_.empty() && packets_.front().arrival_time <= now_; packets_.pop_front()) {
-      const Packet& packet = packets_.front();
+    while (!packets_.empty() && packets_.begin()->first <= now_) {
+      Packet packet = std::move(packets_.extract(packets_.begin()).mapped());
       TestNode& target = nodes_.at(packet.destination.get_ipv4());
       const std::size_t size = packet.datagram.size() + packet.source.get_wire_overhead();
       target.offered_byte_count += size;
+      if (target.filter_datagram && !target.filter_datagram(packet.source, packet.datagram))
+        continue;
       if (target.node && (!target.downlink ||
                           target.downlink->try_consume_tokens(now_, static_cast<double>(size)))) {
         target.node->handle_datagram(now_, packet.source, packet.datagram);
@@ -115,7 +131,9 @@ void SmallCluster::run_for(Duration duration) {
 
 void SmallCluster::transmit_datagram(const Address& source, const Address& destination,
                                      Bytes datagram) {
-  packets_.push_back({now_ + 10ms, source, destination, std::move(datagram)});
+  const Duration delay =
+      nodes_.at(source.get_ipv4()).access_delay + nodes_.at(destination.get_ipv4()).access_delay;
+  packets_.emplace(now_ + delay, Packet{source, destination, std::move(datagram)});
 }
 
 }  // namespace fogrelay

@@ -1,8 +1,9 @@
-// One site with all roles on an ideal network in virtual time, for tests of what a player is told.
+// All roles on an ideal network in virtual time, for tests of what a player does and is told.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/token_bucket.h"
 #include "edge/edge.h"
@@ -18,7 +19,11 @@ struct TestNode final : Network, PlayerOutput {
   TestNode(SmallCluster& cluster, const Address& address) : cluster(cluster), address(address) {}
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override;
-  void play_chunk(const PlayedChunk& /*chunk*/) override { ++played_count; }
+  void play_chunk(const PlayedChunk& chunk) override {
+    ++played_count;
+    last_sequence = chunk.sequence;
+    max_delay = std::max(max_delay, chunk.delay);
+  }
   void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override { ++skipped_count; }
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     notices[notice] = detail;
@@ -28,9 +33,15 @@ struct TestNode final : Network, PlayerOutput {
   Address address;
   std::unique_ptr<Node> node;  // Null once it has left.
   std::optional<TokenBucket> downlink;
+  Duration access_delay = 5ms;  // One way. A path adds those of both ends.
+  // May alter a datagram that arrives. Returns false to drop it.
+  std::function<bool(const Address& source, Bytes& datagram)> filter_datagram;
   std::uint64_t offered_byte_count = 0;  // Wire bytes sent towards the node.
   int played_count = 0;
   int skipped_count = 0;
+  SequenceNumber last_sequence;
+  Duration max_delay{};
+  std::set<Address> direct_request_edges;
   std::map<PlayerNotice, std::string> notices;
   std::vector<Duration> retry_durations;
 };
@@ -38,16 +49,17 @@ struct TestNode final : Network, PlayerOutput {
 // The stream has 4 Mbps and one keyframe per second.
 class SmallCluster {
  public:
-  SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count);
+  SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count,
+               std::uint32_t site_count = 1);
 
   TestNode& add_player(bool is_edge_only = false);
   void remove_player(TestNode& player);
+  [[nodiscard]] bool is_edge(const Address& address) const;
   void run_for(Duration duration);
   void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
 
  private:
   struct Packet {
-    TimePoint arrival_time;
     Address source;
     Address destination;
     Bytes datagram;
@@ -58,11 +70,12 @@ class SmallCluster {
 
   TimePoint now_{1s};
   Key256 secret_;
+  std::uint64_t seed_count_ = 0;
   std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
   VirtualDisk disk_;
   std::deque<TestNode> nodes_;  // The index is the IPv4 address.
   Origin* origin_ = nullptr;
-  std::deque<Packet> packets_;
+  std::multimap<TimePoint, Packet> packets_;  // By arrival time.
 };
 
 }  // namespace fogrelay

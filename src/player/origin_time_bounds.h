@@ -1,0 +1,31 @@
+// Lower bounds on the origin times, and thus the deadlines, of chunks that have not arrived.
+#pragma once
+
+#include <array>
+
+#include "core/units.h"
+
+namespace fogrelay {
+
+// Chunks follow each other faster during a peak.
+inline constexpr double min_interval_ratio = 0.8;
+
+class OriginTimeBounds {
+ public:
+  // Records that no chunk from `sequence` on reached the origin before `time`.
+  void add_bound(SequenceNumber sequence, TimePoint time);
+  // False if the recent bounds, extrapolated at `chunk_interval`, put `sequence` after `time`.
+  [[nodiscard]] bool may_precede(SequenceNumber sequence, TimePoint time,
+                                 Duration chunk_interval) const;
+
+ private:
+  struct Bound {
+    SequenceNumber sequence;
+    TimePoint time = infinite_past;
+  };
+
+  std::array<Bound, 64> bounds_{};  // A ring buffer.
+  std::size_t newest_index_ = 0;
+};
+
+}  // namespace fogrelay

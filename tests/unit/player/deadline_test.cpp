@@ -1,0 +1,99 @@
+// A player asks edges before each chunk's deadline, whatever it has failed to receive.
+#include <gtest/gtest.h>
+
+#include "protocol/stripe_packet.h"
+#include "small_cluster.h"
+
+namespace fogrelay {
+namespace {
+
+bool drop_datagram(const Address& /*source*/, Bytes& /*datagram*/) { return false; }
+
+// Most stripe packets carry only the low 16 bits of the sequence number.
+bool is_stripe_of(ByteView datagram, SequenceNumber sequence) {
+  const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+  return packet && static_cast<std::uint16_t>(packet->header.sequence.value ^ sequence.value) == 0;
+}
+
+class DeadlineTest : public testing::Test {
+ protected:
+  TestNode& add_playing_player() {
+    TestNode& player = cluster.add_player();
+    cluster.run_for(3s);
+    player.direct_request_edges.clear();
+    return player;
+  }
+
+  SmallCluster cluster{{}, 100, 60, 2};
+};
+
+TEST_F(DeadlineTest, AsksTwoEdgesInTimeForChunksThatItHasNotHeardOf) {
+  TestNode& player = add_playing_player();
+  player.filter_datagram = drop_datagram;
+  cluster.run_for(1s);
+  EXPECT_TRUE(player.direct_request_edges.empty());
+  cluster.run_for(800ms);  // The first lost chunk began up to 150 ms before the loss.
+  EXPECT_EQ(player.direct_request_edges.size(), 2);
+}
+
+TEST_F(DeadlineTest, AsksTwoEdgesInTimeIfNoEdgeNamesTheStart) {
+  cluster.run_for(700ms);  // The next keyframe is near, so the admission names no start.
+  TestNode& player = cluster.add_player();
+  player.filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
+    return !cluster.is_edge(source) || !player.notices.contains(PlayerNotice::admitted);
+  };
+  cluster.run_for(2s);
+  EXPECT_EQ(player.played_count, 0);
+  EXPECT_EQ(player.direct_request_edges.size(), 2);
+}
+
+TEST_F(DeadlineTest, FetchesAllOfACorruptChunkIfNoAuditIsAnswered) {
+  TestNode& player = add_playing_player();
+  const SequenceNumber corrupt_sequence{player.last_sequence.value + 5};
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (cluster.is_edge(source)) return is_stripe_packet(datagram);
+    if (is_stripe_of(datagram, corrupt_sequence)) datagram.back() ^= 1;
+    return true;
+  };
+  cluster.run_for(3s);
+  EXPECT_GT(player.last_sequence, corrupt_sequence);
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
+TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
+  TestNode& player = add_playing_player();
+  const SequenceNumber lost_sequence{player.last_sequence.value + 5};
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    // Only stripes come from edges, so that no status reports the chunk as expired.
+    return !is_stripe_of(datagram, lost_sequence) && is_stripe_packet(datagram);
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(player.skipped_count, 1);
+  EXPECT_GT(player.max_delay, 1900ms);
+  EXPECT_LE(player.max_delay, 2s);
+}
+
+class DistantJoinTest : public DeadlineTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DistantJoinTest, SkipsNothingAtAnyKeyframePhaseWhenOneStripeIsLost) {
+  std::vector<TestNode*> players;
+  for (int index = 0; index < 8; ++index) {
+    TestNode& player = *players.emplace_back(&cluster.add_player());
+    player.access_delay = GetParam() * 1ms / 2;
+    player.filter_datagram = [stripe_count = 0](const Address& /*source*/,
+                                                Bytes& datagram) mutable {
+      return !is_stripe_packet(datagram) || ++stripe_count != 1;
+    };
+    cluster.run_for(125ms);
+  }
+  cluster.run_for(6s);
+  for (const TestNode* player : players) {
+    EXPECT_GT(player->played_count, 50);
+    EXPECT_EQ(player->skipped_count, 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTripMilliseconds, DistantJoinTest, testing::Values(300, 400, 500));
+
+}  // namespace
+}  // namespace fogrelay
