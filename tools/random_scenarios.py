@@ -2,7 +2,8 @@
 """Generates small seeded fault scenarios, and runs each one in the simulator.
 
 An even seed gives faults that the supply can absorb, so every promise must hold. An odd seed gives
-faults of any severity, such as the loss of all edges, so only timeliness may fail.
+faults of any severity, such as the loss of all edges, so only timeliness may fail. From
+FIRST_WIDE_SEED on, odd seeds also have up to 16 sites, long paths and more loss on players' links.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from pathlib import Path
 Table = dict[str, object]
 
 DURATION_S = 32
+FIRST_WIDE_SEED = 10_000
 NAT_TYPES = ["open", "open", "cone", "port-restricted", "symmetric"]
 ROLES = ["origin", "edge", "scheduler", "fog", "player", "site"]
 EVENT_KINDS = [
@@ -120,6 +122,18 @@ def generate_event(generator: random.Random, at_s: float, severe: bool) -> Table
     }
 
 
+def widen_scenario(generator: random.Random, edges: Table, player_groups: list[Table]) -> None:
+    site_count = generator.choice([2, 4, 8, 16])
+    edges["site_count"] = site_count
+    edges["total_mbps"] = site_count * generator.choice([15, 50])
+    edges["inter_site_rtt_ms"] = [5, generator.choice([30, 120])]
+    for group in player_groups:
+        low_rtt_ms = generator.choice([5, 30, 150, 400])
+        group["access_rtt_ms"] = [low_rtt_ms, low_rtt_ms + generator.choice([5, 100])]
+        group["jitter_ms"] = generator.choice([0, 10, 40])
+        group["loss"] = generator.choice([0.002, 0.05, 0.3])
+
+
 def format_table(header: str, table: Table) -> str:
     """JSON's numbers, strings, Booleans and arrays are valid TOML."""
     return header + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
@@ -150,16 +164,21 @@ def generate_scenario(seed: int) -> str:
     has_origin_fault = any("origin" in (e.get("role"), e.get("from_role")) for e in events)
     loses_disk = any(e.get("role") == "origin" and e.get("disk", "kept") != "kept" for e in events)
     needs_replicas = loses_disk or (has_origin_fault and not severe)
+    origins: Table = {"count": 3 if needs_replicas else generator.choice([1, 3])}
+    fog_groups = [
+        generate_fog_group(generator, bitrate_mbps) for _ in range(generator.randint(1, 2))
+    ]
+    player_groups = [generate_player_group(generator) for _ in range(generator.randint(1, 2))]
+    if severe and seed >= FIRST_WIDE_SEED:
+        widen_scenario(generator, edges, player_groups)
     sections = [
         format_table("", {"name": f"random-{seed}", "seed": seed, "duration_s": DURATION_S}),
         format_table("[stream]\n", stream),
-        format_table("[origins]\n", {"count": 3 if needs_replicas else generator.choice([1, 3])}),
+        format_table("[origins]\n", origins),
         format_table("[edges]\n", edges),
     ]
-    for _ in range(generator.randint(1, 2)):
-        sections.append(format_table("[[fog]]\n", generate_fog_group(generator, bitrate_mbps)))
-    for _ in range(generator.randint(1, 2)):
-        sections.append(format_table("[[players]]\n", generate_player_group(generator)))
+    sections += [format_table("[[fog]]\n", group) for group in fog_groups]
+    sections += [format_table("[[players]]\n", group) for group in player_groups]
     sections += [format_table("[[events]]\n", event) for event in events]
     return "\n".join(sections)
 
