@@ -130,7 +130,7 @@ SequenceNumber ChunkAssembler::find_first_unknown() const {
 bool ChunkAssembler::may_create_chunk(SequenceNumber sequence, StripeSender sender) const {
   if (chunks_.size() >= max_pending_count) return false;
   if (!sender) return true;
-  const SequenceNumber certain = std::max(stream_.get_latest_sequence(), verified_sequence_);
+  const SequenceNumber certain = stream_.get_confirmed_sequence();
   const bool is_near = sequence.value <= certain.value + max_unconfirmed_lead ||
                        sequence.get_index() <= max_unconfirmed_lead;
   return is_near && std::ranges::count_if(chunks_, [&](const auto& entry) {
@@ -181,7 +181,6 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
              : verify_chunk(chunk.sealed_chunk, config_.cluster->origin_public_key))) {
       chunk.header = header;
       stream_.add_verified_chunk(*header);
-      verified_sequence_ = std::max(verified_sequence_, sequence);
       for (const OutstandingRepair& repair : chunk.repairs) {
         if (repair.edge_index && (repair.mask & ~get_data_mask(chunk.stripes.get_indices())) != 0) {
           cancellations_.push_back({*repair.edge_index, sequence});
@@ -292,7 +291,7 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   if (!is_certain(sequence, chunk)) return false;
   const TimePoint cutoff_time = now - config_.cluster->settings.playout_deadline;
   if (chunk.known_time <= cutoff_time) return true;
-  if (sequence > verified_sequence_) return false;
+  if (sequence > stream_.get_verified_sequence()) return false;
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;
     if (header) return now >= get_skip_time(*header);
@@ -315,9 +314,8 @@ TimePoint ChunkAssembler::get_skip_time(const ChunkHeader& successor) const {
 
 // Two fog nodes can start repairs for a chunk that does not exist, but cannot make it skipped.
 bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chunk) const {
-  return chunk.is_known &&
-         (sequence <= std::max(stream_.get_latest_sequence(), verified_sequence_) ||
-          chunk.stripes.get_count() >= certain_stripe_count);
+  return chunk.is_known && (sequence <= stream_.get_confirmed_sequence() ||
+                            chunk.stripes.get_count() >= certain_stripe_count);
 }
 
 void ChunkAssembler::skip_next(SkipReason reason) {

@@ -95,7 +95,6 @@ class ChunkAssembler {
   std::array<ReleasedChunk, 32> released_chunks_{};
   std::vector<RepairCancellation> cancellations_;
   SequenceNumber next_sequence_;
-  SequenceNumber verified_sequence_;  // The highest.
   bool has_fog_ = false;
   bool is_near_deadline_ = false;
   TimePoint last_reference_time_ = infinite_past;

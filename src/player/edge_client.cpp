@@ -14,6 +14,7 @@ constexpr Duration max_probe_interval = 800ms;
 constexpr Duration supply_report_interval = 100ms;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 constexpr Duration max_retry_after = 5s;
+constexpr Duration unknown_path_timeout = 700ms;  // Longer than a satellite round trip.
 // The status, the request and two repairs take this many round trips.
 constexpr std::int64_t catch_up_round_trip_count = 4;
 constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
@@ -43,29 +44,32 @@ void EdgeClient::connect_edges(TimePoint now, Transport transport) {
   edges_.front().next_update_time = now;
 }
 
-void EdgeClient::set_sites(std::vector<Site> ranked_sites) {
-  const ClusterInfo& cluster = site_selector_.get_cluster();
-  if (is_admitted() && std::ranges::find(cluster.sites, sites_.front()) != cluster.sites.end()) {
-    if (std::erase(ranked_sites, sites_.front()) == 0) ranked_sites.pop_back();
-    ranked_sites.insert(ranked_sites.begin(), sites_.front());
-  }
-  sites_ = std::move(ranked_sites);
+void EdgeClient::set_sites(TimePoint now, std::vector<Site> sites) {
+  const bool is_fallback = are_edges_silent(now);
+  sites_ = std::move(sites);
   link_edges(edges_.front().link.get_channel().get_server_address().transport);
+  // Whichever answers first will do, so all are asked together.
+  for (std::size_t index = 0; is_fallback && index < edges_.size(); ++index) {
+    edges_[index].is_home |= !is_admitted();
+    probe_edge(now, index);
+  }
 }
 
 void EdgeClient::link_edges(Transport transport) {
   std::vector<Address> addresses = get_site_addresses(sites_, SiteService::edge);
   for (Address& address : addresses) address.transport = transport;
   replace_links(edges_, addresses, identity_, network_);
+  for (EdgeLink& edge : edges_) edge.link.raise_initial_rtt(stream_.get_min_rtt());
   home_index_ = 0;
 }
 
 bool EdgeClient::are_edges_silent(TimePoint now) const {
-  // A playing viewer cannot wait until the last edge counts as silent.
-  const bool is_playing = assembler_.get_counters().played_count > 0;
   return edges_.front().link.is_silent(now) &&
          std::ranges::all_of(edges_, [&](const EdgeLink& edge) {
-           return is_playing ? edge.link.has_missed_response() : edge.link.is_silent(now);
+           const Duration timeout =
+               is_admitted() ? edge.link.get_retry_timeout() : unknown_path_timeout;
+           return edge.link.is_awaiting_response() && edge.link.get_silence(now) > timeout &&
+                  now - edge.receive_time > timeout;
          });
 }
 
@@ -205,6 +209,8 @@ void EdgeClient::accept_admission(std::size_t index) {
     edge->link.get_channel().close_channel();
     *edge = {.link = edge->link};
   }
+  for (EdgeLink& edge : edges_) edge.link.raise_initial_rtt(stream_.get_min_rtt());
+  site_selector_.pin_edge_site(sites_.front());
   edges_.front().refusal_end_time = infinite_past;
   output_.report_notice(PlayerNotice::admitted, {});
 }
@@ -212,14 +218,19 @@ void EdgeClient::accept_admission(std::size_t index) {
 TimePoint EdgeClient::run_join(TimePoint now) {
   TimePoint next_time = infinite_future;
   bool should_ask = true;
+  TimePoint failure_time = infinite_past;  // Since when an earlier edge has been silent.
   for (EdgeLink& edge : edges_) {
     const bool is_first_request = !edge.is_home && should_ask;
-    if (is_first_request || (edge.is_home && now >= edge.get_due_time(now))) {
+    // An edge that said to wait may have failed together with an earlier one.
+    const bool is_doubted = !edge.is_awaiting_status && edge.update_time < failure_time;
+    if (is_first_request || (edge.is_home && (is_doubted || now >= edge.get_due_time(now)))) {
       if (is_first_request) edge.use_time = now;
       edge.is_home = true;
       send_update(now, edge);
     }
     if (!edge.is_home) break;
+    if (edge.link.is_silent(now))
+      failure_time = std::max(failure_time, now - edge.link.get_silence(now));
     // The next edge is asked once this one has said to wait, or is slow to answer.
     should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.link.get_retry_timeout();
     next_time = std::min(next_time, edge.get_due_time(now));
@@ -293,8 +304,10 @@ std::size_t EdgeClient::find_other_edge(TimePoint now, std::size_t index) const 
 
 bool EdgeClient::is_stream_position_stale(TimePoint now) const {
   // Each status covers the chunks up to its latest_sequence, and says whether playback can start.
-  return stream_.is_status_stale(now) &&
-         (!assembler_.is_started() || stream_.is_request_due(now, assembler_.find_first_unknown()));
+  if (!stream_.is_status_stale(now)) return false;
+  return !assembler_.is_started() ||
+         assembler_.get_progress_time() <= stream_.get_due_origin_time(now) ||
+         stream_.is_request_due(now, assembler_.find_first_unknown());
 }
 
 void EdgeClient::request_all_stripes(TimePoint now, DirectPlanner::Masks& masks) const {

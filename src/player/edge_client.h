@@ -20,9 +20,8 @@ class EdgeClient {
 
   // Drops all sessions and connects anew. The lease stays valid.
   void connect_edges(TimePoint now, Transport transport);
-  // Changes the indices of the edges. An admitted player keeps its first edge if that is still
-  // listed.
-  void set_sites(std::vector<Site> ranked_sites);
+  // Changes the indices of the edges.
+  void set_sites(TimePoint now, std::vector<Site> sites);
   // Returns the index of the edge that `source` is, if any.
   [[nodiscard]] std::optional<std::size_t> find_edge(const Address& source) const;
   void handle_stripe_packet(TimePoint now, std::size_t index, const StripePacket& packet);
@@ -38,6 +37,7 @@ class EdgeClient {
   void probe_edge(TimePoint now, std::size_t index);
   void close_channels();
 
+  // True if the first edge is silent, and each other one has had time to answer and has not.
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_admitted() const { return !lease_.empty(); }
   [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }

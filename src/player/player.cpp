@@ -185,7 +185,7 @@ class Player final : public Node {
         lacks_edges, (is_joining && lacks_edges) || schedulers_.are_schedulers_silent(now));
     if (edge_sites) {
       forget_repairs();
-      edges_.set_sites(*edge_sites);
+      edges_.set_sites(now, *edge_sites);
     }
     if (scheduler_sites) schedulers_.set_sites(*scheduler_sites);
   }

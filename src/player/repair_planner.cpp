@@ -98,7 +98,8 @@ void RepairPlanner::plan_due_requests(TimePoint now, SequenceNumber sequence, Pe
   const std::optional<EdgeRequest> first = chunk.first_request;
   if (chunk.has_asked_second_edge || is_refused(now) ||
       (first && edges_.get_edges()[first->edge_index].receive_time > first->time) ||
-      !stream_.is_request_due(now, sequence)) {
+      (chunk.origin_time_bound > stream_.get_due_origin_time(now) &&
+       !stream_.is_request_due(now, sequence))) {
     return;
   }
   // No time is left to find out which stripes are corrupt.

@@ -23,6 +23,7 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
     newest_key_id_ = key.id;
     missing_key_id_.reset();
   }
+  add_status_bounds(now, status, rtt);
   if (!status.latest_sequence.is_set() || status.chunk_interval <= 0us) return;
   if (status.latest_sequence > latest_sequence_) {
     latest_sequence_ = status.latest_sequence;
@@ -31,10 +32,10 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   add_expired_sequence(status.expired_sequence);
   if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
   update_clock(now, status, rtt);
-  add_status_bounds(now - rtt, status);
 }
 
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
+  verified_sequence_ = std::max(verified_sequence_, header.sequence);
   if (const std::optional<TimePoint> origin_time = get_origin_time(header)) {
     bounds_.add_bound(header.sequence, *origin_time - get_clock_error());
   }
@@ -42,6 +43,10 @@ void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
 
 bool StreamInfo::is_request_due(TimePoint now, SequenceNumber sequence) const {
   return bounds_.may_precede(sequence, get_due_origin_time(now), chunk_interval_);
+}
+
+bool StreamInfo::is_status_stale(TimePoint now) const {
+  return status_bound_ <= get_due_origin_time(now) && now + request_margin >= outage_end_time_;
 }
 
 TimePoint StreamInfo::get_due_origin_time(TimePoint now) const {
@@ -52,13 +57,23 @@ TimePoint StreamInfo::get_due_origin_time(TimePoint now) const {
   return now + lead_time - settings_.playout_deadline;
 }
 
-void StreamInfo::add_status_bounds(TimePoint request_time, const EdgeStatus& status) {
-  bounds_.add_bound(status.expired_sequence.get_next(), request_time - settings_.playout_deadline);
-  // The next chunk may have been filling for some time. An unavailable edge sends a refusal
-  // instead.
-  status_bound_ = request_time - publication_delay -
-                  std::min(2 * chunk_interval_, settings_.max_chunk_duration);
-  bounds_.add_bound(status.latest_sequence.get_next(), status_bound_);
+void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Duration rtt) {
+  // The next chunk may have been filling for some time.
+  const TimePoint next_chunk_bound =
+      now - rtt - publication_delay - std::min(2 * chunk_interval_, settings_.max_chunk_duration);
+  // An edge that has lost the origin does not know whether the stream goes on elsewhere.
+  if (status.is_unavailable && status.retry_after > 0us) {
+    outage_end_time_ = now + std::min(status.retry_after, settings_.playout_deadline);
+    if (status.latest_sequence < get_confirmed_sequence()) return;
+  } else {
+    status_bound_ = next_chunk_bound;
+  }
+  if (status.expired_sequence.is_set()) {
+    bounds_.add_bound(status.expired_sequence.get_next(), now - rtt - settings_.playout_deadline);
+  }
+  if (status.latest_sequence.is_set()) {
+    bounds_.add_bound(status.latest_sequence.get_next(), next_chunk_bound);
+  }
 }
 
 void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration rtt) {

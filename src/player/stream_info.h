@@ -26,12 +26,18 @@ class StreamInfo {
   // True if a request for `sequence` might be too late if it waited for another tick. The estimate
   // errs on the early side, also for a chunk that is not yet known to exist.
   [[nodiscard]] bool is_request_due(TimePoint now, SequenceNumber sequence) const;
-  // True if a request could be due for a chunk that is newer than the last status.
-  [[nodiscard]] bool is_status_stale(TimePoint now) const {
-    return status_bound_ <= get_due_origin_time(now);
-  }
+  // True if a request could be due for a chunk that is newer than the last status, and no edge's
+  // notice that it lacks the stream is in force.
+  [[nodiscard]] bool is_status_stale(TimePoint now) const;
+  // Requests are due for the chunks that reached the origin up to this time.
+  [[nodiscard]] TimePoint get_due_origin_time(TimePoint now) const;
   [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
   [[nodiscard]] SequenceNumber get_latest_sequence() const { return latest_sequence_; }
+  [[nodiscard]] SequenceNumber get_verified_sequence() const { return verified_sequence_; }
+  // The highest chunk that an edge has named or the player has verified.
+  [[nodiscard]] SequenceNumber get_confirmed_sequence() const {
+    return std::max(latest_sequence_, verified_sequence_);
+  }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
   // The chunk before the first one of `epoch`, if an edge has named it.
   [[nodiscard]] SequenceNumber get_epoch_predecessor(std::uint32_t epoch) const {
@@ -47,14 +53,13 @@ class StreamInfo {
   [[nodiscard]] std::uint32_t get_newest_key_id() const { return newest_key_id_; }
 
  private:
-  // Requests are due for the chunks that reached the origin up to this time.
-  [[nodiscard]] TimePoint get_due_origin_time(TimePoint now) const;
   void update_clock(TimePoint now, const EdgeStatus& status, Duration rtt);
-  void add_status_bounds(TimePoint request_time, const EdgeStatus& status);
+  void add_status_bounds(TimePoint now, const EdgeStatus& status, Duration rtt);
 
   const Settings& settings_;
   OriginTimeBounds bounds_;
-  TimePoint status_bound_ = infinite_future;
+  TimePoint status_bound_ = infinite_past;
+  TimePoint outage_end_time_ = infinite_past;
   Duration min_rtt_{};
   TimePoint min_rtt_time_ = infinite_past;
   std::uint32_t clock_epoch_ = 0;
@@ -63,6 +68,7 @@ class StreamInfo {
   TimePoint clock_time_;
   Duration chunk_interval_ = 100ms;
   SequenceNumber latest_sequence_;
+  SequenceNumber verified_sequence_;  // The highest.
   SequenceNumber expired_sequence_;
   SequenceNumber epoch_predecessor_;
   std::vector<ContentKey> keys_;

@@ -61,12 +61,9 @@ bool TransportSelector::are_edges_silent(TimePoint now) const {
   const Duration timeout = has_received_    ? working_silence_timeout
                            : has_tried_tcp_ ? silence_timeout
                                             : first_silence_timeout;
-  const bool is_first_attempt = !has_tried_tcp_ && !edges_.is_admitted();
   return now - receive_time_ > timeout &&
-         std::ranges::all_of(edges_.get_edges(), [&](const EdgeLink& edge) {
-           return (is_first_attempt ? edge.link.is_awaiting_response()
-                                    : edge.link.is_silent(now)) &&
-                  !edge.link.get_channel().is_denied();
+         std::ranges::all_of(edges_.get_edges(), [](const EdgeLink& edge) {
+           return edge.link.is_awaiting_response() && !edge.link.get_channel().is_denied();
          });
 }
 

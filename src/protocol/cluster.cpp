@@ -6,8 +6,7 @@
 namespace fogrelay {
 
 std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service, std::uint64_t node_id,
-                             Location location, std::size_t max_count,
-                             std::uint32_t fallback_round) {
+                             Location location, std::size_t max_count) {
   const Settings& settings = cluster.settings;
   const auto is_remote = [&](const Site& site) {
     switch (settings.pool_policy) {
@@ -24,13 +23,6 @@ std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service, st
   scores.reserve(cluster.sites.size());
   for (const Site& site : cluster.sites) {
     scores.emplace_back(is_remote(site), mix_bits(salt ^ mix_bits(site.id + 1)), &site);
-  }
-  if (fallback_round > 0 && !scores.empty()) {
-    const Site* first_site = std::get<const Site*>(*std::ranges::min_element(scores));
-    for (auto& [is_later, score, site] : scores) {
-      is_later = site != first_site;
-      score = mix_bits(score + fallback_round);
-    }
   }
   const auto ranked_end =
       scores.begin() + static_cast<std::ptrdiff_t>(std::min(max_count, scores.size()));

@@ -61,10 +61,8 @@ enum class SiteService : std::uint8_t { edge, scheduler };
 
 // Returns at most `max_count` sites in the order in which the node should try them. The orders
 // for the two services are independent, so each edge's players are a sample of all pools.
-// A node whose sites have all failed increases `fallback_round`: it keeps its first site, and
-// draws the others anew from the whole list.
 [[nodiscard]] std::vector<Site> rank_sites(const ClusterInfo& cluster, SiteService service,
                                            std::uint64_t node_id, Location location,
-                                           std::size_t max_count, std::uint32_t fallback_round = 0);
+                                           std::size_t max_count);
 
 }  // namespace fogrelay

@@ -28,6 +28,10 @@ class ServerLink {
   // Call for an authenticated packet that did not pass through handle_datagram.
   void record_response() { unanswered_count_ = 0; }
   void add_rtt_sample(Duration rtt);
+  // Raises the estimate that holds until the first sample, if other paths are known to be longer.
+  void raise_initial_rtt(Duration rtt) {
+    if (!has_rtt_) smoothed_rtt_ = std::max(smoothed_rtt_, rtt);
+  }
   // When a request of `request_time` left: one made during the handshake waits for the cookie.
   [[nodiscard]] TimePoint get_departure_time(TimePoint request_time) const {
     return std::max(request_time, cookie_time_);

@@ -18,9 +18,12 @@ class SiteSelector {
   SiteSelector(const ClusterInfo& cluster, std::uint64_t node_id, Location location);
 
   // Returns at most max_site_link_count sites, in the order in which the node should try them.
-  [[nodiscard]] std::vector<Site> get_sites(SiteService service,
-                                            std::uint32_t fallback_round = 0) const;
+  [[nodiscard]] std::vector<Site> get_sites(SiteService service) const;
+  // For a silent service, keeps the first site and replaces the others. Successive calls return
+  // every site before they repeat one.
   [[nodiscard]] Update update_sites(bool are_edges_silent, bool are_schedulers_silent);
+  // Makes `site` the first edge site for as long as it is listed.
+  void pin_edge_site(const Site& site) { pinned_edge_site_ = site; }
 
   // The cluster with the latest site list.
   [[nodiscard]] const ClusterInfo& get_cluster() const { return latest_ ? *latest_ : configured_; }
@@ -32,7 +35,9 @@ class SiteSelector {
   SiteListClient site_list_;
   std::uint64_t node_id_;
   Location location_;
-  std::uint32_t fallback_round_ = 0;
+  std::optional<Site> pinned_edge_site_;
+  std::size_t edge_fallback_round_ = 0;
+  std::size_t scheduler_fallback_round_ = 0;
 };
 
 }  // namespace fogrelay

@@ -60,19 +60,6 @@ TEST_F(DeadlineTest, FetchesAllOfACorruptChunkIfNoAuditIsAnswered) {
   EXPECT_EQ(player.skipped_count, 0);
 }
 
-TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
-  TestNode& player = add_playing_player();
-  const SequenceNumber lost_sequence{player.last_sequence.value + 5};
-  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
-    // Only stripes come from edges, so that no status reports the chunk as expired.
-    return !is_stripe_of(datagram, lost_sequence) && is_stripe_packet(datagram);
-  };
-  cluster.run_for(3s);
-  EXPECT_EQ(player.skipped_count, 1);
-  EXPECT_GT(player.max_delay, 1900ms);
-  EXPECT_LE(player.max_delay, 2s);
-}
-
 class DistantJoinTest : public DeadlineTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DistantJoinTest, SkipsNothingAtAnyKeyframePhaseWhenOneStripeIsLost) {

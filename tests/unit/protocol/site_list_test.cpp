@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "coding/chunk.h"
 #include "protocol/site_selector.h"
 
@@ -139,6 +141,21 @@ TEST(SiteSelectorTest, DrawsOtherSitesOnlyForTheSilentServiceAndKeepsTheFirstSit
   EXPECT_NE(sites, initial_sites);
   EXPECT_EQ(sites.front(), initial_sites.front());
   EXPECT_NE(selector.update_sites(true, false).edge_sites, sites);
+}
+
+TEST(SiteSelectorTest, TriesEverySiteBeforeRepeatingOneAndKeepsThePinnedSite) {
+  const ClusterInfo cluster = make_cluster(16, 0);
+  SiteSelector selector{cluster, 7, {}};
+  const Site pinned_site = selector.get_sites(SiteService::edge).back();
+  selector.pin_edge_site(pinned_site);
+  std::set<std::uint32_t> site_ids;
+  for (int round = 0; round < 5; ++round) {
+    const auto sites = selector.update_sites(true, false).edge_sites.value_or(cluster.sites);
+    ASSERT_EQ(sites.size(), max_site_link_count);
+    EXPECT_EQ(sites.front(), pinned_site);
+    for (const Site& site : sites) site_ids.insert(site.id);
+  }
+  EXPECT_EQ(site_ids.size(), 16);
 }
 
 TEST(SiteSelectorTest, ReplacesTheSitesOfBothServicesOncePerSiteList) {
