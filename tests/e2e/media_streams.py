@@ -3,6 +3,7 @@
 import itertools
 import re
 import socket
+import subprocess
 import threading
 import time
 import urllib.request
@@ -75,35 +76,20 @@ def find_free_port(socket_type=socket.SOCK_DGRAM):
         return probe.getsockname()[1]
 
 
-class UdpEncoder:
-    """Sends frames in real time."""
+class Encoder:
+    """Sends frames in real time. A subclass defines send_bytes."""
 
-    def __init__(self, port):
-        self.port = port
-        self.set_datagram_format()
-        self.sockets = [socket.socket(type=socket.SOCK_DGRAM)]
+    def __init__(self):
         self.sent_bytes = bytearray()
         self.stop_event = threading.Event()
         self.thread = None
-
-    def set_datagram_format(self, sizes=(1316,), header=b""):
-        """`sizes` repeats. A datagram also ends where a frame does."""
-        self.datagram_sizes = itertools.cycle(sizes)
-        self.datagram_header = header
-
-    def change_source_port(self):
-        self.sockets.append(socket.socket(type=socket.SOCK_DGRAM))
 
     def send_frames(self, frames):
         start_time = time.monotonic()
         for index, frame in enumerate(frames):
             time.sleep(max(0, start_time + index / FRAME_RATE - time.monotonic()))
             self.sent_bytes += frame
-            while frame:
-                size = next(self.datagram_sizes)
-                datagram = self.datagram_header + frame[:size]
-                self.sockets[-1].sendto(datagram, ("127.0.0.1", self.port))
-                frame = frame[size:]
+            self.send_bytes(frame)
             if self.stop_event.is_set():
                 return
 
@@ -115,6 +101,57 @@ class UdpEncoder:
         self.stop_event.set()
         self.thread.join()
         self.stop_event.clear()
+
+
+class UdpEncoder(Encoder):
+    def __init__(self, port):
+        super().__init__()
+        self.port = port
+        self.set_datagram_format()
+        self.sockets = []
+        self.reconnect()
+
+    def set_datagram_format(self, sizes=(1316,), header=b""):
+        """`sizes` repeats. A datagram also ends where a frame does."""
+        self.datagram_sizes = itertools.cycle(sizes)
+        self.datagram_header = header
+
+    def reconnect(self):
+        """Changes the source port."""
+        self.sockets.append(socket.socket(type=socket.SOCK_DGRAM))
+
+    def send_bytes(self, frame):
+        while frame:
+            size = next(self.datagram_sizes)
+            self.sockets[-1].sendto(self.datagram_header + frame[:size], ("127.0.0.1", self.port))
+            frame = frame[size:]
+
+
+class ConnectedEncoder(Encoder):
+    """Sends over SRT or RTMP. ffmpeg provides the protocol, and passes the bytes unchanged."""
+
+    def __init__(self, pool, url, file_header=b""):
+        super().__init__()
+        self.pool = pool
+        self.url = url
+        self.file_header = file_header
+        self.process = None
+
+    def reconnect(self):
+        """Leaves the previous connection open and silent."""
+        self.process = None
+
+    def send_bytes(self, frame):
+        if not self.process:
+            options = """-nofind_stream_info -f data -raw_packet_size 65536 -i pipe:0 -map 0
+                -c copy -flush_packets 1 -f data"""
+            # ffmpeg ignores SIGTERM while it waits for input.
+            command = ["timeout", "--kill-after=0.1", "0", *FFMPEG, *options.split(), self.url]
+            self.process = subprocess.Popen(command, stdin=subprocess.PIPE)
+            self.pool.processes.append(self.process)
+            self.process.stdin.write(self.file_header)
+        self.process.stdin.write(frame)
+        self.process.stdin.flush()
 
 
 def start_http_player(cluster):

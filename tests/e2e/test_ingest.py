@@ -1,17 +1,25 @@
-"""Input as encoders send it. In each test one viewer watches throughout, and one joins late."""
+"""Input as encoders send it. In each test one viewer watches throughout, and one joins late.
 
+Each fault runs on three pairs of protocol and codec, or with FOGRELAY_ALL_PAIRS=1 on all six.
+"""
+
+import functools
+import itertools
+import os
 import signal
 import socket
 import time
 
 import pytest
 from cluster import Cluster
+from flv_streams import FLV_HEADER, read_flv_frames
 from media_streams import (
     FFMPEG,
     H264,
     HEVC,
     KEYFRAME_INTERVAL,
     SMALL_CLUSTER,
+    ConnectedEncoder,
     UdpEncoder,
     encode_stream,
     find_free_port,
@@ -27,6 +35,11 @@ from stream_checks import PACKET_SIZE
 MAX_PREAMBLE_PACKET_COUNT = 3
 FRAME_COUNT_BEFORE_FAULT = 2 * KEYFRAME_INTERVAL
 OTHER_PIDS = "-mpegts_pmt_start_pid 0x40 -mpegts_start_pid 0x50 -mpegts_service_id 7"
+CODECS = {"h264": H264, "hevc": HEVC}
+PAIRS = [("udp", "h264"), ("srt", "hevc"), ("rtmp", "hevc")]
+if os.environ.get("FOGRELAY_ALL_PAIRS"):
+    PAIRS = list(itertools.product(["udp", "srt", "rtmp"], CODECS))
+on_each_pair = pytest.mark.parametrize(("protocol", "codec_name"), PAIRS)
 
 
 class Broadcast:
@@ -81,10 +94,21 @@ def assert_output_is_suffix(player, sent_bytes):
     return len(body)
 
 
-class UdpBroadcast(Broadcast):
-    def __init__(self, pool, kbps=1000):
-        super().__init__(pool, "udp://{}", kbps)
-        self.encoder = UdpEncoder(self.port)
+class TsBroadcast(Broadcast):
+    """The test sends each frame, over UDP or SRT."""
+
+    def __init__(self, pool, protocol, kbps=1000):
+        super().__init__(pool, protocol + "://{}", kbps)
+        self.encoder = self.create_encoder()
+
+    def create_encoder(self):
+        if self.url.startswith("udp"):
+            return UdpEncoder(self.port)
+        return ConnectedEncoder(self.cluster.pool, self.url)
+
+    def read_frames(self, path, codec=None):
+        """With `codec`, only the first frame has codec headers."""
+        return remove_repeated_headers(read_frames(path), codec) if codec else read_frames(path)
 
     def start_stream(self, frames):
         """Sends whole keyframe intervals until the viewer plays, and returns the other frames."""
@@ -104,29 +128,80 @@ class UdpBroadcast(Broadcast):
         finally:
             self.encoder.stop_sending()
 
-        viewer_size = assert_output_is_suffix(self.viewer, self.encoder.sent_bytes)
-        late_size = assert_output_is_suffix(late_joiner, self.encoder.sent_bytes)
-        assert viewer_size > len(self.encoder.sent_bytes) - size_before_fault > late_size
-        late_joiner.process.terminate()
         source_hashes = hash_frames(source_path)
+        self.assert_viewers_receive(late_joiner, size_before_fault)
+        late_joiner.process.terminate()
         assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
         self.assert_hls_shows(source_hashes)
 
+    def assert_output_is_current(self, player):
+        assert_output_is_suffix(player, self.encoder.sent_bytes)
+
+    def assert_viewers_receive(self, late_joiner, size_before_fault):
+        viewer_size = assert_output_is_suffix(self.viewer, self.encoder.sent_bytes)
+        late_size = assert_output_is_suffix(late_joiner, self.encoder.sent_bytes)
+        assert viewer_size > len(self.encoder.sent_bytes) - size_before_fault > late_size
+
+
+class FlvBroadcast(TsBroadcast):
+    """The origin remuxes RTMP, so pictures are compared instead of bytes."""
+
+    def create_encoder(self):
+        return ConnectedEncoder(self.cluster.pool, self.url + "/any/key", FLV_HEADER)
+
+    def read_frames(self, path, _codec=None):
+        return read_flv_frames(path)
+
+    def assert_output_is_current(self, player):
+        def is_suffix():
+            body = player.output_path.read_bytes()[MAX_PREAMBLE_PACKET_COUNT * PACKET_SIZE :]
+            return body and self.viewer.output_path.read_bytes().endswith(body)
+
+        wait_until(is_suffix, "the same last bytes at both viewers")
+        assert self.viewer.read_events("skip") == player.read_events("skip") == []
+
+    def assert_viewers_receive(self, late_joiner, _size_before_fault):
+        time.sleep(0.3)  # For the last frames.
+        self.assert_output_is_current(late_joiner)
+
+
+def create_broadcast(pool, protocol, kbps=1000):
+    return (FlvBroadcast if protocol == "rtmp" else TsBroadcast)(pool, protocol, kbps)
+
 
 @pytest.fixture(scope="module")
-def shared_broadcast(tmp_path_factory):
-    pool = ProcessPool(tmp_path_factory.mktemp("udp"))
-    try:
-        yield UdpBroadcast(pool)
-    finally:
+def get_shared_broadcast(tmp_path_factory):
+    """One cluster and one viewer go through all faults of a protocol."""
+    pools = []
+
+    @functools.cache
+    def get_broadcast(protocol):
+        pools.append(ProcessPool(tmp_path_factory.mktemp(protocol)))
+        return create_broadcast(pools[-1], protocol)
+
+    yield get_broadcast
+    for pool in pools:
         pool.stop_processes()
 
 
 @pytest.fixture
-def broadcast(shared_broadcast):
-    """One cluster and one viewer go through all UDP faults."""
-    shared_broadcast.encoder.set_datagram_format()
+def protocol():
+    return "udp"
+
+
+@pytest.fixture
+def broadcast(get_shared_broadcast, protocol):
+    shared_broadcast = get_shared_broadcast(protocol)
+    if protocol == "udp":
+        shared_broadcast.encoder.set_datagram_format()
     return shared_broadcast
+
+
+def assert_continuous_playback(broadcast, path, frames):
+    frames = broadcast.start_stream(frames)
+    discontinuity_count = broadcast.count_discontinuities()
+    broadcast.finish_stream(frames, path)
+    assert broadcast.count_discontinuities() == discontinuity_count
 
 
 @pytest.mark.parametrize(
@@ -135,69 +210,76 @@ def broadcast(shared_broadcast):
         pytest.param("", {"sizes": [188]}, id="188-bytes"),
         pytest.param("", {"sizes": [1000, 1, 187, 1473]}, id="unaligned"),
         pytest.param("", {"header": b"\x80\x21" + bytes(10)}, id="rtp"),
-        pytest.param("-output_ts_offset 95441", {}, id="timestamps-wrap"),
+        pytest.param("-muxrate 1200k -flags +ildct+ilme", {}, id="null-packets-and-interlacing"),
     ],
 )
 def test_continuous_udp_input(broadcast, tmp_path, encoder_options, datagram_format):
     path = encode_stream(tmp_path / "input.ts", options=encoder_options)
     broadcast.encoder.set_datagram_format(**datagram_format)
-    frames = broadcast.start_stream(read_frames(path))
-    discontinuity_count = broadcast.count_discontinuities()
-    broadcast.finish_stream(frames, path)
-    assert broadcast.count_discontinuities() == discontinuity_count
+    assert_continuous_playback(broadcast, path, read_frames(path))
 
 
-def test_20_mbps_in_datagrams_of_up_to_64_kib(pool, tmp_path):
-    broadcast = UdpBroadcast(pool, kbps=20000)
-    path = encode_stream(tmp_path / "input.ts", kbps=20000)
-    broadcast.encoder.set_datagram_format(sizes=[1316, 65507, 9400])
-    broadcast.finish_stream(broadcast.start_stream(read_frames(path)), path)
+@on_each_pair
+def test_20_mbps(pool, tmp_path, protocol, codec_name):
+    path = encode_stream(tmp_path / "input.ts", CODECS[codec_name], kbps=20000)
+    broadcast = create_broadcast(pool, protocol, kbps=20000)
+    if protocol == "udp":
+        broadcast.encoder.set_datagram_format(sizes=[1316, 65507, 9400])
+    assert_continuous_playback(broadcast, path, broadcast.read_frames(path))
 
 
-@pytest.mark.parametrize("codec", [H264, HEVC], ids=["h264", "hevc"])
-def test_codec_headers_are_sent_only_once(broadcast, tmp_path, codec):
-    path = encode_stream(tmp_path / "input.ts", codec, width=288)
-    frames = remove_repeated_headers(read_frames(path), codec)
-    broadcast.finish_stream(broadcast.start_stream(frames), path)
+@pytest.mark.parametrize(("protocol", "codec_name"), sorted({*PAIRS, ("udp", "hevc")}))
+def test_codec_headers_are_sent_only_once_and_timestamps_wrap(broadcast, tmp_path, codec_name):
+    codec = CODECS[codec_name]
+    path = encode_stream(tmp_path / "input.ts", codec, width=288, options="-output_ts_offset 95441")
+    assert_continuous_playback(broadcast, path, broadcast.read_frames(path, codec))
 
 
+@on_each_pair
 @pytest.mark.parametrize(
-    ("first_options", "second_options", "changes_port"),
-    [
-        pytest.param({"options": "-output_ts_offset 5000"}, {}, False, id="timestamps-restart"),
-        pytest.param({"codec": HEVC}, {"options": OTHER_PIDS}, False, id="pids-and-codec-change"),
-        pytest.param({"audio_start_s": None}, {}, False, id="pmt-gains-audio"),
-        pytest.param({}, {"width": 256}, True, id="encoder-reconnects"),
-    ],
+    "fault", ["timestamps-restart", "pids-and-codec-change", "pmt-gains-audio", "reconnection"]
 )
-def test_udp_encoder_restarts(broadcast, tmp_path, first_options, second_options, changes_port):
-    first_path = encode_stream(tmp_path / "first.ts", **first_options)
-    second_path = encode_stream(tmp_path / "second.ts", **second_options)
-    frames = remove_repeated_headers(read_frames(second_path), H264)
-    broadcast.start_stream(read_frames(first_path))
+def test_encoder_restarts(broadcast, tmp_path, codec_name, fault):
+    codec = CODECS[codec_name]
+    first_options, second_options = {
+        "timestamps-restart": ({"options": "-output_ts_offset 5000"}, {}),
+        "pids-and-codec-change": (
+            {"codec": H264 if codec == HEVC else HEVC},
+            {"options": OTHER_PIDS},
+        ),
+        "pmt-gains-audio": ({"audio_start_s": None}, {}),
+        "reconnection": ({}, {"width": 256}),
+    }[fault]
+    first_path = encode_stream(tmp_path / "first.ts", **{"codec": codec} | first_options)
+    second_path = encode_stream(tmp_path / "second.ts", codec, **second_options)
+    frames = broadcast.read_frames(second_path, codec)
+    broadcast.start_stream(broadcast.read_frames(first_path))
+    time.sleep(0.3)  # SRT delivers with a delay.
     discontinuity_count = broadcast.count_discontinuities()
-    if changes_port:
-        broadcast.encoder.change_source_port()
+    if fault == "reconnection":
+        broadcast.encoder.reconnect()
     broadcast.finish_stream(frames, second_path)
     assert broadcast.count_discontinuities() > discontinuity_count
 
 
-def test_audio_starts_seconds_after_video(broadcast, tmp_path):
-    path = encode_stream(tmp_path / "input.ts", audio_start_s=2)
-    frames = broadcast.start_stream(read_frames(path))
+@on_each_pair
+def test_audio_starts_seconds_after_video(broadcast, tmp_path, codec_name):
+    path = encode_stream(tmp_path / "input.ts", CODECS[codec_name], audio_start_s=2)
+    frames = broadcast.start_stream(broadcast.read_frames(path))
     broadcast.encoder.send_frames(frames[:30])
     broadcast.finish_stream(frames[30:], path)
     run_command(*FFMPEG, "-i", broadcast.directory / "hls.mp4", *"-map 0:a -f null -".split())
 
 
-def test_stream_pauses_for_longer_than_the_playout_deadline(broadcast, tmp_path):
-    path = encode_stream(tmp_path / "input.ts")
-    frames = broadcast.start_stream(read_frames(path))
+@on_each_pair
+def test_stream_pauses_for_longer_than_the_playout_deadline(broadcast, tmp_path, codec_name):
+    path = encode_stream(tmp_path / "input.ts", CODECS[codec_name])
+    frames = broadcast.start_stream(broadcast.read_frames(path))
     time.sleep(2.5)
     joiner_in_pause = broadcast.cluster.start_player()
     time.sleep(1)
     broadcast.finish_stream(frames, path)
-    assert_output_is_suffix(joiner_in_pause, broadcast.encoder.sent_bytes)
+    broadcast.assert_output_is_current(joiner_in_pause)
 
 
 def test_input_that_is_not_a_transport_stream_gets_an_error_with_the_cause(broadcast, tmp_path):

@@ -59,4 +59,15 @@ void set_extradata(AVCodecParameters& parameters, ByteView extradata) {
   std::ranges::copy(extradata, parameters.extradata);
 }
 
+PacketPointer create_packet(ByteView bytes, std::int64_t dts, std::int64_t duration) {
+  PacketPointer packet(get_ffmpeg().av_packet_alloc());
+  check_ffmpeg_result(get_ffmpeg().av_new_packet(packet.get(), static_cast<int>(bytes.size())),
+                      "allocating a packet");
+  copy_bytes(bytes, packet->data);
+  packet->dts = dts;
+  packet->pts = dts;
+  packet->duration = duration;
+  return packet;
+}
+
 }  // namespace fogrelay

@@ -21,7 +21,6 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_channel_layout_default);
   FOGRELAY_IMPORT(av_dict_free);
   FOGRELAY_IMPORT(av_dict_set);
-  FOGRELAY_IMPORT(av_find_input_format);
   FOGRELAY_IMPORT(av_frame_alloc);
   FOGRELAY_IMPORT(av_frame_free);
   FOGRELAY_IMPORT(av_frame_get_buffer);
@@ -32,13 +31,10 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(av_new_packet);
   FOGRELAY_IMPORT(av_packet_alloc);
   FOGRELAY_IMPORT(av_packet_free);
-  FOGRELAY_IMPORT(av_packet_get_side_data);
   FOGRELAY_IMPORT(av_packet_rescale_ts);
-  FOGRELAY_IMPORT(av_packet_unref);
   FOGRELAY_IMPORT(av_parser_close);
   FOGRELAY_IMPORT(av_parser_init);
   FOGRELAY_IMPORT(av_parser_parse2);
-  FOGRELAY_IMPORT(av_read_frame);
   FOGRELAY_IMPORT(av_strerror);
   FOGRELAY_IMPORT(av_write_frame);
   FOGRELAY_IMPORT(av_write_trailer);
@@ -52,18 +48,16 @@ struct FfmpegApi {
   FOGRELAY_IMPORT(avcodec_parameters_from_context);
   FOGRELAY_IMPORT(avcodec_receive_packet);
   FOGRELAY_IMPORT(avcodec_send_frame);
-  FOGRELAY_IMPORT(avformat_alloc_context);
   FOGRELAY_IMPORT(avformat_alloc_output_context2);
-  FOGRELAY_IMPORT(avformat_close_input);
   FOGRELAY_IMPORT(avformat_free_context);
   FOGRELAY_IMPORT(avformat_new_stream);
-  FOGRELAY_IMPORT(avformat_open_input);
   FOGRELAY_IMPORT(avformat_write_header);
   FOGRELAY_IMPORT(avio_alloc_context);
   FOGRELAY_IMPORT(avio_closep);
   FOGRELAY_IMPORT(avio_context_free);
   FOGRELAY_IMPORT(avio_flush);
   FOGRELAY_IMPORT(avio_open2);
+  FOGRELAY_IMPORT(avio_read_partial);
 };
 
 // Loads the libraries at the first call, or throws std::runtime_error.
@@ -102,5 +96,7 @@ class FfmpegOptions {
 };
 
 void set_extradata(AVCodecParameters& parameters, ByteView extradata);
+// Copies `bytes`. The presentation timestamp equals `dts`.
+[[nodiscard]] PacketPointer create_packet(ByteView bytes, std::int64_t dts, std::int64_t duration);
 
 }  // namespace fogrelay

@@ -4,9 +4,8 @@
 #include <algorithm>
 #include <atomic>
 #include <thread>
-#include <utility>
 
-#include "media/ffmpeg/muxer.h"
+#include "media/flv/flv_remuxer.h"
 #include "media/sources/source.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
@@ -20,71 +19,9 @@ namespace {
 constexpr std::size_t worker_count = 4;
 constexpr Duration listen_retry_interval = 50ms;
 constexpr Duration idle_timeout = 30s;
+constexpr int read_buffer_size = 32768;
 
 using ConnectionPointer = FfmpegPointer<AVIOContext, &FfmpegApi::avio_closep>;
-using DemuxerPointer = FfmpegPointer<AVFormatContext, &FfmpegApi::avformat_close_input>;
-
-// FLV declares no streams in advance. The muxer is replaced, and with it the PMT, whenever a stream
-// appears, its codec headers change, or its timestamps restart.
-class Remuxer {
- public:
-  Bytes remux_packet(const AVStream& stream, AVPacket& packet) {
-    const AVMediaType type = stream.codecpar->codec_type;
-    if ((type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) || packet.size == 0) {
-      return {};
-    }
-    const bool is_video = type == AVMEDIA_TYPE_VIDEO;
-    Track& track = is_video ? video_ : audio_;
-    update_parameters(track, *stream.codecpar, packet);
-    if (packet.dts < std::exchange(track.last_dts, packet.dts)) {
-      muxer_.reset();
-    }
-    if (!muxer_) {
-      std::vector<const AVCodecParameters*> streams{video_.parameters.get(),
-                                                    audio_.parameters.get()};
-      std::erase(streams, nullptr);
-      muxer_ = create_ts_muxer(streams, table_version_++);
-    }
-    muxer_->write_packet(!is_video && video_.parameters ? 1 : 0, packet, stream.time_base);
-    return muxer_->take_output();
-  }
-
- private:
-  struct Track {
-    CodecParametersPointer parameters;
-    std::int64_t last_dts = AV_NOPTS_VALUE;
-  };
-
-  void update_parameters(Track& track, const AVCodecParameters& source, const AVPacket& packet) {
-    const FfmpegApi& ffmpeg = get_ffmpeg();
-    if (source.codec_id != AV_CODEC_ID_H264 && source.codec_id != AV_CODEC_ID_AAC &&
-        source.codec_id != AV_CODEC_ID_MP3) {
-      throw std::runtime_error(
-          "RTMP input must be H.264 with AAC or MP3; send other codecs over SRT or UDP");
-    }
-    if (!track.parameters) {
-      track.parameters.reset(ffmpeg.avcodec_parameters_alloc());
-      check_ffmpeg_result(ffmpeg.avcodec_parameters_copy(track.parameters.get(), &source),
-                          "copying codec parameters");
-      track.parameters->codec_tag = 0;
-      muxer_.reset();
-    }
-    std::size_t size = 0;
-    const std::uint8_t* data =
-        ffmpeg.av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size);
-    const ByteView extradata{track.parameters->extradata,
-                             static_cast<std::size_t>(track.parameters->extradata_size)};
-    if (data != nullptr && !std::ranges::equal(ByteView{data, size}, extradata)) {
-      set_extradata(*track.parameters, {data, size});
-      muxer_.reset();
-    }
-  }
-
-  Track video_;
-  Track audio_;
-  std::unique_ptr<Muxer> muxer_;
-  int table_version_ = 0;
-};
 
 class RtmpSource final : public Source {
  public:
@@ -150,18 +87,12 @@ class RtmpSource final : public Source {
 
   void remux_stream(AVIOContext& connection, const std::string& sender_name,
                     InputPipeline& pipeline) const {
-    AVFormatContext* context = ffmpeg_.avformat_alloc_context();
-    context->pb = &connection;
-    check_ffmpeg_result(ffmpeg_.avformat_open_input(&context, nullptr,
-                                                    ffmpeg_.av_find_input_format("flv"), nullptr),
-                        "reading the FLV header");
-    const DemuxerPointer demuxer(context);
-    const PacketPointer packet(ffmpeg_.av_packet_alloc());
-    Remuxer remuxer;
-    while (ffmpeg_.av_read_frame(context, packet.get()) == 0) {
-      const Bytes bytes = remuxer.remux_packet(*context->streams[packet->stream_index], *packet);
-      ffmpeg_.av_packet_unref(packet.get());
-      pipeline.add_bytes(get_monotonic_time(), sender_name, bytes);
+    FlvRemuxer remuxer;
+    Bytes buffer(read_buffer_size);
+    int size = 0;
+    while ((size = ffmpeg_.avio_read_partial(&connection, buffer.data(), read_buffer_size)) > 0) {
+      const Bytes packets = remuxer.remux_bytes(ByteView(buffer).first(size));
+      pipeline.add_bytes(get_monotonic_time(), sender_name, packets);
     }
   }
 

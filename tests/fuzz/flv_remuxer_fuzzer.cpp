@@ -1,0 +1,23 @@
+// Feeds arbitrary tags to the FLV remuxer, which must return whole packets or throw.
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "media/flv/flv_remuxer.h"
+#include "unit/media/flv_builder.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace fogrelay;
+  spdlog::set_level(spdlog::level::off);
+  const Bytes bytes(data, data + size);
+  for (const Bytes& tags : {bytes, build_flv_tag(8, 0, bytes), build_flv_tag(9, 0, bytes)}) {
+    try {
+      const Bytes packets = FlvRemuxer().remux_bytes(
+          join_bytes({flv_header, build_h264_headers_tag(), tags, build_h264_frame_tag(40)}));
+      if (packets.size() % ts_packet_size != 0) std::abort();
+    } catch (const std::runtime_error&) {
+      continue;
+    }
+  }
+  return 0;
+}
