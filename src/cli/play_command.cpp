@@ -1,5 +1,6 @@
 // `fogrelay play`: receives the stream and writes or serves it.
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
 #include <atomic>
@@ -10,6 +11,7 @@
 #include "cli/listen_flag.h"
 #include "playback/play_output.h"
 #include "playback/player_session.h"
+#include "protocol/site_list.h"
 
 namespace fogrelay {
 namespace {
@@ -27,13 +29,24 @@ struct PlayArguments {
   std::string admin_address;
 };
 
-bool is_same_file(const std::string& first_path, const std::string& second_path) {
-  return !first_path.empty() && !second_path.empty() && first_path != "/dev/null" &&
-         std::filesystem::weakly_canonical(std::filesystem::absolute(first_path)) ==
-             std::filesystem::weakly_canonical(std::filesystem::absolute(second_path));
+// Returns a text that is equal for two paths of one file or pipe, whether it exists yet or not. It
+// is empty for a device such as /dev/null, which outputs may share.
+std::string identify_file(const std::string& path) {
+  struct stat status {};
+  if ((path == "-" ? fstat(STDOUT_FILENO, &status) : stat(path.c_str(), &status)) == 0) {
+    return S_ISCHR(status.st_mode) ? "" : fmt::format("{}:{}", status.st_dev, status.st_ino);
+  }
+  std::error_code ignored_error;  // Opening the file reports it.
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(path, ignored_error),
+                                           ignored_error);
 }
 
-PlayOutputOptions get_output_options(const PlayArguments& arguments) {
+bool is_same_file(const std::string& first_path, const std::string& second_path) {
+  const std::string identity = identify_file(first_path);
+  return !identity.empty() && identity == identify_file(second_path);
+}
+
+PlayOutputOptions get_output_options(const PlayArguments& arguments, const ClusterInfo& cluster) {
   if (is_same_file(arguments.output_path, arguments.events_path) ||
       is_same_file(arguments.output_path, arguments.config_path) ||
       is_same_file(arguments.events_path, arguments.config_path)) {
@@ -43,7 +56,8 @@ PlayOutputOptions get_output_options(const PlayArguments& arguments) {
     throw std::runtime_error("--output - would write video to the terminal; pipe it to a player");
   }
   PlayOutputOptions options{.stream_path = arguments.output_path,
-                            .events_path = arguments.events_path};
+                            .events_path = arguments.events_path,
+                            .edge_addresses = get_site_addresses(cluster.sites, SiteService::edge)};
   std::string listen_text = arguments.listen_address;
   if (listen_text.empty() && options.stream_path.empty() && options.events_path.empty()) {
     listen_text = default_listen_address;
@@ -56,7 +70,7 @@ PlayOutputOptions get_output_options(const PlayArguments& arguments) {
 
 void run_play(const PlayArguments& arguments) {
   PlayerFile file = read_player_config(ConfigTable::read_file(arguments.config_path));
-  PlayOutput output(get_output_options(arguments));
+  PlayOutput output(get_output_options(arguments, *file.config.cluster));
   PlayerSession session(std::move(file), output);
   EventLoop& loop = session.get_loop();
   loop.add_periodic_task(output_poll_interval, [&](TimePoint now) {
@@ -100,7 +114,8 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
       ->type_name("HOST:PORT");
   command
       ->add_option("--events", arguments->events_path,
-                   "Write each played and skipped chunk to this file as JSON Lines")
+                   "Write each played and skipped chunk as JSON Lines to this file, or with - to "
+                   "standard output")
       ->type_name("FILE");
   command->add_option("--admin-listen", arguments->admin_address, "Serve metrics and health")
       ->type_name("HOST:PORT");

@@ -117,20 +117,27 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   }
 
   void send_response(const HttpResponse& response) {
-    std::string text = format_head(response, response.body.size(), keep_alive_);
+    std::size_t size = response.body.size();
+    for (const SharedBytes& block : response.body_blocks) {
+      size += block->size();
+    }
+    std::string text = format_head(response, size, keep_alive_);
+    std::vector<SharedBytes> blocks;
     if (!is_head_request_) {
       text += response.body;
+      blocks = response.body_blocks;
     }
-    send_block(copy_to_shared_bytes(to_byte_view(text)),
-               keep_alive_ ? &Connection::read_request : &Connection::shut_down);
+    blocks.insert(blocks.begin(), copy_to_shared_bytes(to_byte_view(text)));
+    send_blocks(std::move(blocks),
+                keep_alive_ ? &Connection::read_request : &Connection::shut_down);
   }
 
   void start_stream(const HttpResponse& head, QueueLimits limits) {
     queue_ = OutputQueue(limits);
     is_finishing_ = is_head_request_;
     is_sending_ = true;
-    send_block(copy_to_shared_bytes(to_byte_view(format_head(head, std::nullopt, false))),
-               &Connection::send_queued_block);
+    send_blocks({copy_to_shared_bytes(to_byte_view(format_head(head, std::nullopt, false)))},
+                &Connection::send_queued_block);
   }
 
   bool write(SharedBytes block) override {
@@ -171,7 +178,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
     SharedBytes block = queue_.pop();
     is_sending_ = block != nullptr;
     if (block) {
-      send_block(std::move(block), &Connection::send_queued_block);
+      send_blocks({std::move(block)}, &Connection::send_queued_block);
     } else if (is_finishing_) {
       shut_down();
     } else {
@@ -179,11 +186,17 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
     }
   }
 
-  void send_block(SharedBytes block, void (Connection::*continuation)()) {
+  void send_blocks(std::vector<SharedBytes> blocks, void (Connection::*continuation)()) {
     close_after(context_.config.write_timeout);
-    const auto buffer = asio::buffer(*block);
-    asio::async_write(socket_, buffer,
-                      [self = shared_from_this(), block = std::move(block), continuation](
+    std::vector<asio::const_buffer> buffers(blocks.size());
+    std::ranges::transform(blocks, buffers.begin(),
+                           [](const SharedBytes& block) { return asio::buffer(*block); });
+    // The default completion condition would limit each system call to 64 KiB.
+    const auto get_max_size = [](ErrorCode error, std::size_t /*size*/) {
+      return error ? 0 : SIZE_MAX;
+    };
+    asio::async_write(socket_, buffers, get_max_size,
+                      [self = shared_from_this(), blocks = std::move(blocks), continuation](
                           ErrorCode error, std::size_t /*size*/) {
                         error ? self->close() : std::invoke(continuation, *self);
                       });

@@ -30,6 +30,7 @@ struct HttpResponse {
   unsigned status = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
+  std::vector<SharedBytes> body_blocks;  // They follow `body`, and are not copied.
   std::vector<std::pair<std::string, std::string>> headers;  // Cache-Control defaults to no-store.
 };
 

@@ -138,6 +138,10 @@ void InputPipeline::deliver_input(const InputData& input) {
   if (input.is_random_access) {
     ++random_access_count_;
     last_random_access_time_ = last_active_time_;
+    const std::string limits = scanner_.get_tracker().describe_limits();
+    if (std::exchange(logged_limits_, limits) != limits && !limits.empty()) {
+      spdlog::warn("the input is relayed, but {}", limits);
+    }
   }
   handle_input_(input);
 }

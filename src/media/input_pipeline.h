@@ -54,6 +54,7 @@ class InputPipeline {
   TimePoint last_active_time_ = infinite_past;
   TimePoint last_random_access_time_ = infinite_past;
   TimePoint next_log_time_ = infinite_past;
+  std::string logged_limits_;
   std::uint64_t byte_count_ = 0;
   std::uint64_t random_access_count_ = 0;
   std::uint64_t discontinuity_count_ = 0;

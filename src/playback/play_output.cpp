@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
 #include "playback/notice_text.h"
 #include "runtime/clock.h"
 
@@ -13,10 +15,14 @@ constexpr Duration max_events_pipe_delay = 1h;
 constexpr Duration end_timeout = 600ms;
 // After one edge refuses the token, another has this long to accept it.
 constexpr Duration denial_timeout = 3s;
+constexpr Duration silence_timeout = 3s;
+constexpr std::size_t max_listed_edge_count = 4;
 
 }  // namespace
 
-PlayOutput::PlayOutput(const PlayOutputOptions& options) {
+PlayOutput::PlayOutput(const PlayOutputOptions& options)
+    : edge_addresses_(options.edge_addresses),
+      silence_deadline_(get_monotonic_time() + silence_timeout) {
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
     server_.emplace(*options.listen_address);
@@ -36,6 +42,10 @@ void PlayOutput::play_chunk(const PlayedChunk& chunk) {
     return;
   }
   denial_deadline_ = infinite_future;
+  silence_deadline_ = get_monotonic_time() + silence_timeout;
+  if (std::exchange(has_reported_silence_, false)) {
+    report_message(spdlog::level::info, "Playing.");
+  }
   write_stream(chunk);
   if (server_) {
     server_->play_chunk(chunk);
@@ -65,6 +75,10 @@ void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
               get_notice_name(notice), describe_notice(notice, detail));
   denial_deadline_ = notice == PlayerNotice::access_denied ? get_monotonic_time() + denial_timeout
                                                            : infinite_future;
+  edge_addresses_.clear();
+  silence_deadline_ = is_problem && notice != PlayerNotice::tcp_fallback
+                          ? infinite_future
+                          : get_monotonic_time() + silence_timeout;
   if (server_) {
     server_->report_notice(notice, detail);
   }
@@ -78,6 +92,9 @@ void PlayOutput::request_end(TimePoint now) {
 bool PlayOutput::poll_outputs(TimePoint now) {
   if (now >= denial_deadline_) {
     throw std::runtime_error(describe_notice(PlayerNotice::access_denied, {}));
+  }
+  if (now >= silence_deadline_) {
+    report_silence();
   }
   if (server_) {
     server_->expire_requests();
@@ -97,6 +114,32 @@ void PlayOutput::finish_output() {
       (*writer)->finish_writing();
       (*writer)->check_error();
     }
+  }
+}
+
+void PlayOutput::report_silence() {
+  silence_deadline_ = infinite_future;
+  has_reported_silence_ = true;
+  std::vector<std::string> names(std::min(edge_addresses_.size(), max_listed_edge_count));
+  std::ranges::transform(std::span(edge_addresses_).first(names.size()), names.begin(),
+                         format_address);
+  report_message(
+      spdlog::level::warn,
+      names.empty()
+          ? fmt::format("No video for {} s: the encoder has paused or sends few keyframes, or no "
+                        "edge is reachable. "
+                        "Playback resumes automatically.",
+                        silence_timeout / 1s)
+          : fmt::format("No edge has answered for {} s ({}{}). Check the network, that the servers "
+                        "run, and that the configuration is of this cluster. Retrying.",
+                        silence_timeout / 1s, fmt::join(names, ", "),
+                        edge_addresses_.size() > names.size() ? " and others" : ""));
+}
+
+void PlayOutput::report_message(spdlog::level::level_enum level, std::string message) {
+  spdlog::log(level, "{}", message);
+  if (server_) {
+    server_->set_message(std::move(message));
   }
 }
 

@@ -1,6 +1,8 @@
 // The outputs of `fogrelay play`.
 #pragma once
 
+#include <spdlog/common.h>
+
 #include <optional>
 
 #include "playback/file_writer.h"
@@ -12,6 +14,7 @@ struct PlayOutputOptions {
   std::string stream_path;  // Empty: none. "-": standard output.
   std::string events_path;
   std::optional<Address> listen_address;
+  std::vector<Address> edge_addresses;  // For the message that no edge answers.
 };
 
 // No method blocks, except finish_output().
@@ -33,6 +36,8 @@ class PlayOutput final : public PlayerOutput {
   void finish_output();
 
  private:
+  void report_silence();
+  void report_message(spdlog::level::level_enum level, std::string message);
   void write_stream(const PlayedChunk& chunk);
   void write_event(const std::string& line);
 
@@ -43,6 +48,10 @@ class PlayOutput final : public PlayerOutput {
   std::optional<TimePoint> end_deadline_;
   bool has_ended_ = false;
   TimePoint denial_deadline_ = infinite_future;
+  std::vector<Address> edge_addresses_;  // Cleared at the first answer.
+  // Infinite while a notice or a message explains why nothing plays.
+  TimePoint silence_deadline_;
+  bool has_reported_silence_ = false;
 };
 
 }  // namespace fogrelay

@@ -36,7 +36,11 @@ void PlaybackServer::report_skip(SequenceNumber /*sequence*/, SkipReason /*reaso
 }
 
 void PlaybackServer::report_notice(PlayerNotice notice, std::string_view detail) {
-  server_.post([this, message = describe_notice(notice, detail)] { status_.message = message; });
+  set_message(describe_notice(notice, detail));
+}
+
+void PlaybackServer::set_message(std::string message) {
+  server_.post([this, message = std::move(message)] { status_.message = message; });
 }
 
 void PlaybackServer::expire_requests() {
@@ -53,12 +57,11 @@ void PlaybackServer::add_chunk(const std::shared_ptr<const StoredChunk>& chunk) 
 }
 
 HttpResponse PlaybackServer::get_status_response() const {
-  const nlohmann::json document = {{"message", status_.message},
-                                   {"played_count", status_.played_count},
-                                   {"skipped_count", status_.skipped_count},
-                                   {"fog_bytes", status_.fog_bytes},
-                                   {"edge_bytes", status_.edge_bytes},
-                                   {"delay_ms", status_.delay / 1ms}};
+  const nlohmann::json document = {
+      {"message", status_.message},           {"media_limits", hls_service_.describe_limits()},
+      {"played_count", status_.played_count}, {"skipped_count", status_.skipped_count},
+      {"fog_bytes", status_.fog_bytes},       {"edge_bytes", status_.edge_bytes},
+      {"delay_ms", status_.delay / 1ms}};
   return {.content_type = "application/json", .body = document.dump()};
 }
 

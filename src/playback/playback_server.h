@@ -17,6 +17,7 @@ class PlaybackServer final : public PlayerOutput {
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;
+  void set_message(std::string message);  // For the page, until the next notice.
   // Call it several times a second, so that blocked HLS requests time out.
   void expire_requests();
   [[nodiscard]] Address get_address() const { return server_.get_address(); }

@@ -44,7 +44,7 @@ void TsBroadcaster::send_chunk(Reader& reader, const StoredChunk& chunk) {
     reader.cursor.handle_skip();
   }
   const ByteView bytes = reader.cursor.select_bytes(chunk.get_view());
-  if (!bytes.empty() && !reader.stream->write(copy_to_shared_bytes(bytes))) {
+  if (!bytes.empty() && !reader.stream->write(chunk.share_bytes(bytes))) {
     spdlog::warn("an HTTP reader is too slow; it continues at the next keyframe");
     reader.cursor.restart_at_random_access();
     if (reader.ends_at_gap) {

@@ -10,7 +10,7 @@ import urllib.parse
 
 import pytest
 from browser import Browser
-from cluster import wait_for_playback
+from cluster import wait_for_log, wait_for_playback
 from media_streams import (
     FFMPEG,
     H264,
@@ -124,6 +124,29 @@ def test_play_names_the_cause_of_a_failure(start_cluster, pool, tmp_path):
     assert "the viewer token is invalid" in denied_player.read_log()
 
 
+def test_play_writes_events_into_a_pipe_and_says_when_no_edge_answers(start_cluster, pool):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    command = [FOGRELAY, "play", "--config", cluster.directory / "player.toml"]
+    result = run_command(*command, "--output", "-", "--events", "/dev/stdout", check=False)
+    assert result.returncode == 1 and "must name different files" in result.stderr
+    pipe_player = subprocess.Popen([*command, "--events", "/dev/stdout"], stdout=subprocess.PIPE)
+    pool.processes.append(pipe_player)
+    assert json.loads(pipe_player.stdout.readline())["event"] == "play"
+    pipe_player.stdout.close()
+    assert pipe_player.wait(timeout=10) == 0
+
+    early_player = cluster.start_player()
+    wait_for_playback([early_player], 0.2)
+    edge = cluster.get_members("edge")[0]
+    cluster.kill_member(edge)
+    late_player = cluster.start_player()
+    wait_for_log(early_player.process, "No video for 3 s")
+    wait_for_log(late_player.process, "No edge has answered for 3 s (127.0.0.1:")
+    cluster.restart_member(edge)
+    for player in (early_player, late_player):
+        wait_for_log(player.process, "Playing.")
+
+
 @pytest.fixture(scope="module")
 def browser():
     with Browser() as instance:
@@ -194,3 +217,4 @@ def test_browser_shows_the_picture_of_a_stream_whose_audio_it_cannot_decode(
     browser.open_player_page(player.url)
     wait_for_frames(browser, 60, lambda frame: True)
     assert browser.count_restarts() <= 3
+    assert "the audio is not AAC" in browser.find_element("id", "notice").text

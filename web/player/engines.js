@@ -4,6 +4,7 @@
 /**
  * Called when the engine must be restarted.
  * @typedef {(error?: string, isMediaError?: boolean) => void} EndHandler
+ * @typedef {{fatal: boolean, type: string, details: string, mimeType?: string}} HlsError
  */
 
 /**
@@ -59,10 +60,12 @@ export function startHls(video, handleEnd) {
     liveSyncOnStallIncrease: 0,
     backBufferLength: 30,
   });
-  /** @type {(event: string, data: {fatal: boolean, type: string, details: string}) => void} */
+  /** @type {(event: string, data: HlsError) => void} */
   const handleError = (_event, data) => {
+    const isCodecError = data.details === Hls.ErrorDetails.BUFFER_ADD_CODEC_ERROR;
     if (data.fatal) {
-      handleEnd(data.details, data.type === Hls.ErrorTypes.MEDIA_ERROR);
+      const error = isCodecError ? `it has no decoder for ${data.mimeType}` : data.details;
+      handleEnd(error, data.type === Hls.ErrorTypes.MEDIA_ERROR);
     }
   };
   player.on(Hls.Events.ERROR, handleError);

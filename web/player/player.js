@@ -88,11 +88,13 @@ async function updateStatus() {
       getElement("fog-share").textContent = `${Math.round((100 * status.fog_bytes) / totalBytes)}%`;
     }
     getElement("skips").textContent = String(status.skipped_count);
-    getElement("notice").textContent = status.message;
+    const limits = status.media_limits && ` Note: ${status.media_limits}.`;
+    getElement("notice").textContent = status.message + limits;
     message = totalBytes > 0 ? "Waiting for video." : status.message;
     if (lastError) {
       message = `This browser could not play the stream (${lastError}). Retrying.`;
     }
+    message += limits;
   } catch {
     lastIdleTime = performance.now();
     message = "fogrelay play is not reachable. Retrying.";

@@ -32,7 +32,19 @@ ByteView get_section_body(ByteView section) {
   return section.subspan(section_header_size, section.size() - section_header_size - crc_size);
 }
 
-void add_stream(Program& program, std::uint8_t stream_type, std::uint16_t pid) {
+// DVB declares AC-3 and E-AC-3 as private data with a descriptor.
+bool has_ac3_descriptor(ByteView descriptors) {
+  for (std::size_t offset = 0; offset + 2 <= descriptors.size();
+       offset += 2 + descriptors[offset + 1]) {
+    if (descriptors[offset] == 0x6a || descriptors[offset] == 0x7a) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void add_stream(Program& program, std::uint8_t stream_type, std::uint16_t pid,
+                ByteView descriptors) {
   const auto set_first = [pid](std::optional<ElementaryStream>& stream, Codec codec) {
     stream = stream.value_or(ElementaryStream{.pid = pid, .codec = codec});
   };
@@ -46,7 +58,13 @@ void add_stream(Program& program, std::uint8_t stream_type, std::uint16_t pid) {
     case 0x10:  // MPEG-4 part 2.
     case 0x33:  // VVC.
       return set_first(program.video, Codec::other_video);
+    case 0x06:
+      return has_ac3_descriptor(descriptors) ? set_first(program.audio, Codec::other_audio)
+                                             : void();
     case 0x0f:
+      if (program.audio && program.audio->codec != Codec::aac) {
+        program.audio.reset();
+      }
       return set_first(program.audio, Codec::aac);
     case 0x03:  // MPEG-1.
     case 0x04:  // MPEG-2.
@@ -83,6 +101,24 @@ Bytes ProgramTracker::get_table_packets() const {
     }
   }
   return packets;
+}
+
+std::string ProgramTracker::describe_limits() const {
+  if (!program_.video) {
+    if (!program_.audio) {
+      return {};
+    }
+    return has_further_programs_ ? "only the first of the stream's programs is used, and HLS needs "
+                                   "video, which it lacks"
+                                 : "HLS needs video, and the stream has only audio";
+  }
+  if (program_.video->codec == Codec::other_video) {
+    return "HLS and the page need H.264 or HEVC, and the stream has other video";
+  }
+  if (program_.audio && program_.audio->codec != Codec::aac) {
+    return "the audio is not AAC in ADTS, so HLS omits it, and the page may have no sound";
+  }
+  return {};
 }
 
 void ProgramTracker::assemble_sections(Table& table, const TsPacket& packet,
@@ -131,6 +167,7 @@ bool ProgramTracker::parse_pat(ByteView section) {
     const auto program_number = read_big_endian<std::uint16_t>(entry.data());
     if (program_number != 0) {  // 0 names the network information table.
       program_number_ = program_number;
+      has_further_programs_ = entry.size() >= 8;
       if (pmt_.pid != read_pid(&entry[2])) {
         pmt_ = {.pid = read_pid(&entry[2])};
       }
@@ -149,7 +186,9 @@ bool ProgramTracker::parse_pmt(ByteView section) {
   program_ = {.pcr_pid = read_pid(body.data())};
   for (std::size_t offset = 4 + read_length(&body[2]); offset + 5 <= body.size();
        offset += 5 + read_length(&body[offset + 3])) {
-    add_stream(program_, body[offset], read_pid(&body[offset + 1]));
+    const ByteView remaining = body.subspan(offset + 5);
+    add_stream(program_, body[offset], read_pid(&body[offset + 1]),
+               remaining.first(std::min(read_length(&body[offset + 3]), remaining.size())));
   }
   return true;
 }

@@ -1,7 +1,7 @@
 // Follows the PAT and the PMT of a transport stream's first program.
 #pragma once
 
-#include <functional>
+#include <string>
 
 #include "media/ts/ts_packet.h"
 
@@ -15,7 +15,7 @@ struct ElementaryStream {
   bool operator==(const ElementaryStream&) const = default;
 };
 
-// The first video stream and the first audio stream of a program.
+// A program's first video stream, and its first AAC stream or else its first audio stream.
 struct Program {
   std::optional<ElementaryStream> video;
   std::optional<ElementaryStream> audio;
@@ -36,6 +36,8 @@ class ProgramTracker {
   [[nodiscard]] const Program& get_program() const { return program_; }
   // The latest PAT and PMT, with continuity counters that the next packets continue.
   [[nodiscard]] Bytes get_table_packets() const;
+  // Says what HLS and browsers cannot play of the program, or returns an empty text.
+  [[nodiscard]] std::string describe_limits() const;
 
  private:
   struct Table {
@@ -54,6 +56,7 @@ class ProgramTracker {
   Table pat_{.pid = 0};
   Table pmt_;
   std::uint16_t program_number_ = 0;
+  bool has_further_programs_ = false;
   Program program_;
 };
 

@@ -32,7 +32,7 @@ class TsDemuxer {
  public:
   explicit TsDemuxer(FrameOutput& output) : output_(&output) {}
   void demux_packets(ByteView packets);
-  [[nodiscard]] const Program& get_program() const { return tracker_.get_program(); }
+  [[nodiscard]] const ProgramTracker& get_tracker() const { return tracker_; }
 
  private:
   void demux_packet(const TsPacket& packet);

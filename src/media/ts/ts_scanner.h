@@ -24,6 +24,7 @@ class TsScanner {
   void flush_packets();
   // Says why the input has no random access point at present.
   [[nodiscard]] std::string_view explain_missing_random_access() const;
+  [[nodiscard]] const ProgramTracker& get_tracker() const { return tracker_; }
 
  private:
   // The start of a PES packet of the primary stream. Its first TS packet is first in `packets_`.

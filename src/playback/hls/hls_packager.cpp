@@ -7,9 +7,6 @@ namespace {
 
 // A keyframe ends a segment of at least this length.
 constexpr std::int64_t min_segment_ticks = ticks_per_second * 45 / 100;
-// A longer keyframe interval is split, to bound memory. Not earlier, because hls.js cannot start in
-// a segment without a keyframe: see journal/browser-playback.md.
-constexpr std::int64_t max_segment_ticks = ticks_per_second * 1049 / 100;
 // Audio is queued until a part covers it. Audio further ahead belongs to another timeline.
 constexpr std::int64_t max_audio_lead_ticks = 3 * ticks_per_second;
 constexpr std::size_t max_audio_frame_count = 512;
@@ -45,12 +42,21 @@ void HlsPackager::handle_gap() {
 }
 
 std::string HlsPackager::explain_missing_output() const {
-  const Program& program = demuxer_.get_program();
+  const Program& program = demuxer_.get_tracker().get_program();
   if (program.get_primary_stream() &&
       (!program.video || program.video->codec == Codec::other_video)) {
-    return "HLS needs H.264 or HEVC video";
+    return describe_limits();
   }
   return last_error_.empty() ? "no new video has arrived" : last_error_;
+}
+
+std::string HlsPackager::describe_limits() const {
+  const ProgramTracker& tracker = demuxer_.get_tracker();
+  std::string text = tracker.describe_limits();
+  if (text.empty() && tracker.get_program().audio && !has_aac_stream()) {
+    return "the AAC audio has no standard channel configuration, so HLS and the page omit it";
+  }
+  return text;
 }
 
 void HlsPackager::handle_video_frame(Codec codec, std::int64_t pts, std::int64_t dts,
@@ -76,9 +82,11 @@ void HlsPackager::package_queued_frames() {
   }
 }
 
+// Channel configuration 0 defines the channels inside a frame, which MP4 cannot express.
 bool HlsPackager::has_aac_stream() const {
-  const auto& audio = demuxer_.get_program().audio;
-  return audio && audio->codec == Codec::aac;
+  const auto& audio = demuxer_.get_tracker().get_program().audio;
+  return audio && audio->codec == Codec::aac &&
+         (!audio_config_ || audio_config_->channel_configuration != 0);
 }
 
 void HlsPackager::package_video_frame(Codec codec, std::int64_t pts, std::int64_t dts,
@@ -184,10 +192,6 @@ void HlsPackager::end_part(Period& period) {
   end_time_ = period.part_start_time = time;
   end_wall_time_ = period.start_wall_time + ticks_to_duration(time - period.start_time);
   period.is_part_independent = period.last_frame.is_keyframe;
-  if (time + hls_part_target_ticks - period.segment_start_time > max_segment_ticks) {
-    playlist_.end_segment();
-    period.segment_start_time = time;
-  }
 }
 
 void HlsPackager::end_period() {

@@ -19,6 +19,8 @@ class HlsPackager final : private FrameOutput {
   void handle_gap();
   // Says why no part can be produced at present.
   [[nodiscard]] std::string explain_missing_output() const;
+  // Says what HLS and browsers cannot play of the stream, or returns an empty text.
+  [[nodiscard]] std::string describe_limits() const;
 
  private:
   // Times are in ticks on the playlist's timeline.

@@ -20,14 +20,17 @@ class HlsPlaylist {
   // Ends the current segment. The next one starts a discontinuity and uses `initialization`.
   void start_period(Bytes initialization);
   // `start_wall_time` is the time since the Unix epoch. The first part after end_segment() or
-  // start_period() starts a segment.
+  // start_period() starts a segment. So does one that would break a duration rule in the current
+  // one.
   void add_part(Bytes bytes, std::int64_t duration_ticks, bool is_independent,
                 Duration start_wall_time);
   void end_segment();
 
   [[nodiscard]] std::string format_playlist() const;
-  // In seconds. It follows the longest segment. No playlist is served before the first segment is
-  // complete, so clients see it change only if the encoder lengthens its keyframe interval.
+  // Until this call, the target duration follows the longest segment. Call it before a client gets
+  // the playlist, because clients must not see it change.
+  void fix_target_duration() { max_target_duration_ = target_duration_; }
+  // In seconds.
   [[nodiscard]] std::int64_t get_target_duration() const { return target_duration_; }
   // The index of the incomplete segment, or of the next one.
   [[nodiscard]] std::uint64_t get_complete_segment_count() const { return complete_segment_count_; }
@@ -35,11 +38,13 @@ class HlsPlaylist {
   // True if the playlist has reached that part of the segment, or without one, the segment's end.
   [[nodiscard]] bool has_reached(std::uint64_t segment_index,
                                  std::optional<std::uint64_t> part_offset) const;
+  // True if that position is further ahead than a blocking request may wait for.
+  [[nodiscard]] bool is_too_far_ahead(std::uint64_t segment_index, std::uint64_t part_offset) const;
 
-  // Each returns null if the resource does not exist yet, or no longer exists.
-  [[nodiscard]] SharedBytes find_initialization(std::uint64_t period_index) const;
-  [[nodiscard]] SharedBytes find_segment(std::uint64_t segment_index) const;
-  [[nodiscard]] SharedBytes find_part(std::uint64_t part_index) const;
+  // Each returns no block if the resource does not exist yet, or no longer exists.
+  [[nodiscard]] std::vector<SharedBytes> find_initialization(std::uint64_t period_index) const;
+  [[nodiscard]] std::vector<SharedBytes> find_segment(std::uint64_t segment_index) const;
+  [[nodiscard]] std::vector<SharedBytes> find_part(std::uint64_t part_index) const;
 
  private:
   struct Part {
@@ -58,7 +63,8 @@ class HlsPlaylist {
     std::vector<Part> parts;
   };
 
-  [[nodiscard]] bool is_older_than(const Segment& segment,
+  [[nodiscard]] bool can_extend_segment(std::int64_t duration_ticks) const;
+  [[nodiscard]] bool is_older_than(const Segment& segment, std::int64_t reference_time,
                                    std::int64_t target_duration_count) const;
   void format_segment(std::string& text, const Segment& segment) const;
 
@@ -67,7 +73,9 @@ class HlsPlaylist {
   std::uint64_t complete_segment_count_ = 0;
   std::uint64_t part_count_ = 0;
   std::int64_t end_time_ = 0;
+  std::int64_t complete_end_time_ = 0;  // Of the last complete segment.
   std::int64_t target_duration_ = 2;
+  std::int64_t max_target_duration_ = 10;  // Bounds memory.
   bool is_segment_open_ = false;
 };
 

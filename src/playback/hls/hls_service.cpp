@@ -22,11 +22,11 @@ std::optional<std::uint64_t> parse_index(std::string_view text, std::string_view
   return is_valid ? std::optional(index) : std::nullopt;
 }
 
-HttpResponse create_media_response(const SharedBytes& bytes) {
-  if (!bytes) {
+HttpResponse create_media_response(std::vector<SharedBytes> blocks) {
+  if (blocks.empty()) {
     return {.status = 404, .body = "the HLS resource does not exist, or has expired\n"};
   }
-  return {.content_type = "video/mp4", .body = std::string(to_string_view(*bytes))};
+  return {.content_type = "video/mp4", .body_blocks = std::move(blocks)};
 }
 
 }  // namespace
@@ -52,10 +52,11 @@ void HlsService::handle_playlist_request(TimePoint now, const HttpRequest& reque
          .body = "_HLS_msn and _HLS_part must be numbers, and _HLS_part needs _HLS_msn\n"});
     return;
   }
-  if (*segment_index > playlist_.get_complete_segment_count() + 1) {
+  if (playlist_.is_too_far_ahead(*segment_index, part_offset.value_or(0))) {
     responder->send({.status = 400,
-                     .body = fmt::format("_HLS_msn={} is more than 2 past the last segment\n",
-                                         *segment_index)});
+                     .body = fmt::format("_HLS_msn={} with _HLS_part={} is more than 2 segments or "
+                                         "3 s past the end of the playlist\n",
+                                         *segment_index, part_offset.value_or(0))});
     return;
   }
   block_request(now, std::move(responder), [=, this]() -> std::optional<HttpResponse> {
@@ -63,6 +64,7 @@ void HlsService::handle_playlist_request(TimePoint now, const HttpRequest& reque
         !playlist_.has_reached(*segment_index, part_offset)) {
       return std::nullopt;
     }
+    playlist_.fix_target_duration();
     return HttpResponse{.content_type = "application/vnd.apple.mpegurl",
                         .body = playlist_.format_playlist()};
   });
@@ -82,7 +84,7 @@ void HlsService::handle_media_request(TimePoint now, const HttpRequest& request,
   } else {
     const auto period_index = parse_index(request.path, "/hls/init/", ".mp4");
     responder->send(create_media_response(
-        period_index ? playlist_.find_initialization(*period_index) : nullptr));
+        period_index ? playlist_.find_initialization(*period_index) : std::vector<SharedBytes>{}));
   }
 }
 

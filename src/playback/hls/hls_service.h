@@ -19,6 +19,7 @@ class HlsService {
                             std::shared_ptr<HttpResponder> responder);
   // Answers the blocked requests that are ready or have timed out. Call it periodically.
   void answer_blocked_requests(TimePoint now);
+  [[nodiscard]] std::string describe_limits() const { return packager_.describe_limits(); }
 
  private:
   struct BlockedRequest {

@@ -33,6 +33,16 @@ class TsScannerTest : public testing::Test {
   TsScanner scanner{output.get_handler()};
 };
 
+TEST_F(TsScannerTest, PrefersAacAndNamesAudioThatHlsOmits) {
+  const Bytes video_and_dvb_ac3 = {0xe1, 0,    0xf0, 0,    0x1b, 0xe1, 0, 0xf0, 0,
+                                   0x06, 0xe1, 1,    0xf0, 3,    0x6a, 1, 0};
+  scan_packets(builder.build_tables(video_and_dvb_ac3));
+  EXPECT_THAT(scanner.get_tracker().describe_limits(), HasSubstr("not AAC"));
+  scan_packets(builder.build_tables(join_bytes({video_and_dvb_ac3, {0x0f, 0xe1, 2, 0xf0, 0}})));
+  EXPECT_EQ(scanner.get_tracker().get_program().audio, (ElementaryStream{0x102, Codec::aac}));
+  EXPECT_THAT(scanner.get_tracker().describe_limits(), IsEmpty());
+}
+
 TEST_F(TsScannerTest, MarksKeyframesAndSuppliesTheLatestTables) {
   scan_packets(builder.build_tables());
   scan_video(h264_predicted_slice);

@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <cmath>
-#include <sstream>
+#include <random>
 
 #include "unit/media/ts_builder.h"
+#include "unit/playback/playlist_checker.h"
 
 namespace fogrelay {
 namespace {
@@ -28,7 +28,7 @@ class HlsServiceTest : public testing::Test {
       const bool is_keyframe = frame_index++ % keyframe_interval == 0;
       Bytes packets = builder.build_tables();
       for (; has_audio && audio_pts <= pts; audio_pts += 1920) {
-        append_bytes(packets, builder.build_audio(audio_pts));
+        append_bytes(packets, builder.build_audio(audio_pts, audio_frame));
       }
       append_bytes(packets,
                    builder.build_video(pts, is_keyframe ? h264_keyframe : h264_predicted_slice));
@@ -36,6 +36,7 @@ class HlsServiceTest : public testing::Test {
           .payload = packets,
           .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt};
       service.add_chunk({}, 1800000000s, StoredChunk(chunk, follows_skip && index == 0));
+      if (frame_index % 5 == 0) check_conformance();
     }
   }
 
@@ -52,39 +53,34 @@ class HlsServiceTest : public testing::Test {
   }
   std::string get_playlist() { return request_playlist()->response.value().body; }
   std::string get_media(const std::string& name) {
-    return request_media(name)->response.value().body;
+    std::string body;
+    const auto responder = request_media(name);
+    for (const SharedBytes& block : responder->response.value().body_blocks)
+      body += to_string_view(*block);
+    return body;
   }
 
-  // The duration rules of the specification, sections 4.4.3.1 and 4.4.4.9.
-  void check_durations() {
-    constexpr double part_target = 0.334;
-    std::istringstream playlist(get_playlist());
-    bool must_end_segment = false;
-    double listed_duration = 0;
-    int target_duration = 0;
-    for (std::string line; std::getline(playlist, line);) {
-      if (line.starts_with("#EXT-X-PART:DURATION=")) {
-        const double duration = std::stod(line.substr(line.find('=') + 1));
-        EXPECT_LE(duration, part_target);
-        EXPECT_FALSE(must_end_segment) << "a short part precedes " << line;
-        must_end_segment = duration < 0.85 * part_target && !line.ends_with("INDEPENDENT=YES");
-      } else if (line.starts_with("#EXT-X-TARGETDURATION:")) {
-        target_duration = std::stoi(line.substr(line.find(':') + 1));
-      } else if (line.starts_with("#EXTINF:")) {
-        const double duration = std::stod(line.substr(line.find(':') + 1));
-        EXPECT_LE(std::round(duration), target_duration);
-        listed_duration += duration;
-        must_end_segment = false;
-      }
+  // Checks each version of the playlist, and that what it has listed can be downloaded.
+  void check_conformance() {
+    if (!first_request || !first_request->response) {
+      first_request = first_request ? first_request : request_playlist();
+      return;
     }
-    EXPECT_GE(listed_duration, 3 * target_duration);
+    checker.check_playlist(get_playlist());
+    for (const std::string& uri : checker.get_required_uris()) {
+      ASSERT_EQ(request_media(uri.substr(4))->response.value().status, 200) << uri;
+    }
   }
+  void TearDown() override { EXPECT_THAT(checker.get_violations(), testing::IsEmpty()); }
 
+  PlaylistChecker checker;
+  std::shared_ptr<RecordingResponder> first_request;
   HlsService service;
   TsBuilder builder;
   std::int64_t frame_ticks = 3000;
   int keyframe_interval = 30;
   bool has_audio = true;
+  Bytes audio_frame = adts_frame;
   int frame_index = 0;
   std::int64_t pts = 0;
   std::int64_t audio_pts = 0;
@@ -95,18 +91,49 @@ class HlsDurationTest : public HlsServiceTest,
 
 TEST_P(HlsDurationTest, PartsAndSegmentsRespectTheirTargets) {
   std::tie(frame_ticks, keyframe_interval) = GetParam();
-  const auto first_request = request_playlist();
-  add_frames(static_cast<int>(60 * ticks_per_second / frame_ticks));
-  const std::string& first_playlist = first_request->response.value().body;
-  EXPECT_THAT(get_playlist(),
-              testing::StartsWith(first_playlist.substr(0, first_playlist.find("#EXT-X-MEDIA"))));
-  check_durations();
+  add_frames(static_cast<int>(40 * ticks_per_second / frame_ticks));
   EXPECT_THAT(get_playlist(), Not(HasSubstr("#EXT-X-DISCONTINUITY\n")));
 }
 
 INSTANTIATE_TEST_SUITE_P(FrameTicksAndKeyframeIntervals, HlsDurationTest,
-                         testing::Combine(testing::Values(1500, 1800, 3003, 3600, 3750, 9000),
+                         testing::Combine(testing::Values(1500, 1800, 3003, 3600, 3750, 11250,
+                                                          18000),
                                           testing::Values(1, 7, 50, 250)));
+
+TEST_F(HlsServiceTest, ALongerKeyframeIntervalIsSplitAtTheTargetDurationThatClientsKnow) {
+  add_frames(90);
+  keyframe_interval = 300;
+  add_frames(900);
+  EXPECT_THAT(get_playlist(), HasSubstr("#EXT-X-TARGETDURATION:2\n"));
+}
+
+TEST_F(HlsServiceTest, ConformsWithDroppedFramesChangingIntervalsAndSkips) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 400; ++round) {
+    frame_ticks = 1500 * (1 + random() % 8);
+    keyframe_interval = static_cast<int>(1 + random() % 100);
+    add_frames(static_cast<int>(1 + random() % 20), round % 50 == 49);
+  }
+  EXPECT_THAT(get_playlist(), Not(HasSubstr("#EXT-X-DISCONTINUITY-SEQUENCE:0\n")));
+}
+
+// Section 3.1.2.
+TEST_F(HlsServiceTest, BoxesAreThoseOfFragmentedMp4) {
+  add_frames(35);
+  const std::string initialization = get_media("init/0.mp4");
+  const std::string part = get_media("part/1.m4s");
+  const auto read_field = [](const std::string& bytes, const char* box_type, std::size_t offset) {
+    return read_big_endian<std::uint32_t>(
+        to_byte_view(bytes.substr(bytes.find(box_type) + offset, 4)).data());
+  };
+  EXPECT_THAT(initialization.substr(4, initialization.find("moov")),
+              testing::AllOf(testing::StartsWith("ftyp"), HasSubstr("iso6")));
+  EXPECT_THAT(initialization, testing::AllOf(HasSubstr("mvex"), Not(HasSubstr("mdat"))));
+  EXPECT_EQ(read_field(initialization, "mvhd", 20), 0);         // The duration.
+  EXPECT_EQ(read_field(initialization, "stsz", 12), 0);         // The sample count.
+  EXPECT_EQ(read_field(part, "tfhd", 4) & 0x020001, 0x020000);  // Offsets are relative to moof.
+  EXPECT_EQ(read_field(part, "tfdt", 12), ticks_per_second + 30000);
+}
 
 TEST_F(HlsServiceTest, ASegmentIsTheConcatenationOfItsParts) {
   add_frames(35);
@@ -145,6 +172,9 @@ TEST_F(HlsServiceTest, BlocksReloadsAndThePreloadHintUntilThePartExists) {
 TEST_F(HlsServiceTest, RefusesInvalidRequests) {
   add_frames(35);
   EXPECT_EQ(request_playlist({{"_HLS_msn", "3"}})->response.value().status, 400);
+  EXPECT_EQ(request_playlist({{"_HLS_msn", "1"}, {"_HLS_part", "8"}})->response.value().status,
+            400);
+  EXPECT_FALSE(request_playlist({{"_HLS_msn", "1"}, {"_HLS_part", "7"}})->response);
   EXPECT_EQ(request_playlist({{"_HLS_msn", "-1"}})->response.value().status, 400);
   EXPECT_EQ(request_playlist({{"_HLS_part", "0"}})->response.value().status, 400);
   for (const char* name : {"part/4.m4s", "part/.m4s", "segment/1.m4s", "init/1.mp4", "x"}) {
@@ -185,6 +215,13 @@ TEST_F(HlsServiceTest, LateAudioGetsANewInitializationSection) {
   add_frames(60);
   EXPECT_THAT(get_media("init/0.mp4"), Not(HasSubstr("mp4a")));
   EXPECT_THAT(get_media("init/1.mp4"), HasSubstr("mp4a"));
+}
+
+TEST_F(HlsServiceTest, OmitsAacWithoutAChannelConfigurationAndSaysSo) {
+  audio_frame[3] &= 0x3f;
+  add_frames(60);
+  EXPECT_THAT(get_media("init/0.mp4"), testing::AllOf(HasSubstr("avcC"), Not(HasSubstr("mp4a"))));
+  EXPECT_THAT(service.describe_limits(), HasSubstr("channel configuration"));
 }
 
 TEST_F(HlsServiceTest, NamesAnUnsupportedCodec) {
