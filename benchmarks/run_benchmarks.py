@@ -136,11 +136,9 @@ class Runner:
             "site": lambda: self.run_site(4000, 8),
             "site_eighth": lambda: self.run_site(500, 1),
             "fog": lambda: self.run_load("fog", client_count=175),
+            "fog_floor": lambda: self.run_load("send_floor", client_count=175),
             "nginx_rtmp": lambda: self.run_rtmp(4096, 9, 1),
             "player": lambda: self.run_load("player", fog_count=24),
-            "player_deferred": lambda: self.run_load(
-                "player", fog_count=24, player_config="max_receive_delay_ms = 10"
-            ),
             "scheduler": lambda: self.run_scheduler(4000, 5100),
             "scheduler_tenth": lambda: self.run_scheduler(400, 5100),
             "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),
@@ -178,6 +176,9 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         ),
         "fog_cpu_ratio_to_nginx_rtmp": lambda: (
             get_median("fog", "cores") / get_median("nginx_rtmp", "cores")
+        ),
+        "fog_cpu_ratio_to_floor": lambda: (
+            get_median("fog", "cores") / get_median("fog_floor", "cores")
         ),
         "fog_resident_mib": lambda: get_median("fog", "resident_mib"),
         "player_cores": lambda: get_median("player", "cores"),

@@ -11,7 +11,6 @@ struct Options {
   std::filesystem::path program_directory;
   std::filesystem::path work_directory;
   std::vector<std::pair<std::string, std::string>> settings;
-  std::string player_config;
   double seconds = 5;
   double stream_mbps = 4;
   std::size_t client_count = 0;
@@ -31,6 +30,7 @@ struct Options {
 [[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);
+[[nodiscard]] Json run_send_floor_benchmark(const Options& options);
 [[nodiscard]] Json run_player_benchmark(const Options& options);
 [[nodiscard]] Json run_scheduler_benchmark(const Options& options);
 [[nodiscard]] Json run_origin_benchmark(const Options& options);

@@ -69,9 +69,7 @@ pid_t TestCluster::start_fog(Bitrate upload_cap) {
 
 pid_t TestCluster::start_player() {
   return start_process({"fogrelay-library-player"},
-                       fmt::format("token = \"{}\"\n{}\n", create_token(PeerRole::viewer, 1),
-                                   options_.player_config),
-                       false);
+                       fmt::format("token = \"{}\"\n", create_token(PeerRole::viewer, 1)), false);
 }
 
 std::string TestCluster::create_token(PeerRole role, std::uint64_t id) const {

@@ -21,8 +21,6 @@ PlayerFile read_player_config(const ConfigTable& table) {
   config.location = read_location(table, *config.cluster);
   config.is_edge_only = table.find_boolean("edge_only").value_or(false);
   file.bind_address = read_home_bind_address(table, *config.cluster);
-  file.max_receive_delay =
-      std::chrono::milliseconds{table.find_integer("max_receive_delay_ms", 0, 20).value_or(0)};
   table.reject_unknown_keys();
   return file;
 }

@@ -9,10 +9,6 @@ namespace fogrelay {
 struct PlayerFile {
   PlayerConfig config;   // Complete, with a fresh random_seed.
   Address bind_address;  // For EventLoopOptions::bind_address, with TcpMode::connect.
-  // For EventLoopOptions::max_receive_delay. 10 ms saves about 40% of a player's CPU time and adds
-  // up to that much delay, so it is off; turn it on for a device on a battery.
-  // See journal/data-plane-speed.md.
-  Duration max_receive_delay{};
 };
 
 // Throws ConfigError, also for an unknown key. Pass ConfigTable::read_file(path).

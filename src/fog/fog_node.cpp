@@ -96,6 +96,11 @@ class FogNodeImpl final : public FogNode {
                               registration_.get_next_timeout(), forwarder_.get_next_timeout()}));
   }
 
+  // While the uplink is busy, a new stripe would only join the queue.
+  [[nodiscard]] bool can_defer_input() const override {
+    return forwarder_.get_next_timeout() != infinite_future;
+  }
+
   void shut_down(TimePoint now) override {
     advance_time(now);
     registration_.close_channels();

@@ -11,8 +11,8 @@ class PlayerSession {
   // `output` must outlive the session. Throws std::system_error if a socket cannot be bound.
   PlayerSession(PlayerFile file, PlayerOutput& output)
       : loop_({.bind_address = file.bind_address,
-               .tcp_mode = TcpMode::connect,
-               .max_receive_delay = file.max_receive_delay}),
+               .socket_options = {.records_arrival_time = true},
+               .tcp_mode = TcpMode::connect}),
         player_(create_player(std::move(file.config), loop_.get_network(), output,
                               get_monotonic_time())) {}
 

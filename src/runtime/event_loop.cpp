@@ -7,6 +7,7 @@
 #include <csignal>
 #include <list>
 
+#include "core/input_deferral.h"
 #include "runtime/fan_out_pool.h"
 #include "runtime/parallel_sender.h"
 #include "runtime/task_queue.h"
@@ -34,8 +35,7 @@ constexpr Duration max_receive_duration = 200ms;
 class EventLoop::Implementation final : public Network {
  public:
   explicit Implementation(const EventLoopOptions& options)
-      : max_receive_delay_(options.max_receive_delay),
-        get_backlog_tolerance_(options.get_backlog_tolerance) {
+      : get_backlog_tolerance_(options.get_backlog_tolerance) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
     if (options.fan_out_thread_count > 0)
@@ -96,7 +96,7 @@ class EventLoop::Implementation final : public Network {
         return;
       }
       ++received_count_;
-      node.handle_datagram(now_, source, datagram);
+      node.handle_datagram(get_arrival_time(), source, datagram);
     };
     try {
       while (!is_stop_requested_) run_iteration(node);
@@ -160,6 +160,10 @@ class EventLoop::Implementation final : public Network {
     TimePoint due_time;
     Task task;
   };
+  struct Deferral {
+    TimePoint arrival_time;  // Of the last datagram.
+    Duration wall_clock_offset;
+  };
   struct Watch {
     std::size_t descriptor_index;
     Task task;
@@ -190,14 +194,20 @@ class EventLoop::Implementation final : public Network {
       wake_time = std::min(wake_time, periodic.due_time);
     }
     wake_time = std::max(wake_time, now_);
-    const bool defers_input = wake_time > now_ && wake_time - now_ <= max_receive_delay_;
+    const bool defers_input = should_defer_input(node, now_);
     descriptors_[0].fd = defers_input ? -1 : socket_->get_descriptor();
-    wait_for_events(wake_time);
+    const TimePoint sleep_time = get_monotonic_time();
+    wait_for_events(std::max(wake_time - sleep_time, Duration{0}));
 
     now_ = get_monotonic_time();
     const Duration lateness = now_ - wake_time;
     if (defers_input || descriptors_[0].revents != 0 || lateness > min_receive_duration) {
+      // After a pause, a node must see the present time before it acts on old datagrams.
+      if (defers_input && lateness <= max_input_deferral) {
+        deferral_ = {.arrival_time = sleep_time, .wall_clock_offset = get_wall_clock_offset()};
+      }
       receive_datagrams(now_ + std::clamp(lateness, min_receive_duration, max_receive_duration));
+      deferral_.reset();
     } else {
       backlog_time_ = infinite_future;
     }
@@ -212,13 +222,20 @@ class EventLoop::Implementation final : public Network {
     }
   }
 
-  void wait_for_events(TimePoint wake_time) {
-    const Duration duration = std::max(wake_time - get_monotonic_time(), Duration{0});
+  void wait_for_events(Duration duration) {
     const timespec timeout{.tv_sec = static_cast<time_t>(duration / 1s),
                            .tv_nsec = static_cast<long>(duration % 1s / 1ns)};
     if (ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr) >= 0) return;
     if (errno != EINTR) throw std::system_error(errno, std::generic_category(), "ppoll");
     for (pollfd& descriptor : descriptors_) descriptor.revents = 0;
+  }
+
+  // The kernel's timestamps follow the wall clock, which may step.
+  [[nodiscard]] TimePoint get_arrival_time() {
+    const std::optional<Duration> wall_time = receiver_.get_arrival_wall_time();
+    if (!deferral_ || !wall_time) return now_;
+    return deferral_->arrival_time = std::clamp(
+               TimePoint{*wall_time - deferral_->wall_clock_offset}, deferral_->arrival_time, now_);
   }
 
   void receive_datagrams(TimePoint deadline) {
@@ -238,9 +255,9 @@ class EventLoop::Implementation final : public Network {
     if (std::exchange(unflushed_size_, 0) > 0) flush_time_ = get_monotonic_time();
   }
 
-  Duration max_receive_delay_;
   std::function<Duration(ByteView)> get_backlog_tolerance_;
   TimePoint backlog_time_ = infinite_future;  // Since then, every read has filled all buffers.
+  std::optional<Deferral> deferral_;          // Set while deferred datagrams are read.
   std::optional<UdpSocket> socket_;
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;

@@ -40,9 +40,6 @@ struct EventLoopOptions {
   std::size_t fan_out_thread_count = 0;
   // Further threads that make the UDP send calls; see ParallelSender.
   std::size_t send_thread_count = 0;
-  // If the node's next timeout is at most this far away, datagrams wait for it, which saves a
-  // wake-up for each of them. journal/data-plane-speed.md has the gain.
-  Duration max_receive_delay{};
   // If set, a datagram is dropped unread once the socket has had a backlog for longer than the
   // result. The kernel would otherwise drop cheap and vital datagrams along with costly ones.
   std::function<Duration(ByteView datagram)> get_backlog_tolerance;

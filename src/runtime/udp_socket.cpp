@@ -15,7 +15,7 @@ constexpr std::size_t max_buffer_size = 65'000;  // Below the limit of one IP pa
 constexpr std::size_t max_segment_count = 64;    // UDP_MAX_SEGMENTS before Linux 6.9.
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(int))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> bytes;
 };
 
 void set_buffer_size(int descriptor, int privileged_option, int option, int size) {
@@ -24,15 +24,16 @@ void set_buffer_size(int descriptor, int privileged_option, int option, int size
   }
 }
 
-// Returns the size of the datagrams in a received buffer of `buffer_size` bytes.
-std::size_t get_segment_size(msghdr& message, std::size_t buffer_size) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
-    return buffer_size;
+template <typename Value>
+std::optional<Value> find_control_value(msghdr& message, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level != level || control->cmsg_type != type) continue;
+    Value value{};
+    std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+    return value;
   }
-  int segment_size = 0;
-  std::memcpy(&segment_size, CMSG_DATA(control), sizeof(segment_size));
-  return static_cast<std::size_t>(segment_size);
+  return std::nullopt;
 }
 
 void set_segment_size(msghdr& message, ControlBuffer& buffer, std::uint16_t segment_size) {
@@ -63,6 +64,8 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
   set_buffer_size(get_descriptor(), SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_size);
   set_buffer_size(get_descriptor(), SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_size);
   set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO, 1);
+  if (options.records_arrival_time)
+    set_socket_option(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP, 1);
 }
 
 class UdpSender::Queue {
@@ -277,7 +280,13 @@ bool UdpReceiver::receive_datagrams(const UdpSocket& socket,
     const Address source = from_socket_address(slot.source, Transport::udp);
     const ByteView buffer{static_cast<const std::uint8_t*>(slot.vector.iov_base),
                           messages[index].msg_len};
-    const std::size_t segment_size = get_segment_size(messages[index].msg_hdr, buffer.size());
+    msghdr& message = messages[index].msg_hdr;
+    const std::size_t segment_size =
+        find_control_value<unsigned>(message, SOL_UDP, UDP_GRO).value_or(buffer.size());
+    arrival_wall_time_.reset();
+    if (const auto time = find_control_value<timeval>(message, SOL_SOCKET, SCM_TIMESTAMP)) {
+      arrival_wall_time_ = std::chrono::seconds{time->tv_sec} + Duration{time->tv_usec};
+    }
     buffers_->reset_message(index);
     if (segment_size == 0 || segment_size > max_datagram_size) continue;
     for (std::size_t offset = 0; offset < buffer.size(); offset += segment_size) {

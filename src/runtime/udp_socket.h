@@ -4,9 +4,11 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/address.h"
 #include "core/bytes.h"
+#include "core/units.h"
 #include "runtime/file_descriptor.h"
 
 namespace fogrelay {
@@ -14,7 +16,8 @@ namespace fogrelay {
 struct UdpSocketOptions {
   int receive_buffer_size = 4 << 20;  // Without CAP_NET_ADMIN, net.core.rmem_max limits it.
   int send_buffer_size = 4 << 20;
-  bool shares_port = false;  // SO_REUSEPORT.
+  bool shares_port = false;           // SO_REUSEPORT.
+  bool records_arrival_time = false;  // For a node that defers its input.
 };
 
 class UdpSocket {
@@ -76,10 +79,14 @@ class UdpReceiver {
 
   // Makes one system call. Returns true if it filled every buffer, so more may be queued.
   bool receive_datagrams(const UdpSocket& socket, const DatagramHandler& handle_datagram);
+  // When the datagram that is being handled reached the socket, since the Unix epoch. nullopt
+  // without UdpSocketOptions::records_arrival_time.
+  [[nodiscard]] std::optional<Duration> get_arrival_wall_time() const { return arrival_wall_time_; }
 
  private:
   struct Buffers;
   std::unique_ptr<Buffers> buffers_;
+  std::optional<Duration> arrival_wall_time_;
 };
 
 }  // namespace fogrelay

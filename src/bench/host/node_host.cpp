@@ -52,6 +52,7 @@ void NodeHost::update_process() {
     start_process();
   }
   wake_time_ = infinite_future;
+  defers_input_ = false;
   if (!is_responsive()) return;
   for (const BufferedDatagram& datagram : std::exchange(socket_buffer_, {})) {
     hand_over_datagram(now_, services_.plan.world.find_node(datagram.source).value_or(node_),
@@ -173,12 +174,18 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
 void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Address& source,
                                   ByteView datagram) {
   counters_.count_packet(LinkOutcome::delivered);
-  call_role(now, [&](Node& role, TimePoint role_time) {
+  const auto pass_datagram = [&](Node& role, TimePoint role_time) {
     if (node_role_ == NodeRole::player && services_.plan.world.is_server(source_node)) {
       recorder_.record_receive(get_run_time(), source_node);
     }
     role.handle_datagram(role_time, source, datagram);
-  });
+  };
+  if (!defers_input_) return call_role(now, pass_datagram);
+  // EventLoop would pass the datagram at wake_time_, with its arrival time. Passing it now and
+  // postponing what the role sends and plays has the same effect, and saves a copy.
+  deferred_output_time_ = wake_time_;
+  now_ = std::max({now_, now, services_.earliest_time});
+  pass_datagram(*role_, now_ + clock_origin_);
 }
 
 void NodeHost::run_timeouts(TimePoint end) {
@@ -210,8 +217,8 @@ void NodeHost::transmit_datagram(const Address& destination, ByteView header, By
   recorder_.record_send(get_run_time(), remote_node, header.empty() ? payload : header,
                         size + destination.get_wire_overhead());
   if (!remote_node) return counters_.count_packet(LinkOutcome::unroutable);
-  std::optional<Envelope> envelope =
-      link_.pass_uplink(now_, {*remote_node, destination.port}, destination.transport, size);
+  std::optional<Envelope> envelope = link_.pass_uplink(
+      get_output_time(), {*remote_node, destination.port}, destination.transport, size);
   if (!envelope) return;
   if (uses_alternate_port) envelope->source_port = alternate_port;
   services_.carrier.carry_packet(*envelope, header, payload);

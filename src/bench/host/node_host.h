@@ -8,6 +8,7 @@
 #include "bench/link/stripe_tamperer.h"
 #include "bench/run/shard_result.h"
 #include "check/recorder.h"
+#include "core/input_deferral.h"
 
 namespace fogrelay::bench {
 
@@ -45,6 +46,7 @@ class NodeHost final : private Network, private PlayerOutput {
     now_ = std::max({now_, now, services_.earliest_time});
     function(*role_, now_ + clock_origin_);
     wake_time_ = std::max(now_, role_->get_next_timeout() - clock_origin_);
+    defers_input_ = should_defer_input(*role_, now_ + clock_origin_);
   }
   [[nodiscard]] bool is_responsive() const { return role_ && !faults_.is_paused; }
   [[nodiscard]] const Node* get_role() const { return role_.get(); }  // Null while down.
@@ -72,7 +74,10 @@ class NodeHost final : private Network, private PlayerOutput {
   void start_process();
   void stop_process(bool says_goodbye);
   [[nodiscard]] std::unique_ptr<Node> create_role(Incarnation incarnation);
-  [[nodiscard]] check::RunTime get_run_time() const { return services_.plan.to_run_time(now_); }
+  [[nodiscard]] TimePoint get_output_time() const { return std::max(now_, deferred_output_time_); }
+  [[nodiscard]] check::RunTime get_run_time() const {
+    return services_.plan.to_run_time(get_output_time());
+  }
 
   HostServices& services_;
   std::unique_ptr<Node> role_;
@@ -80,10 +85,12 @@ class NodeHost final : private Network, private PlayerOutput {
   LinkCounters& counters_;
   TimePoint now_;
   TimePoint wake_time_ = infinite_future;
+  TimePoint deferred_output_time_;
   Duration clock_origin_{};
   NodeIndex node_;
   NodeRole node_role_;
   bool is_switched_on_ = false;  // A viewer is present, or a fog node is within its uptime.
+  bool defers_input_ = false;
   FaultState faults_;
   AccessLink link_;
   std::unique_ptr<StripeTamperer> tamperer_;

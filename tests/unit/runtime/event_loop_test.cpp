@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "core/input_deferral.h"
 #include "runtime/socket_address.h"
 #include "runtime/tcp_transport.h"
 
@@ -11,8 +12,9 @@ namespace fogrelay {
 namespace {
 
 struct ScriptedNode final : Node {
-  void handle_datagram(TimePoint /*now*/, const Address& source, ByteView datagram) override {
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     datagrams.emplace_back(datagram.begin(), datagram.end());
+    arrival_times.push_back(now);
     if (react_to_datagram) react_to_datagram(source, datagram);
   }
   void handle_timeout(TimePoint /*now*/) override {
@@ -20,6 +22,7 @@ struct ScriptedNode final : Node {
     react_to_timeout();
   }
   [[nodiscard]] TimePoint get_next_timeout() const override { return timeout; }
+  [[nodiscard]] bool can_defer_input() const override { return defers_input; }
   void shut_down(TimePoint /*now*/) override { is_shut_down = true; }
   [[nodiscard]] bool is_ready() const override { return true; }
   void collect_metrics(MetricSink& /*sink*/) const override {}
@@ -28,6 +31,8 @@ struct ScriptedNode final : Node {
   std::function<void()> react_to_timeout;
   TimePoint timeout = infinite_future;
   std::vector<Bytes> datagrams;
+  std::vector<TimePoint> arrival_times;
+  bool defers_input = false;
   bool is_shut_down = false;
 };
 
@@ -99,17 +104,40 @@ TEST(EventLoopTest, ShedsOnlyTheSheddableDatagramsOfABacklog) {
   EXPECT_EQ(std::ranges::count(node.datagrams, costly), 16);  // Those of the first read.
 }
 
-TEST(EventLoopTest, DefersADatagramToANearTimeout) {
-  EventLoop loop{{.max_receive_delay = 1s}};
+TEST(EventLoopTest, DefersADatagramToANearTimeoutAndPassesItsArrivalTime) {
+  EventLoop loop{{.socket_options = {.records_arrival_time = true}}};
+  ScriptedNode node;
+  node.defers_input = true;
+  node.timeout = get_monotonic_time();
+  TimePoint send_time;
+  std::size_t round_count = 0;
+  bool has_arrival_time = false;
+  node.react_to_datagram = [&](const Address&, ByteView) {
+    EXPECT_GE(get_monotonic_time(), node.timeout);
+    EXPECT_GE(node.arrival_times.back(), send_time);
+    has_arrival_time = node.arrival_times.back() < node.timeout;
+  };
+  // A loop that wakes too late, as on a busy machine, passes the present time instead.
+  node.react_to_timeout = [&] {
+    if (has_arrival_time || ++round_count == 100) return loop.request_stop();
+    send_time = get_monotonic_time();
+    loop.get_network().send(loop.get_local_address(), Bytes{1}, {});
+    node.timeout = send_time + max_input_deferral / 2;
+  };
+  loop.run_node(node);
+  EXPECT_TRUE(has_arrival_time);
+}
+
+TEST(EventLoopTest, DoesNotDeferADatagramToADistantTimeout) {
+  EventLoop loop{{}};
   queue_datagrams(loop.get_local_address(), {{1}});
   ScriptedNode node;
-  const TimePoint timeout = node.timeout = get_monotonic_time() + 30ms;
-  node.react_to_datagram = [&](const Address&, ByteView) {
-    EXPECT_GE(get_monotonic_time(), timeout);
-  };
-  node.react_to_timeout = [&] { loop.request_stop(); };
+  node.defers_input = true;
+  const TimePoint timeout = node.timeout = get_monotonic_time() + 900ms;
+  node.react_to_datagram = [&](const Address&, ByteView) { loop.request_stop(); };
+  node.react_to_timeout = [] {};
   loop.run_node(node);
-  EXPECT_EQ(node.datagrams.size(), 1);
+  EXPECT_THAT(node.arrival_times, testing::ElementsAre(testing::Lt(timeout)));
 }
 
 TEST(EventLoopTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause) {

@@ -1,0 +1,18 @@
+// The rule by which every driver saves a node's wake-ups. See journal/deferred-input.md.
+#pragma once
+
+#include "core/node.h"
+
+namespace fogrelay {
+
+inline constexpr Duration max_input_deferral = 12ms;
+
+// True if datagrams that arrive after `now` wait until the node's next timeout. The driver then
+// passes each one with its arrival time, so the node learns what it would have learned awake.
+[[nodiscard]] inline bool should_defer_input(const Node& node, TimePoint now) {
+  if (!node.can_defer_input()) return false;
+  const TimePoint timeout = node.get_next_timeout();
+  return timeout > now && timeout <= now + max_input_deferral;
+}
+
+}  // namespace fogrelay
