@@ -128,7 +128,7 @@ void configure_fog_command(CLI::App& command, FogHooks hooks) {
   auto request = std::make_shared<std::string>();
   add_owner_commands(command, *request);
 
-  command.callback([flags, request, hooks = std::move(hooks)] {
+  command.callback([flags, request, check = add_check_flag(command), hooks = std::move(hooks)] {
     const ConfigTable table = flags->read_config();
     if (!request->empty()) {
       fmt::print("{}", send_owner_request(table.get_path("state_directory"), *request));
@@ -138,7 +138,7 @@ void configure_fog_command(CLI::App& command, FogHooks hooks) {
     if (file.admin_address && !hooks.start_admin_server) {
       table.reject_value("admin_listen", "this program has no HTTP server; use `fogrelay fog`");
     }
-    run_fog_node(std::move(file), hooks);
+    if (!*check) run_fog_node(std::move(file), hooks);
   });
 }
 

@@ -12,9 +12,11 @@ namespace fogrelay {
 namespace {
 
 // The stored usage runs ahead of the true usage by up to one step, so a power cut never loses
-// usage, and flash memory is written at most this many times a month.
+// usage, and flash memory is written about this many times a month.
 constexpr std::uint64_t quota_step_count = 500;
-constexpr std::uint64_t step_size_without_quota = 10'000'000'000;
+// Without a quota, the step is a share of the usage, which gives as many writes for 12 TB.
+constexpr std::uint64_t usage_step_divisor = 50;
+constexpr std::uint64_t min_usage_step = 100'000'000;
 // A paused node keeps sending until its players have moved, so it pauses ahead of the quota.
 constexpr double handover_seconds = 6;
 
@@ -56,7 +58,9 @@ void OwnerControls::update_usage(Duration wall_time) {
   if (is_new_month || has_storage_error_ || used_byte_count_ > stored_byte_count_) {
     const std::optional<std::uint64_t>& quota = options_.monthly_quota_bytes;
     try {
-      store_state(used_byte_count_ + (quota ? *quota / quota_step_count : step_size_without_quota));
+      store_state(used_byte_count_ +
+                  (quota ? *quota / quota_step_count
+                         : std::max(min_usage_step, used_byte_count_ / usage_step_divisor)));
     } catch (const std::system_error& error) {
       if (!has_storage_error_) spdlog::error("{}", error.what());
       has_storage_error_ = true;

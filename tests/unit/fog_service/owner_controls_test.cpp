@@ -41,7 +41,7 @@ class OwnerControlsTest : public testing::Test {
   // Without store_exact_usage(), as after a power cut.
   void restart_node(Duration wall_time) {
     node = {};
-    controls.emplace(OwnerOptions{directory / "owner.toml", Bitrate::from_mbps(8), 10 * gigabyte},
+    controls.emplace(OwnerOptions{directory / "owner.toml", Bitrate::from_mbps(8), quota},
                      node, wall_time);
   }
   void send_bytes(std::uint64_t byte_count) {
@@ -50,6 +50,7 @@ class OwnerControlsTest : public testing::Test {
   }
 
   std::filesystem::path directory;
+  std::optional<std::uint64_t> quota = 10 * gigabyte;
   FakeFogNode node;
   std::optional<OwnerControls> controls;
 };
@@ -62,6 +63,14 @@ TEST_F(OwnerControlsTest, PowerCutsLoseNoUsage) {
   EXPECT_FALSE(node.is_paused);
   send_bytes(gigabyte);
   EXPECT_TRUE(node.is_paused);
+}
+
+TEST_F(OwnerControlsTest, APowerCutWithoutAQuotaOverstatesTheUsageLittle) {
+  quota.reset();
+  restart_node(january_end);
+  send_bytes(gigabyte);
+  restart_node(january_end);
+  EXPECT_THAT(controls->format_status(), HasSubstr("used_gb: 1.1"));
 }
 
 TEST_F(OwnerControlsTest, PausesAheadOfTheQuotaUntilALaterMonth) {
