@@ -15,6 +15,8 @@ constexpr Duration supply_report_interval = 100ms;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 constexpr Duration max_retry_after = 5s;
 constexpr Duration unknown_path_timeout = 700ms;  // Longer than a satellite round trip.
+// An edge that was heard from within this time is more likely behind a lossy link than dead.
+constexpr Duration min_replacement_silence = 800ms;
 // The status, the request and two repairs take this many round trips.
 constexpr std::int64_t catch_up_round_trip_count = 4;
 constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
@@ -45,7 +47,8 @@ void EdgeClient::connect_edges(TimePoint now, Transport transport) {
 }
 
 void EdgeClient::set_sites(TimePoint now, std::vector<Site> sites) {
-  const bool is_fallback = are_edges_silent(now);
+  const bool is_fallback =
+      are_edges_silent(now) || (is_admitted() && is_stream_position_stale(now));
   sites_ = std::move(sites);
   link_edges(edges_.front().link.get_channel().get_server_address().transport);
   // Whichever answers first will do, so all are asked together.
@@ -64,13 +67,16 @@ void EdgeClient::link_edges(Transport transport) {
 }
 
 bool EdgeClient::are_edges_silent(TimePoint now) const {
-  return edges_.front().link.is_silent(now) &&
-         std::ranges::all_of(edges_, [&](const EdgeLink& edge) {
-           const Duration timeout =
-               is_admitted() ? edge.link.get_retry_timeout() : unknown_path_timeout;
-           return edge.link.is_awaiting_response() && edge.link.get_silence(now) > timeout &&
-                  now - edge.receive_time > timeout;
-         });
+  const auto has_timed_out = [&](const EdgeLink& edge) {
+    const ServerLink& link = edge.link;
+    if (link.get_channel().has_keys()) {
+      return link.is_silent(now) && now - edge.receive_time > min_replacement_silence;
+    }
+    return link.is_awaiting_response() &&
+           link.get_silence(now) >
+               (is_admitted() ? link.get_retry_timeout() : unknown_path_timeout);
+  };
+  return edges_.front().link.is_silent(now) && std::ranges::all_of(edges_, has_timed_out);
 }
 
 std::optional<std::size_t> EdgeClient::find_edge(const Address& source) const {
@@ -218,10 +224,14 @@ void EdgeClient::accept_admission(std::size_t index) {
 TimePoint EdgeClient::run_join(TimePoint now) {
   TimePoint next_time = infinite_future;
   bool should_ask = true;
-  TimePoint failure_time = infinite_past;  // Since when an earlier edge has been silent.
+  TimePoint failure_time = infinite_past;  // When the latest edge fell silent.
+  for (const EdgeLink& edge : edges_) {
+    if (!edge.link.is_silent(now)) continue;
+    failure_time = std::max(failure_time, now - edge.link.get_silence(now));
+  }
   for (EdgeLink& edge : edges_) {
     const bool is_first_request = !edge.is_home && should_ask;
-    // An edge that said to wait may have failed together with an earlier one.
+    // An edge that said to wait may have failed together with another.
     const bool is_doubted = !edge.is_awaiting_status && edge.update_time < failure_time;
     if (is_first_request || (edge.is_home && (is_doubted || now >= edge.get_due_time(now)))) {
       if (is_first_request) edge.use_time = now;
@@ -229,8 +239,6 @@ TimePoint EdgeClient::run_join(TimePoint now) {
       send_update(now, edge);
     }
     if (!edge.is_home) break;
-    if (edge.link.is_silent(now))
-      failure_time = std::max(failure_time, now - edge.link.get_silence(now));
     // The next edge is asked once this one has said to wait, or is slow to answer.
     should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.link.get_retry_timeout();
     next_time = std::min(next_time, edge.get_due_time(now));

@@ -6,6 +6,9 @@
 
 namespace fogrelay {
 
+// On a long path, a handshake is repeated before its answer is due.
+inline constexpr Duration max_hello_interval = 300ms;
+
 struct SupplyCounts {
   std::uint32_t fog_count = 0;  // At most data_stripe_count.
   std::uint32_t direct_count = 0;
@@ -47,9 +50,12 @@ struct EdgeLink {
   // retries to it slow down gradually.
   [[nodiscard]] TimePoint get_due_time(TimePoint now) const {
     if (!is_awaiting_status || (!is_home && link.is_silent(now))) return next_update_time;
-    const Duration timeout = link.is_silent(now)
-                                 ? std::max<Duration>(100ms, link.get_silence(now) / 16)
-                                 : link.get_retry_timeout();
+    Duration timeout = link.get_retry_timeout();
+    if (link.is_silent(now)) {
+      timeout = std::max<Duration>(100ms, link.get_silence(now) / 16);
+    } else if (!link.get_channel().has_keys()) {
+      timeout = std::min(timeout, max_hello_interval);
+    }
     return std::min(next_update_time, update_time + timeout);
   }
   [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {

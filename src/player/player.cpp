@@ -178,11 +178,11 @@ class Player final : public Node {
   }
 
   void update_sites(TimePoint now, bool has_switched_transport) {
-    // Silence before admission may mean either a blocked transport or dead sites.
-    const bool is_joining = !edges_.is_admitted();
-    const bool lacks_edges = (is_joining && has_switched_transport) || edges_.are_edges_silent(now);
-    const auto [edge_sites, scheduler_sites] = sites_.update_sites(
-        lacks_edges, (is_joining && lacks_edges) || schedulers_.are_schedulers_silent(now));
+    // Silence may mean either a blocked transport or dead sites, so both change together.
+    const bool lacks_edges = has_switched_transport || edges_.are_edges_silent(now);
+    const auto [edge_sites, scheduler_sites] =
+        sites_.update_sites(lacks_edges, (lacks_edges && !edges_.is_admitted()) ||
+                                             schedulers_.are_schedulers_silent(now));
     if (edge_sites) {
       forget_repairs();
       edges_.set_sites(now, *edge_sites);
