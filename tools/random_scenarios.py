@@ -190,7 +190,7 @@ def find_failure(binary: Path, seed: int) -> str | None:
         report_path = Path(directory, "report.json")
         scenario_path.write_text(generate_scenario(seed))
         options = ["--mode", "sim", "--threads", "1", "--quiet", "--report", str(report_path)]
-        command = [str(binary), "bench", str(scenario_path), *options]
+        command = [str(binary.resolve()), "bench", str(scenario_path), *options]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if not report_path.exists():
             return f"exit status {result.returncode}: {result.stderr.strip()}"

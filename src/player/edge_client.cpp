@@ -158,13 +158,11 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   const bool was_admitted = is_admitted();
   if (!status.lease.empty()) lease_ = status.lease;
   if (!was_admitted) {
-    admission_sequence_ = status.latest_sequence;
+    admission_sequence_ = searched_sequence_ = status.latest_sequence;
     admission_time_ = now;
     accept_admission(index);
   }
-  if (!assembler_.is_started() && status.start_sequence.is_set() && !is_start_too_old(status)) {
-    assembler_.start_playback(now, status.start_sequence);
-  }
+  if (!assembler_.is_started()) try_start_playback(now, status);
   assembler_.add_known_sequence(now, status.latest_sequence);
   assembler_.release_chunks(now);
 }
@@ -197,6 +195,17 @@ void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& s
   edge.previous_mask = std::exchange(edge.granted_mask, mask);
   edge.grant_sequence = status.latest_sequence;
   edge.data_time = now;
+}
+
+void EdgeClient::try_start_playback(TimePoint now, const EdgeStatus& status) {
+  if (searched_sequence_.is_set() && searched_sequence_ < status.expired_sequence) {
+    // The edge may have missed a keyframe in the same outage, so the lost chunks are logged.
+    assembler_.start_playback(now, searched_sequence_.get_next());
+  } else if (!status.start_sequence.is_set()) {
+    searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);
+  } else if (!is_start_too_old(status)) {
+    assembler_.start_playback(now, status.start_sequence);
+  }
 }
 
 bool EdgeClient::is_start_too_old(const EdgeStatus& status) const {

@@ -55,6 +55,7 @@ class EdgeClient {
   void handle_status(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
+  void try_start_playback(TimePoint now, const EdgeStatus& status);
   // True if the start is a past chunk that could not be fetched and repaired by its deadline.
   [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
   void accept_admission(std::size_t index);
@@ -86,6 +87,7 @@ class EdgeClient {
   DirectPlanner planner_;
   Bytes lease_;
   SequenceNumber admission_sequence_;
+  SequenceNumber searched_sequence_;  // No edge has found a start up to this chunk.
   TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;

@@ -52,7 +52,8 @@ struct EdgeLink {
     if (!is_awaiting_status || (!is_home && link.is_silent(now))) return next_update_time;
     Duration timeout = link.get_retry_timeout();
     if (link.is_silent(now)) {
-      timeout = std::max<Duration>(100ms, link.get_silence(now) / 16);
+      // TCP retransmits on its own, and more requests would only queue behind the lost one.
+      timeout = std::max<Duration>(link.is_tcp() ? timeout : 100ms, link.get_silence(now) / 16);
     } else if (!link.get_channel().has_keys()) {
       timeout = std::min(timeout, max_hello_interval);
     }

@@ -7,7 +7,8 @@ namespace {
 
 // A change of transport drops every session, so it takes more evidence once one has worked.
 constexpr Duration first_silence_timeout = 600ms;
-constexpr Duration silence_timeout = 1500ms;
+constexpr Duration udp_silence_timeout = 1500ms;
+constexpr Duration tcp_silence_timeout = 2500ms;  // The connection takes a round trip more.
 constexpr Duration working_silence_timeout = 6s;
 constexpr Duration udp_probe_interval = 3s;
 constexpr Duration large_datagram_timeout = 600ms;
@@ -58,9 +59,10 @@ std::optional<std::string_view> TransportSelector::take_fallback_reason() {
 }
 
 bool TransportSelector::are_edges_silent(TimePoint now) const {
-  const Duration timeout = has_received_    ? working_silence_timeout
-                           : has_tried_tcp_ ? silence_timeout
-                                            : first_silence_timeout;
+  const Duration timeout = has_received_                  ? working_silence_timeout
+                           : transport_ == Transport::tcp ? tcp_silence_timeout
+                           : has_tried_tcp_               ? udp_silence_timeout
+                                                          : first_silence_timeout;
   return now - receive_time_ > timeout &&
          std::ranges::all_of(edges_.get_edges(), [](const EdgeLink& edge) {
            return edge.link.is_awaiting_response() && !edge.link.get_channel().is_denied();

@@ -43,6 +43,9 @@ class ServerLink {
   [[nodiscard]] Duration get_silence(TimePoint now) const { return now - first_unanswered_time_; }
   [[nodiscard]] bool is_awaiting_response() const { return unanswered_count_ > 0; }
   [[nodiscard]] bool has_missed_response() const { return unanswered_count_ > 1; }
+  [[nodiscard]] bool is_tcp() const {
+    return channel_.get_server_address().transport == Transport::tcp;
+  }
   [[nodiscard]] bool has_rtt() const { return has_rtt_; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   // How long to wait for an answer before repeating a request.

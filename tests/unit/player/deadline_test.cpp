@@ -47,6 +47,21 @@ TEST_F(DeadlineTest, AsksTwoEdgesInTimeIfNoEdgeNamesTheStart) {
   EXPECT_EQ(player.direct_request_edges.size(), 2);
 }
 
+TEST_F(DeadlineTest, LogsTheChunksThatItsEdgeMissedWhileSeekingTheStart) {
+  cluster.run_for(700ms);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(100ms);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::admitted));
+  const std::vector<TestNode*> edges = cluster.get_edges();
+  for (TestNode* edge : edges) edge->filter_datagram = drop_datagram;
+  cluster.run_for(10s);
+  for (TestNode* edge : edges) edge->filter_datagram = nullptr;
+  cluster.run_for(5s);
+  const int chunks_per_second = 18;
+  EXPECT_GT(player.played_count, 0);
+  EXPECT_GE(player.played_count + player.skipped_count, 14 * chunks_per_second);
+}
+
 TEST_F(DeadlineTest, FetchesAllOfACorruptChunkIfNoAuditIsAnswered) {
   TestNode& player = add_playing_player();
   const SequenceNumber corrupt_sequence{player.last_sequence.value + 5};

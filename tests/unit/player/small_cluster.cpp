@@ -100,6 +100,13 @@ void SmallCluster::remove_player(TestNode& player) {
   player.node.reset();
 }
 
+std::vector<TestNode*> SmallCluster::get_edges() {
+  std::vector<TestNode*> edges(info_->sites.size());
+  std::ranges::transform(info_->sites, edges.begin(),
+                         [&](const Site& site) { return &nodes_.at(site.edge.get_ipv4()); });
+  return edges;
+}
+
 bool SmallCluster::is_edge(const Address& address) const {
   return std::ranges::count(info_->sites, address, &Site::edge) > 0;
 }

@@ -54,6 +54,7 @@ class SmallCluster {
 
   TestNode& add_player(bool is_edge_only = false);
   void remove_player(TestNode& player);
+  [[nodiscard]] std::vector<TestNode*> get_edges();
   [[nodiscard]] bool is_edge(const Address& address) const;
   void run_for(Duration duration);
   void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
