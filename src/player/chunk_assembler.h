@@ -54,6 +54,12 @@ class ChunkAssembler {
   [[nodiscard]] bool has_pending_work() const {
     return !chunks_.empty() || !cancellations_.empty();
   }
+  // True if the oldest chunk lacks several stripes, none of which has been requested.
+  [[nodiscard]] bool is_far_from_release() const {
+    if (chunks_.empty()) return false;
+    const PendingChunk& chunk = chunks_.begin()->second;
+    return chunk.repairs.empty() && chunk.stripes.get_count() + 1 < data_stripe_count;
+  }
   [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
   // How many chunks have passed their reference time.
   [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }

@@ -109,6 +109,11 @@ class Player final : public Node {
                : next_timeout_;
   }
 
+  // Only ticks start repairs, so between them only the stripe that completes a chunk is urgent.
+  [[nodiscard]] bool can_defer_input() const override {
+    return can_defer_tick_ && assembler_.is_far_from_release();
+  }
+
   void shut_down(TimePoint /*now*/) override {
     fog_.leave_all();
     edges_.close_channels();
