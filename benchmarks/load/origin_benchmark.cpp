@@ -90,6 +90,7 @@ Json run_origin_benchmark(const Options& options) {
           {"delay_p99_ms", tally.get_delay_ms(990)},
           {"arrival_p50_ms", arrivals.get_delay_ms(500)},
           {"arrival_p99_ms", arrivals.get_delay_ms(990)},
+          {"publish_p50_ms", publications.get_delay_ms(500)},
           {"publish_p99_ms", publications.get_delay_ms(990)},
           {"cores_with_edges", usage.core_count},
           {"delivered_fraction",
