@@ -193,6 +193,9 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         ),
         "origin_delay_p99_ms": lambda: get_median("origin", "delay_p99_ms"),
         "origin_40_mbps_delay_p99_ms": lambda: get_median("origin_40_mbps", "delay_p99_ms"),
+        "origin_40_mbps_unqueued_delay_p99_ms": lambda: get_median(
+            "origin_40_mbps", "unqueued_delay_p99_ms"
+        ),
     }
     headlines: dict[str, float | None] = {}
     for name, formula in formulas.items():

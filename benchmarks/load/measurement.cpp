@@ -57,7 +57,7 @@ void Tally::add_tally(const Tally& other) {
   corrupt_count += other.corrupt_count;
   request_count += other.request_count;
   delays_us.add_histogram(other.delays_us);
-  arrival_delays_us.add_histogram(other.arrival_delays_us);
+  unqueued_delays_us.add_histogram(other.unqueued_delays_us);
 }
 
 double Tally::get_delay_ms(std::uint64_t per_mille) const {

@@ -28,15 +28,18 @@ class Follower final : public Client, ChunkListener {
   }
 
  private:
-  void handle_chunk(TimePoint /*now*/, const ChunkHeader& header, TimePoint /*origin_time*/,
+  // `read_time` precedes the system call that received the chunk.
+  void handle_chunk(TimePoint read_time, const ChunkHeader& header, TimePoint /*origin_time*/,
                     Bytes sealed_chunk) override {
     if (!std::exchange(has_chunk_, true)) ++progress_.ready_count;
     const SourceChunk* chunk = origin_.find_chunk(header.sequence);
     if (chunk == nullptr || chunk->sealed_bytes != sealed_chunk) {
       ++tally_.corrupt_count;
     } else if (progress_.window.contains_time(chunk->seal_time)) {
-      tally_.add_delay(get_monotonic_time() - chunk->seal_time);
-      tally_.arrival_delays_us.add_value(std::max(arrival_time_ - chunk->seal_time, 0us).count());
+      const Duration delay = get_monotonic_time() - chunk->seal_time;
+      tally_.add_delay(delay);
+      tally_.unqueued_delays_us.add_value(
+          (delay - std::max(read_time - arrival_time_, 0us)).count());
     }
   }
 
@@ -53,8 +56,8 @@ class Follower final : public Client, ChunkListener {
 }  // namespace
 
 // The delay runs from a chunk's last input byte until an edge has verified the chunk. Here the
-// edges share a few threads and wait for each other; the arrival figures end at the edge's socket
-// instead.
+// edges share a few threads and wait for each other. The unqueued figures omit that wait, from the
+// kernel's receive time to the edge's read, and keep the edge's own work.
 Json run_origin_benchmark(const Options& options) {
   std::optional<TestCluster> cluster;
   {
@@ -84,12 +87,12 @@ Json run_origin_benchmark(const Options& options) {
   const std::size_t expected_count = publications.delays_us.get_count() * options.client_count;
   const std::size_t delivered_count = tally.delays_us.get_count();
   tally.delays_us.infinite_count = expected_count - delivered_count;
-  tally.arrival_delays_us.infinite_count = tally.delays_us.infinite_count;
-  const Tally arrivals{.delays_us = tally.arrival_delays_us};
+  tally.unqueued_delays_us.infinite_count = tally.delays_us.infinite_count;
+  const Tally unqueued{.delays_us = tally.unqueued_delays_us};
   return {{"delay_p50_ms", tally.get_delay_ms(500)},
           {"delay_p99_ms", tally.get_delay_ms(990)},
-          {"arrival_p50_ms", arrivals.get_delay_ms(500)},
-          {"arrival_p99_ms", arrivals.get_delay_ms(990)},
+          {"unqueued_delay_p50_ms", unqueued.get_delay_ms(500)},
+          {"unqueued_delay_p99_ms", unqueued.get_delay_ms(990)},
           {"publish_p50_ms", publications.get_delay_ms(500)},
           {"publish_p99_ms", publications.get_delay_ms(990)},
           {"cores_with_edges", usage.core_count},

@@ -89,11 +89,12 @@ class Follower final : public OriginFollower, private OriginClientListener {
   }
 
   [[nodiscard]] bool needs_chunk(SequenceNumber sequence) const override {
-    return sequence > forgotten_sequence_ && !received_sequences_.contains(sequence);
+    return sequence > latest_header_.sequence ||
+           (sequence > forgotten_sequence_ && !received_sequences_.contains(sequence));
   }
 
   void handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) override {
-    received_sequences_.insert(header.sequence);
+    received_sequences_.insert(received_sequences_.end(), header.sequence);
     if (received_sequences_.size() > max_remembered_count) {
       forgotten_sequence_ = received_sequences_.extract(received_sequences_.begin()).value();
     }
