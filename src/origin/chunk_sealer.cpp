@@ -26,6 +26,9 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   const ByteView payload =
       config_.cluster->settings.pack_chunks ? pack_payload(draft.payload) : draft.payload;
   header.sequence = draft.sequence;
+  header.predecessor_age =
+      draft.sequence.get_index() == 0 ? 0us : draft.first_byte_time - first_byte_time_;
+  first_byte_time_ = draft.first_byte_time;
   header.key_id = rotate_key(now);
   header.declared_mean_rate = config_.declared_mean_rate;
   header.declared_peak_rate = config_.declared_peak_rate;

@@ -25,6 +25,7 @@ class ChunkSealer {
   SigningKey signing_key_;
   std::optional<std::uint32_t> key_id_;
   TimePoint key_start_time_;
+  TimePoint first_byte_time_;  // Of the previous draft.
   std::shared_ptr<ZSTD_CCtx_s> compression_context_;
   Bytes packed_payload_;
 };
