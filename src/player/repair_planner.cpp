@@ -10,6 +10,8 @@ constexpr std::uint32_t home_attempt_count = 2;
 constexpr std::uint32_t responsive_home_attempt_count = 6;
 constexpr std::uint32_t max_backoff_step = 4;
 constexpr Duration max_refusal_duration = 1s;
+constexpr Duration catch_up_queue_duration = 40ms;  // Of the stream, at the player's downlink.
+constexpr Duration min_refusal_margin = 15ms;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ void RepairPlanner::run_tick(TimePoint now, TimePoint catch_up_end_time) {
   }
   assembler_.get_cancellations().clear();
 
+  outstanding_count_ = count_outstanding_stripes(now);
   for (auto& [sequence, chunk] : assembler_.get_chunks()) {
     if (!chunk.is_known || chunk.header) continue;
     if (chunk.needs_audit) {
@@ -81,6 +84,7 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
                                  expected);
     if (expected.count() >= data_stripe_count) return;
   }
+  if (is_catch_up && !is_last_chance && is_window_full()) return;
   if (is_last_chance && chunk.attempt_count > 0) {
     chunk.attempt_count = std::max(chunk.attempt_count, responsive_home_attempt_count);
   }
@@ -112,10 +116,27 @@ void RepairPlanner::plan_due_requests(TimePoint now, SequenceNumber sequence, Pe
   }
 }
 
+std::uint32_t RepairPlanner::count_outstanding_stripes(TimePoint now) const {
+  std::uint32_t count = 0;
+  for (const auto& [sequence, chunk] : assembler_.get_chunks()) {
+    for (const OutstandingRepair& repair : chunk.repairs) {
+      if (chunk.header || now >= repair.expiry_time) continue;
+      count += count_stripes(repair.mask & ~get_data_mask(chunk.stripes.get_indices()));
+    }
+  }
+  return count;
+}
+
+// An edge answers at its own line rate, and a narrow downlink drops what it cannot queue.
+bool RepairPlanner::is_window_full() const {
+  return outstanding_count_ * stream_.get_chunk_interval() >=
+         data_stripe_count * (stream_.get_min_rtt() * 3 / 2 + catch_up_queue_duration);
+}
+
 // A refusal that ends before the next tick no longer counts.
 bool RepairPlanner::is_refused(TimePoint now) const {
   return edges_.get_planner().is_refused(
-      now + std::max<Duration>(15ms, stream_.get_chunk_interval() / 4));
+      now + std::max(min_refusal_margin, stream_.get_chunk_interval() / 4));
 }
 
 void RepairPlanner::request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
@@ -140,6 +161,7 @@ void RepairPlanner::request_stripes(TimePoint now, SequenceNumber sequence, Pend
   budget_.set_limits(now, (max_stripes_per_player - data_stripe_count) * chunk_rate, depth);
   if (budget_.get_token_count(now) > -depth / 4) budget_.consume_tokens(now, missing_count);
   requested_count_ += missing_count;
+  outstanding_count_ += missing_count;
 }
 
 void RepairPlanner::plan_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {

@@ -29,6 +29,9 @@ class RepairPlanner {
   void request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                        const StripeSet& expected, std::size_t edge_index, bool is_catch_up,
                        Duration extra_timeout);
+  [[nodiscard]] std::uint32_t count_outstanding_stripes(TimePoint now) const;
+  // True if further catch-up must wait for the answers to earlier requests.
+  [[nodiscard]] bool is_window_full() const;
   [[nodiscard]] bool is_refused(TimePoint now) const;
   void plan_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
   // With `is_last_chance`, a stripe that is merely slow no longer counts.
@@ -53,6 +56,7 @@ class RepairPlanner {
   // spent, the player asks only its home edge.
   TokenBucket budget_{0, 1e9};
   std::uint64_t requested_count_ = 0;
+  std::uint32_t outstanding_count_ = 0;  // Stripes that edges have yet to send.
 };
 
 }  // namespace fogrelay

@@ -75,6 +75,36 @@ TEST_F(DeadlineTest, FetchesAllOfACorruptChunkIfNoAuditIsAnswered) {
   EXPECT_EQ(player.skipped_count, 0);
 }
 
+TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
+  TestNode& player = add_playing_player();
+  const SequenceNumber lost_sequence{player.last_sequence.value + 5};
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    // Only stripes come from edges, so that no status reports the chunk as expired.
+    return !is_stripe_of(datagram, lost_sequence) && is_stripe_packet(datagram);
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(player.skipped_count, 1);
+  EXPECT_GT(player.max_delay, 1900ms);
+  EXPECT_LE(player.max_delay, 2s);
+}
+
+TEST_F(DeadlineTest, CatchesUpWithoutOverflowingTheDownlinkQueue) {
+  cluster.run_for(450ms);  // The start is this old.
+  TestNode& player = cluster.add_player(true);
+  int burst_count = 0;
+  int max_burst_count = 0;
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    burst_count += is_stripe_packet(datagram) ? 1 : 0;
+    return true;
+  };
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(20ms);
+    max_burst_count = std::max(max_burst_count, std::exchange(burst_count, 0));
+  }
+  EXPECT_GT(player.played_count, 40);
+  EXPECT_LE(max_burst_count, 4 * data_stripe_count);
+}
+
 class DistantJoinTest : public DeadlineTest, public testing::WithParamInterface<int> {};
 
 TEST_P(DistantJoinTest, SkipsNothingAtAnyKeyframePhaseWhenOneStripeIsLost) {
