@@ -9,12 +9,16 @@
 namespace fogrelay::check {
 namespace {
 
+// A period in which the player requested a direct stripe.
+struct DirectPeriod {
+  RunTime start{};
+  RunTime end = never;
+};
+
 struct EdgeContact {
   NodeIndex edge = 0;
   RunTime receive_time = -never;
-  // The latest period in which the player requested a direct stripe.
-  RunTime direct_start = never;
-  RunTime direct_end = -never;
+  std::vector<DirectPeriod> direct_periods;  // The latest ones, in order.
 };
 
 struct PendingRepair {
@@ -23,7 +27,8 @@ struct PendingRepair {
   RunTime time{};
 };
 
-constexpr std::size_t max_refusal_period_count = 4;
+constexpr std::size_t max_refusal_period_count = 16;
+constexpr std::size_t max_direct_period_count = 16;
 
 // The state of a session in progress.
 struct Session {
@@ -130,9 +135,9 @@ class PlayerRecorder final : public SenderRecorder {
     SkipRecord skip{.sequence = sequence, .time = now, .refusals = session_->refusals};
     for (const EdgeContact& contact : session_->contacts) {
       skip.path_rtt = std::max(skip.path_rtt, shard_.description.get_path_rtt(node_, contact.edge));
-      if (contact.direct_start != never) {
-        skip.requests.push_back(
-            {contact.edge, contact.direct_start, contact.direct_end, contact.receive_time});
+      for (const DirectPeriod& period : contact.direct_periods) {
+        if (period.end < session_->previous_t0) continue;
+        skip.requests.push_back({contact.edge, period.start, period.end, contact.receive_time});
       }
     }
     for (const PendingRepair& repair : session_->repairs) {
@@ -181,13 +186,13 @@ class PlayerRecorder final : public SenderRecorder {
       session_->unanswered_time = now;
       session_->unanswered_edges = {edge};
     }
-    EdgeContact& contact = get_contact(edge);
-    const bool was_requested = contact.direct_end == never;
+    std::vector<DirectPeriod>& periods = get_contact(edge).direct_periods;
+    const bool was_requested = !periods.empty() && periods.back().end == never;
     if (update.direct_mask != 0 && !was_requested) {
-      contact.direct_start = now;
-      contact.direct_end = never;
+      if (periods.size() == max_direct_period_count) periods.erase(periods.begin());
+      periods.push_back({.start = now});
     } else if (update.direct_mask == 0 && was_requested) {
-      contact.direct_end = now;
+      periods.back().end = now;
     }
   }
 

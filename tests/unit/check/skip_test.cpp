@@ -90,6 +90,22 @@ TEST_F(SkipTest, CountsADirectStripeAsARequest) {
   EXPECT_THAT(skip_chunk(), IsEmpty());
 }
 
+TEST_F(SkipTest, CountsADirectStripeThatWasReleasedAndRequestedAgainAfterTheDeadline) {
+  trace_message(player, 10100ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  get_node(player).record_receive(10200ms, edge);
+  trace_message(player, 12100ms, Direction::sent, edge, PlayerUpdate{});
+  trace_message(player, 12200ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  EXPECT_THAT(skip_chunk(12300ms), IsEmpty());
+}
+
+TEST_F(SkipTest, DetectsAGapBetweenTwoDirectRequestsThatSpansTheChunk) {
+  trace_message(player, 9000ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  trace_message(player, 9950ms, Direction::sent, edge, PlayerUpdate{});
+  trace_message(player, 12200ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  get_node(player).record_receive(12250ms, edge);
+  EXPECT_EQ(skip_chunk(12300ms), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
 TEST_F(SkipTest, ExcusesAFrozenPlayerButCountsItsDelay) {
   description.nodes[player].outages = {{10100ms, 12500ms, OutageKind::pause}};
   EXPECT_THAT(skip_chunk(12500ms), IsEmpty());
