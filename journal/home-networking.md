@@ -76,3 +76,19 @@ node's rate.
 Writing usage every second would wear out a router's flash, and writing it rarely would lose usage at
 each power cut. The node stores a value one step ahead, so every error is on the owner's side. Only a
 later month resets it, because a router without a battery clock starts in the past.
+
+## Delay spikes
+
+The node subtracts its downlink's delay from its uplink's, because a spike in the provider's network once
+collapsed every node's upload ([scale-out](scale-out.md)). The retest put a real node with a cap of 36 Mbps
+and 12 subscribers behind a user-space delay line between two TUN devices, and added delay for 5 s. One run
+each; no player skipped a chunk.
+
+| Added delay, up and down | Upload limit |
+|---|---|
+| 25 and 25, 75 and 75, 150 and 150, or 0 and 150 ms | Stays at 36 Mbps |
+| 50 and 0, or 150 and 0 ms | 0.4 Mbps within 3 s, and only 6 Mbps 33 s after the spike |
+
+An uplink-only spike looks like the household's own upload, so giving way is right, but the recovery is
+slow. A delay that stays constant while the limit falls to its floor is not the node's queue; restoring the
+earlier limit when such a delay ends has not been tried.

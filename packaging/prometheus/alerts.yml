@@ -74,6 +74,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No origin publishes the stream.
+      - alert: FogrelayEtcdFailing
+        expr: fogrelay_origin_etcd_failing == 1
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: This origin cannot read etcd, so it cannot take over.
       - alert: FogrelayInputStopped
         expr: rate(fogrelay_origin_input_bytes_total[15s]) == 0
         for: 5s

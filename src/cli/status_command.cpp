@@ -33,9 +33,10 @@ std::string describe_load(const ServerStatus& status) {
         "{:.0f} fog nodes, {:.0f} of {:.0f} slots needed", status.get_metric("scheduler_fog_nodes"),
         status.get_metric("scheduler_slots_needed"), status.get_metric("scheduler_slots"));
   }
-  return fmt::format("{}, input {:.1f} of {:.1f} Mbps declared",
+  return fmt::format("{}, input {:.1f} of {:.1f} Mbps declared{}",
                      status.is_active ? "active" : "standby", get_input_rate(status) / 1e6,
-                     status.get_metric("origin_declared_mean_bytes_per_second") * 8e-6);
+                     status.get_metric("origin_declared_mean_bytes_per_second") * 8e-6,
+                     status.get_metric("origin_etcd_failing") > 0 ? ", CANNOT READ etcd" : "");
 }
 
 std::string describe_stream(const ClusterSummary& summary) {

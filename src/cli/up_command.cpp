@@ -25,7 +25,7 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
       ->capture_default_str();
   command
       ->add_option("--input-passphrase-file", options->input_passphrase_path,
-                   "File with the passphrase that an SRT encoder must use")
+                   "SRT passphrase; default: a generated one, for other machines only")
       ->type_name("FILE");
   command->add_flag("--loop-input", options->loops_input, "Repeat an input file");
   add_number("--site-count", options->site_count, 1, 64, "Sites, each an edge and a scheduler");

@@ -146,6 +146,9 @@ class ClusterWriter {
     if (!options_.input_passphrase_path.empty()) {
       text += fmt::format("input_passphrase_file = {}\n",
                           quote_string(options_.input_passphrase_path.string()));
+    } else if (uses_generated_passphrase(options_)) {
+      text += fmt::format("input_passphrase_file = \"keys/{}\"\ntrust_local_encoder = true\n",
+                          input_passphrase_file_name);
     }
     if (!layout_.etcd_members.empty()) {
       text += fmt::format(

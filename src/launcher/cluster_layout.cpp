@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/random.h"
+#include "media/source_url.h"
 #include "runtime/address_scope.h"
 #include "runtime/tcp_transport.h"
 
@@ -52,6 +53,12 @@ ClusterLayout allocate_ports(const LocalClusterOptions& options, std::uint32_t p
 }
 
 }  // namespace
+
+bool uses_generated_passphrase(const LocalClusterOptions& options) {
+  const std::optional<SourceUrl> url = parse_source_url(options.input);
+  return url && url->protocol == SourceProtocol::srt && url->srt_passphrase.empty() &&
+         options.input_passphrase_path.empty();
+}
 
 ClusterLayout allocate_cluster_layout(const LocalClusterOptions& options) {
   if (options.base_port != 0) return allocate_ports(options, options.base_port);

@@ -26,6 +26,9 @@ struct LocalClusterOptions {
   std::vector<std::string> setting_assignments;
 };
 
+// True for an SRT input without a passphrase of the user's. Only other machines need that one.
+[[nodiscard]] bool uses_generated_passphrase(const LocalClusterOptions& options);
+
 // Consecutive ports from the base port. HTTP listeners and etcd are always on loopback.
 struct ClusterLayout {
   struct Server {

@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <nlohmann/json.hpp>
 
+#include "access/key_directory.h"
 #include "config/text_file.h"
 #include "launcher/cluster_files.h"
+#include "media/source_url.h"
+#include "runtime/address_scope.h"
 #include "runtime/service.h"
 #include "server/server_config.h"
 
@@ -42,19 +46,30 @@ std::string format_cluster_json(const ProcessGroup& group, const ClusterLayout& 
   return document.dump(2) + '\n';
 }
 
+void print_input_instructions(const LocalClusterOptions& options, const SourceUrl& url) {
+  fmt::print("The video starts when an encoder sends to {}", format_address(url.address));
+  if (options.origin_count > 1) fmt::print(" and to the next {} ports", options.origin_count - 1);
+  fmt::print(".\n");
+  if (is_loopback_address(url.address)) return;
+  if (uses_generated_passphrase(options)) {
+    fmt::print("An encoder on another machine needs the SRT passphrase in {}.\n",
+               (options.state_directory / "keys" / input_passphrase_file_name).string());
+  } else if (url.protocol != SourceProtocol::srt) {
+    fmt::print("Anyone who reaches that address can publish; srt:// prevents this.\n");
+  }
+}
+
 void print_summary(const LocalClusterOptions& options, const ClusterLayout& layout) {
   fmt::print("The cluster is ready. Ctrl-C stops it.\n  Video:        {}\n",
              format_url(layout.player_page_address));
   fmt::print("  Operations:   {}\n", format_url(layout.operations_page_address));
-  fmt::print("  Status:       fogrelay status --config {}\n",
+  // In a checkout, the program is not on the PATH.
+  fmt::print("  Status:       {} status --config {}\n", program_invocation_name,
              (options.state_directory / "operator.toml").string());
-  fmt::print("  More players: fogrelay play --config {} --output FILE\n",
+  fmt::print("  More players: {} play --config {} --output FILE\n", program_invocation_name,
              (options.state_directory / "player.toml").string());
   fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());
-  if (options.origin_count > 1 && options.input != get_origin_source(options.input, 1)) {
-    fmt::print("  Send the stream to the input's port and to the next {} ports.\n",
-               options.origin_count - 1);
-  }
+  if (const auto url = parse_source_url(options.input)) print_input_instructions(options, *url);
   std::fflush(stdout);
 }
 

@@ -28,7 +28,8 @@ std::unique_ptr<Source> open_source(const IngestOptions& options) {
     return open_file_source(options.source, options.loop_file);
   }
   if (url->protocol == SourceProtocol::srt) {
-    return open_srt_source(url->address, get_passphrase(options, *url), options.srt_latency);
+    return open_srt_source(url->address, get_passphrase(options, *url),
+                           options.trusts_local_encoder, options.srt_latency);
   }
   return url->protocol == SourceProtocol::udp ? open_udp_source(url->address)
                                               : open_rtmp_source(*url);

@@ -18,7 +18,8 @@ struct IngestOptions {
   // "clock", the path of an MPEG-TS file (paced in real time), or an address to listen on:
   // udp://HOST:PORT, srt://HOST:PORT or rtmp://HOST:PORT[/APPLICATION/STREAM_KEY].
   std::string source{match_clock_source};
-  std::string srt_passphrase;  // 10 to 79 characters. If empty, SRT input is not encrypted.
+  std::string srt_passphrase;         // 10 to 79 characters. If empty, SRT input is not encrypted.
+  bool trusts_local_encoder = false;  // SRT callers on this machine connect without a passphrase.
   Duration srt_latency = 120ms;
   Bitrate match_clock_rate = Bitrate::from_mbps(4);  // Includes transport stream overhead.
   bool loop_file = false;

@@ -1,6 +1,7 @@
 #include "origin/input_monitor.h"
 
 #include <numeric>
+#include <utility>
 
 #include "origin/logging.h"
 
@@ -67,13 +68,13 @@ void InputMonitor::update_rates(TimePoint now) {
   if (window_rates_.size() > mean_window_count) window_rates_.pop_front();
   window_start_time_ = now;
   window_size_ = 0;
-  update_alarm(now);
+  if (++compared_window_count_ > 0) update_alarm(now);
 }
 
 void InputMonitor::update_alarm(TimePoint now) {
   const bool exceeds_peak =
       window_rates_.back() > config_.declared_peak_rate.get_bytes_per_second() * peak_tolerance;
-  const bool exceeds_mean = window_rates_.size() == mean_window_count &&
+  const bool exceeds_mean = std::cmp_greater_equal(compared_window_count_, mean_window_count) &&
                             get_mean_bytes_per_second() >
                                 config_.declared_mean_rate.get_bytes_per_second() * mean_tolerance;
   if (exceeds_peak || exceeds_mean) {

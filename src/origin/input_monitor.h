@@ -21,6 +21,8 @@ class InputMonitor {
   // Returns the estimated time at which the input reached this machine, or nullopt if it must be
   // discarded.
   [[nodiscard]] std::optional<TimePoint> admit_input(TimePoint now, const InputData& input);
+  // The alarm ignores input from before this call. Call it when the declared rates change.
+  void restart_comparison() { compared_window_count_ = -1; }
   // Call several times a second.
   void update_rates(TimePoint now);
 
@@ -42,8 +44,9 @@ class InputMonitor {
   TimePoint input_time_ = infinite_past;
   TimePoint window_start_time_;
   std::size_t window_size_ = 0;
-  std::deque<double> window_rates_;       // Bytes per second in the last windows, newest last.
-  std::optional<TimePoint> excess_time_;  // The alarm is raised while this is set.
+  std::deque<double> window_rates_;         // Bytes per second in the last windows, newest last.
+  std::int64_t compared_window_count_ = 0;  // Whole windows under the current declared rates.
+  std::optional<TimePoint> excess_time_;    // The alarm is raised while this is set.
   std::uint64_t byte_count_ = 0;
 };
 

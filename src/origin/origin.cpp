@@ -161,6 +161,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   void set_declared_rates(Bitrate mean_rate, Bitrate peak_rate) override {
     validate_rates(mean_rate, peak_rate);
+    if (mean_rate != config_.declared_mean_rate || peak_rate != config_.declared_peak_rate) {
+      input_monitor_.restart_comparison();
+    }
     config_.declared_mean_rate = mean_rate;
     config_.declared_peak_rate = peak_rate;
   }

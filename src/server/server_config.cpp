@@ -1,5 +1,6 @@
 #include "server/server_config.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 
 #include <set>
@@ -8,8 +9,10 @@
 #include "config/cluster_config.h"
 #include "config/text_file.h"
 #include "core/random.h"
+#include "media/source_url.h"
 #include "protocol/channel_packet.h"
 #include "protocol/credentials.h"
+#include "runtime/address_scope.h"
 #include "runtime/fan_out_pool.h"
 
 namespace fogrelay {
@@ -94,11 +97,39 @@ IngestOptions read_ingest_options(const ConfigTable& table, Bitrate mean_rate) {
   IngestOptions options{.match_clock_rate = mean_rate};
   options.source = table.find_string("input").value_or(options.source);
   if (is_file_source(options.source)) options.source = table.get_path("input");
-  options.srt_passphrase = table.find_secret("input_passphrase").value_or("");
+  const std::optional<std::string> passphrase = table.find_secret("input_passphrase");
+  if (const auto url = parse_source_url(options.source);
+      url && url->protocol == SourceProtocol::srt && !is_loopback_address(url->address) &&
+      url->srt_passphrase.empty() && !passphrase) {
+    table.reject_value(
+        "input_passphrase_file",
+        R"(without it, anyone who reaches the input can publish; to allow that, set input_passphrase = "")");
+  }
+  options.srt_passphrase = passphrase.value_or("");
+  options.trusts_local_encoder = table.find_boolean("trust_local_encoder").value_or(false);
   if (const auto latency_ms = table.find_integer("srt_latency_ms", 20, 8000)) {
     options.srt_latency = std::chrono::milliseconds{*latency_ms};
   }
   options.loop_file = table.find_boolean("loop_input").value_or(false);
+  return options;
+}
+
+EtcdOptions read_etcd_options(const ConfigTable& table, const OriginConfig& config) {
+  EtcdOptions options{
+      .endpoints = table.get_addresses("etcd_endpoints"),
+      .key = fmt::format("/fogrelay/{}/epoch", format_key(config.cluster->origin_public_key))};
+  if (options.endpoints.empty() == (config.origins.size() > 1)) {
+    table.reject_value("etcd_endpoints", "three origins need etcd, and a lone origin uses none");
+  }
+  if (const std::optional<ConfigTable> tls = table.find_table("etcd_tls")) {
+    const TlsPaths paths{tls->get_path("ca_file"), tls->get_path("certificate_file"),
+                         tls->get_path("key_file")};
+    try {
+      options.tls_context = load_tls_context(paths);
+    } catch (const std::runtime_error& error) {
+      table.reject_value("etcd_tls", error.what());
+    }
+  }
   return options;
 }
 
@@ -130,10 +161,7 @@ OriginFile read_origin_config(const ConfigTable& table,
   file.host.loop_options.fan_out_thread_count = static_cast<std::size_t>(
       table.find_integer("fan_out_thread_count", 0, 64).value_or(origin_fan_out_thread_count));
   file.ingest = read_ingest_options(table, config.declared_mean_rate);
-  file.etcd_endpoints = table.get_addresses("etcd_endpoints");
-  if (file.etcd_endpoints.empty() == is_replicated) {
-    table.reject_value("etcd_endpoints", "three origins need etcd, and a lone origin uses none");
-  }
+  file.etcd = read_etcd_options(table, config);
   table.reject_unknown_keys();
   return file;
 }

@@ -3,6 +3,7 @@
 
 #include "config/config_table.h"
 #include "edge/edge.h"
+#include "election/etcd_election.h"
 #include "media/ingest.h"
 #include "origin/origin.h"
 #include "runtime/event_loop.h"
@@ -23,7 +24,7 @@ struct OriginFile {
   OriginConfig config;
   ServerHostOptions host;
   IngestOptions ingest;
-  std::vector<Address> etcd_endpoints;
+  EtcdOptions etcd;  // Without endpoints for a lone origin.
 };
 
 struct EdgeFile {

@@ -4,8 +4,7 @@
 #include <sys/resource.h>
 
 #include "admin/admin_server.h"
-#include "config/cluster_config.h"
-#include "election/etcd_election.h"
+#include "election/etcd_monitor.h"
 #include "runtime/service.h"
 #include "storage/file_storage.h"
 
@@ -43,7 +42,12 @@ class ServerHost {
       admin_config.state_directory = options_.state_directory;
       admin_server = start_admin_server(std::move(admin_config), &role, loop_);
     }
-    run_service(loop_, role, [] { spdlog::info("ready"); });
+    loop_.add_periodic_task(250ms, [&role, was_ready = false](TimePoint) mutable {
+      if (std::exchange(was_ready, role.is_ready()) == role.is_ready()) return;
+      spdlog::log(was_ready ? spdlog::level::info : spdlog::level::warn,
+                  was_ready ? "ready" : "not ready");
+    });
+    run_service(loop_, role, [] {});
     spdlog::info("stopped");
   }
 
@@ -73,6 +77,21 @@ std::unique_ptr<Ingest> start_origin_ingest(const IngestOptions& options, EventL
   return start_ingest(options, {.handle_input = handle_input, .handle_end = handle_end});
 }
 
+void monitor_etcd(const EtcdOptions& options, EventLoop& loop) {
+  const auto monitor = options.endpoints.empty() ? nullptr : std::make_shared<EtcdMonitor>(options);
+  loop.add_metric_source([monitor](MetricSink& sink) {
+    sink.add_metric("origin_etcd_failing",
+                    "1 while this origin cannot read etcd, and so cannot be elected.",
+                    monitor && monitor->is_failing() ? 1 : 0);
+  });
+  if (!monitor) return;
+  loop.add_periodic_task(2s, [monitor](TimePoint now) {
+    if (!monitor->update_state(now)) return;
+    if (!monitor->is_failing()) return spdlog::info("etcd answers again");
+    spdlog::error("this origin cannot be elected: {}", monitor->get_error());
+  });
+}
+
 }  // namespace
 
 void run_origin(OriginFile file) {
@@ -86,13 +105,8 @@ void run_origin(OriginFile file) {
   const std::unique_ptr<Storage> storage =
       create_file_storage(file.host.state_directory / "log", notify_completion);
   const std::unique_ptr<Election> election =
-      file.etcd_endpoints.empty()
-          ? nullptr
-          : create_etcd_election(
-                {.endpoints = file.etcd_endpoints,
-                 .key = fmt::format("/fogrelay/{}/epoch",
-                                    format_key(file.config.cluster->origin_public_key))},
-                notify_completion);
+      file.etcd.endpoints.empty() ? nullptr : create_etcd_election(file.etcd, notify_completion);
+  monitor_etcd(file.etcd, loop);
   file.config.write_log = write_origin_log;
   const std::unique_ptr<Origin> origin = create_origin(
       file.config, {.network = loop.get_network(), .storage = *storage, .election = election.get()},

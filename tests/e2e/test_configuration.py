@@ -25,6 +25,7 @@ cluster_secret_file = "keys/cluster_secret"
 state_directory = "state"
 """
 VIEWER_TOKENS = 'viewer_tokens.key_file = "keys/viewer_token_secret"\n'
+ETCD_TLS = 'etcd_tls = { ca_file = "absent.crt", certificate_file = "a", key_file = "b" }'
 CONFIGS = {
     "origin": SERVER
     + 'signing_seed_file = "keys/signing_seed"\norigins = ["127.0.0.1:7002"]\n'
@@ -69,6 +70,8 @@ def test_reference_covers_every_key_and_setting():
         ("scheduler", "site_id", 'viewer_tokens.algorithm = "es256"\nsite_id', "P-256 public key"),
         ("scheduler", "site_id", 'viewer_tokens.algorithm = "none"\nsite_id', '"none" is invalid'),
         ("origin", "keys/signing_seed", "keys/absent", "keys/absent: No such file"),
+        ("origin", "4000", '4000\ninput = "srt://:9000"', "input_passphrase_file is missing"),
+        ("origin", "4000", f"4000\n{ETCD_TLS}", "absent.crt: No such file"),
         ("origin", "4000", "4000\npeak_rate_kbps = 3000", "peak_rate_kbps = 3000 is invalid"),
         ("origin", '2"]', '2", "[::1]:1", "[::1]:2"]\norigin_index = 0', "three origins need etcd"),
         ("fog", '"1.', '"1:', "token = (not shown) is invalid"),

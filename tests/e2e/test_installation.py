@@ -78,7 +78,7 @@ def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp
         run_command(program, "token", *arguments, "--key-dir", keys, "--output", path)
 
     # Enables each commented key too, except those for three origins or another login service.
-    other_keys = "etcd_endpoints|input_passphrase_file|issuer|audience|bind"
+    other_keys = "etcd_endpoints|issuer|audience|bind"
     for path in root.glob("etc/*/*.toml"):
         text = re.sub(rf"^# (?!{other_keys})(\w+ = )", r"\1", path.read_text(), flags=re.MULTILINE)
         text = re.sub(r'(\w+_public_key = "REPLACE"\n)+', public_keys, text)
@@ -96,6 +96,7 @@ def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp
     encoder = """ffmpeg -v error -re -f lavfi -i testsrc2=s=320x180:r=25 -c:v libx264
         -preset ultrafast -tune zerolatency -g 25 -f mpegts"""
     source = tomllib.loads((config_directory / "origin.toml").read_text())["input"]
+    source += "?passphrase=" + (keys / "input_passphrase").read_text().strip()
     pool.start_process("encoder", [*namespace.prefix, *encoder.split(), source])
     wait_for_log(processes["fogrelay-fog"], "] ready")
 

@@ -81,12 +81,14 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
     wait_until(lambda: not leader.get_metrics()["origin_active"], "the fencing of the old leader")
     wait_for_playback(players, 2)
 
+    assert not leader.get_metrics()["origin_etcd_failing"]
     for member in etcd_members:
         cluster.kill_member(member)
     cluster.kill_member(leader)
     wait_for_playback(players, 2)
     cluster.restart_member(leader)
     wait_for_playback(players, 2)
+    wait_until(lambda: origins[0].get_metrics()["origin_etcd_failing"], "the report of lost etcd")
     for player in players:
         player.stop()
     audit_origins(cluster)

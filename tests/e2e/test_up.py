@@ -8,7 +8,8 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from cluster import wait_for_playback
+from cluster import Cluster, wait_for_playback
+from namespaces import Namespace, can_create_namespaces
 from operator_commands import find_free_udp_port
 from processes import REPOSITORY, is_running, run_command, run_fogrelay, stop_process, wait_until
 
@@ -84,6 +85,27 @@ def test_srt_input_needs_the_passphrase(start_cluster, pool, stream_path, tmp_pa
     wait_for_playback([cluster.start_player()], 2)
 
 
+@pytest.mark.skipif(not can_create_namespaces(), reason="needs network namespaces")
+def test_generated_passphrase_applies_to_other_machines_only(pool, stream_path, tmp_path):
+    server, studio = Namespace(pool), Namespace(pool)
+    server.run_script(f"""ip link add wan type veth peer name wan netns {studio.pid}
+        ip address add 192.0.2.1/24 dev wan; ip link set wan up""")
+    studio.run_script("ip address add 192.0.2.2/24 dev wan; ip link set wan up")
+    arguments = [*SMALL_CLUSTER, "--input", "srt://0.0.0.0:9000"]
+    cluster = Cluster(pool, tmp_path / "state", arguments, server.prefix)
+    passphrase = (cluster.directory / "keys/input_passphrase").read_text().strip()
+
+    def can_publish(namespace, host, *options):
+        encoder = ["ffmpeg", "-nostdin", "-i", stream_path, *"-t 0.1 -c copy -f mpegts".split()]
+        command = [*namespace.prefix, *encoder, *options, f"srt://{host}:9000"]
+        return run_command(*command, check=False).returncode == 0
+
+    assert can_publish(server, "127.0.0.1") and can_publish(server, "192.0.2.1")
+    assert not can_publish(studio, "192.0.2.1")
+    assert can_publish(studio, "192.0.2.1", "-passphrase", passphrase)
+    assert passphrase not in cluster.process.log_path.read_text()
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [
@@ -113,7 +135,7 @@ def test_keygen_never_replaces_a_key(tmp_path):
     first = run_fogrelay("keygen", "--key-dir", tmp_path / "keys")
     second = run_fogrelay("keygen", "--key-dir", tmp_path / "keys")
     assert "origin_public_key" in first.stdout and second.stdout == first.stdout
-    assert first.stderr.count("created") == 3 and second.stderr == ""
+    assert first.stderr.count("created") == 4 and second.stderr == ""
 
 
 def test_version_and_help():

@@ -161,6 +161,17 @@ tests:
           - exp_labels: { severity: critical, job: fogrelay }
             exp_annotations:
               summary: Writes to the log of this origin fail or stall.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_etcd_failing{job="fogrelay"}', values: 0x24 1x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayEtcdFailing, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayEtcdFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This origin cannot read etcd, so it cannot take over.
   # A drained server is not ready on purpose.
   - interval: 5s
     input_series:

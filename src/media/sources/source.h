@@ -26,7 +26,7 @@ class Source {
 [[nodiscard]] std::unique_ptr<Source> open_udp_source(const Address& address);
 [[nodiscard]] std::unique_ptr<Source> open_srt_source(const Address& address,
                                                       const std::string& passphrase,
-                                                      Duration latency);
+                                                      bool trusts_local_caller, Duration latency);
 [[nodiscard]] std::unique_ptr<Source> open_rtmp_source(const SourceUrl& url);
 [[nodiscard]] std::unique_ptr<Source> open_match_clock_source(Bitrate rate);
 

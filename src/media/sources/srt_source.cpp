@@ -2,8 +2,11 @@
 #include <spdlog/spdlog.h>
 #include <srt/srt.h>
 
+#include <cstring>
+
 #include "media/shared_library.h"
 #include "media/sources/source.h"
+#include "runtime/address_scope.h"
 #include "runtime/clock.h"
 #include "runtime/socket_address.h"
 
@@ -28,6 +31,7 @@ struct SrtApi {
   FOGRELAY_IMPORT(srt_getlasterror);
   FOGRELAY_IMPORT(srt_getlasterror_str);
   FOGRELAY_IMPORT(srt_listen);
+  FOGRELAY_IMPORT(srt_listen_callback);
   FOGRELAY_IMPORT(srt_recvmsg);
   FOGRELAY_IMPORT(srt_setlogflags);
   FOGRELAY_IMPORT(srt_setloghandler);
@@ -63,9 +67,23 @@ struct SrtSession : SrtApi {
   int poller;
 };
 
+// Runs before a caller's handshake. A host sends to its own address from that same address.
+int remove_local_passphrase(void* session, SRTSOCKET connection, int /*handshake_version*/,
+                            const sockaddr* peer, const char* /*stream_id*/) {
+  SocketAddress socket_address{};
+  std::memcpy(&socket_address, peer,
+              peer->sa_family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6));
+  const Address caller = from_socket_address(socket_address, Transport::udp);
+  const Address wildcard = caller.is_ipv4() ? Address::from_ipv4(0, 0) : Address{};
+  if (!is_loopback_address(caller) && get_source_address(wildcard, caller).ip != caller.ip)
+    return 0;
+  return static_cast<SrtSession*>(session)->srt_setsockflag(connection, SRTO_PASSPHRASE, "", 0);
+}
+
 class SrtSource final : public Source {
  public:
-  SrtSource(const Address& address, const std::string& passphrase, Duration latency) {
+  SrtSource(const Address& address, const std::string& passphrase, bool trusts_local_caller,
+            Duration latency) {
     const auto check_result = [&](int result) {
       if (result == SRT_ERROR) {
         throw std::runtime_error(fmt::format("cannot listen for SRT on {}: {}",
@@ -79,6 +97,9 @@ class SrtSource final : public Source {
     set_option(SRTO_RCVLATENCY, static_cast<int>(latency / 1ms));
     check_result(srt_.srt_setsockflag(srt_.listener, SRTO_PASSPHRASE, passphrase.data(),
                                       static_cast<int>(passphrase.size())));
+    if (trusts_local_caller) {
+      check_result(srt_.srt_listen_callback(srt_.listener, remove_local_passphrase, &srt_));
+    }
     const SocketAddress socket_address = to_socket_address(address, get_address_family(address));
     check_result(srt_.srt_bind(srt_.listener, &socket_address.generic,
                                static_cast<int>(socket_address.get_size())));
@@ -155,8 +176,8 @@ class SrtSource final : public Source {
 }  // namespace
 
 std::unique_ptr<Source> open_srt_source(const Address& address, const std::string& passphrase,
-                                        Duration latency) {
-  return std::make_unique<SrtSource>(address, passphrase, latency);
+                                        bool trusts_local_caller, Duration latency) {
+  return std::make_unique<SrtSource>(address, passphrase, trusts_local_caller, latency);
 }
 
 }  // namespace fogrelay

@@ -192,6 +192,16 @@ TEST(LoneOriginTest, RaisesAndClearsRateAlarm) {
   EXPECT_TRUE(host.has_logged("exceeds the declared mean rate"));
 }
 
+TEST(LoneOriginTest, LoweringInputAndDeclaredRateTogetherRaisesNoAlarm) {
+  TestCluster cluster{{.edge_count = 0}};
+  TestHost& host = cluster.get_host(0);
+  cluster.run_for(35'500ms);
+  cluster.input_ratio = 0.25;
+  host.origin->set_declared_rates(Bitrate::from_mbps(1), Bitrate::from_mbps(1.25));
+  cluster.run_for(35s);
+  EXPECT_FALSE(host.has_logged("exceeds the declared"));
+}
+
 TEST(LoneOriginTest, PacksChunksOnlyIfThatShrinksThem) {
   for (const bool is_compressible : {false, true}) {
     TestCluster cluster{
