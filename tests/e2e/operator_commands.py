@@ -1,7 +1,9 @@
 """The operator's commands, run against a Cluster."""
 
+import contextlib
 import json
 import os
+import random
 import signal
 import socket
 
@@ -11,16 +13,19 @@ from processes import is_running, run_fogrelay, wait_until
 CONTROL_TIMEOUT_S = 8
 
 
+def find_free_port():
+    """Free for TCP and UDP, and below the ranges of `fogrelay up` and of client sockets."""
+    for port in random.SystemRandom().sample(range(2000, 10_000), 100):
+        with socket.socket() as tcp_probe, socket.socket(type=socket.SOCK_DGRAM) as udp_probe:
+            with contextlib.suppress(OSError):
+                tcp_probe.bind(("127.0.0.1", port))
+                udp_probe.bind(("127.0.0.1", port))
+                return port
+    raise AssertionError("100 random ports are all in use")
+
+
 def find_free_address():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{listener.getsockname()[1]}"
-
-
-def find_free_udp_port():
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    return f"127.0.0.1:{find_free_port()}"
 
 
 class Operator:

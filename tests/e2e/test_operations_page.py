@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 
 from browser import Browser
 from operations_page import OperationsPage
-from operator_commands import Operator, find_free_udp_port
+from operator_commands import Operator, find_free_port
 from processes import wait_until
 from selenium.webdriver.common.by import By
 
@@ -55,7 +55,7 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
 
 
 def test_status_and_page_report_a_stopped_encoder(start_cluster, pool, stream_path):
-    url = f"udp://127.0.0.1:{find_free_udp_port()}"
+    url = f"udp://127.0.0.1:{find_free_port()}"
     cluster = start_cluster("--input", url, "--site-count", 1, "--fog-count", 0)
     operator = Operator(cluster)
     arguments = [*"ffmpeg -v error -re -i".split(), stream_path, *"-c copy -f mpegts".split(), url]

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cluster import Cluster, wait_for_playback
 from namespaces import Namespace, can_create_namespaces
-from operator_commands import find_free_udp_port
+from operator_commands import find_free_port
 from processes import REPOSITORY, is_running, run_command, run_fogrelay, stop_process, wait_until
 
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 2]
@@ -68,7 +68,7 @@ def test_children_end_when_up_is_killed_and_the_next_run_keeps_the_keys(start_cl
 
 def test_srt_input_needs_the_passphrase(start_cluster, pool, stream_path, tmp_path):
     (tmp_path / "passphrase").write_text("correct passphrase\r\n")
-    url = f"srt://127.0.0.1:{find_free_udp_port()}"
+    url = f"srt://127.0.0.1:{find_free_port()}"
     cluster = start_cluster(
         *SMALL_CLUSTER, "--input", url, "--input-passphrase-file", tmp_path / "passphrase"
     )
