@@ -46,6 +46,7 @@ void apply_controls(const AdminTarget& target, const Controls& controls,
     edge->set_joins_frozen(controls.are_joins_frozen);
     edge->set_fog_loss_reserve(
         controls.fog_loss_reserve.value_or(config.configured_fog_loss_reserve));
+    edge->set_revoked_nodes(controls.revoked_node_ids);
     edge->set_draining(controls.is_draining);
   } else if (auto* scheduler = find_role<Scheduler>(target)) {
     scheduler->set_excluded_sites(controls.excluded_site_ids);

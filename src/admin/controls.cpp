@@ -107,9 +107,9 @@ bool is_action_for_role(ControlAction action, Role role) {
       return role == Role::origin;
     case ControlAction::exclude_sites:
     case ControlAction::include_sites:
+      return role == Role::scheduler;
     case ControlAction::revoke_nodes:
     case ControlAction::restore_nodes:
-      return role == Role::scheduler;
     case ControlAction::start_drain:
     case ControlAction::cancel_drain:
       return role == Role::edge || role == Role::scheduler;

@@ -116,6 +116,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_fog_loss_reserve(double fraction) override {
     context_.ledger.set_fog_loss_reserve(fraction);
   }
+  void set_revoked_nodes(std::set<std::uint64_t> node_ids) override {
+    revoked_nodes_ = std::move(node_ids);
+  }
   void set_site_list(Bytes signed_list) override {
     if (site_list_.set_signed_list(std::move(signed_list))) {
       exchange_.set_sites(site_list_.get_cluster());
@@ -131,9 +134,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void handle_open(TimePoint /*now*/, PeerIndex /*peer*/) override {}
 
   void handle_message(TimePoint now, PeerIndex peer, ByteView bytes) override {
+    const PeerRole role = context_.server.get_peer(peer).role;
+    if (role == PeerRole::fog && revoked_nodes_.contains(context_.server.get_peer(peer).id)) {
+      return feeds_.handle_close(peer);
+    }
     const std::optional<ControlMessage> message = decode_control_message(bytes);
     if (!message) return;
-    const PeerRole role = context_.server.get_peer(peer).role;
     if (role == PeerRole::viewer) {
       players_.handle_message(now, peer, *message);
     } else if (role == PeerRole::fog && std::holds_alternative<FeedUpdate>(*message)) {
@@ -275,6 +281,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   PlayerService players_;
   UplinkEstimator estimator_;
   bool are_joins_frozen_ = false;
+  std::set<std::uint64_t> revoked_nodes_;
   bool is_draining_ = false;
   bool is_saturated_ = false;
   std::uint32_t feed_count_ = 0;

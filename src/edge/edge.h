@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "core/node.h"
@@ -20,6 +21,8 @@ class Edge : public Node {
  public:
   virtual void set_joins_frozen(bool is_frozen) = 0;
   virtual void set_fog_loss_reserve(double fraction) = 0;
+  // These fog nodes lose their feeds with their next message.
+  virtual void set_revoked_nodes(std::set<std::uint64_t> node_ids) = 0;
   // Hands the result of sign_site_list on to fog nodes and players. Throws std::invalid_argument,
   // with no effect, if it is not authentic or is older than the edge's own list.
   virtual void set_site_list(Bytes signed_list) = 0;

@@ -118,6 +118,23 @@ def test_excluded_and_revoked_fog_nodes_hand_over_without_a_skip(start_cluster, 
         assert_flawless_playback(player, stream_path)
 
 
+def test_edges_end_the_feed_of_a_revoked_node_that_no_scheduler_suspends(start_cluster):
+    cluster = start_cluster("--fog-count", 0)
+    operator = Operator(cluster)
+    cluster.start_fog_nodes(1, token=cluster.issue_token("fog", "--node-id", 77))
+    for scheduler in cluster.get_members("scheduler"):
+        cluster.kill_member(scheduler)
+
+    def has_feed():
+        return any(edge.get_metrics()["edge_fog_feeds"] for edge in cluster.get_members("edge"))
+
+    assert has_feed()
+    operator.send_control("revoke-nodes", 77, check=False)
+    wait_until(lambda: not has_feed(), "the feed has ended", CONTROL_TIMEOUT_S)
+    operator.send_control("restore-nodes", 77, check=False)
+    wait_until(has_feed, "the feed has resumed", CONTROL_TIMEOUT_S)
+
+
 def test_rolling_restart_with_drain_causes_no_skip(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--fog-count", 12, "--fog-mbps", 1)
     operator = Operator(cluster)

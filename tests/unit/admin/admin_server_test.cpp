@@ -35,6 +35,7 @@ struct FakeEdge final : Edge {
   }
   void set_joins_frozen(bool value) override { is_frozen = value; }
   void set_fog_loss_reserve(double fraction) override { reserve = fraction; }
+  void set_revoked_nodes(std::set<std::uint64_t> /*node_ids*/) override {}
   void set_site_list(Bytes /*signed_list*/) override {}
   void set_draining(bool value) override { is_draining = value; }
   [[nodiscard]] bool is_drained() const override { return false; }
