@@ -41,8 +41,8 @@ class OwnerControlsTest : public testing::Test {
   // Without store_exact_usage(), as after a power cut.
   void restart_node(Duration wall_time) {
     node = {};
-    controls.emplace(OwnerOptions{directory / "owner.toml", Bitrate::from_mbps(8), quota},
-                     node, wall_time);
+    controls.emplace(OwnerOptions{directory / "owner.toml", Bitrate::from_mbps(8), quota}, node,
+                     wall_time);
   }
   void send_bytes(std::uint64_t byte_count) {
     node.sent_byte_count += byte_count;
