@@ -84,7 +84,8 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
                                  expected);
     if (expected.count() >= data_stripe_count) return;
   }
-  if (is_catch_up && !is_last_chance && is_window_full()) return;
+  // An edge that is slow to serve catch-up must not hold the requests below the stream's rate.
+  if (is_catch_up && remaining > settings_.playout_deadline / 2 && is_window_full()) return;
   if (is_last_chance && chunk.attempt_count > 0) {
     chunk.attempt_count = std::max(chunk.attempt_count, responsive_home_attempt_count);
   }
