@@ -30,9 +30,16 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       context.queue.cancel_repair(peer, sequence);
       continue;
     }
+    if ((requested_mask & all_data_stripes_mask) == 0) continue;
     const StripeMask mask =
         requested_mask & all_data_stripes_mask & ~context.queue.get_queued_mask(peer, sequence);
-    if (mask == 0) continue;
+    if (mask == 0) {
+      // Stripes that were queued as catch-up take the priority of the repeated request.
+      if (!request.is_catch_up && has_queue_room(context, count_stripes(requested_mask))) {
+        context.queue.add_stripes(peer, sequence, 0, Delivery::repair);
+      }
+      continue;
+    }
     if (context.store.find_chunk(sequence) != nullptr &&
         has_queue_room(context, count_stripes(mask)) &&
         repair_bucket.try_consume_tokens(now, count_stripes(mask))) {

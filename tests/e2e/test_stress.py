@@ -24,8 +24,9 @@ def test_a_full_system_keeps_its_viewers(tmp_path, name, options, min_bound_shar
     assert report["players"]["carried"] >= min_bound_share * report["bound_viewers"]
 
 
-def test_nodes_find_sites_beyond_their_first_four(tmp_path):
-    exit_code, report = run_stress(tmp_path, "many-sites-down")
+@pytest.mark.parametrize("seed", [1, 101])
+def test_nodes_find_sites_beyond_their_first_four(tmp_path, seed):
+    exit_code, report = run_stress(tmp_path, "many-sites-down", "--seed", seed)
     assert exit_code == 0
     assert report["join_ms"]["answer_p99"] is not None
 
