@@ -67,6 +67,7 @@ class Player final : public Node {
     can_defer_tick_ = false;
     if (tick_gap > pause_threshold) {
       transport_.restart_silence(now);
+      stream_.restart_status_timeout(now);
       downlink_.excuse_interval();
     }
     if (transport_.take_hello(now)) schedulers_.send_hello();
