@@ -11,14 +11,29 @@ namespace fogrelay {
 // What one session, or all of them together, take from the edge.
 struct Commitment {
   double feed_slots = 0;
+  double supply_slots = 0;  // That a fed fog node offers to players.
   double direct_slots = 0;
   double unfilled_slots = 0;  // Stripes that an admitted player does not yet get from anyone.
   double fog_slots = 0;       // Stripes that an admitted player gets from fog nodes.
   double edge_only_slots = 0;
+  double lapsed_slots = 0;  // The direct and unfilled slots of lapsed leases.
   int lease_count = 0;
+  int redundant_count = 0;  // Leases with more fog stripes than they need.
   int starved_count = 0;
 
   void add_commitment(const Commitment& other, int sign);
+};
+
+class MovingMedian {
+ public:
+  explicit MovingMedian(std::size_t max_sample_count) : max_sample_count_(max_sample_count) {}
+  void add_sample(double sample);
+  [[nodiscard]] double get_median() const { return median_; }
+
+ private:
+  std::size_t max_sample_count_;
+  std::deque<double> samples_;
+  double median_ = 0;
 };
 
 class CapacityLedger {
@@ -33,7 +48,7 @@ class CapacityLedger {
   // `node_count` is for the whole system.
   void set_fog_population(double node_count, double size_variation);
   void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
-  // Call about once per second with the leases whose renewal is overdue. Many at once mean a
+  // Call about once per second with the leases whose renewal is overdue. Far more than usual mean a
   // network outage, whose players will return with valid leases, so their capacity is held for a
   // while.
   void record_overdue_leases(TimePoint now, int lease_count);
@@ -47,14 +62,19 @@ class CapacityLedger {
     return capacity_slots_ * (1 - settings_.edge_margin);
   }
   [[nodiscard]] double get_reserve() const;
+  // What `fog_slot_count` more stripes from fog nodes add to the reserves for a cut and for
+  // repairs.
+  [[nodiscard]] double get_growth_reserve(double fog_slot_count) const;
   // Everything that admitted players may call on, the reserve included.
   [[nodiscard]] double get_committed() const;
   // What the edge sends continuously now.
   [[nodiscard]] double get_load() const {
-    return total_.feed_slots + total_.direct_slots + steady_repair_slots_;
+    return total_.feed_slots + total_.direct_slots + steady_repair_slots_.get_median();
   }
 
  private:
+  [[nodiscard]] double get_waived_repair_reserve() const;
+
   const Settings& settings_;
   double fog_loss_reserve_;
   double cut_excess_ = 0;
@@ -63,10 +83,12 @@ class CapacityLedger {
 
   int held_lease_count_ = 0;
   TimePoint hold_end_time_;
-  std::deque<double> repair_samples_;
+  TimePoint spare_capacity_time_ = infinite_past;
+  MovingMedian usual_overdue_share_{15};
   // The median ignores the burst after a power cut, which direct stripes then take over.
-  double steady_repair_slots_ = 0;
+  MovingMedian steady_repair_slots_{11};
   double recent_repair_slots_ = 0;
+  double projected_repair_slots_ = 0;
 };
 
 }  // namespace fogrelay

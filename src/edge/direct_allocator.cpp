@@ -22,12 +22,23 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
   const std::uint32_t current_count = count_stripes(session.direct_mask);
   const std::uint32_t requested_count = count_stripes(mask);
   if (requested_count <= current_count) {
-    if (mask != session.direct_mask) set_grant(now, peer, mask, false);
+    if (mask != session.direct_mask || session.is_lapsed != lapsed_grants_.contains(peer)) {
+      set_grant(now, peer, mask, false);
+    }
     return;
   }
-  const double shortfall =
+  // Only the home edge can tell whether a lapsed lease fits again, so it alone serves one.
+  if (session.is_lapsed && !session.is_home) {
+    refuse_player(now, peer, urgency);
+    return;
+  }
+  double shortfall =
       context_.get_weight(peer) * (requested_count - current_count) - get_free_slots(urgency);
-  const bool may_preempt = urgency == Urgency::urgent && context_.settings.smallest_deficit_first;
+  if (!session.is_lapsed && urgency != Urgency::optional) {
+    shortfall = preempt_lapsed_players(now, shortfall);
+  }
+  const bool may_preempt =
+      urgency == Urgency::urgent && !session.is_lapsed && context_.settings.smallest_deficit_first;
   if (shortfall <= 0 ||
       (may_preempt &&
        preempt_players(now, shortfall, requested_count - session.guaranteed_count))) {
@@ -41,6 +52,7 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
 
 void DirectAllocator::remove_session(PeerIndex peer) {
   provisional_grants_.erase({sessions_.get_session(peer).get_provisional_count(), peer});
+  lapsed_grants_.erase(peer);
 }
 
 void DirectAllocator::rebalance_grants(TimePoint now) {
@@ -50,7 +62,8 @@ void DirectAllocator::rebalance_grants(TimePoint now) {
     session.guaranteed_count = count_stripes(session.direct_mask);
     return true;
   });
-  if (context_.ledger.get_load() > context_.ledger.get_capacity()) shed_load(now);
+  const double excess = context_.ledger.get_load() - context_.ledger.get_capacity();
+  if (preempt_lapsed_players(now, excess) > 0) shed_load(now);
 }
 
 double DirectAllocator::get_free_slots(Urgency urgency) const {
@@ -64,6 +77,15 @@ double DirectAllocator::get_free_slots(Urgency urgency) const {
   const double drain_share =
       std::max(0.0, to_seconds(backlog) / to_seconds(backlog_drain_duration));
   return context_.ledger.get_capacity() * (utilization - drain_share) - context_.ledger.get_load();
+}
+
+double DirectAllocator::preempt_lapsed_players(TimePoint now, double slot_count) {
+  while (slot_count > 0 && !lapsed_grants_.empty()) {
+    const PeerIndex victim = *lapsed_grants_.begin();
+    slot_count -= sessions_.get_session(victim).commitment.direct_slots;
+    revoke_stripes(now, victim, 0);
+  }
+  return slot_count;
 }
 
 bool DirectAllocator::preempt_players(TimePoint now, double slot_count,
@@ -86,7 +108,9 @@ void DirectAllocator::set_grant(TimePoint now, PeerIndex peer, StripeMask mask,
   sessions_.set_direct_mask(now, peer, mask);
   PlayerSession& session = sessions_.get_session(peer);
   if (is_guaranteed) session.guaranteed_count = count_stripes(mask);
-  if (session.get_provisional_count() > 0) {
+  if (session.is_lapsed && mask != 0) {
+    lapsed_grants_.insert(peer);
+  } else if (session.get_provisional_count() > 0) {
     provisional_grants_.emplace(session.get_provisional_count(), peer);
   }
 }

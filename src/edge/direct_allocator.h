@@ -32,6 +32,8 @@ class DirectAllocator {
 
  private:
   [[nodiscard]] double get_free_slots(Urgency urgency) const;
+  // Returns the part of `slot_count` that is still missing.
+  [[nodiscard]] double preempt_lapsed_players(TimePoint now, double slot_count);
   // Takes provisional stripes from players that lost more than `provisional_count`.
   [[nodiscard]] bool preempt_players(TimePoint now, double slot_count,
                                      std::uint32_t provisional_count);
@@ -43,6 +45,7 @@ class DirectAllocator {
   EdgeContext& context_;
   PlayerSessions& sessions_;
   std::set<std::pair<std::uint32_t, PeerIndex>> provisional_grants_;  // By stripe count.
+  std::set<PeerIndex> lapsed_grants_;
   TimePoint refusal_end_time_ = infinite_past;
   std::uint64_t refusal_count_ = 0;
 };

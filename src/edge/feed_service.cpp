@@ -26,8 +26,9 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   }
 
   CapacityLedger& ledger = context_.ledger;
-  const Commitment requested{.feed_slots = static_cast<double>(update.stripe_indices.size()) *
-                                           context_.get_weight(peer)};
+  const Commitment requested{
+      .feed_slots = static_cast<double>(update.stripe_indices.size()) * context_.get_weight(peer),
+      .supply_slots = update.stripe_indices.empty() ? 0.0 : feed.slot_count};
   const double increase = requested.feed_slots - feed.commitment.feed_slots;
   // An edge that has lost capacity sends its feeds elsewhere until the rest fit.
   const bool has_room =

@@ -37,17 +37,11 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (update.send_time < session.send_time) return;
   session.send_time = update.send_time;
   session.renewal_time = now;
+  session.join_class = get_join_class(update, context_.server.get_peer(peer).address.transport);
   if (sessions_.adopt_lease(now, peer, update.lease) || !update.is_home) {
     leave_queue(session);
-  } else if (session.queue_position == 0) {
-    session.is_edge_only = update.is_edge_only;
-    WaitingQueue& queue = waiting_queues_.at(update.is_edge_only ? 1 : 0);
-    if (queue.empty() && has_room(peer)) {
-      admit_player(now, peer);
-    } else {
-      session.queue_position = ++queue_counter_;
-      queue.emplace(session.queue_position, peer);
-    }
+  } else {
+    request_admission(now, peer);
   }
   count_as_waiting(session, session.queue_position != 0 && !update.is_queued_elsewhere);
 
@@ -58,12 +52,15 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
                                                  : Urgency::ordinary;
     if (update.is_home && !session.is_home) context_.ledger.record_returned_lease();
     session.is_home = update.is_home;
-    session.is_settled |= update.is_settled;
-    session.is_edge_only = update.is_edge_only;
+    if (update.is_settled && !std::exchange(session.is_settled, true)) {
+      join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
+    }
     session.needs_start = update.needs_start;
     session.fog_stripe_count = std::min(update.fog_stripe_count, max_stripes_per_player);
     session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
+    session.is_lapsed = update.is_lapsed;
     sessions_.update_commitment(now, peer);
+    if (session.is_lapsed && session.is_home) restore_lease(now, peer);
     allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, urgency);
     if (session.needs_start) choose_start(now, peer, update.admission_sequence);
     if (session.is_home) record_playback(update);
@@ -72,6 +69,29 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   status.echoed_send_time = update.send_time;
   if (session.has_lease) add_keys(update, status);
   context_.send_message(peer, status);
+}
+
+void PlayerService::request_admission(TimePoint now, PeerIndex peer) {
+  PlayerSession& session = sessions_.get_session(peer);
+  if (session.queue_position == 0) session.queue_position = ++queue_counter_;
+  // The player's class changes once it knows its NAT type.
+  for (WaitingQueue& queue : waiting_queues_) queue.erase(session.queue_position);
+  waiting_queues_.at(static_cast<std::size_t>(session.join_class))
+      .emplace(session.queue_position, peer);
+  if (find_next_player(now) == peer) admit_player(now, peer);
+}
+
+// The committed total includes lapsed leases, so they get free capacity before any join.
+void PlayerService::restore_lease(TimePoint now, PeerIndex peer) {
+  PlayerSession& session = sessions_.get_session(peer);
+  const CapacityLedger& ledger = context_.ledger;
+  const double cost = session.commitment.lapsed_slots;
+  if (cost > 0 && ledger.get_committed() - ledger.get_total().lapsed_slots + cost >
+                      ledger.get_admission_capacity()) {
+    return;
+  }
+  session.is_lapsed = false;
+  sessions_.update_commitment(now, peer);
 }
 
 void PlayerService::record_playback(const PlayerUpdate& update) {
@@ -102,23 +122,26 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
 
 void PlayerService::admit_players(TimePoint now, std::optional<double> other_headroom) {
   other_headroom_ = other_headroom;
-  while (true) {
-    const WaitingQueue::value_type* first = nullptr;
-    for (const WaitingQueue& queue : waiting_queues_) {
-      if (!queue.empty() && has_room(queue.begin()->second) &&
-          (first == nullptr || queue.begin()->first < first->first)) {
-        first = &*queue.begin();
-      }
-    }
-    if (first == nullptr) return;
-    const PeerIndex peer = first->second;
-    admit_player(now, peer);
-    announce_status(now, peer);
+  while (const std::optional<PeerIndex> peer = find_next_player(now)) {
+    admit_player(now, *peer);
+    announce_status(now, *peer);
   }
+}
+
+std::optional<PeerIndex> PlayerService::find_next_player(TimePoint now) {
+  const WaitingQueue::value_type* first = nullptr;
+  for (const WaitingQueue& queue : waiting_queues_) {
+    if (!queue.empty() && has_room(now, queue.begin()->second) &&
+        (first == nullptr || queue.begin()->first < first->first)) {
+      first = &*queue.begin();
+    }
+  }
+  return first == nullptr ? std::nullopt : std::optional{first->second};
 }
 
 void PlayerService::run_maintenance(TimePoint now) {
   allocator_.rebalance_grants(now);
+  join_classes_.measure_growth(now);
   if (now - delay_window_time_ < delay_window) return;
   delay_window_time_ = now;
   const auto percentile = delay_samples_.begin() + std::ssize(delay_samples_) * 99 / 100;
@@ -127,16 +150,17 @@ void PlayerService::run_maintenance(TimePoint now) {
   delay_samples_.clear();
 }
 
-bool PlayerService::has_room(PeerIndex peer) {
+bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
   if (!other_headroom_) return false;
   const CapacityLedger& ledger = context_.ledger;
   const double cost = data_stripe_count * context_.get_weight(peer);
-  if (sessions_.get_session(peer).is_edge_only &&
+  const JoinClass join_class = sessions_.get_session(peer).join_class;
+  if (join_class == JoinClass::edge_only &&
       ledger.get_total().edge_only_slots + cost >
           context_.settings.max_edge_only_fraction * ledger.get_capacity()) {
     return false;
   }
-  return ledger.get_committed() + cost <=
+  return ledger.get_committed() + join_classes_.get_required_slots(now, join_class, cost) <=
          ledger.get_admission_capacity() + std::min(0.0, *other_headroom_);
 }
 

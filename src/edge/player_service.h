@@ -37,8 +37,12 @@ class PlayerService {
   using WaitingQueue = std::map<std::uint64_t, PeerIndex>;
 
   void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void request_admission(TimePoint now, PeerIndex peer);
+  void restore_lease(TimePoint now, PeerIndex peer);
   void record_playback(const PlayerUpdate& update);
-  [[nodiscard]] bool has_room(PeerIndex peer);
+  // The player that has waited longest among those for which there is room.
+  [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now);
+  [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer);
   void admit_player(TimePoint now, PeerIndex peer);
   void leave_queue(PlayerSession& session);
   void count_as_waiting(PlayerSession& session, bool is_counted);
@@ -49,8 +53,9 @@ class PlayerService {
   EdgeContext& context_;
   PlayerSessions sessions_;
   DirectAllocator allocator_;
-  // Edge-only viewers have their own limit, so they queue apart and block nobody.
-  std::array<WaitingQueue, 2> waiting_queues_;
+  JoinClasses join_classes_{context_.ledger};
+  // The classes have different limits, so they queue apart and block nobody.
+  std::array<WaitingQueue, join_class_count> waiting_queues_;
   std::uint64_t queue_counter_ = 0;
   std::optional<double> other_headroom_;
   std::set<PeerIndex> seeking_peers_;  // They wait for the next random access point.

@@ -50,8 +50,12 @@ void PlayerSessions::update_commitment(TimePoint now, PeerIndex peer) {
         weight * (data_stripe_count - std::min(data_stripe_count, filled_count));
     commitment.fog_slots =
         session.is_settled ? weight * std::min(data_stripe_count, session.fog_stripe_count) : 0;
-    commitment.edge_only_slots = session.is_edge_only ? weight * data_stripe_count : 0;
+    commitment.edge_only_slots =
+        session.join_class == JoinClass::edge_only ? weight * data_stripe_count : 0;
+    commitment.lapsed_slots =
+        session.is_lapsed ? commitment.direct_slots + commitment.unfilled_slots : 0;
     commitment.lease_count = 1;
+    commitment.redundant_count = session.fog_stripe_count > data_stripe_count;
     commitment.starved_count = commitment.unfilled_slots > 0 && now < session.refusal_end_time;
   }
   context_.ledger.update_commitment(session.commitment, commitment);
@@ -109,6 +113,8 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   if (context_.is_unavailable)
     status.retry_after = std::max(status.retry_after, unavailable_duration);
   status.direct_mask = session.direct_mask;
+  status.is_lapsed = session.is_lapsed;
+  status.queue_delay = std::max(0us, context_.get_excess_backlog());
   status.latest_sequence = store.get_latest_header().sequence;
   status.expired_sequence = store.get_expired_sequence();
   status.epoch_predecessor = store.get_epoch_predecessor();

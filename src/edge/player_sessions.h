@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "edge/edge_context.h"
+#include "edge/join_classes.h"
 
 namespace fogrelay {
 
@@ -11,7 +12,8 @@ struct PlayerSession {
   bool has_lease = false;
   bool is_home = false;
   bool is_settled = false;
-  bool is_edge_only = false;
+  JoinClass join_class{};
+  bool is_lapsed = false;  // Served from the reserve, and only until another player needs it.
   bool needs_start = false;
   std::uint32_t fog_stripe_count = 0;
   std::uint32_t other_direct_count = 0;

@@ -51,8 +51,10 @@ EdgeBudget get_edge_budget(const Supply& supply, double viewer_count) {
   const double demand = viewer_count * data_stripe_count;
   const double fog_stripes = std::min(fog_slots, demand * (1 - supply.edge_only_fraction));
   const double repair_stripes =
-      std::max(settings.repair_reserve * demand,
-               fog_stripes * supply.drop_rate + demand * assumed_packet_loss);
+      settings.max_extra_stripes > 0 && keeps_redundancy(fog_stripes, fog_slots)
+          ? settings.repair_reserve * (demand - fog_stripes)
+          : std::max(settings.repair_reserve * demand,
+                     fog_stripes * supply.drop_rate + demand * assumed_packet_loss);
   return {.feed_gbps = supply.fog_count * std::max(1U, settings.stripes_per_node) * slot_gbps,
           .direct_gbps = (demand - fog_stripes) * slot_gbps,
           .repair_gbps = repair_stripes * slot_gbps,

@@ -147,6 +147,7 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   edge.is_awaiting_status &= !is_reply;
   edge.is_unavailable = status.is_unavailable;
   edge.is_lease_confirmed = status.is_admitted;
+  edge.queue_delay = status.queue_delay;
   if (!status.is_admitted) {
     handle_wait(now, index, status);
     return;
@@ -154,6 +155,7 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   if (!is_admitted() && status.lease.empty()) return;
 
   stream_.handle_status(now, status, rtt);
+  planner_.record_status(now, status, edge.is_home);
   handle_grant(now, edge, status);
   const bool was_admitted = is_admitted();
   if (!status.lease.empty()) lease_ = status.lease;
@@ -401,6 +403,8 @@ void EdgeClient::send_update(TimePoint now, EdgeLink& edge) {
     update.max_delay = assembler_.take_max_delay();
   }
   update.is_optional = planner_.is_optional();
+  update.is_lapsed = planner_.is_lapsed(now);
+  update.nat_type = nat_type_;
   if (update.needs_start) update.admission_sequence = admission_sequence_;
   edge.link.send_request(now, update);
   edge.is_awaiting_status = true;

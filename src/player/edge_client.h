@@ -36,6 +36,7 @@ class EdgeClient {
   // Checks soon whether the edge still answers.
   void probe_edge(TimePoint now, std::size_t index);
   void close_channels();
+  void set_nat_type(std::optional<NatType> nat_type) { nat_type_ = nat_type; }
 
   // True if the first edge is silent, and each other one has had time to answer and has not.
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
@@ -91,6 +92,7 @@ class EdgeClient {
   TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;
+  std::optional<NatType> nat_type_;
   bool is_settled_ = false;
   bool has_reported_wait_ = false;
   bool has_reported_denial_ = false;

@@ -23,6 +23,7 @@ struct EdgeLink {
   TimePoint receive_time = infinite_past;  // Of the latest authentic packet.
   bool is_unavailable = false;
   bool is_lease_confirmed = false;
+  Duration queue_delay{};
 
   // What the player last told the edge.
   bool is_home = false;

@@ -74,6 +74,7 @@ class Player final : public Node {
     const bool has_switched = transport_.check_transport(now, repairs_.get_requested_count() > 0);
     if (has_switched) reconnect_edges(now);
     update_sites(now, has_switched);
+    if (!is_settled_) edges_.set_nat_type(schedulers_.detect_nat_type(edges_.get_home_edge().link));
     if (!edges_.is_admitted()) {
       next_timeout_ = std::min(edges_.run_join(now), now + max_join_tick_interval);
       return;
@@ -174,7 +175,8 @@ class Player final : public Node {
         now, edges_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
     // A slow downlink loses stripes from any source, so new sources would only add load.
     if (downlink_.is_slow()) return;
-    schedulers_.run_search(now, edges_.get_lease(), edges_.get_home_edge().link, is_starved_);
+    schedulers_.run_search(now, edges_.get_lease(), edges_.get_home_edge().link,
+                           edges_.get_planner());
   }
 
   void reconnect_edges(TimePoint now) {
@@ -206,7 +208,11 @@ class Player final : public Node {
     if (is_starved_ == edges_.get_planner().is_starved()) return;
     is_starved_ = !is_starved_;
     downlink_.excuse_interval();
-    if (!is_starved_) catch_up_end_time_ = now;
+    // A player that is restored before its first skip repairs its gap at full priority.
+    const std::uint64_t skipped_count = assembler_.get_counters().skipped_count;
+    if (std::exchange(notice_skipped_count_, skipped_count) != skipped_count && !is_starved_) {
+      catch_up_end_time_ = now;
+    }
     output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
 
@@ -250,6 +256,7 @@ class Player final : public Node {
   DownlinkMonitor downlink_;
   bool is_settled_ = false;
   bool is_starved_ = false;
+  std::uint64_t notice_skipped_count_ = 0;  // When is_starved_ last changed.
   Duration receipt_interval_{};
   TimePoint next_timeout_;
   TimePoint tick_time_;

@@ -92,11 +92,14 @@ void RepairPlanner::plan_repair(TimePoint now, SequenceNumber sequence, PendingC
   const std::optional<std::size_t> edge_index = choose_edge(now, chunk.attempt_count);
   if (!edge_index) return;
 
-  const Duration timeout = edges_.get_edges()[*edge_index].link.get_retry_timeout();
+  const EdgeLink& edge = edges_.get_edges()[*edge_index];
+  // A request that is repeated while its answer is on the way is served twice.
+  const Duration backoff =
+      std::min(edge.queue_delay, remaining / 2) +
+      edge.link.get_retry_timeout() * std::min(chunk.attempt_count, max_backoff_step) / 4;
   request_stripes(
       now, sequence, chunk, expected, *edge_index, is_catch_up,
-      (is_last_chance ? 0us : timeout * std::min(chunk.attempt_count, max_backoff_step) / 4) +
-          (is_catch_up ? stream_.get_chunk_interval() : 0us));
+      (is_last_chance ? 0us : backoff) + (is_catch_up ? stream_.get_chunk_interval() : 0us));
 }
 
 void RepairPlanner::plan_due_requests(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {

@@ -1,6 +1,7 @@
 #include "player/scheduler_client.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/site_list.h"
 
@@ -64,13 +65,16 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
   if (assignment->is_last) expected_grant_count_ = assignment->grant_count;
   if (expected_grant_count_ == received_grant_count_) {
     is_awaiting_answer_ = false;
+    answer_time_ = now;
     scheduler->link.add_rtt_sample(now - scheduler->request_time);
   }
   return true;
 }
 
 void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const ServerLink& home_edge,
-                                 bool is_starved) {
+                                 const DirectPlanner& planner) {
+  const bool is_starved = planner.is_starved();
+  if (!std::exchange(was_starved_, is_starved) && is_starved) draw_release(now);
   std::size_t index = 0;
   if (asked_index_) {
     const SchedulerState& asked = schedulers_[*asked_index_];
@@ -98,15 +102,15 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Server
   if (index == schedulers_.size() ||
       (request.needed_count == 0 && (asked_index_ || !lacks_extras))) {
     end_search(now, request.needed_count == 0);
+    if (is_starved) draw_release(now);
     return;
   }
-  const auto observer = std::ranges::find_if(schedulers_, [](const SchedulerState& scheduler) {
-    return scheduler.link.get_channel().has_keys();
-  });
-  if (observer != schedulers_.end()) {
-    nat_type_ = classify_nat(home_edge.get_channel(), observer->link.get_channel());
+  if (request.held_node_ids.empty()) {
+    request.claim = planner.is_lapsed(now) ? SlotClaim::idle
+                    : is_starved           ? SlotClaim::complete
+                                           : SlotClaim::any;
   }
-  request.nat_type = nat_type_;
+  request.nat_type = detect_nat_type(home_edge).value_or(NatType{});
   request.request_id = ++request_id_;
   asked_index_ = index;
   is_awaiting_answer_ = true;
@@ -118,12 +122,33 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Server
   schedulers_[index].link.send_request(now, request);
 }
 
+std::optional<NatType> SchedulerClient::detect_nat_type(const ServerLink& home_edge) {
+  const auto observer = std::ranges::find_if(schedulers_, [](const SchedulerState& scheduler) {
+    return scheduler.link.get_channel().has_keys();
+  });
+  if (observer != schedulers_.end() && home_edge.get_channel().get_observed_address()) {
+    nat_type_ = classify_nat(home_edge.get_channel(), observer->link.get_channel());
+  }
+  return nat_type_;
+}
+
 void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
   asked_index_.reset();
   has_searched_ = true;
   end_time_ = now;
   backoff_ = is_satisfied ? 0us : std::clamp<Duration>(3 * backoff_, 2 * min_backoff, max_backoff);
   next_search_time_ = now + random_.add_jitter(is_satisfied ? extra_search_interval : backoff_);
+}
+
+// If starved players lack d stripes each, the stripes of d/20 of them complete all the others. See
+// journal/beyond-the-reserve.md.
+void SchedulerClient::draw_release(TimePoint now) {
+  const std::size_t held_count = fog_.get_supply().expected.count();
+  // Without a scheduler, nobody else could take the slots.
+  if (held_count == 0 || now - answer_time_ > max_answer_age) return;
+  if (random_.generate_fraction() * data_stripe_count >= static_cast<double>(held_count)) {
+    fog_.leave_all();
+  }
 }
 
 void SchedulerClient::send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask) {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "player/direct_planner.h"
 #include "player/fog_sources.h"
 #include "protocol/server_link.h"
 
@@ -22,8 +23,11 @@ class SchedulerClient {
   void send_hello();
   // Returns false if the datagram is from none of the schedulers.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  // A starved player searches more often.
-  void run_search(TimePoint now, const Bytes& lease, const ServerLink& home_edge, bool is_starved);
+  // A starved player searches more often, and may release its fog stripes.
+  void run_search(TimePoint now, const Bytes& lease, const ServerLink& home_edge,
+                  const DirectPlanner& planner);
+  // nullopt until a scheduler has answered.
+  std::optional<NatType> detect_nat_type(const ServerLink& home_edge);
   void send_receipt(TimePoint now, Receipt receipt, std::uint32_t scheduler_mask);
   void close_channels();
 
@@ -40,6 +44,8 @@ class SchedulerClient {
     std::size_t id = max_site_link_count;
   };
   void end_search(TimePoint now, bool is_satisfied);
+  // Leaves all fog nodes, with a probability of the missing share of the stripes.
+  void draw_release(TimePoint now);
 
   const PlayerConfig& config_;
   const ClientIdentity& identity_;
@@ -55,9 +61,11 @@ class SchedulerClient {
   std::uint32_t received_grant_count_ = 0;
   std::optional<std::uint32_t> expected_grant_count_;
   std::uint32_t failure_count_ = 0;
-  NatType nat_type_{};
+  std::optional<NatType> nat_type_;
   bool has_searched_ = false;
+  bool was_starved_ = false;
   Duration backoff_{};
+  TimePoint answer_time_ = infinite_past;
   TimePoint end_time_ = infinite_past;
   TimePoint next_search_time_ = infinite_past;
 };

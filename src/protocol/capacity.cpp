@@ -15,6 +15,7 @@ constexpr double fog_control_rate = 700;  // Bytes per second.
 constexpr double max_fog_utilization = 0.998;
 
 constexpr double cut_deviation_count = 2;
+constexpr double max_redundant_utilization = 0.8;
 
 }  // namespace
 
@@ -53,6 +54,10 @@ double get_cut_reserve(const Settings& settings, double node_share, double cut_e
                        double fog_load, double edge_capacity) {
   const double usable_margin = settings.edge_margin * edge_capacity / 2;
   return fog_load * node_share + std::max(0.0, fog_load * cut_excess - usable_margin);
+}
+
+bool keeps_redundancy(double fog_load, double fog_capacity) {
+  return fog_load < max_redundant_utilization * fog_capacity;
 }
 
 std::uint32_t get_slot_count(double upload_rate, double stripe_rate) {

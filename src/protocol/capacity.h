@@ -28,4 +28,8 @@ struct StripeCost {
 // How many stripes an upload carries. Both rates are in bytes per second.
 [[nodiscard]] std::uint32_t get_slot_count(double upload_rate, double stripe_rate);
 
+// True if so many fog slots are idle that the next joins will not displace revocable stripes. Those
+// then replace lost stripes, and their players need no reserve for repairs.
+[[nodiscard]] bool keeps_redundancy(double fog_load, double fog_capacity);
+
 }  // namespace fogrelay

@@ -70,6 +70,9 @@ struct PlayerUpdate {
   // The requested increase replaces a poor source that still works, so it must not use the reserve.
   bool is_optional = false;
   SequenceNumber admission_sequence;  // With needs_start: the latest chunk at admission.
+  // The player was out of contact for so long that its capacity may have gone to another player.
+  bool is_lapsed = false;
+  std::optional<NatType> nat_type;  // Once known.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.send_time);
@@ -91,6 +94,8 @@ struct PlayerUpdate {
     visit(17, self.site_list);
     visit(18, self.is_optional);
     visit(19, self.admission_sequence);
+    visit(20, self.is_lapsed);
+    visit(21, self.nat_type);
   }
 };
 
@@ -122,6 +127,9 @@ struct EdgeStatus {
   std::vector<ContentKey> keys;
   std::string overflow_url;
   SequenceNumber epoch_predecessor;  // The chunk before the first one of latest_sequence's epoch.
+  bool is_lapsed =
+      false;  // The edge has no room for the lease yet, and serves it from the reserve.
+  Duration queue_delay{};  // How long a repair now waits at the edge.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.echoed_send_time);
@@ -138,6 +146,8 @@ struct EdgeStatus {
     visit(12, self.keys);
     visit(13, self.overflow_url);
     visit(14, self.epoch_predecessor);
+    visit(15, self.is_lapsed);
+    visit(16, self.queue_delay);
   }
 };
 
@@ -310,6 +320,13 @@ struct Introduction {
   static void visit_fields(auto& self, auto&& visit) { visit(1, self.player_address); }
 };
 
+// Which of a pool's free slots a request may take.
+enum class SlotClaim : std::uint8_t {
+  any,
+  complete,  // None, unless the pool has as many as the player needs.
+  idle,      // None, unless the pool also has room for revocable stripes.
+};
+
 // Player to scheduler.
 struct AssignmentRequest {
   std::uint32_t request_id = 0;
@@ -321,6 +338,7 @@ struct AssignmentRequest {
   Bytes held_stripe_indices;
   std::vector<std::uint64_t> held_node_ids;
   std::vector<std::uint64_t> excluded_node_ids;
+  SlotClaim claim{};
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.request_id);
@@ -332,6 +350,7 @@ struct AssignmentRequest {
     visit(7, self.held_stripe_indices);
     visit(8, self.held_node_ids);
     visit(9, self.excluded_node_ids);
+    visit(10, self.claim);
   }
 };
 
@@ -370,15 +389,13 @@ struct Assignment {
   std::uint32_t request_id = 0;
   std::vector<FogGrant> grants;
   bool is_last = false;
-  std::uint32_t extra_target = 0;  // Revocable stripes that the pool can spare per player.
-  std::uint32_t grant_count = 0;   // In the whole answer. Set with is_last, which may arrive first.
+  std::uint32_t grant_count = 0;  // In the whole answer. Set with is_last, which may arrive first.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.request_id);
     visit(2, self.grants);
     visit(3, self.is_last);
-    visit(4, self.extra_target);
-    visit(5, self.grant_count);
+    visit(4, self.grant_count);
   }
 };
 

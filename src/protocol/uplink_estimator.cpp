@@ -15,6 +15,10 @@ constexpr double min_limit_fraction = 0.01;
 constexpr double min_limit = 12'000;  // Bytes per second; leaves room for control traffic.
 // The relative growth per second is this times the seconds since the last decrease.
 constexpr double growth_acceleration = 0.0015;
+constexpr double plateau_ratio = 0.94;        // To the send rate at which a queue formed.
+constexpr Duration congestion_duration = 3s;  // Further decreases within it have the same cause.
+constexpr double max_plateau_seconds = 20;
+constexpr std::uint64_t plateau_duration_count = 101;
 
 }  // namespace
 
@@ -43,7 +47,9 @@ void UplinkEstimator::add_measurement(TimePoint now, Duration queue_delay,
       std::min(queue_delay, std::exchange(previous_delay_, queue_delay));
   const Duration since_decrease = now - decrease_time_;
   if (standing_delay <= delay_threshold_) {
-    if (limit_ < cap_) {
+    if (limit_ >= plateau_limit_ && plateau_seconds_ > 0) {
+      plateau_seconds_ -= elapsed;
+    } else if (limit_ < cap_) {
       const double growth = growth_acceleration * to_seconds(since_decrease) * elapsed;
       limit_ = std::min(cap_, limit_ + std::max(limit_, cap_ / 5) * growth);
     }
@@ -61,6 +67,12 @@ void UplinkEstimator::add_measurement(TimePoint now, Duration queue_delay,
   const double max_divisor = queue_delay > 3 * delay_threshold_ ? 16 : 2;
   limit_ = std::max(floor, std::clamp(send_rate_ * factor, limit_ / max_divisor, limit_ * factor));
   was_decrease_binding_ = limit_ < send_rate_;
+  if (since_decrease > congestion_duration) {
+    plateau_limit_ = send_rate_ * plateau_ratio;
+    // The remainder of the byte count serves as a random number.
+    plateau_seconds_ = static_cast<double>(sent_byte_count % plateau_duration_count) *
+                       max_plateau_seconds / plateau_duration_count;
+  }
   decrease_time_ = now;
   decrease_delay_ = queue_delay;
 }

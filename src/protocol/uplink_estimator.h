@@ -26,7 +26,9 @@ class DelayBaseline {
   TimePoint sample_time_;
 };
 
-// Cuts the limit while a queue stands, and raises it ever faster the longer none has formed.
+// Cuts the limit while a queue stands, and raises it ever faster the longer none has formed. It
+// pauses for a random time just below the last congested rate: nodes that filled up together would
+// otherwise all cut their limits together, again and again.
 class UplinkEstimator {
  public:
   UplinkEstimator(Bitrate cap, Duration delay_threshold, TimePoint now);
@@ -45,6 +47,8 @@ class UplinkEstimator {
   std::uint64_t sent_byte_count_ = 0;
   Duration previous_delay_{};
   Duration decrease_delay_{};
+  double plateau_limit_ = 0;
+  double plateau_seconds_ = 0;  // That the limit still has to spend at plateau_limit_.
   TimePoint measurement_time_;
   TimePoint decrease_time_ = infinite_past;
 };

@@ -127,13 +127,17 @@ double FogPool::get_stripe_share(const FogEntry& entry) const {
          static_cast<double>(std::max<std::int64_t>(totals_.slot_count, 1));
 }
 
-std::uint32_t FogPool::get_extra_target() const {
-  if (!settings_.parity_stripes) return 0;
+double FogPool::get_idle_slots_per_player() const {
   const auto needed_count = static_cast<double>(totals_.needed_count + data_stripe_count);
   const double idle_count =
       max_extra_utilization * static_cast<double>(totals_.slot_count) - needed_count;
-  return static_cast<std::uint32_t>(std::clamp<double>(
-      idle_count / needed_count * data_stripe_count, 0, settings_.max_extra_stripes));
+  return idle_count / needed_count * data_stripe_count;
+}
+
+std::uint32_t FogPool::get_extra_target() const {
+  if (!settings_.parity_stripes) return 0;
+  return static_cast<std::uint32_t>(
+      std::clamp<double>(get_idle_slots_per_player(), 0, settings_.max_extra_stripes));
 }
 
 void FogPool::count_entry(const FogEntry& entry, int sign) {

@@ -92,6 +92,7 @@ class FogPool {
   }
   // How many of a player's 20 stripes the node supplies if all nodes fill up together.
   [[nodiscard]] double get_stripe_share(const FogEntry& entry) const;
+  [[nodiscard]] double get_idle_slots_per_player() const;
   // Revocable stripes per player that the idle slots allow.
   [[nodiscard]] std::uint32_t get_extra_target() const;
 

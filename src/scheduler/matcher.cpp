@@ -42,6 +42,7 @@ Matcher::Matcher(const Settings& settings, FogPool& pool, TimePoint now,
 std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
   const auto needed_count =
       std::min<std::size_t>({request_.needed_count, data_stripe_count, max_count});
+  if (!can_meet_claim(needed_count)) return {};
   match_needed(needed_count, true);
   match_needed(needed_count, false);
   if (matches_.size() < needed_count) return std::move(matches_);
@@ -55,6 +56,18 @@ std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
     }
   }
   return std::move(matches_);
+}
+
+bool Matcher::can_meet_claim(std::size_t needed_count) const {
+  const FogPool::Totals& totals = pool_.get_totals();
+  switch (request_.claim) {
+    case SlotClaim::complete:
+      return totals.slot_count - totals.needed_count >= static_cast<std::int64_t>(needed_count);
+    case SlotClaim::idle:
+      return pool_.get_idle_slots_per_player() >= 1;
+    default:
+      return true;
+  }
 }
 
 void Matcher::match_needed(std::size_t target_count, bool should_spread) {

@@ -25,6 +25,7 @@ class Matcher {
   [[nodiscard]] std::vector<Match> match_stripes(std::size_t max_count);
 
  private:
+  [[nodiscard]] bool can_meet_claim(std::size_t needed_count) const;
   // With `should_spread`, a node supplies only its share and a failure domain only its limit.
   void match_needed(std::size_t target_count, bool should_spread);
   void match_from(const CandidateSet& candidates, std::size_t target_count, bool should_spread,

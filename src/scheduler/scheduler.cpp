@@ -149,8 +149,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     ++assignment_count_;
     ticket_count_ += matches.size();
 
-    Assignment assignment{.request_id = request.request_id,
-                          .extra_target = pool_.get_extra_target()};
+    Assignment assignment{.request_id = request.request_id};
     for (const Match& match : matches) {
       const Peer& node = server_.get_peer(match.entry->peer);
       if (match.entry->nat_type != NatType::open) {

@@ -71,7 +71,7 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     scheduler.node = create_scheduler(scheduler_config, scheduler, now_);
   }
   for (std::uint32_t index = 0; index < fog_count; ++index) {
-    TestNode& fog = add_node();
+    TestNode& fog = *fog_nodes_.emplace_back(&add_node());
     auto config = make_config<FogConfig>();
     config.token = issue_fog_token(secret_, index);
     config.location.domain_id = index;
@@ -107,6 +107,12 @@ std::vector<TestNode*> SmallCluster::get_edges() {
   return edges;
 }
 
+void SmallCluster::kill_fog_nodes(std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    fog_nodes_[index * fog_nodes_.size() / count]->node.reset();
+  }
+}
+
 bool SmallCluster::is_edge(const Address& address) const {
   return std::ranges::count(info_->sites, address, &Site::edge) > 0;
 }
@@ -123,6 +129,7 @@ void SmallCluster::run_for(Duration duration) {
       TestNode& target = nodes_.at(packet.destination.get_ipv4());
       const std::size_t size = packet.datagram.size() + packet.source.get_wire_overhead();
       target.offered_byte_count += size;
+      if (target.is_frozen) continue;
       if (target.filter_datagram && !target.filter_datagram(packet.source, packet.datagram))
         continue;
       if (target.node && (!target.downlink ||
@@ -131,7 +138,9 @@ void SmallCluster::run_for(Duration duration) {
       }
     }
     for (TestNode& target : nodes_) {
-      if (target.node && target.node->get_next_timeout() <= now_) target.node->handle_timeout(now_);
+      if (target.node && !target.is_frozen && target.node->get_next_timeout() <= now_) {
+        target.node->handle_timeout(now_);
+      }
     }
   }
 }

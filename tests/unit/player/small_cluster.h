@@ -32,6 +32,7 @@ struct TestNode final : Network, PlayerOutput {
   SmallCluster& cluster;
   Address address;
   std::unique_ptr<Node> node;  // Null once it has left.
+  bool is_frozen = false;      // It loses its input.
   std::optional<TokenBucket> downlink;
   Duration access_delay = 5ms;  // One way. A path adds those of both ends.
   // May alter a datagram that arrives. Returns false to drop it.
@@ -55,6 +56,7 @@ class SmallCluster {
   TestNode& add_player(bool is_edge_only = false);
   void remove_player(TestNode& player);
   [[nodiscard]] std::vector<TestNode*> get_edges();
+  void kill_fog_nodes(std::size_t count);  // Evenly spaced in the order of their ids.
   [[nodiscard]] bool is_edge(const Address& address) const;
   void run_for(Duration duration);
   void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
@@ -75,6 +77,7 @@ class SmallCluster {
   std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
   VirtualDisk disk_;
   std::deque<TestNode> nodes_;  // The index is the IPv4 address.
+  std::vector<TestNode*> fog_nodes_;
   Origin* origin_ = nullptr;
   std::multimap<TimePoint, Packet> packets_;  // By arrival time.
 };

@@ -101,12 +101,15 @@ TEST(PacedNetworkTest, KeepsSendingAfterTheLimitFalls) {
     EXPECT_NEAR(send_for(100ms), 100, 2) << interval;
 }
 
-TEST(UplinkEstimatorTest, FindsTheTrueUploadBehindAQueueAndRecoversAfterwards) {
+// A sender that always uses its whole limit.
+struct SaturatedLink {
   TimePoint now{1s};
   UplinkEstimator estimator{Bitrate::from_mbps(36), 20ms, now};
   double sent_byte_count = 0;
   double queue_seconds = 0;
-  const auto run_link = [&](double true_mbps, int step_count) {
+
+  // Returns the limit in Mbps. A step is 100 ms.
+  double run_link(double true_mbps, int step_count) {
     for (int step = 0; step < step_count; ++step) {
       const double rate = estimator.get_limit().get_bytes_per_second();
       sent_byte_count += rate / 10;
@@ -115,10 +118,27 @@ TEST(UplinkEstimatorTest, FindsTheTrueUploadBehindAQueueAndRecoversAfterwards) {
                                 static_cast<std::uint64_t>(sent_byte_count));
     }
     return estimator.get_limit().get_bytes_per_second() * 8e-6;
-  };
-  EXPECT_DOUBLE_EQ(run_link(36, 100), 36);
-  EXPECT_THAT(run_link(14, 30), testing::AllOf(testing::Gt(8), testing::Le(14)));
-  EXPECT_DOUBLE_EQ(run_link(36, 600), 36);
+  }
+};
+
+TEST(UplinkEstimatorTest, FindsTheTrueUploadBehindAQueueAndRecoversAfterwards) {
+  SaturatedLink link;
+  EXPECT_DOUBLE_EQ(link.run_link(36, 100), 36);
+  EXPECT_THAT(link.run_link(14, 30), testing::AllOf(testing::Gt(8), testing::Le(14)));
+  EXPECT_DOUBLE_EQ(link.run_link(36, 600), 36);
+}
+
+TEST(UplinkEstimatorTest, LinksThatFillTogetherDoNotCutTheirLimitsTogether) {
+  std::vector<SaturatedLink> links(100);
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    links[index].sent_byte_count = static_cast<double>(index);
+    links[index].run_link(24, 600);
+  }
+  std::vector<double> sums(60);
+  for (double& sum : sums) {
+    for (SaturatedLink& link : links) sum += link.run_link(24, 10);
+  }
+  EXPECT_GT(std::ranges::min(sums), 0.95 * std::ranges::max(sums));
 }
 
 TEST(UplinkEstimatorTest, ReachesTheSendRateWithoutWaitingBetweenIneffectiveDecreases) {

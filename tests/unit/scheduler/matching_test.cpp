@@ -66,6 +66,21 @@ TEST_F(PoolTest, AssignsDistinctStripesFromTheOwnSiteAndSpreadsThemOverDomains) 
   EXPECT_EQ(stripe_indices.size(), data_stripe_count + settings.max_extra_stripes);
 }
 
+TEST_F(PoolTest, RefusesRestrictedClaimsAsThePoolFills) {
+  add_nodes(0, 20);
+  const auto request_count = [&](SlotClaim claim, std::uint32_t needed_count) {
+    const AssignmentRequest request{.needed_count = needed_count, .claim = claim};
+    return Matcher{settings, pool, now, request}.match_stripes(needed_count).size();
+  };
+  EXPECT_EQ(request_count(SlotClaim::idle, 20), 20);
+  for (int index = 0; index < 97; ++index) ASSERT_EQ(request_count(SlotClaim::any, 20), 20);
+  EXPECT_EQ(request_count(SlotClaim::idle, 20), 0);
+  EXPECT_EQ(request_count(SlotClaim::complete, 20), 20);
+  EXPECT_EQ(request_count(SlotClaim::any, 1), 1);
+  EXPECT_EQ(request_count(SlotClaim::complete, 20), 0);
+  EXPECT_EQ(request_count(SlotClaim::any, 20), 19);
+}
+
 TEST_F(PoolTest, FillsEverySlotWithNeededStripesAndNoMore) {
   add_nodes(0, 100);
   std::ptrdiff_t needed_count = 0;
