@@ -143,7 +143,14 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
   const Duration rtt =
       is_reply ? now - edge.link.get_departure_time(send_time) : edge.link.get_rtt();
   if (is_reply) edge.link.add_rtt_sample(rtt);
-  if (is_reply && send_time < edge.change_time) return;  // It answers an earlier request.
+  if (is_reply && send_time < edge.change_time) {
+    // It answers an earlier request, so only its news of the stream holds.
+    if (is_admitted() && status.is_admitted) {
+      stream_.handle_status(now, status, rtt);
+      advance_playback(now, status);
+    }
+    return;
+  }
   edge.is_awaiting_status &= !is_reply;
   edge.is_unavailable = status.is_unavailable;
   edge.is_lease_confirmed = status.is_admitted;
@@ -164,6 +171,10 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
     admission_time_ = now;
     accept_admission(index);
   }
+  advance_playback(now, status);
+}
+
+void EdgeClient::advance_playback(TimePoint now, const EdgeStatus& status) {
   if (!assembler_.is_started()) try_start_playback(now, status);
   assembler_.add_known_sequence(now, status.latest_sequence);
   assembler_.release_chunks(now);

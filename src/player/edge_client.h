@@ -56,6 +56,7 @@ class EdgeClient {
   void handle_status(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_wait(TimePoint now, std::size_t index, const EdgeStatus& status);
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
+  void advance_playback(TimePoint now, const EdgeStatus& status);
   void try_start_playback(TimePoint now, const EdgeStatus& status);
   // True if the start is a past chunk that could not be fetched and repaired by its deadline.
   [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;

@@ -247,7 +247,7 @@ void FogSources::add_expected(TimePoint now, SequenceNumber sequence, const Pend
         source.state == State::live
             ? sequence >= source.first_sequence && !chunk.was_corrupt &&
                   !source.tracker.is_overdue(now, sequence, chunk.reference_time, chunk_interval)
-            : source.state == State::connecting && chunk.known_time > source.state_time &&
+            : source.state == State::connecting && chunk.origin_time_bound > source.state_time &&
                   now - source.state_time < connect_interval_;
     if (is_expected) expected.set(source.grant.ticket.stripe_index);
   }
