@@ -294,18 +294,20 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   if (sequence > stream_.get_verified_sequence()) return false;
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;
-    if (header) return now >= get_skip_time(*header);
+    if (header) return now >= get_skip_time(sequence, *header);
   }
   return false;
 }
 
 // The skip waits out the clock's error. If the successor would then be late, it comes sooner by up
 // to half a round trip, in which no request could be answered.
-TimePoint ChunkAssembler::get_skip_time(const ChunkHeader& successor) const {
+TimePoint ChunkAssembler::get_skip_time(SequenceNumber sequence,
+                                        const ChunkHeader& successor) const {
   const std::optional<TimePoint> origin_time = stream_.get_origin_time(successor);
   if (!origin_time) return infinite_future;
   const TimePoint successor_deadline = *origin_time + config_.cluster->settings.playout_deadline;
   const Duration clock_error = stream_.get_clock_error();
+  if (successor.sequence == sequence) return successor_deadline + clock_error;  // It lacks its key.
   const TimePoint latest_time = successor_deadline - successor.predecessor_age + clock_error;
   return std::clamp(successor_deadline - clock_error - skip_tick_margin,
                     latest_time - std::max(0us, stream_.get_min_rtt() / 2 - edge_clock_error),

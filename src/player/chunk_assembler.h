@@ -87,8 +87,9 @@ class ChunkAssembler {
   [[nodiscard]] bool cross_epoch(TimePoint now);
   [[nodiscard]] bool play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header);
   [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
-  // When to skip the missing chunks before `successor`, if its origin time is known.
-  [[nodiscard]] TimePoint get_skip_time(const ChunkHeader& successor) const;
+  // When to skip `sequence`. `successor` is the first verified chunk from `sequence` on.
+  [[nodiscard]] TimePoint get_skip_time(SequenceNumber sequence,
+                                        const ChunkHeader& successor) const;
   [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
   void skip_next(SkipReason reason);
   void remove_chunk(ChunkMap::iterator entry);

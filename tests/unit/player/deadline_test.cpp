@@ -88,6 +88,24 @@ TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
   EXPECT_LE(player.max_delay, 2s);
 }
 
+TEST(MissingKeyTest, SkipsAVerifiedChunkNoSoonerThanItsOwnDeadline) {
+  SmallCluster cluster{{.key_rotation_interval = 5s}, 100, 60};
+  TestNode& player = cluster.add_player();
+  cluster.run_for(2s);
+  player.filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
+    return !cluster.is_edge(source);
+  };
+  Duration stall_duration{};
+  for (int step = 0; step < 15'000 && player.skipped_count == 0; ++step) {
+    const int played_count = player.played_count;
+    cluster.run_for(1ms);
+    stall_duration = player.played_count == played_count ? stall_duration + 1ms : 0us;
+  }
+  ASSERT_GT(player.skipped_count, 0);
+  // The skipped chunk began at least 40 ms after the last played one.
+  EXPECT_GE(player.last_delay + stall_duration, 2s + 40ms);
+}
+
 TEST_F(DeadlineTest, CatchesUpWithoutOverflowingTheDownlinkQueue) {
   cluster.run_for(450ms);  // The start is this old.
   TestNode& player = cluster.add_player(true);

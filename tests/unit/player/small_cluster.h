@@ -22,6 +22,7 @@ struct TestNode final : Network, PlayerOutput {
   void play_chunk(const PlayedChunk& chunk) override {
     ++played_count;
     last_sequence = chunk.sequence;
+    last_delay = chunk.delay;
     max_delay = std::max(max_delay, chunk.delay);
   }
   void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override { ++skipped_count; }
@@ -41,6 +42,7 @@ struct TestNode final : Network, PlayerOutput {
   int played_count = 0;
   int skipped_count = 0;
   SequenceNumber last_sequence;
+  Duration last_delay{};
   Duration max_delay{};
   std::set<Address> direct_request_edges;
   std::map<PlayerNotice, std::string> notices;
