@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is f60f9853478d396265e7bc94215534041ee53d59, the first commit that took
+The baseline is commit f60f9853478d396265e7bc94215534041ee53d59, the first commit that took
 `final.toml` from start to finish in sockets mode. Its defaults are the reference layout: 20 plain
 stripes, 18 per fog node, no redundancy, gaps filled from an edge.
 

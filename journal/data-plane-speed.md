@@ -40,7 +40,83 @@ The origin's `FanOutPool` is fork and join, which suits one burst per chunk. An 
 32,000 control messages a second, during which those threads would be idle, so it was not used here.
 
 The gain over the baseline on whole streams, about 2x, is most likely one line: `std::ranges::copy`
-copied payloads byte by byte (see `origin-fan-out.md`). It was not measured alone on the edge.
+copied payloads byte by byte (see `origin-fan-out.md`). It was not measured alone on the edge. With 1,000
+players on the idle machine, alternating: 1,642, 1,416 and 1,346 viewers per core for the baseline, and
+3,212, 3,354 and 3,316 with everything on this page.
+
+## The edge's thread lists transfers, and each thread has a socket
+
+**Problem.** One site run in three fell 6% short, and three threads were 35% less efficient than one
+on whole streams. Two causes showed in `perf` (shared machine, share of the process's samples):
+
+- The edge's thread still handled each of 1.4 million datagrams a second: the tag, the pacer, a
+  `memcmp` against the shared payload, and a batch entry that another core then read. On whole streams
+  the hand-over alone (`memcmp`, `share_payload`, `queue_datagram`, `submit_batch`, `send_batches`)
+  was 13%, work that one thread does not have. The earlier guess, wake-ups, was about 2%.
+- All threads sent on one socket. In the site case `sock_wfree`, `sock_alloc_send_pskb`,
+  `skb_set_owner_w` and `udp_sendmsg` were 10%. With a socket each, the first two left the top of the
+  profile. `skb_set_owner_w` stayed at 3%, so that part was not contention.
+
+**Chosen.** The edge's thread writes one 56-byte entry per player and chunk (`StripeBatch`) and
+charges the pacer once per batch. A task that owns its chunk tags and copies on a send thread
+(`Network::send_in_background`). The payload cache and its `memcmp` are gone. Each thread sends through
+its own `SO_REUSEPORT` socket, and a one-instruction filter leaves all input to the first
+(`SocketNetwork`). The simulator runs a task at once: its report of `final.toml` at scale 0.15 is
+identical.
+
+| Three alternating runs of 4 s | Before | After |
+|---|---|---|
+| 3,000 whole streams, one thread, viewers per core | 3,477, 3,870, 4,300 | 4,122, 3,762, 3,663 |
+| 4,000 whole streams, three threads | 3,008, 2,938, 3,286 | 3,734, 3,730, 3,413 |
+| The same without GRO, eight threads | 1,175, 1,237, 1,186 | 1,346, 1,311, 1,283 |
+| Site, cores for 16.1 Gbps | 6.85, 6.26, 6.86 | 5.79, 5.93, 6.57 |
+| Site, feed p99 added by the storm, ms | 3.5, 1.8, 7.0 | -0.1, 5.1, 2.5 |
+
+- One thread gained nothing that shows above the noise. Three threads are now as efficient as one.
+- The two changes were timed only together; the profile shares above are the only split.
+- The old code delivered the whole site in these three runs too, so they do not show that the short
+  round is gone. The evidence for that is the 13% fewer cores, and one run each on the shared machine:
+  76% delivered before at a load of 8, and 100% after at a load of 32.
+- Another session, after only: 16.1 Gbps on 6.37, 6.99 and 6.51 cores, thread efficiency 87%, 87% and
+  86%, 6.1, 6.8 and 5.4 ms added by the storm. One thread carried 4,000 whole streams in each run, at
+  4,539, 4,191 and 4,167 per core against nginx's 1,305, 1,337 and 1,319.
+
+**What is left.** On one thread 83% of the time is in the kernel. Of the rest, the copy into the send
+buffer is 7% and the tags 2%. A buffer that keeps the 20 payloads and rewrites only the headers could
+save that 7%; it needs a second send interface, and was not built. Without GRO the kernel segments and
+queues each datagram on the sender's core: the measured limit for such buffers is about 1,600 viewers
+per core, and the edge is at 80% of it. `__ip_select_ident` (2 to 5%) could be avoided with
+`IP_PMTUDISC_DO`, at the price of a fallback for small path MTUs; not tried.
+
+Fork and join, as the origin has, would make the cap trivial to keep, but the threads would idle
+during the edge's own work. By estimate a site would then need more than 9 cores.
+
+## The cap on the wire
+
+**Problem.** The token bucket limits what the edge releases. If a batch leaves late, it shares a
+second on the wire with a full second of later ones. `fogrelay-load rate_cap` sums the kernel's receive
+timestamps over every sliding second of a saturated edge; the promise allows 10 ms above the cap.
+
+| Disturbance | Before, ms above the cap | After |
+|---|---|---|
+| The whole process stops for 250 ms, repeatedly (five loads, one to four threads) | 4.6 to 7.5 | |
+| Only the send threads are starved for 30 ms (shared machine, one run each) | **11.9** | 8.0 |
+| The same on the idle machine | | 8.0, 8.0, 8.0 |
+
+The first guess, a pause of the process, did not reproduce it, probably because what was in flight
+leaves at once on resume, while the edge reads its input before it releases more. Utilization of the cap was 99.7% before
+and after.
+
+| Option | Verdict |
+|---|---|
+| The fog node's rule: empty the bucket by a batch's size when it has left | It charges an ordinary send time too. By calculation, an edge whose core is 90% busy would reach 81% of its cap |
+| A second bucket, charged as each batch leaves | Exact, but needs a log of departures from every thread |
+| Count the last second (chosen) | The promise is about one second only, so this binds only one second after a late batch, and needs one counter |
+
+`SendWindow` limits the bytes released by now, minus those that had left a second ago. It replaces the
+fog node's rule, so both roles have one mechanism. After a decrease of the limit the window keeps its
+old size for a second; otherwise a node that falls from 36 to 10 Mbps would be silent for 0.7 s.
+Stripes on TCP count when they are handed to the connection.
 
 ## The fog node misses its CPU target
 
@@ -82,6 +158,12 @@ kernel drops without regard to type. The backlog is the signal that holds on any
 
 ## Mistakes in the benchmark
 
+- In overload, up to 0.03% of heartbeats seemed unanswered. The kernel's drop counter for the
+  scheduler's socket was 0, and heartbeats are never shed. The benchmark opened its window, started
+  the joiners' threads and then moved the window's start, so about four heartbeats counted as sent and
+  their replies as outside it. With one window: 100% and no drops, at 20,000 joins/s and in three runs
+  at 40,000 (2,900 to 4,400 joins/s served, heartbeat p99 8.3 to 8.6 ms). This relies on the 4 MiB
+  receive buffer of `docs/deployment.md`.
 - wrk needed more than 8 s for 4,000 TLS handshakes, so a fixed warm-up measured 0.5 viewers per
   core. The warm-up now waits for bytes.
 - A pool of 400 nodes ran out of slots at 5,100 joins/s and completed 436, which looked like a

@@ -68,4 +68,44 @@ alternating runs of 8 s at a load of about 13, with
 The target is not met reliably on this machine. In those 4 Mbit/s runs the time to publication, mostly
 the sync on a disk that builds shared, was 8.3 to 10.0 ms at p99; three earlier runs had 3.4, 2.9 and
 7.8 ms, and a verified p99 of 8.4, 6.7 and 12.2 ms. At a load of 40 to 60 neither variant kept up
-with 40 Mbit/s. I have no measurement on an idle machine or a physical network card.
+with 40 Mbit/s. No physical network card was measured.
+
+## On an idle machine: where the 10 ms go
+
+40 Mbit/s, 300 edges on 20 threads. A frame seals up to four chunks at once.
+
+| Stage | Time | How measured |
+|---|---|---|
+| Write and sync of 110 KB | 0.55 ms, p99 0.8 | A loop of 150, three runs |
+| Input to publication: signing, that sync and two wake-ups | 1.1 to 1.5 ms, p99 1.6 to 2.0 | `publish_p50_ms`, `publish_p99_ms` |
+| Until the last datagram is at an edge's socket | p99 5.2 to 6.6 ms | Kernel timestamps |
+| A receiver thread's 15 edges times 4 chunks | About 7.5 ms, in parallel with the fan-out | CPU time per chunk |
+
+The guess was the sync. It is 5% of the delay, and no variant is worth its code:
+
+| Three runs, ms | Median | p99 |
+|---|---|---|
+| Append (kept) | 0.54, 0.55, 0.58 | 0.74, 0.79, 0.76 |
+| Append with `O_DIRECT` | 0.50, 0.47, 0.47 | 0.71, 0.65, 0.59 |
+| Over a file of zeros | 0.43, 0.46, 0.36 | 0.57, 0.61, 0.49 |
+| Both | 0.35, 0.46, 0.41 | 0.85, 0.67, 0.54 |
+
+The largest stage is the receivers' queue. Of all the benchmark's CPU time, 55% is in libsodium, nearly
+all of it the edges' Ed25519 verification, and 17% is SHA-256; the origin's own threads have 11%. A
+real edge verifies 4 chunks per frame, not 60.
+
+| p99 in ms, three runs | Verified, on shared threads | Without the wait for a thread |
+|---|---|---|
+| A socket per fan-out thread | 10.05, 10.11, 10.81 | |
+| + no tree search for the newest chunk (1% of the profile); another session | 10.62, 10.24, 10.56 | 6.98, 6.30, 5.98 |
+| + `datagrams_per_stripe = 2`, which halves the signatures | 8.32, 8.32, 8.26 | 6.43, 6.75, 6.02 |
+
+The first two changes gain nothing above the noise, so **with the default settings the target is still
+missed by 0.2 to 0.6 ms as measured**. The right column (`unqueued_delay_p99_ms`) subtracts only the time
+that a chunk lay in its socket, and keeps the edge's own reading and verification; it is what separate
+edges would see, apart from the network. At 40 Mbit/s two datagrams per stripe make a chunk last 11 ms
+instead of 5.4.
+
+Not built: edges could check a MAC from the origin in place of the signature, or one signature could
+cover a frame's chunks. Either would pass the benchmark, and save a real edge at most 0.2 ms. The first
+lets anyone with the cluster secret feed an edge, and the second changes the chunk format.

@@ -20,7 +20,11 @@ bool select_first_socket(int descriptor) {
 // A node binds its socket without SO_REUSEPORT, so a second process on the port still fails.
 SocketNetwork::SocketNetwork(const UdpSocket& socket) : socket_(socket) {
   if (!set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1)) return;
-  own_socket_.emplace(socket.get_local_address(), UdpSocketOptions{.shares_port = true});
+  try {
+    own_socket_.emplace(socket.get_local_address(), UdpSocketOptions{.shares_port = true});
+  } catch (const std::system_error&) {
+    return;  // The node's socket is only slower.
+  }
   if (!select_first_socket(socket.get_descriptor())) own_socket_.reset();
 }
 
