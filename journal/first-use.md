@@ -30,6 +30,10 @@ given a person who only wanted the demo Chromium, nftables and a running etcd se
 still brings hundreds of packages to fetch two files; downloading those directly would put a registry's
 address into the build, and ignore the user's own registry settings.
 
+`make test` as the user with sudo, on a third empty root, needed no undeclared package; 15 tests that need
+root are skipped. Its first run failed 38 tests on "Warning: using insecure memory!", which libgcrypt prints
+inside ffmpeg when `mlock` is denied. That was the container: they pass with `CAP_IPC_LOCK`.
+
 ## What went wrong, and the fix
 
 | Observed | Fix |
@@ -48,9 +52,11 @@ address into the build, and ignore the user's own registry settings.
 automatic `h264_mp4toannexb` filter stayed at its end of file, and nothing arrived. Naming the filter fixed
 that, but then `-stream_loop` dropped all video at the first loop. The example now reads a transport stream.
 
+**Not fixed:** a player whose cluster file names unreachable addresses says nothing.
+
 What worked at once: installing, upgrading with edited files and keys, removing and purging; `up` with
 loopback only; the library example with CMake and pkg-config; the sandbox, whose `systemd-analyze security`
-exposure further options took from 3.7 to 1.6; and booting all servers in reverse order after a power cut.
+exposure further options took from 3.7 to 1.6; adding a site; and booting all servers in reverse order after a power cut.
 
 ## Times in that deployment
 

@@ -87,9 +87,11 @@ int run_control(const ControlOptions& options, ControlAction action) {
   const auto replies =
       send_control(config.endpoints, config.read_control_secret(), request, admin_request_timeout);
   const std::size_t failure_count = print_failures(replies);
+  const Role role = config.endpoints.front().name.role;
+  const bool has_one_role = role == config.endpoints.back().name.role;
   fmt::print("{}: confirmed by {} of {} {}s\n", get_action_name(action),
              replies.size() - failure_count, replies.size(),
-             get_role_name(config.endpoints.front().name.role));
+             has_one_role ? get_role_name(role) : "server");
   return failure_count == 0 ? 0 : 1;
 }
 

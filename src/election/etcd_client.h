@@ -9,7 +9,7 @@
 #include "core/address.h"
 
 namespace boost::asio::ssl {
-class context;
+class context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace fogrelay {

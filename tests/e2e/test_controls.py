@@ -105,7 +105,7 @@ def test_excluded_and_revoked_fog_nodes_hand_over_without_a_skip(start_cluster, 
     operator.send_control("exclude-sites", 1)
     wait_for_subscribers(regional_nodes, False)
     wait_for_subscribers(revoked_nodes, True)
-    operator.send_control("revoke-nodes", 77)
+    assert " servers\n" in operator.send_control("revoke-nodes", 77).stdout
     wait_for_subscribers(revoked_nodes, False)
     operator.wait_for_summary(fog_nodes=0, fog_share=0)
 
