@@ -14,6 +14,7 @@ function(embed_web_assets target)
     OUTPUT ${paths}
     COMMAND ${CMAKE_COMMAND} -E copy ${manifests} .
     COMMAND ${NPM_EXECUTABLE} ci --omit=dev --ignore-scripts --no-audit --no-fund --prefer-offline
+            --loglevel=error
     COMMAND ${CMAKE_COMMAND} -E touch_nocreate ${paths}
     DEPENDS ${manifests}
     WORKING_DIRECTORY ${npm_directory}

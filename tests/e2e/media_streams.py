@@ -70,6 +70,13 @@ def hash_frames(path, tolerates_errors=False):
     return [line.split()[-1] for line in result.stdout.splitlines() if line.startswith("0,")]
 
 
+def assert_frame_run(hashes, source_hashes):
+    # The last reordered frames of a cut stream can have gaps between them.
+    assert len(hashes) >= KEYFRAME_INTERVAL
+    start = source_hashes.index(hashes[0])
+    assert hashes[:-3] == source_hashes[start : start + len(hashes) - 3]
+
+
 def find_free_port(socket_type=socket.SOCK_DGRAM):
     with socket.socket(type=socket_type) as probe:
         probe.bind(("127.0.0.1", 0))

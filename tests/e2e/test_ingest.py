@@ -21,6 +21,7 @@ from media_streams import (
     SMALL_CLUSTER,
     ConnectedEncoder,
     UdpEncoder,
+    assert_frame_run,
     encode_stream,
     find_free_port,
     hash_frames,
@@ -75,13 +76,6 @@ class Broadcast:
     def assert_hls_shows(self, source_hashes):
         hls_path = save_last_hls_period(self.viewer, self.directory / "hls.mp4")
         assert_frame_run(hash_frames(hls_path), source_hashes)
-
-
-def assert_frame_run(hashes, source_hashes):
-    # The last reordered frames of a cut stream can have gaps between them.
-    assert len(hashes) >= KEYFRAME_INTERVAL
-    start = source_hashes.index(hashes[0])
-    assert hashes[:-3] == source_hashes[start : start + len(hashes) - 3]
 
 
 def assert_output_is_suffix(player, sent_bytes):

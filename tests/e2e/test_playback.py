@@ -16,6 +16,7 @@ from media_streams import (
     H264,
     SMALL_CLUSTER,
     UdpEncoder,
+    assert_frame_run,
     encode_stream,
     find_free_port,
     hash_frames,
@@ -218,3 +219,24 @@ def test_browser_shows_the_picture_of_a_stream_whose_audio_it_cannot_decode(
     wait_for_frames(browser, 60, lambda frame: True)
     assert browser.count_restarts() <= 3
     assert "the audio is not AAC" in browser.find_element("id", "notice").text
+
+
+@pytest.mark.parametrize(
+    "x264_options", ["keyint=24:bframes=7:ref=6", "keyint=26:cabac=0:slices=3:interlaced=1"]
+)
+def test_browser_starts_in_an_open_gop(start_cluster, browser, tmp_path, x264_options):
+    codec = f"-c:v libx264 -x264-params open-gop=1:b-adapt=0:scenecut=0:{x264_options}"
+    path = encode_stream(tmp_path / "input.ts", codec)
+    encoder = UdpEncoder(find_free_port())
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", f"udp://127.0.0.1:{encoder.port}")
+    player = start_http_player(cluster)
+    encoder.start_sending(read_frames(path)[10:])  # Without the only IDR picture.
+    browser.open_player_page(player.url)
+    wait_for_frames(browser, 75, lambda frame: True)
+    encoder.stop_sending()
+    assert browser.count_restarts() <= 2
+
+    names = ["init/0.mp4", "segment/0.m4s?start", "segment/1.m4s"]
+    hls_path = tmp_path / "hls.mp4"
+    hls_path.write_bytes(b"".join(open_url(f"{player.url}hls/{name}").read() for name in names))
+    assert_frame_run(hash_frames(hls_path), hash_frames(path))

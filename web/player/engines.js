@@ -44,6 +44,24 @@ export function startMpegTs(video, handleEnd) {
   return () => player.destroy();
 }
 
+/** Requests the first segment in the version that Chromium can decode if the GOP is open. */
+function createSegmentLoader() {
+  let firstSegmentNumber = Infinity;
+  return class extends Hls.DefaultConfig.loader {
+    /**
+     * @param {{url: string, frag: {sn: number | "initSegment"}}} context
+     * @param {unknown[]} otherArguments
+     */
+    load(context, ...otherArguments) {
+      if (context.frag.sn !== "initSegment" && context.frag.sn <= firstSegmentNumber) {
+        firstSegmentNumber = context.frag.sn;
+        context.url += "?start";
+      }
+      super.load(context, ...otherArguments);
+    }
+  };
+}
+
 /**
  * @param {HTMLVideoElement} video
  * @param {EndHandler} handleEnd
@@ -55,6 +73,7 @@ export function startHls(video, handleEnd) {
     return () => video.removeAttribute("src");
   }
   const player = new Hls({
+    fLoader: createSegmentLoader(),
     lowLatencyMode: true,
     maxLiveSyncPlaybackRate: 1.2,
     liveSyncOnStallIncrease: 0,

@@ -2,20 +2,16 @@
 
 #include <algorithm>
 
+#include "media/ts/nal_unit.h"
+
 namespace fogrelay {
 namespace {
 
-constexpr std::string_view start_code{"\0\0\1", 3};
 // Keeps the parameter sets within max_preamble_size together with the tables.
 constexpr std::size_t max_stored_size = 4096;
 // Enough for the NAL unit header, first_mb_in_slice and slice_type.
 constexpr std::size_t min_slice_size = 4;
 
-constexpr unsigned h264_slice = 1;
-constexpr unsigned h264_idr_slice = 5;
-constexpr unsigned h264_sei = 6;
-constexpr unsigned h264_sps = 7;
-constexpr unsigned h264_pps = 8;
 constexpr unsigned hevc_first_irap_slice = 16;
 constexpr unsigned hevc_last_irap_slice = 21;
 constexpr unsigned hevc_vps = 32;
@@ -23,33 +19,6 @@ constexpr unsigned hevc_sps = 33;
 constexpr unsigned hevc_pps = 34;
 constexpr unsigned hevc_prefix_sei = 39;
 constexpr unsigned recovery_point_sei = 6;
-
-// Reads zeros past the end.
-class BitReader {
- public:
-  explicit BitReader(ByteView bytes) : bytes_(bytes) {}
-
-  unsigned read_exp_golomb() {
-    unsigned zero_count = 0;
-    while (zero_count < 16 && read_bit() == 0) {
-      ++zero_count;
-    }
-    unsigned value = 1;
-    for (; zero_count > 0; --zero_count) {
-      value = (value << 1) | read_bit();
-    }
-    return value - 1;
-  }
-
- private:
-  unsigned read_bit() {
-    const std::size_t index = bit_index_++;
-    return index / 8 < bytes_.size() ? (bytes_[index / 8] >> (7 - index % 8)) & 1 : 0;
-  }
-
-  ByteView bytes_;
-  std::size_t bit_index_ = 0;
-};
 
 unsigned get_nal_type(Codec codec, ByteView unit) {
   return codec == Codec::h264 ? unit[0] & 0x1f : (unit[0] >> 1) & 0x3f;
@@ -70,14 +39,7 @@ unsigned get_parameter_set_id(unsigned type, ByteView unit) {
 }
 
 bool has_recovery_point(ByteView sei_payload) {
-  Bytes messages;  // Without emulation prevention bytes.
-  std::size_t zero_count = 0;
-  for (const std::uint8_t byte : sei_payload) {
-    if (zero_count < 2 || byte != 3) {
-      messages.push_back(byte);
-    }
-    zero_count = byte == 0 ? zero_count + 1 : 0;
-  }
+  const Bytes messages = remove_emulation_prevention(sei_payload);
   std::size_t offset = 0;
   const auto read_number = [&] {
     std::size_t value = 0;
@@ -99,43 +61,37 @@ bool has_recovery_point(ByteView sei_payload) {
   return false;
 }
 
-bool is_keyframe_slice(Codec codec, ByteView slice, bool follows_sps) {
+void classify_slice(Codec codec, ByteView slice, bool follows_sps, AccessUnitStart& start) {
   const unsigned type = get_nal_type(codec, slice);
   if (codec == Codec::hevc) {
-    return type >= hevc_first_irap_slice && type <= hevc_last_irap_slice;
+    start.is_keyframe |= type >= hevc_first_irap_slice && type <= hevc_last_irap_slice;
+    return;
   }
   BitReader reader(slice.subspan(1));
   reader.read_exp_golomb();  // first_mb_in_slice
   const bool is_intra = reader.read_exp_golomb() % 5 == 2;
+  const bool is_idr = type == h264_idr_slice;
   // Broadcast encoders start an open GOP with an SPS and a non-IDR intra picture.
-  return type == h264_idr_slice || (is_intra && follows_sps);
+  start.is_keyframe |= is_idr || (is_intra && follows_sps);
+  start.is_open_gop = start.is_keyframe && is_intra && !is_idr;
+  start.is_intra_refresh = start.is_keyframe && !is_intra && !is_idr;
 }
 
 }  // namespace
 
 AccessUnitStart parse_access_unit_start(Codec codec, ByteView bytes) {
   const bool is_h264 = codec == Codec::h264;
-  const std::string_view text = to_string_view(bytes);
   AccessUnitStart result;
   bool has_sps = false;
-  for (std::size_t offset = text.find(start_code); offset != std::string_view::npos;) {
-    offset += start_code.size();
-    ByteView unit = bytes.subspan(offset);
-    if (unit.empty()) {
-      break;
-    }
+  for (ByteView unit = take_nal_unit(bytes); !unit.empty(); unit = take_nal_unit(bytes)) {
     const unsigned type = get_nal_type(codec, unit);
     if (is_h264 ? type >= h264_slice && type <= h264_idr_slice : type < hevc_vps) {
-      result.has_slice = unit.size() >= min_slice_size;
-      result.is_keyframe =
-          result.has_slice && (result.is_keyframe || is_keyframe_slice(codec, unit, has_sps));
+      result.has_slice = unit.size() >= min_slice_size || !bytes.empty();
+      if (!result.has_slice) {
+        break;
+      }
+      classify_slice(codec, unit, has_sps, result);
       return result;
-    }
-    const std::size_t end_offset = text.find(start_code, offset);
-    unit = unit.first(std::min(end_offset - offset, unit.size()));
-    offset = end_offset;
-    while (!unit.empty() && unit.back() == 0) {  // Belongs to the next start code.
-      unit = unit.first(unit.size() - 1);
     }
     if (unit.size() < 2) {
       continue;
@@ -182,9 +138,7 @@ bool ParameterSetStore::is_complete() const {
 Bytes ParameterSetStore::to_annex_b() const {
   Bytes bytes;
   for (const auto& [key, unit] : parameter_sets_) {
-    bytes.push_back(0);
-    append_bytes(bytes, to_byte_view(start_code));
-    append_bytes(bytes, unit);
+    append_nal_unit(bytes, unit);
   }
   return bytes;
 }

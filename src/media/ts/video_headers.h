@@ -10,6 +10,8 @@ namespace fogrelay {
 struct AccessUnitStart {
   bool has_slice = false;  // If false, the other members can change with further bytes.
   bool is_keyframe = false;
+  bool is_open_gop = false;  // H.264: the keyframe is an intra picture, but not an IDR picture.
+  bool is_intra_refresh = false;         // H.264: the keyframe is a predicted picture.
   std::vector<ByteView> parameter_sets;  // NAL units without start codes.
 };
 

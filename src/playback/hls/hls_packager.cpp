@@ -19,6 +19,12 @@ Duration ticks_to_duration(std::int64_t ticks) {
 
 }  // namespace
 
+HlsPackager::StartVariant::StartVariant(const TrackConfig& config, const VideoFrame& keyframe)
+    : filter(config.parameter_sets, keyframe.dts + keyframe.composition_offset),
+      fragmenter(config, keyframe.bytes) {
+  std::ignore = fragmenter.take_output();  // The period's initialization section is the same.
+}
+
 void HlsPackager::add_packets(Duration wall_time, ByteView packets) {
   wall_time_ = wall_time;
   try {
@@ -51,6 +57,9 @@ std::string HlsPackager::explain_missing_output() const {
 }
 
 std::string HlsPackager::describe_limits() const {
+  if (is_intra_refresh_) {
+    return "the encoder uses intra refresh instead of keyframes, and Chromium cannot start there";
+  }
   const ProgramTracker& tracker = demuxer_.get_tracker();
   std::string text = tracker.describe_limits();
   if (text.empty() && tracker.get_program().audio && !has_aac_stream()) {
@@ -101,9 +110,11 @@ void HlsPackager::package_video_frame(Codec codec, std::int64_t pts, std::int64_
   }
   VideoFrame frame{.bytes = Bytes(bytes.begin(), bytes.end()),
                    .composition_offset = subtract_timestamps(pts, dts),
-                   .is_keyframe = start.is_keyframe};
+                   .is_keyframe = start.is_keyframe,
+                   .is_open_gop = start.is_open_gop};
   std::optional<TrackConfig> config;
   if (frame.is_keyframe && parameter_sets_.is_complete()) {
+    is_intra_refresh_ = start.is_intra_refresh;
     config = {.video_codec = codec,
               .parameter_sets = parameter_sets_.to_annex_b(),
               .audio = has_aac_stream() ? audio_config_ : std::nullopt};
@@ -140,11 +151,32 @@ void HlsPackager::handle_audio_frame(const AacConfig& config, std::int64_t pts, 
 void HlsPackager::start_period(TrackConfig config, VideoFrame keyframe, std::int64_t stream_dts) {
   period_ = std::make_unique<Period>(std::move(config), keyframe.bytes);
   playlist_.start_period(period_->fragmenter.take_output());
-  keyframe.dts = period_->start_time = period_->segment_start_time = period_->part_start_time =
-      end_time_;
+  keyframe.dts = period_->start_time = period_->part_start_time = end_time_;
   period_->start_wall_time = std::max(wall_time_, end_wall_time_);
   period_->last_frame = std::move(keyframe);
   period_->last_stream_dts = stream_dts;
+  start_segment(*period_);
+}
+
+// Starts the segment at period.last_frame.
+void HlsPackager::start_segment(Period& period) {
+  period.segment_start_time = period.last_frame.dts;
+  period.start_variant = period.last_frame.is_open_gop
+                             ? std::make_unique<StartVariant>(period.config, period.last_frame)
+                             : nullptr;
+}
+
+void HlsPackager::write_last_frame(Period& period, std::int64_t duration) {
+  VideoFrame& frame = period.last_frame;
+  period.fragmenter.write_video_frame(frame, duration);
+  if (!period.start_variant) {
+    return;
+  }
+  auto& [filter, fragmenter] = *period.start_variant;
+  if (auto bytes = filter.filter_frame(frame.dts + frame.composition_offset, frame.bytes)) {
+    frame.bytes = std::move(*bytes);
+    fragmenter.write_video_frame(frame, duration);
+  }
 }
 
 void HlsPackager::continue_period(Period& period, VideoFrame frame, std::int64_t stream_dts) {
@@ -153,7 +185,7 @@ void HlsPackager::continue_period(Period& period, VideoFrame frame, std::int64_t
   if (frame.dts - period.part_start_time > hls_part_target_ticks) {  // The frame rate fell.
     end_part(period);
   }
-  period.fragmenter.write_video_frame(period.last_frame, duration);
+  write_last_frame(period, duration);
   period.last_frame = std::move(frame);
   period.last_stream_dts = stream_dts;
 
@@ -165,7 +197,7 @@ void HlsPackager::continue_period(Period& period, VideoFrame frame, std::int64_t
   }
   if (is_keyframe_boundary) {
     playlist_.end_segment();
-    period.segment_start_time = time;
+    start_segment(period);
   }
 }
 
@@ -184,10 +216,16 @@ void HlsPackager::end_part(Period& period) {
     if (period.config.audio == audio_config_ && lead <= max_audio_lead_ticks &&
         time + lead >= period.start_time) {
       period.fragmenter.write_audio_frame(frame.bytes, time + lead);
+      if (period.start_variant) {
+        period.start_variant->fragmenter.write_audio_frame(frame.bytes, time + lead);
+      }
     }
   }
   playlist_.add_part(
-      period.fragmenter.take_output(), time - period.part_start_time, period.is_part_independent,
+      {.normal = period.fragmenter.take_output(),
+       .start_variant =
+           period.start_variant ? period.start_variant->fragmenter.take_output() : Bytes{}},
+      time - period.part_start_time, period.is_part_independent,
       period.start_wall_time + ticks_to_duration(period.part_start_time - period.start_time));
   end_time_ = period.part_start_time = time;
   end_wall_time_ = period.start_wall_time + ticks_to_duration(time - period.start_time);

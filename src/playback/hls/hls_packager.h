@@ -1,6 +1,7 @@
 // Repackages a transport stream into the parts and segments of an HLS playlist.
 #pragma once
 
+#include "media/h264/open_gop_filter.h"
 #include "media/ts/video_headers.h"
 #include "playback/hls/hls_playlist.h"
 #include "playback/hls/mp4_fragmenter.h"
@@ -23,6 +24,14 @@ class HlsPackager final : private FrameOutput {
   [[nodiscard]] std::string describe_limits() const;
 
  private:
+  // Writes a second version of a segment that starts with an open GOP, for a client's first
+  // segment.
+  struct StartVariant {
+    StartVariant(const TrackConfig& config, const VideoFrame& keyframe);
+
+    OpenGopFilter filter;
+    Mp4Fragmenter fragmenter;
+  };
   // Times are in ticks on the playlist's timeline.
   struct Period {
     Period(TrackConfig track_config, ByteView keyframe)
@@ -30,6 +39,7 @@ class HlsPackager final : private FrameOutput {
 
     TrackConfig config;
     Mp4Fragmenter fragmenter;
+    std::unique_ptr<StartVariant> start_variant;
     std::int64_t start_time = 0;
     Duration start_wall_time{};
     VideoFrame last_frame;  // Not yet written: its duration ends at the next frame.
@@ -56,6 +66,8 @@ class HlsPackager final : private FrameOutput {
   void package_video_frame(Codec codec, std::int64_t pts, std::int64_t dts, ByteView bytes);
   void start_period(TrackConfig config, VideoFrame keyframe, std::int64_t stream_dts);
   void continue_period(Period& period, VideoFrame frame, std::int64_t stream_dts);
+  static void start_segment(Period& period);
+  static void write_last_frame(Period& period, std::int64_t duration);
   void end_part(Period& period);
   void end_period();
 
@@ -71,6 +83,7 @@ class HlsPackager final : private FrameOutput {
   std::int64_t end_time_ = ticks_per_second;
   Duration wall_time_{};
   Duration end_wall_time_{};
+  bool is_intra_refresh_ = false;
   std::string last_error_;
 };
 

@@ -34,7 +34,7 @@ void HlsPlaylist::start_period(Bytes initialization) {
   next_initialization_ = std::make_shared<const Bytes>(std::move(initialization));
 }
 
-void HlsPlaylist::add_part(Bytes bytes, std::int64_t duration_ticks, bool is_independent,
+void HlsPlaylist::add_part(PartBytes bytes, std::int64_t duration_ticks, bool is_independent,
                            Duration start_wall_time) {
   if (is_segment_open_ && !can_extend_segment(duration_ticks)) {
     end_segment();
@@ -57,10 +57,15 @@ void HlsPlaylist::add_part(Bytes bytes, std::int64_t duration_ticks, bool is_ind
   segments_.back().end_time = end_time_;
   target_duration_ =
       std::max(target_duration_, round_to_seconds(end_time_ - segments_.back().start_time));
-  segments_.back().parts.push_back({.index = part_count_++,
-                                    .bytes = std::make_shared<const Bytes>(std::move(bytes)),
-                                    .duration = duration_ticks,
-                                    .is_independent = is_independent});
+  const SharedBytes normal_bytes = std::make_shared<const Bytes>(std::move(bytes.normal));
+  segments_.back().parts.push_back(
+      {.index = part_count_++,
+       .bytes = normal_bytes,
+       .start_bytes = bytes.start_variant.empty()
+                          ? normal_bytes
+                          : std::make_shared<const Bytes>(std::move(bytes.start_variant)),
+       .duration = duration_ticks,
+       .is_independent = is_independent});
   while (is_older_than(segments_.front(), complete_end_time_, max_segment_age)) {
     segments_.pop_front();
   }
@@ -155,20 +160,22 @@ std::vector<SharedBytes> HlsPlaylist::find_initialization(std::uint64_t period_i
   return {segment->initialization};
 }
 
-std::vector<SharedBytes> HlsPlaylist::find_segment(std::uint64_t segment_index) const {
+std::vector<SharedBytes> HlsPlaylist::find_segment(std::uint64_t segment_index,
+                                                   bool is_start) const {
   const auto segment = std::ranges::find(segments_, segment_index, &Segment::index);
   std::vector<SharedBytes> blocks;
   if (segment != segments_.end() && segment_index < complete_segment_count_) {
-    std::ranges::transform(segment->parts, std::back_inserter(blocks), &Part::bytes);
+    std::ranges::transform(segment->parts, std::back_inserter(blocks),
+                           is_start ? &Part::start_bytes : &Part::bytes);
   }
   return blocks;
 }
 
-std::vector<SharedBytes> HlsPlaylist::find_part(std::uint64_t part_index) const {
+std::vector<SharedBytes> HlsPlaylist::find_part(std::uint64_t part_index, bool is_start) const {
   for (const Segment& segment : segments_) {
     if (const auto part = std::ranges::find(segment.parts, part_index, &Part::index);
         part != segment.parts.end()) {
-      return {part->bytes};
+      return {is_start ? part->start_bytes : part->bytes};
     }
   }
   return {};

@@ -13,6 +13,11 @@ namespace fogrelay {
 // 334 ms: whole frames at all common rates fill the required 85% of it.
 inline constexpr std::int64_t hls_part_target_ticks = ticks_per_second * 334 / 1000;
 
+struct PartBytes {
+  Bytes normal;
+  Bytes start_variant;  // For a client that starts in this segment. Empty: the same as `normal`.
+};
+
 // The resources are hls/init/<index>.mp4, hls/segment/<index>.m4s and hls/part/<index>.m4s. Part
 // indices count across segments, so the preload hint is right wherever a segment ends.
 class HlsPlaylist {
@@ -22,7 +27,7 @@ class HlsPlaylist {
   // `start_wall_time` is the time since the Unix epoch. The first part after end_segment() or
   // start_period() starts a segment. So does one that would break a duration rule in the current
   // one.
-  void add_part(Bytes bytes, std::int64_t duration_ticks, bool is_independent,
+  void add_part(PartBytes bytes, std::int64_t duration_ticks, bool is_independent,
                 Duration start_wall_time);
   void end_segment();
 
@@ -43,13 +48,15 @@ class HlsPlaylist {
 
   // Each returns no block if the resource does not exist yet, or no longer exists.
   [[nodiscard]] std::vector<SharedBytes> find_initialization(std::uint64_t period_index) const;
-  [[nodiscard]] std::vector<SharedBytes> find_segment(std::uint64_t segment_index) const;
-  [[nodiscard]] std::vector<SharedBytes> find_part(std::uint64_t part_index) const;
+  [[nodiscard]] std::vector<SharedBytes> find_segment(std::uint64_t segment_index,
+                                                      bool is_start) const;
+  [[nodiscard]] std::vector<SharedBytes> find_part(std::uint64_t part_index, bool is_start) const;
 
  private:
   struct Part {
     std::uint64_t index;
     SharedBytes bytes;
+    SharedBytes start_bytes;
     std::int64_t duration;
     bool is_independent;
   };

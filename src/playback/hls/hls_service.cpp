@@ -72,15 +72,16 @@ void HlsService::handle_playlist_request(TimePoint now, const HttpRequest& reque
 
 void HlsService::handle_media_request(TimePoint now, const HttpRequest& request,
                                       std::shared_ptr<HttpResponder> responder) {
+  const bool is_start = request.query.contains("start");
   if (const auto part_index = parse_index(request.path, "/hls/part/", ".m4s")) {
     block_request(now, std::move(responder), [=, this]() -> std::optional<HttpResponse> {
       if (*part_index == playlist_.get_part_count()) {  // The preload hint.
         return std::nullopt;
       }
-      return create_media_response(playlist_.find_part(*part_index));
+      return create_media_response(playlist_.find_part(*part_index, is_start));
     });
   } else if (const auto segment_index = parse_index(request.path, "/hls/segment/", ".m4s")) {
-    responder->send(create_media_response(playlist_.find_segment(*segment_index)));
+    responder->send(create_media_response(playlist_.find_segment(*segment_index, is_start)));
   } else {
     const auto period_index = parse_index(request.path, "/hls/init/", ".mp4");
     responder->send(create_media_response(

@@ -22,6 +22,7 @@ struct VideoFrame {
   std::int64_t dts = 0;
   std::int64_t composition_offset = 0;  // PTS - DTS.
   bool is_keyframe = false;
+  bool is_open_gop = false;
 };
 
 // Times are in ticks. All methods throw std::runtime_error on failure.

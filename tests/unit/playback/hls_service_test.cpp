@@ -31,7 +31,7 @@ class HlsServiceTest : public testing::Test {
         append_bytes(packets, builder.build_audio(audio_pts, audio_frame));
       }
       append_bytes(packets,
-                   builder.build_video(pts, is_keyframe ? h264_keyframe : h264_predicted_slice));
+                   builder.build_video(pts, is_keyframe ? keyframe : h264_predicted_slice));
       const PlayedChunk chunk{
           .payload = packets,
           .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt};
@@ -80,6 +80,7 @@ class HlsServiceTest : public testing::Test {
   std::int64_t frame_ticks = 3000;
   int keyframe_interval = 30;
   bool has_audio = true;
+  Bytes keyframe = h264_keyframe;
   Bytes audio_frame = adts_frame;
   int frame_index = 0;
   std::int64_t pts = 0;
@@ -222,6 +223,13 @@ TEST_F(HlsServiceTest, OmitsAacWithoutAChannelConfigurationAndSaysSo) {
   add_frames(60);
   EXPECT_THAT(get_media("init/0.mp4"), testing::AllOf(HasSubstr("avcC"), Not(HasSubstr("mp4a"))));
   EXPECT_THAT(service.describe_limits(), HasSubstr("channel configuration"));
+}
+
+TEST_F(HlsServiceTest, NamesIntraRefresh) {
+  const Bytes recovery_point = {0, 0, 1, 0x06, 0x06, 0x01, 0xc4, 0x80};
+  keyframe = join_bytes({h264_parameter_sets, recovery_point, h264_predicted_slice});
+  add_frames(60);
+  EXPECT_THAT(service.describe_limits(), HasSubstr("intra refresh"));
 }
 
 TEST_F(HlsServiceTest, NamesAnUnsupportedCodec) {

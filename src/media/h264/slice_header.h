@@ -1,0 +1,65 @@
+// Locates the reference picture marking in H.264 slice headers (ITU-T H.264, section 7.3).
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/bytes.h"
+
+namespace fogrelay {
+
+struct BitRange {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
+// A memory management control operation.
+struct MarkingOperation {
+  BitRange bits;
+  // If it names a short-term reference picture: the slice's frame_num minus that picture's.
+  std::optional<unsigned> target_age;
+};
+
+struct SliceHeader {
+  unsigned frame_number = 0;
+  unsigned frame_number_mask = 0;
+  BitRange marking_bits;  // From adaptive_ref_pic_marking_mode_flag to the terminating operation.
+  std::vector<MarkingOperation> operations;
+  std::size_t end_bit_index = 0;
+  bool is_data_aligned = false;  // CABAC: the slice data starts at the next byte boundary.
+};
+
+// Each `unit` is a NAL unit with its header, and without emulation prevention bytes.
+class SliceHeaderParser {
+ public:
+  void add_parameter_set(ByteView unit);
+  // `unit` is a non-IDR slice of a reference picture. Returns nullopt if it is invalid, if its
+  // parameter sets are unknown, or if it uses slice groups or switching slices.
+  [[nodiscard]] std::optional<SliceHeader> parse_slice(ByteView unit) const;
+
+  struct Sps {
+    bool has_colour_planes = false;
+    bool has_chroma = true;
+    unsigned frame_number_bit_count = 0;
+    unsigned order_count_bit_count = 0;  // 0 unless pic_order_cnt_type is 0.
+    bool has_order_count_deltas = false;
+    bool has_fields = false;
+  };
+  struct Pps {
+    unsigned sps_id = 0;
+    bool uses_cabac = false;
+    bool has_bottom_order_count = false;
+    bool has_slice_groups = false;
+    std::array<unsigned, 2> reference_counts{};
+    bool has_p_weights = false;
+    bool has_b_weights = false;
+    bool has_deblocking_control = false;
+    bool has_redundant_count = false;
+  };
+
+ private:
+  std::map<std::uint8_t, Sps> sps_by_id_;
+  std::map<std::uint8_t, Pps> pps_by_id_;
+};
+
+}  // namespace fogrelay
