@@ -29,6 +29,12 @@ void InputPipeline::add_bytes(TimePoint now, const std::string& sender_name, Byt
   sender.last_time = now;
   for (PacketRun& run : sender.aligner.align_bytes(bytes)) {
     if (sender_name == active_sender_name_) {
+      if (run.follows_loss && can_log_problem(now)) {
+        spdlog::warn(
+            "input from {} has bytes between its 188-byte packets, which are discarded; RTP is "
+            "supported over UDP only, with payload type 33 and a 12-byte header",
+            sender_name);
+      }
       scan_run(now, run);
     } else {
       add_standby_run(now, sender_name, sender, std::move(run));

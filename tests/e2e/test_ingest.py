@@ -63,6 +63,9 @@ class Broadcast:
     def count_discontinuities(self):
         return self.cluster.get_members("origin")[0].get_metrics()["ingest_discontinuities_total"]
 
+    def count_sender_changes(self):
+        return self.cluster.get_members("origin")[0].get_metrics()["ingest_sender_changes_total"]
+
     def wait_for_video(self, player, duration_s):
         target_size = player.get_played_size() + duration_s * self.kbps * 125
         wait_until(lambda: player.get_played_size() >= target_size, f"{duration_s} s of video")
@@ -274,6 +277,25 @@ def test_stream_pauses_for_longer_than_the_playout_deadline(broadcast, tmp_path,
     time.sleep(1)
     broadcast.finish_stream(frames, path)
     broadcast.assert_output_is_current(joiner_in_pause)
+
+
+@pytest.mark.parametrize("protocol", ["rtmp"])
+def test_dead_connections_do_not_block_further_reconnections(broadcast, tmp_path):
+    frames = broadcast.read_frames(encode_stream(tmp_path / "input.ts"))
+    for _ in range(6):  # The origin serves 4 connections at a time.
+        broadcast.encoder.reconnect()
+        count = broadcast.count_sender_changes()
+        broadcast.encoder.start_sending(frames)
+        wait_until(lambda old=count: broadcast.count_sender_changes() > old, "a takeover", 8)
+        time.sleep(0.5)
+        broadcast.encoder.stop_sending()
+
+
+def test_unsupported_rtp_header_gets_a_warning(pool, tmp_path):
+    broadcast = TsBroadcast(pool, "udp")
+    broadcast.encoder.set_datagram_format(header=b"\x80\x60" + bytes(10))
+    broadcast.encoder.send_frames(read_frames(encode_stream(tmp_path / "input.ts"))[:10])
+    assert "with payload type 33" in broadcast.read_origin_log()
 
 
 def test_input_that_is_not_a_transport_stream_gets_an_error_with_the_cause(broadcast, tmp_path):

@@ -19,6 +19,8 @@ namespace {
 constexpr std::size_t worker_count = 4;
 constexpr Duration listen_retry_interval = 50ms;
 constexpr Duration idle_timeout = 30s;
+// A silent connection is closed sooner if another one sends, so that dead ones hold no worker.
+constexpr Duration replaced_timeout = 2s;
 constexpr int read_buffer_size = 32768;
 
 using ConnectionPointer = FfmpegPointer<AVIOContext, &FfmpegApi::avio_closep>;
@@ -45,6 +47,17 @@ class RtmpSource final : public Source {
   }
 
  private:
+  struct Publisher {
+    const RtmpSource& source;
+    std::stop_token stop_token;
+    TimePoint last_input_time = infinite_future;
+
+    [[nodiscard]] bool must_close() const {
+      return stop_token.stop_requested() ||
+             source.last_input_time_.load() - replaced_timeout > last_input_time;
+    }
+  };
+
   static void check_address_is_free(const Address& address) {
     const FileDescriptor probe(check_system_call(
         socket(get_address_family(address), SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -52,13 +65,12 @@ class RtmpSource final : public Source {
     bind_socket(probe.get_value(), address);
   }
 
-  void serve_publisher(std::stop_token stop_token, InputPipeline& pipeline) {
+  void serve_publisher(const std::stop_token& stop_token, InputPipeline& pipeline) {
+    Publisher publisher{.source = *this, .stop_token = stop_token};
     const AVIOInterruptCB interrupt{
         .callback =
-            [](void* token) {
-              return static_cast<std::stop_token*>(token)->stop_requested() ? 1 : 0;
-            },
-        .opaque = &stop_token};
+            [](void* opaque) { return static_cast<Publisher*>(opaque)->must_close() ? 1 : 0; },
+        .opaque = &publisher};
     FfmpegOptions options{{"rtmp_listen", "1"},
                           {"rw_timeout", std::to_string(idle_timeout.count())}};
     AVIOContext* io_context = nullptr;
@@ -76,7 +88,7 @@ class RtmpSource final : public Source {
       if (has_stream_key_ && handshake_log.find("Unexpected stream") != std::string::npos) {
         throw std::runtime_error("its stream key differs from the one in the input URL");
       }
-      remux_stream(*connection, sender_name, pipeline);
+      remux_stream(*connection, publisher, sender_name, pipeline);
     } catch (const std::runtime_error& error) {
       if (!stop_token.stop_requested()) {
         spdlog::error("{} is closed: {}", sender_name, error.what());
@@ -85,14 +97,15 @@ class RtmpSource final : public Source {
     pipeline.remove_sender(sender_name);
   }
 
-  void remux_stream(AVIOContext& connection, const std::string& sender_name,
-                    InputPipeline& pipeline) const {
+  void remux_stream(AVIOContext& connection, Publisher& publisher, const std::string& sender_name,
+                    InputPipeline& pipeline) {
     FlvRemuxer remuxer;
     Bytes buffer(read_buffer_size);
     int size = 0;
     while ((size = ffmpeg_.avio_read_partial(&connection, buffer.data(), read_buffer_size)) > 0) {
       const Bytes packets = remuxer.remux_bytes(ByteView(buffer).first(size));
-      pipeline.add_bytes(get_monotonic_time(), sender_name, packets);
+      last_input_time_ = publisher.last_input_time = get_monotonic_time();
+      pipeline.add_bytes(publisher.last_input_time, sender_name, packets);
     }
   }
 
@@ -100,6 +113,7 @@ class RtmpSource final : public Source {
   std::string url_;
   bool has_stream_key_;
   std::atomic<std::uint64_t> connection_count_ = 0;
+  std::atomic<TimePoint> last_input_time_{};  // Of any connection.
 };
 
 }  // namespace
