@@ -20,7 +20,7 @@ second, counting the presented frames. These are single runs on a loaded machine
 | MP2 audio | mpegts.js: 1 frame | 696 frames through HLS, without sound |
 | AC-3 audio | mpegts.js: 37 restarts | 664 frames through HLS, without sound |
 | Audio starts 14 s after video | mpegts.js starts with the audio; HLS at once, with 2 restarts | The same, with 1 restart |
-| Interlaced H.264, open GOP | mpegts.js: no frame; HLS: after 6.7 s and 12 restarts | Not fixed: Chromium's decoder fails just after the first intra picture |
+| Interlaced H.264, open GOP | mpegts.js: no frame; HLS: after 6.7 s and 12 restarts | Plays: see [open-gop.md](open-gop.md) |
 | HEVC | No picture, and with mpegts.js no message | No picture (this Chromium has no decoder), and a message |
 
 ## Long keyframe intervals
@@ -33,7 +33,7 @@ play it: it starts only from an independent part in the segment at its start pos
 |---|---|
 | Split at 2 s | 19 frames in 20 s. |
 | A fixed target of 10 s | Not built. A client without low-latency support would stay 30 s behind, for every stream. |
-| The target follows the longest segment | Chosen. No playlist is served before the first segment ends, so the target never changes for a fixed GOP. If an encoder lengthens its GOP, the target grows, which departs from the specification and still plays. |
+| The target follows the longest segment | Chosen until the first playlist is served, which is after the first segment ends. It used to keep growing afterwards: see [hls-conformance.md](hls-conformance.md). |
 
 A wrong guess on the way: that hls.js's 10 s back buffer was evicting the current keyframe. Raising it
 to 30 s changed nothing.

@@ -34,3 +34,7 @@ Each sender has its own packet aligner, so bytes that are not a transport stream
   listen every 50 ms, and one succeeds as soon as the previous listener has a client. libavformat
   also only logs a wrong stream key. The origin reads that log line and closes the connection, which
   guards against mistakes and is not authentication.
+- **Four dead RTMP connections.** Each held a worker until its 30 s timeout, so a fifth reconnection
+  was refused. A test with six reconnections found it. A connection that is silent for 2 s while
+  another sends is now closed. More workers would only have moved the limit. A lone connection still
+  closes after 30 s, because libavformat has one timeout for the handshake and for the stream.

@@ -9,7 +9,6 @@ import argparse
 import contextlib
 import http.client
 import itertools
-import socket
 import tempfile
 import threading
 import time
@@ -21,10 +20,10 @@ from media_streams import (
     FFMPEG,
     SMALL_CLUSTER,
     encode_stream,
-    find_free_port,
     open_url,
     start_http_player,
 )
+from operator_commands import find_free_port
 from processes import ProcessPool
 from resource_usage import read_cpu_seconds, read_memory_mib
 
@@ -53,7 +52,7 @@ def run_reader(read_output, url, sizes):
 
 
 def start_broadcast(pool, protocol, path, mbps):
-    port = find_free_port(socket.SOCK_STREAM if protocol == "rtmp" else socket.SOCK_DGRAM)
+    port = find_free_port()
     url = f"{protocol}://127.0.0.1:{port}"
     arguments = [*SMALL_CLUSTER, "--input", url, "--mean-rate-kbps", 1000 * mbps]
     cluster = Cluster(pool, pool.directory / protocol, arguments)

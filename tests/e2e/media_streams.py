@@ -77,12 +77,6 @@ def assert_frame_run(hashes, source_hashes):
     assert hashes[:-3] == source_hashes[start : start + len(hashes) - 3]
 
 
-def find_free_port(socket_type=socket.SOCK_DGRAM):
-    with socket.socket(type=socket_type) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 class Encoder:
     """Sends frames in real time. A subclass defines send_bytes."""
 

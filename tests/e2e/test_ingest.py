@@ -7,7 +7,6 @@ import functools
 import itertools
 import os
 import signal
-import socket
 import time
 
 import pytest
@@ -23,13 +22,13 @@ from media_streams import (
     UdpEncoder,
     assert_frame_run,
     encode_stream,
-    find_free_port,
     hash_frames,
     read_frames,
     remove_repeated_headers,
     save_last_hls_period,
     start_http_player,
 )
+from operator_commands import find_free_port
 from processes import ProcessPool, run_command, run_fogrelay, wait_until
 from stream_checks import PACKET_SIZE
 
@@ -49,9 +48,7 @@ class Broadcast:
     def __init__(self, pool, url_format, kbps=1000):
         self.directory = pool.directory
         self.kbps = kbps
-        self.port = find_free_port(
-            socket.SOCK_STREAM if "rtmp" in url_format else socket.SOCK_DGRAM
-        )
+        self.port = find_free_port()
         self.url = url_format.format(f"127.0.0.1:{self.port}")
         arguments = [*SMALL_CLUSTER, "--input", self.url, "--mean-rate-kbps", kbps]
         self.cluster = Cluster(pool, self.directory / "cluster", arguments)
@@ -191,6 +188,8 @@ def broadcast(get_shared_broadcast, protocol):
     shared_broadcast = get_shared_broadcast(protocol)
     if protocol == "udp":
         shared_broadcast.encoder.set_datagram_format()
+    elif protocol == "rtmp":  # The origin closes a connection after 30 s without input.
+        shared_broadcast.encoder.reconnect()
     return shared_broadcast
 
 

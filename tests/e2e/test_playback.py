@@ -18,13 +18,13 @@ from media_streams import (
     UdpEncoder,
     assert_frame_run,
     encode_stream,
-    find_free_port,
     hash_frames,
     open_url,
     read_frames,
     remove_repeated_headers,
     start_http_player,
 )
+from operator_commands import find_free_port
 from processes import FOGRELAY, run_command, run_fogrelay, wait_until
 from stream_checks import PACKET_SIZE, find_contiguous_run
 

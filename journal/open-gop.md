@@ -1,0 +1,47 @@
+# Starting Chromium in an open H.264 GOP
+
+**Decision.** The HLS packager writes a second version of each segment that starts with an open GOP,
+without anything that mentions an earlier picture. The page requests it for its first segment only.
+
+## Problem
+
+An x264 stream with `open-gop=1:b-adapt=0` showed no frame in 20 s, with about 80 restarts, in both
+mpegts.js and hls.js. With adaptive B-frames it started after 0 to 12 restarts.
+
+The first guesses were interlacing and the leading B-pictures. Both were wrong: interlaced closed GOPs
+played, and so did an open GOP with `b-pyramid=none`. `ffmpeg -err_detect explode` reproduced the
+failure, and `trace_headers` explained it:
+
+1. The first P-picture after the intra picture removes the previous GOP's reference pictures with
+   explicit marking operations (MMCO).
+2. A decoder that starts at the intra picture invents placeholders for the last few frame numbers. A
+   B-pyramid keeps older references than those, so one operation finds nothing.
+3. The ffmpeg command logs that and continues. Chromium ends playback.
+
+Leading pictures are a second, rarer cause ("Missing reference picture" in 2 of 11 configurations).
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Retry until a keyframe works | The former behaviour. With a fixed B-frame pattern none ever does. |
+| Raise `max_num_ref_frames`, so that there are more placeholders | They would stay until `frame_num` wraps around and collides with them. |
+| Remove the operations in every GOP | It changes the reference lists of a decoder that has the earlier pictures, so it risks wrong pictures for everyone. |
+| Edit the first GOP of each MPEG-TS reader | No help if the audio is MP2 or AC-3, which needs HLS, and those are the usual companions of open GOPs. |
+| A second version of the segment | Chosen. It drops the leading pictures, and deletes operations on pictures before the keyframe. A slice that is left with none uses the sliding window, which evicts a placeholder. |
+
+The price is a parser for SPS, PPS and slice headers (fuzzed), and twice the HLS memory for such streams.
+
+## Results
+
+| Check | Before | After |
+|---|---|---|
+| Chromium with hls.js, 6 streams x 2 starts, 9.3 s each | No frame in 2 of the 3 streams tried | All play, with no restart |
+| Chromium with mpegts.js, the same | The same | All play within about 1 s; 11 of 12 through the fallback to HLS |
+| FFmpeg 9 with `-err_detect explode`, 14 x264 configurations x 5 starts, 3 segments each | Errors in 10 of the 11 configurations tried | No error, and every picture's hash equals the source's |
+
+The configurations cover CAVLC, slices, MBAFF, 1 to 16 references, scaling matrices, weighted
+prediction, 4:2:2 and 4:4:4. Field pictures and hardware decoders were not tested. Intra refresh stays
+unplayable, since Chromium presents no frame from such a recovery point; the page names the cause.
