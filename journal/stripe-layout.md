@@ -52,3 +52,21 @@ that is nearly but not quite full.
 **Short chunks win for the viewer.** Two datagrams per stripe add 116 ms, and lose 10 players because one lost
 packet then costs two to repair. They save a third of a fog node's and a player's CPU time
 ([data-plane-speed.md](data-plane-speed.md)), which is the reason to switch on very weak routers.
+
+## A spare stripe from the edges' idle reserve
+
+The reserve is about one stripe per player, and idle until a cut. The shard model predicted that sending it as
+parity takes a third off the p99. A prototype had each edge send one parity stripe of the newest chunk, after
+everything else, to its players without fog extras. Players need no change, since they never rely on it.
+Simulator, `--scale 0.15`, seed 7; the same players were carried:
+
+| Scenario | Spare stripe | p50 / p99 / worst window, ms | Edge share |
+|---|---|---|---|
+| `final` | No | 197 / 300 / 313 | 5.2% |
+| | Yes | 194 / 295 / 316 | 7.9% |
+| `final-provisioned` | No | 189 / 295 / 310 | 2.8% |
+| | Yes | 185 / 284 / 304 | 5.2% |
+
+It gains 5 to 11 ms for half as much again, or nearly twice, the edges' traffic, and was not kept. Our reading:
+the model had a constant bitrate, whereas here the tail is the backlog that each keyframe leaves on every full
+fog node at once, which one stripe cannot cover.
