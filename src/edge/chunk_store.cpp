@@ -28,8 +28,6 @@ void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Byt
     latest_header_ = header;
     latest_origin_time_ = origin_time;
   }
-  if (header.sequence.get_index() == 0 && header.sequence > epoch_header_.sequence)
-    epoch_header_ = header;
   if (random_access_sequences_.size() < max_random_access_count) {
     history_sequence_ = std::min(history_sequence_, header.sequence);
   }

@@ -55,6 +55,9 @@ class ChunkStore {
   // The newest chunk so far, even if it has expired.
   [[nodiscard]] const ChunkHeader& get_latest_header() const { return latest_header_; }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
+  void add_epoch_start(const ChunkHeader& header) {
+    if (header.sequence > epoch_header_.sequence) epoch_header_ = header;
+  }
   // The chunk before the first one of the latest epoch, if the edge has seen that first one.
   [[nodiscard]] SequenceNumber get_epoch_predecessor() const {
     return epoch_header_.sequence.get_epoch() == latest_header_.sequence.get_epoch()

@@ -181,6 +181,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     players_.push_chunk(now, header);
   }
 
+  void handle_epoch_start(const ChunkHeader& header) override {
+    context_.store.add_epoch_start(header);
+  }
+
   void advance_time(TimePoint now) {
     const bool was_paused = now - now_ > pause_threshold;
     if (now - now_ > stall_threshold) context_.stale_input_end_time = now + stale_input_duration;

@@ -99,6 +99,14 @@ class Follower final : public OriginFollower, private OriginClientListener {
       forgotten_sequence_ = received_sequences_.extract(received_sequences_.begin()).value();
     }
     const bool is_latest = header.sequence > latest_header_.sequence;
+    const std::uint32_t epoch = header.sequence.get_epoch();
+    if (header.sequence.get_index() == 0) {
+      listener_.handle_epoch_start(header);
+    } else if (epoch > latest_header_.sequence.get_epoch()) {
+      // Its predecessor tells players which chunks of the previous epoch they have missed.
+      client_.request_chunk(
+          now, {SequenceNumber::from_parts(epoch, 0), source_index_, 0us, history_duration_});
+    }
     if (is_latest) latest_header_ = header;
     std::optional<TimePoint> origin_time = client_.get_clocks().find_origin_time(header);
     // The announcement of a new epoch can be lost. The next poll then supplies its clock.

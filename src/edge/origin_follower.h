@@ -19,6 +19,8 @@ class ChunkListener {
   // header.origin_time on the edge's clock.
   virtual void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                             Bytes sealed_chunk) = 0;
+  // Called for an epoch's first chunk, even if that is too old for handle_chunk.
+  virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
 };
 
 class OriginFollower {

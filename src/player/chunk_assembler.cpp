@@ -204,7 +204,10 @@ bool ChunkAssembler::release_next(TimePoint now) {
     return true;
   }
   PendingChunk& chunk = entry->second;
-  if (chunk.header && play_pending(now, chunk, *chunk.header)) {
+  // Until something is played or skipped, chunks before a random access point are of no use.
+  const bool is_before_start = chunk.header && !chunk.header->random_access_offset &&
+                               counters_.played_count + counters_.skipped_count == 0;
+  if (is_before_start || (chunk.header && play_pending(now, chunk, *chunk.header))) {
     next_sequence_ = next_sequence_.get_next();
   } else if (is_past_deadline(now, entry)) {
     skip_next(chunk.was_corrupt   ? SkipReason::corrupt
@@ -238,6 +241,9 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
       next_sequence_ = SequenceNumber::from_parts(predecessor.get_epoch(), 0);
     }
     while (next_sequence_ <= predecessor) skip_next(SkipReason::deadline);
+  } else if (!predecessor.is_set() && stream_.is_edge_behind() &&
+             now - entry->second.known_time < config_.cluster->settings.playout_deadline / 4) {
+    return false;  // The edge is still fetching the epoch's first chunk.
   } else if (!header && epoch_start > stream_.get_expired_sequence() &&
              !is_past_deadline(now, entry)) {
     return false;

@@ -211,8 +211,12 @@ void EdgeClient::handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& s
 }
 
 void EdgeClient::try_start_playback(TimePoint now, const EdgeStatus& status) {
-  if (searched_sequence_.is_set() && searched_sequence_ < status.expired_sequence) {
-    // The edge may have missed a keyframe in the same outage, so the lost chunks are logged.
+  has_search_gap_ |= stream_.is_edge_behind() ||
+                     (searched_sequence_.is_set() && searched_sequence_ < status.expired_sequence);
+  if (has_search_gap_ && searched_sequence_.is_set() &&
+      searched_sequence_ < status.latest_sequence) {
+    // After an outage the edge may name a later keyframe than the first, so the player looks
+    // itself.
     assembler_.start_playback(now, searched_sequence_.get_next());
   } else if (!status.start_sequence.is_set()) {
     searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);

@@ -90,6 +90,7 @@ class EdgeClient {
   Bytes lease_;
   SequenceNumber admission_sequence_;
   SequenceNumber searched_sequence_;  // No edge has found a start up to this chunk.
+  bool has_search_gap_ = false;
   TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;

@@ -25,10 +25,12 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   }
   add_status_bounds(now, status, rtt);
   if (!status.latest_sequence.is_set() || status.chunk_interval <= 0us) return;
-  if (status.latest_sequence > latest_sequence_) {
-    latest_sequence_ = status.latest_sequence;
+  const std::uint32_t epoch = status.latest_sequence.get_epoch();
+  if (epoch > latest_sequence_.get_epoch() ||
+      (epoch == latest_sequence_.get_epoch() && status.epoch_predecessor.is_set())) {
     epoch_predecessor_ = status.epoch_predecessor;
   }
+  latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
   add_expired_sequence(status.expired_sequence);
   if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
   update_clock(now, status, rtt);
@@ -62,7 +64,8 @@ void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Dura
   const TimePoint next_chunk_bound =
       now - rtt - publication_delay - std::min(2 * chunk_interval_, settings_.max_chunk_duration);
   // An edge that has lost the origin does not know whether the stream goes on elsewhere.
-  if (status.is_unavailable && status.retry_after > 0us) {
+  is_edge_behind_ = status.is_unavailable && status.retry_after > 0us;
+  if (is_edge_behind_) {
     outage_end_time_ = now + std::min(status.retry_after, settings_.playout_deadline);
     if (status.latest_sequence < get_confirmed_sequence()) return;
   } else {

@@ -25,6 +25,8 @@ class StreamInfo {
   [[nodiscard]] std::optional<TimePoint> get_origin_time(const ChunkHeader& header) const;
   // Half the round trip behind the clock estimate, which bounds its error.
   [[nodiscard]] Duration get_clock_error() const { return clock_rtt_ / 2; }
+  // True if the last status came from an edge that may lack chunks which the origin has.
+  [[nodiscard]] bool is_edge_behind() const { return is_edge_behind_; }
   // The shortest recent round trip to an edge.
   [[nodiscard]] Duration get_min_rtt() const { return min_rtt_; }
   // True if a request for `sequence` might be too late if it waited for another tick. The estimate
@@ -63,6 +65,7 @@ class StreamInfo {
   const Settings& settings_;
   OriginTimeBounds bounds_;
   TimePoint status_bound_ = infinite_past;
+  bool is_edge_behind_ = false;
   TimePoint outage_end_time_ = infinite_past;
   Duration min_rtt_{};
   TimePoint min_rtt_time_ = infinite_past;

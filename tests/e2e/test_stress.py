@@ -36,3 +36,9 @@ def test_frozen_viewers_return_to_their_capacity_and_recover(tmp_path):
     assert [name for name, count in report["violations"].items() if count] == ["timeliness"]
     assert report["players"]["admitted"] <= report["timeline"][15]["admitted"] + 3
     assert sum(row["skips"] for row in report["timeline"][34:]) == 0
+
+
+def test_players_log_the_chunks_that_their_edge_never_received(tmp_path):
+    _, report = run_stress(tmp_path, "edge-misses-chunks")
+    assert report["valid"]
+    assert [name for name, count in report["violations"].items() if count] == ["timeliness"]
