@@ -10,20 +10,32 @@ constexpr Duration max_burst_duration = 200ms;
 
 }  // namespace
 
-void OriginTimeBounds::add_bound(SequenceNumber sequence, TimePoint time) {
+TimePoint OriginTimeBounds::Bound::extrapolate_time(SequenceNumber target,
+                                                    Duration chunk_interval) const {
+  if (target < sequence) return infinite_past;
+  const std::int64_t distance = std::min<std::int64_t>(
+      target.get_index(), static_cast<std::int64_t>(target.value - sequence.value));
+  return time + std::max(0us, distance * scale_duration(chunk_interval, min_interval_ratio) -
+                                  max_burst_duration);
+}
+
+void OriginTimeBounds::add_bound(SequenceNumber sequence, TimePoint time, bool is_tentative) {
   newest_index_ = (newest_index_ + 1) % bounds_.size();
-  bounds_[newest_index_] = {sequence, time};
+  bounds_[newest_index_] = {sequence, time, is_tentative};
+}
+
+void OriginTimeBounds::remove_contradicted(SequenceNumber sequence, TimePoint time,
+                                           Duration chunk_interval) {
+  for (Bound& bound : bounds_) {
+    if (bound.is_tentative && bound.extrapolate_time(sequence, chunk_interval) > time) bound = {};
+  }
 }
 
 bool OriginTimeBounds::may_precede(SequenceNumber sequence, TimePoint time,
                                    Duration chunk_interval) const {
-  const Duration step = scale_duration(chunk_interval, min_interval_ratio);
   for (std::size_t age = 0; age < bounds_.size(); ++age) {
     const Bound& bound = bounds_[(newest_index_ - age) % bounds_.size()];
-    if (bound.sequence > sequence) continue;
-    const std::int64_t distance = std::min<std::int64_t>(
-        sequence.get_index(), static_cast<std::int64_t>(sequence.value - bound.sequence.value));
-    if (bound.time + std::max(0us, distance * step - max_burst_duration) > time) return false;
+    if (bound.extrapolate_time(sequence, chunk_interval) > time) return false;
   }
   return true;
 }

@@ -13,7 +13,9 @@ inline constexpr double min_interval_ratio = 0.8;
 class OriginTimeBounds {
  public:
   // Records that no chunk from `sequence` on reached the origin before `time`.
-  void add_bound(SequenceNumber sequence, TimePoint time);
+  void add_bound(SequenceNumber sequence, TimePoint time, bool is_tentative = false);
+  // Removes the tentative bounds that put `sequence` after `time`, when it is known not to be.
+  void remove_contradicted(SequenceNumber sequence, TimePoint time, Duration chunk_interval);
   // False if the recent bounds, extrapolated at `chunk_interval`, put `sequence` after `time`.
   [[nodiscard]] bool may_precede(SequenceNumber sequence, TimePoint time,
                                  Duration chunk_interval) const;
@@ -22,6 +24,9 @@ class OriginTimeBounds {
   struct Bound {
     SequenceNumber sequence;
     TimePoint time = infinite_past;
+    bool is_tentative = false;
+
+    [[nodiscard]] TimePoint extrapolate_time(SequenceNumber target, Duration chunk_interval) const;
   };
 
   std::array<Bound, 64> bounds_{};  // A ring buffer.

@@ -39,6 +39,7 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
   verified_sequence_ = std::max(verified_sequence_, header.sequence);
   if (const std::optional<TimePoint> origin_time = get_origin_time(header)) {
+    bounds_.remove_contradicted(header.sequence, *origin_time + get_clock_error(), chunk_interval_);
     bounds_.add_bound(header.sequence, *origin_time - get_clock_error());
   }
 }
@@ -72,10 +73,12 @@ void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Dura
     status_bound_ = next_chunk_bound;
   }
   if (status.expired_sequence.is_set()) {
-    bounds_.add_bound(status.expired_sequence.get_next(), now - rtt - settings_.playout_deadline);
+    bounds_.add_bound(status.expired_sequence.get_next(), now - rtt - settings_.playout_deadline,
+                      is_edge_behind_);
   }
   if (status.latest_sequence.is_set()) {
-    bounds_.add_bound(status.latest_sequence.get_next(), next_chunk_bound);
+    // Always tentative: an edge takes a second to notice that it has lost the origin.
+    bounds_.add_bound(status.latest_sequence.get_next(), next_chunk_bound, true);
   }
 }
 
