@@ -58,3 +58,22 @@ next keyframe. Other readers get one uninterrupted response.
 
 The age of each frame when it is presented understates delay, because a frozen picture presents no
 frames. The measurement instead samples the age of whatever is on screen every 10 ms.
+
+## Cost per reader
+
+`measure_media_cost.py` showed HLS with many readers to be the worst case. Each response was copied
+at least three times, and written 64 KiB per system call. Responses now refer to the stored parts, and MPEG-TS
+readers share each chunk. Old and new alternated, three runs each, with 50 readers:
+
+| Output | CPU before | CPU after | Resident before | Resident after |
+|---|---|---|---|---|
+| HLS, 20 Mbps | 19.2, 24.5, 25.3% | 10.5, 12.0, 13.4% | 111 to 143 MiB | 79 to 82 MiB |
+| HLS, 4 Mbps | 8.8, 8.1, 9.6% | 4.6, 5.1, 6.3% | 52 MiB | 47 to 48 MiB |
+| MPEG-TS, 20 Mbps | 16.6, 16.7, 17.1% | 14.2, 14.6, 17.1% | 93 to 216 MiB | 82 to 84 MiB |
+
+The new build also had a cheaper player, which accounts for about 1 point at 20 Mbps. Shorter HLS
+retention accounts for 13 MiB. The gain for MPEG-TS is within the noise.
+
+Packaging HLS only on demand was not built. It would save up to 2% of a core and 25 to 65 MiB, and delay
+the first HLS picture by up to two keyframe intervals. RTMP ingest costs twice as much as UDP; the
+likely cause, not confirmed, is that libavformat reads each 128-byte RTMP chunk separately.

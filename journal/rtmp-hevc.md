@@ -38,7 +38,8 @@ hashes at a viewer equalled the source's from its first keyframe on.
 | AC-3, E-AC-3, MP3 | Equal. One discontinuity, because these have no codec headers to announce them |
 | AV1, Opus, Sorenson H.263 | An error that names the codec |
 
-The fuzzer found a crash within a minute: fmt 9's `{:?}` aborts on a FourCC that is invalid UTF-8.
+The fuzzer found two faults within seconds: fmt 9's `{:?}` aborts on a FourCC that is invalid UTF-8, and
+FFmpeg 5.1 allocates for every unit that a truncated HEVC header claims to hold. Both are now checked.
 
 OBS itself was not run. The committed tests build the tags in Python, and send them through FFmpeg 5.1's
 RTMP client as raw data. The same raw path runs the UDP fault tests over SRT.

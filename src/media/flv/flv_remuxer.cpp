@@ -45,6 +45,27 @@ const FlvCodec& find_codec(const FlvTag& tag) {
       tag.is_video ? "video" : "audio", name));
 }
 
+// FFmpeg 5.1 trusts the counts in an HEVCDecoderConfigurationRecord, and allocates for each unit.
+bool is_complete_hevc_record(ByteView record) {
+  constexpr std::size_t array_count_offset = 22;
+  std::size_t offset = array_count_offset;
+  const auto read_number = [&](std::size_t size) {
+    std::size_t value = 0;
+    for (; size > 0; --size, ++offset) {
+      value = (value << 8) | (offset < record.size() ? record[offset] : 0);
+    }
+    return value;
+  };
+  for (std::size_t array_count = read_number(1); array_count > 0; --array_count) {
+    ++offset;  // The NAL unit type.
+    for (std::size_t unit_count = read_number(2); unit_count > 0; --unit_count) {
+      const std::size_t unit_size = read_number(2);
+      offset += unit_size;
+    }
+  }
+  return offset <= record.size();
+}
+
 }  // namespace
 
 Bytes FlvRemuxer::remux_bytes(ByteView bytes) {
@@ -75,6 +96,9 @@ void FlvRemuxer::handle_tag(const FlvTag& tag) {
   const FlvCodec& codec = find_codec(tag);
   Track& track = tag.is_video ? video_ : audio_;
   if (tag.content == FlvContent::codec_headers) {
+    if (codec.id == AV_CODEC_ID_HEVC && !is_complete_hevc_record(tag.payload)) {
+      throw std::runtime_error("its HEVC codec headers are truncated, or not in hvcC format");
+    }
     set_codec(track, codec.id, codec.has_headers ? tag.payload : ByteView{});
     return;
   }

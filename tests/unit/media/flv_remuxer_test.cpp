@@ -68,6 +68,8 @@ TEST_F(FlvRemuxerTest, AcceptsRepeatedTimestampsNegativeOffsetsAndARestart) {
 TEST_F(FlvRemuxerTest, NamesTheCauseOfAFailure) {
   expect_error(build_flv_tag(9, 0, {0x90, 'a', 'v', '0', '1', 1}), "video codec is \"av01\"");
   expect_error(build_flv_tag(9, 0, {0x90, 'a', '\n', 0xff, 0xf0, 1}), "codec is \"a???\"");
+  expect_error(build_flv_tag(9, 0, join_bytes({{0x90, 'h', 'v', 'c', '1'}, Bytes(40, 0xff)})),
+               "HEVC codec headers are truncated");
   expect_error(build_flv_tag(8, 0, {0xb2, 1}), "audio codec is \"Speex\"");
   expect_error(build_flv_tag(9, 7, {0x91, 'h', 'v'}), "video tag at 7 ms ends inside its header");
   expect_error(build_h264_frame_tag(0), "precedes the codec headers");
