@@ -89,8 +89,40 @@ Holding every silent lease for 30 s would cost 5% at a mean session of 300 s. Ho
 The first version counted expired leases, at 7 s. Fog nodes free the slots at 5 s, and 12 players
 got in between. It now counts renewals that are 3.5 s overdue. With 10% of 1,087 players frozen for
 15 s, 1,089 are admitted afterwards and none starves. Holding regardless of load stopped all joins for 30 s after the cut in
-`real-homes.toml`, with room to spare, so only an edge that is 90% committed holds. An outage longer than 30 s still over-admits,
-and so does a small one, out of the reserve.
+`real-homes.toml`, with room to spare, so only an edge that is 90% committed holds.
+
+### Lapsed leases
+
+The hold left two cases that over-admitted: outages longer than 30 s, and those of under 4%. An edge cannot tell
+either from viewers who left. Ending the session of a late player is an eviction, and holding for the lease's 15
+minutes would idle most of the supply under churn. So the player stays admitted and goes to the back: it marks its
+lease as lapsed, gets only the reserve of its home edge and idle fog slots, and loses the reserve to anyone else.
+The player carries the mark because it asks four edges, and only one of them saw it go.
+
+720 players on a full system, then a 5% cut (sim, seed 1):
+
+| Outage | Carried before | After | Skip-free before | After |
+|---|---|---|---|---|
+| 10% for 45 s (`stress/long-outage.toml`) | 222 | 651 | 33% | 91% |
+| Four times 2% for 12 s | 582 | 664 | 81% | 92% |
+
+Only those who were frozen still skip. These runs also had the release of fog stripes
+([beyond-the-reserve.md](beyond-the-reserve.md)). The price: an edge withdraws direct stripes of any age from a
+lapsed player, with a refusal and no replacement.
+
+The first version restored a lease only when the whole reserve was free. When all edges froze for 8 s after a cut,
+every lease lapsed and none fitted: 36 windows broke `timeliness`, against 17 without lapses. An edge that has heard
+from no player for 3 s has admitted nobody, and now restores every lease that returns within 5 s: 18 windows.
+
+### The hold under churn
+
+With sessions of 40 s, half of which end silently, 4.4% of the leases are always overdue. The hold renewed itself
+for ever, and the audience drained from 1,600 to 668 with 1,400 waiting (`stress/heavy-churn.toml`). The threshold
+is now 4% plus three standard deviations above the median of the last 15 s, and only the excess is held: 1,510
+carried of a bound of 1,837. Of the rest, about 6% are fog slots that silent leavers keep for 5 s.
+
+A cut that takes players also fills an edge for a moment. In `real-homes.toml` with seed 103 that started a hold
+with a fifth of the fog idle (2,309 carried). The edge must now have been full for 5 s before (2,504).
 
 ## No leak
 

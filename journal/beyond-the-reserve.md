@@ -56,9 +56,44 @@ With 20 large nodes at 15 Mbps, one corrupted 1% of its stripes. All its players
 stripes, which used up the reserve, and the next 5% cut starved 70 of 287. A source that corrupts under 30%
 or loses under 70% is now replaced only from capacity that admission could also use. All 287 were carried.
 
-## Not built
+## Releasing useless stripes
 
-In a 35% cut at 0.3 of the size, 32% of the players played while the supply would carry 75%. Starved
-players keep fog stripes that are useless to them. If some gave theirs up, most of the others would be
-complete within seconds. That would not make anyone skip-free, it needs all-or-nothing assignments, and
-the design promises that starved players keep their stripes. It is the next thing to try.
+In a 35% cut, 47% of the players played while the supply would carry 72%: starved players kept fog stripes that
+were useless to them. If starved players lack d stripes each, the stripes of d/20 of them complete the others. So
+each leaves its nodes with that probability, and draws again after every search, which needs no coordination and
+converges within about 2 s. The player leaves by itself, so no node revokes anything. A player without stripes
+asks only for all 20, or the freed slots would trickle to those who can use them least.
+
+Half of `final.toml`, 1,813 admitted, seed 1. The power's return after 20 s changes neither figure, and the last
+skip is then within 1 s of where it was before.
+
+| Cut | Playing 15 s later: before | With release | Carried: before | With release | With all steps below | Bound |
+|---|---|---|---|---|---|---|
+| 10% | 85% | 96% | 1,532 | 1,536 | 1,712 | 1,811 |
+| 20% | 72% | 86% | 1,291 | 1,337 | 1,486 | 1,632 |
+| 35% | 47% | 72% | 787 | 994 | 1,132 | 1,363 |
+| 50% | 35% | 58% | 586 | 744 | 845 | 1,095 |
+
+We had expected that release would make nobody skip-free, and at first it hardly did. The cause was not its speed:
+most players were complete before their deadline, but repaired their gap as catch-up, which a full edge never sends.
+
+| Step, each on top of the last | Carried at 10% | At 20% | `stress/late-losses.toml` |
+|---|---|---|---|
+| Release | 1,536 | 1,337 | 1,712 |
+| A player restored before its first skip repairs at full priority | 1,713 | 1,426 | 1,625, and only 28% skip-free |
+| Repair timeouts include the edge's queue delay | 1,710 | 1,460 | 1,785 |
+| The first draw is at the refusal, not after the next search | 1,712 | 1,486 | 1,794, and `timeliness` holds |
+
+The second row exposed an instability. With a backlog, players repeat requests whose answers are on the way, and
+14,000 repairs per second became 19,000. On a full edge the backlog then grew for 15 s, to 1.3 s.
+`late-losses.toml` sits at the 1% limit: with seed 2 it carries 1,792 and breaks `timeliness` in five windows.
+
+These gained nothing, or under 2% on some runs and less on others, and were dropped: twice or half the probability,
+or its square; searches every 0.2 or 0.4 s; a heartbeat as soon as a full node has a free slot; withholding grants
+from a backlog of 0.1 s instead of 0.4 s; withdrawing provisional grants to drain a backlog.
+
+`beyond-reserve.toml`, seeds 101 to 103: 3,125, 3,025 and 3,035 carried before; 3,242, 3,230 and 3,201 after.
+
+The costs: a player that would have been completed a moment later may release and skip. That happened to 1 of 273
+in one of three seeds of `stress/fat-nodes.toml`, and a lossy system at its limit was 98.4% skip-free instead of
+99.4%. Release does not help in a pool so small that the starved players all hold the same nodes.

@@ -10,6 +10,8 @@ namespace fogrelay {
 namespace {
 
 constexpr Duration delay_window = 2500ms;
+constexpr Duration min_outage_duration = 3s;  // Without an update from any player.
+constexpr Duration outage_return_duration = 5s;
 constexpr std::size_t max_delay_sample_count = 1 << 17;
 constexpr std::uint32_t max_reported_count = 1000;
 
@@ -37,6 +39,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (update.send_time < session.send_time) return;
   session.send_time = update.send_time;
   session.renewal_time = now;
+  if (now - std::exchange(update_time_, now) > min_outage_duration) outage_end_time_ = now;
   session.join_class = get_join_class(update, context_.server.get_peer(peer).address.transport);
   if (sessions_.adopt_lease(now, peer, update.lease) || !update.is_home) {
     leave_queue(session);
@@ -86,8 +89,11 @@ void PlayerService::restore_lease(TimePoint now, PeerIndex peer) {
   PlayerSession& session = sessions_.get_session(peer);
   const CapacityLedger& ledger = context_.ledger;
   const double cost = session.commitment.lapsed_slots;
-  if (cost > 0 && ledger.get_committed() - ledger.get_total().lapsed_slots + cost >
-                      ledger.get_admission_capacity()) {
+  // An edge that no player could reach has given nobody's capacity away.
+  const bool was_unreachable = now - outage_end_time_ < outage_return_duration;
+  if (!was_unreachable && cost > 0 &&
+      ledger.get_committed() - ledger.get_total().lapsed_slots + cost >
+          ledger.get_admission_capacity()) {
     return;
   }
   session.is_lapsed = false;

@@ -58,6 +58,8 @@ class PlayerService {
   std::array<WaitingQueue, join_class_count> waiting_queues_;
   std::uint64_t queue_counter_ = 0;
   std::optional<double> other_headroom_;
+  TimePoint update_time_ = infinite_past;  // Of the last update from any player.
+  TimePoint outage_end_time_ = infinite_past;
   std::set<PeerIndex> seeking_peers_;  // They wait for the next random access point.
   std::int64_t waiting_count_ = 0;
   std::uint64_t admitted_count_ = 0;

@@ -65,6 +65,18 @@ TEST_P(ReturnTest, ReturningPlayersUseTheReserveOnlyUntilACutNeedsIt) {
 
 INSTANTIATE_TEST_SUITE_P(Absences, ReturnTest, testing::Values(15s, 40s));
 
+TEST(ShortfallTest, NoLeaseLapsesWhileTheEdgeIsFrozen) {
+  SmallCluster cluster{{}, 26, 40};
+  const Players players = add_players(cluster, 45);
+  cluster.kill_fog_nodes(2);  // The reserve is in use from now on.
+  cluster.run_for(2s);
+  cluster.get_edges()[0]->is_frozen = true;
+  cluster.run_for(8s);
+  cluster.get_edges()[0]->is_frozen = false;
+  cluster.run_for(7s);
+  EXPECT_EQ(count_playing(cluster, players), std::ranges::count_if(players, is_admitted));
+}
+
 TEST(ShortfallTest, StarvedPlayersReleaseTheirFogStripesToCompleteOthers) {
   SmallCluster cluster{{}, 52, 80};
   const Players players = add_players(cluster, 85);
