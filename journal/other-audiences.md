@@ -45,8 +45,8 @@ there is room, everyone is admitted as fast as before.
 
 Extras hide losses until the last joins displace them. With 3% loss, repairs rose sevenfold within 4 s, the moving
 average lagged, and the edges admitted 12 players too many, which broke `timeliness` in the cut. The estimate now
-leads a rising rate by twice its distance from the average: 1,763 admitted instead of 1,774, and no violation in
-three seeds, also without the release of fog stripes.
+leads a rising rate by twice its distance from the average: 1,763 admitted instead of 1,774, and `timeliness` holds in
+three seeds, and in seed 1 also without the release of fog stripes.
 
 ## Overstated uplinks oscillate together
 
@@ -60,8 +60,8 @@ node now pauses for a random 0 to 20 s at 94% of the congested rate.
 | Pause at 107% of the reduced limit | 1,787, 1,641, 1,724 | 100% |
 | Pause at 94% of the congested rate (chosen) | 1,757, 1,613, 1,709 | 100% |
 
-The first form carries 1.5% more here, but after a deep cut it pauses far below the true upload: in a model of one
-saturated link, the mean limit fell to 55% of the upload, against 65% without a pause.
+The first form carries 1.5% more here, but after a deep cut it pauses far below the true upload: in a model of 100
+saturated links, the sum of the limits was at worst 55% of the upload, against 65% without a pause.
 
 ## Not solved
 
@@ -72,4 +72,4 @@ saturated link, the mean limit fell to 55% of the upload, against 65% without a 
 - **Admission while lossy players skip.** 9 of the 600 random scenarios from seed 10000, and seed 377 of the first
   600, break `admitted_during_overload`. Those that we looked at have edges of 15 Mbps and players that skip from
   their own loss. Combining any edge's saturation with any edge's skip reports changed which seeds fail, but not
-  how many (10). The next suspects are reports and admissions that arrive seconds late over the lossy links.
+  how many (11). The next suspects are reports and admissions that arrive seconds late over the lossy links.
