@@ -36,7 +36,7 @@ both servers share a host.
 | A player on TCP loses its edge | It switched transport every 1.5 s, and each time began again at the dead edge | It switches only when every edge is silent |
 | The same fix, with a 6 s timeout | UDP blocked mid-stream skipped 68 chunks | A TCP probe beside the silent channels |
 | A downlink of 3.5 Mbps | It drew 1.53 times the stream, since replaced sources kept sending | A slow player leaves a silent source at once |
-| A round trip of 600 ms | Fog was never used | Timeouts grow with the round trip. Such players still skip while they join |
+| A round trip of 600 ms | Fog was never used | Timeouts grow with the round trip. [Later changes](requests-before-the-deadline.md) ended their skips at the join |
 
 Of 120 random schedules, 9 broke `skip` or `admission` before these fixes. None ever broke integrity, order,
 durability, hop count or the rate cap.

@@ -52,7 +52,8 @@ nothing but an outstanding repair counts as expected.
 **Skipping early to save the next chunk.** A missing chunk's own deadline is unknown, so the player skips
 at the deadline of the next verified one, which then plays a little late. Skipping 15 ms sooner avoided
 that, but broke the promise on a path with an 8 ms round trip and asymmetric delay. The player now waits
-out its clock's error. A predecessor's origin time in the chunk header would give both; it is not built.
+out its clock's error. The predecessor's age in the chunk header now gives both
+([requests-before-the-deadline.md](requests-before-the-deadline.md)).
 
 ## Fog before edge
 
