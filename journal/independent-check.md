@@ -75,3 +75,42 @@ Three changes to its rules were reviewed, and are as strict as the contract:
   which a node stops within 2 s with or without a replacement.
 - A skip is judged by the refusal in force at its deadline, not by the latest refusal.
 - A player need ask for a chunk only once an edge has it. The chunk still counts against `timeliness`.
+
+## Second review: the changes after `0f0c6b8`
+
+The decoder needed no change: it reads no chunk header, and the field numbers that it uses stayed.
+The check passed at `f8e5b64` (seed 31) and, on real processes, at `e918a00` (seed 32). It found none
+of the faults below. They came from reading the diff, and each was then confirmed by running the old
+and the new binary on one scenario. Eighteen such scenarios had 4 sites with 160 Mbps, 40 fog nodes and
+420 players, of which about 358 are admitted.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| The skip timer subtracted the predecessor's age from the deadline of the first verified chunk. If that was the pending chunk itself, waiting for its key, the skip came a chunk interval early. | Half of 10 players cut off from edges for 25 s, keys rotating every 5 s: 483 times `skip_before_deadline`, against 0 before. | Fixed in `947bd1e`. |
+| When all edges were silent for over 5 s, every lease lapsed, although nobody had taken its capacity. | A 5% cut, then all edges paused for 8 s: 34 windows over 3 s against 17, and players still skipping at the end. Without the cut, 21 against 15. | Fixed in `5bee7ca`: 17 and 15. |
+| An edge withdraws a lapsed lease's direct stripes at any age. The contract allows no revocation without a replacement, and `src/check` takes it as a refusal. | 3% of players paused for 9 s, then a 5% cut: 3 players lost stripes older than 3 s, against none. The same scenario carries 343 players, against 310. | Kept, and stated in [promises.md](../docs/promises.md). |
+| A saturated edge admits while one of its 20 players skips. Probably its average over `lease_count` / 4 reports forgets that player between two of its reports. | Random scenario 7583 with 40 seeds: `admitted_during_overload` in 3, against 1 before. | Open. |
+
+Suspicions that proved wrong:
+
+- **Send threads and the one-second window.** One run had a 100 Mbps edge with three send threads and two
+  36 Mbps fog nodes, frozen in turn for 0.3 to 0.5 s, and the edge was killed once. Every rule passed. The
+  busiest seconds were 0.972 of the cap at the edge, and 1.0069 and 1.0075 at the fog nodes.
+- **The bench's model of deferred input.** It postpones the same output as the event loop. It can credit
+  a chunk to a player that a fault stops within the 12 ms, and it defers TCP input, which the loop does not.
+- **The recorder.** It now keeps 16 periods of direct requests per edge instead of one, and 16 refusals
+  instead of 4. Each is a message that was sent, and `check_skip` tests it against the chunk's deadline as before.
+- **Benchmarks.** Every headline kept its formula. The origin's unqueued delay and the fog node's ratio to
+  its floor are additional figures.
+- **The HLS duration test** dropped its case of 10 frames per second and shrank from 60 to 40 s. It passes
+  with both restored.
+
+Two earlier changes to tests were reviewed:
+
+- **`test_guards.py` is less strict than the version that it replaced.** The repair flooder's bound rose by
+  11.5% when it moved from the stream's rate to the planning rate. The flooder draws 7.54 MB in 9.08 s. The
+  replaced bound allows 7.04, the present one 7.85, and the first, twice the stream's rate, 9.08. The present
+  bound is what the edge enforces: 1.25 times the planning rate is 1.42 times the mean at the default peak.
+- **`test_polite_uplink.py` kept its limits,** and sends the same 6,542 packets unless its sender stalls. The
+  old sender also passes, at 0.1 and 19.4 ms against 0.2 and 18.7 ms. After a stall it omitted any number of
+  packets, so it could have passed on a link that was not overloaded.
