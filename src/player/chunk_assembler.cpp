@@ -241,12 +241,14 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
       next_sequence_ = SequenceNumber::from_parts(predecessor.get_epoch(), 0);
     }
     while (next_sequence_ <= predecessor) skip_next(SkipReason::deadline);
-  } else if (!predecessor.is_set() && stream_.is_edge_behind() &&
-             now - entry->second.known_time < config_.cluster->settings.playout_deadline / 4) {
-    return false;  // The edge is still fetching the epoch's first chunk.
-  } else if (!header && epoch_start > stream_.get_expired_sequence() &&
-             !is_past_deadline(now, entry)) {
-    return false;
+  } else {
+    // An edge that is catching up may still be fetching the epoch's first chunk.
+    const bool awaits_edge =
+        !predecessor.is_set() && stream_.is_edge_behind() &&
+        now - entry->second.known_time < config_.cluster->settings.playout_deadline / 4;
+    const bool awaits_first_chunk =
+        !header && epoch_start > stream_.get_expired_sequence() && !is_past_deadline(now, entry);
+    if (awaits_edge || awaits_first_chunk) return false;
   }
   next_sequence_ = epoch_start;
   while (chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
