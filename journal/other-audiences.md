@@ -73,3 +73,5 @@ saturated links, the sum of the limits was at worst 55% of the upload, against 6
   600, break `admitted_during_overload`. Those that we looked at have edges of 15 Mbps and players that skip from
   their own loss. Combining any edge's saturation with any edge's skip reports changed which seeds fail, but not
   how many (11). The next suspects are reports and admissions that arrive seconds late over the lossy links.
+  One related case is fixed: with 20 players, one player's skips decayed from the edge's average before its next
+  report (`stress/one-skipping-viewer.toml`). The edge now remembers them for 2.5 s, which helps none of the others.

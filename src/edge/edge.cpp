@@ -258,7 +258,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   [[nodiscard]] bool has_starved_players() const {
-    return players_.is_refusing(now_) || (is_saturated_ && players_.are_players_skipping());
+    return players_.is_refusing(now_) || (is_saturated_ && players_.are_players_skipping(now_));
   }
 
   [[nodiscard]] double get_stripe_rate() const {
