@@ -1,9 +1,9 @@
 # Deferring input to a near timeout
 
-**Decision.** A node may tell its driver that datagrams can wait for its next timeout, if that is at
-most 12 ms away. The driver then passes each one with the time at which the kernel received it. A
-player does so unless one stripe would complete its oldest chunk or a repair is outstanding. A fog node
-does so while it has stripes queued.
+**Decision.** A node may tell its driver that datagrams can wait for its next timeout. The driver then
+passes each one with the time at which the kernel received it. A player does so unless one stripe would
+complete its oldest chunk or a repair is outstanding, and omits its ticks until that chunk can be complete.
+A fog node does so while it has stripes queued.
 
 ## Problem
 
@@ -43,13 +43,27 @@ CPU time, two rounds side by side on a loaded machine, where everything costs ab
 2.18 and 2.51% without deferral, 1.19 and 1.45% as chosen, 1.19 and 1.29% always deferring.
 [performance.md](../docs/performance.md) has the idle figure.
 
+## Omitting the early ticks
+
+We had extrapolated 0.91% for an idle machine. It measured 1.16% (one run), still a miss, and 100 of the
+124 wake-ups were now ticks.
+
+The p99 is set by chunks that lose one of their *slowest* stripes. The repair of an early stripe can wait
+until the chunk would have been complete anyway, and still starts before those. So the player keeps a
+decaying minimum of the time from a chunk's reference time to its completion, and sleeps until then, for at
+most one chunk interval. Near the deadline it does not.
+
+| Seed 8 | Wake-ups per second | % of a loaded core | `final` | `fog-rich` | `all-droppers` |
+|---|---|---|---|---|---|
+| A tick every 10 ms | 123 | 2.22 | 189 / 289 / 324 | 165 / 263 / 338 | 202 / 307 / 342 |
+| None before the earliest release | 85 | 1.65, 1.61 | 189 / 290 / 325 | 165 / 261 / 334 | 202 / 307 / 343 |
+
 ## Not built
 
 - **`io_uring`, waiting for 20 completions.** `poll` has no low-water mark for datagrams, and set-top boxes
   and phones commonly forbid `io_uring`.
-- **Ticks at each source's exact timeout**, not every 10 ms. That should save a third of the remaining
-  wake-ups and start repairs 5 ms earlier on average, but the player would also have to predict when the
-  19th stripe arrives. It is the next idea.
+- **Ticks at each source's exact timeout**, not every 10 ms. That should start repairs 5 ms earlier on
+  average. It is the next idea.
 
 ## Modelling it
 
@@ -59,6 +73,6 @@ at once and postpones only the output.
 
 ## Limits
 
-- A play event's `delay_ms` is the player's own estimate at the arrival time, so it can be up to 12 ms
-  low for a chunk that a tick released. The bench measures on its own clock.
+- A play event's `delay_ms` is the player's own estimate at the arrival time, so it is low for a
+  chunk that a tick released: by up to 10 ms, or by more if the chunk completed earlier than any recent one. The bench measures on its own clock.
 - A loop that wakes more than 12 ms late passes the present time, so that a node that was frozen knows it.

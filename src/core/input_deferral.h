@@ -5,14 +5,13 @@
 
 namespace fogrelay {
 
-inline constexpr Duration max_input_deferral = 12ms;
+// The most that a node lets deferral add to work that it expects.
+inline constexpr Duration max_input_delay = 12ms;
 
 // True if datagrams that arrive after `now` wait until the node's next timeout. The driver then
 // passes each one with its arrival time, so the node learns what it would have learned awake.
 [[nodiscard]] inline bool should_defer_input(const Node& node, TimePoint now) {
-  if (!node.can_defer_input()) return false;
-  const TimePoint timeout = node.get_next_timeout();
-  return timeout > now && timeout <= now + max_input_deferral;
+  return node.can_defer_input() && node.get_next_timeout() > now;
 }
 
 }  // namespace fogrelay

@@ -73,7 +73,7 @@ class Node {
   // Takes constant time. Any non-const call may change the result, also to a time in the past.
   [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
   // True if the driver may hold datagrams back until get_next_timeout(), which saves a wake-up for
-  // each. Takes constant time.
+  // each. The node bounds that wait. Takes constant time.
   [[nodiscard]] virtual bool can_defer_input() const { return false; }
   // Tells the node's peers that it leaves. The driver makes no further call.
   virtual void shut_down(TimePoint now) = 0;

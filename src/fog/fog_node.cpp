@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "core/input_deferral.h"
 #include "fog/feed_client.h"
 #include "fog/forwarder.h"
 #include "protocol/capacity.h"
@@ -98,7 +99,7 @@ class FogNodeImpl final : public FogNode {
 
   // While the uplink is busy, a new stripe would only join the queue.
   [[nodiscard]] bool can_defer_input() const override {
-    return forwarder_.get_next_timeout() != infinite_future;
+    return forwarder_.get_next_timeout() <= now_ + max_input_delay;
   }
 
   void shut_down(TimePoint now) override {

@@ -12,6 +12,7 @@ constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;
 
+constexpr std::int64_t completion_lag_decay_count = 32;  // In chunks.
 constexpr double near_deadline_ratio = 0.65;
 constexpr Duration skip_tick_margin = 15ms;
 constexpr Duration edge_clock_error = 5ms;
@@ -50,6 +51,9 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
 
   if (!chunk.header && chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
       chunk.stripes.get_count() >= data_stripe_count && is_started()) {
+    const Duration lag = now - reference_time;
+    min_completion_lag_ = std::min(
+        lag, min_completion_lag_ + (lag - min_completion_lag_) / completion_lag_decay_count);
     verify_pending(sequence, chunk);
     release_chunks(now);
   }

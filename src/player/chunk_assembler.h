@@ -60,6 +60,13 @@ class ChunkAssembler {
     const PendingChunk& chunk = chunks_.begin()->second;
     return chunk.repairs.empty() && chunk.stripes.get_count() + 1 < data_stripe_count;
   }
+  // Recent chunks suggest that the oldest one will not be complete before this time. Near the
+  // deadline, where a late tick could cost a skip, there is no such estimate.
+  [[nodiscard]] TimePoint get_earliest_release_time() const {
+    if (is_near_deadline_ || !is_far_from_release() || !chunks_.begin()->second.is_reference_exact)
+      return infinite_past;
+    return chunks_.begin()->second.reference_time + min_completion_lag_;
+  }
   [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
   // How many chunks have passed their reference time.
   [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }
@@ -107,6 +114,7 @@ class ChunkAssembler {
   TimePoint last_reference_time_ = infinite_past;
   std::uint64_t due_count_ = 0;
   TimePoint progress_time_ = infinite_past;
+  Duration min_completion_lag_{};  // From the reference time. It decays upward.
   Duration max_delay_{};
   PlaybackCounters counters_;
 };

@@ -1,5 +1,6 @@
 #include "player/player.h"
 
+#include "core/input_deferral.h"
 #include "player/downlink_monitor.h"
 #include "player/edge_client.h"
 #include "player/repair_planner.h"
@@ -104,16 +105,21 @@ class Player final : public Node {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    // With no chunk to repair, the next chunk's first stripe starts the next tick. That spares the
-    // timer wake-ups between chunks, which cost a third of a player's CPU time.
-    return can_defer_tick_ && !assembler_.has_pending_work()
-               ? next_timeout_ + std::min(stream_.get_chunk_interval(), max_tick_deferral)
-               : next_timeout_;
+    if (!can_defer_tick_) return next_timeout_;
+    // With no chunk to repair, the next chunk's first stripe starts the next tick. A repair that
+    // waits for the chunk's earliest release still starts before that of its slowest stripe would.
+    const TimePoint latest_time =
+        next_timeout_ + std::min(stream_.get_chunk_interval(), max_tick_deferral);
+    return assembler_.has_pending_work()
+               ? std::clamp(assembler_.get_earliest_release_time(), next_timeout_, latest_time)
+               : latest_time;
   }
 
   // Only ticks start repairs, so between them only the stripe that completes a chunk is urgent.
   [[nodiscard]] bool can_defer_input() const override {
-    return can_defer_tick_ && assembler_.is_far_from_release();
+    return can_defer_tick_ && assembler_.is_far_from_release() &&
+           (next_timeout_ - tick_time_ <= max_input_delay ||
+            next_timeout_ <= assembler_.get_earliest_release_time());
   }
 
   void shut_down(TimePoint /*now*/) override {

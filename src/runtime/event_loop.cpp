@@ -203,7 +203,7 @@ class EventLoop::Implementation final : public Network {
     const Duration lateness = now_ - wake_time;
     if (defers_input || descriptors_[0].revents != 0 || lateness > min_receive_duration) {
       // After a pause, a node must see the present time before it acts on old datagrams.
-      if (defers_input && lateness <= max_input_deferral) {
+      if (defers_input && lateness <= max_input_delay) {
         deferral_ = {.arrival_time = sleep_time, .wall_clock_offset = get_wall_clock_offset()};
       }
       receive_datagrams(now_ + std::clamp(lateness, min_receive_duration, max_receive_duration));

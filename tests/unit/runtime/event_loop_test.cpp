@@ -122,17 +122,16 @@ TEST(EventLoopTest, DefersADatagramToANearTimeoutAndPassesItsArrivalTime) {
     if (has_arrival_time || ++round_count == 100) return loop.request_stop();
     send_time = get_monotonic_time();
     loop.get_network().send(loop.get_local_address(), Bytes{1}, {});
-    node.timeout = send_time + max_input_deferral / 2;
+    node.timeout = send_time + max_input_delay / 2;
   };
   loop.run_node(node);
   EXPECT_TRUE(has_arrival_time);
 }
 
-TEST(EventLoopTest, DoesNotDeferADatagramToADistantTimeout) {
+TEST(EventLoopTest, WakesForADatagramUnlessTheNodeDefersIt) {
   EventLoop loop{{}};
   queue_datagrams(loop.get_local_address(), {{1}});
   ScriptedNode node;
-  node.defers_input = true;
   const TimePoint timeout = node.timeout = get_monotonic_time() + 900ms;
   node.react_to_datagram = [&](const Address&, ByteView) { loop.request_stop(); };
   node.react_to_timeout = [] {};
