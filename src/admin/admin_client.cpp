@@ -10,25 +10,17 @@
 #include "admin/http_call.h"
 #include "admin/json_parser.h"
 #include "config/cluster_config.h"
+#include "core/printable_text.h"
 
 namespace fogrelay {
 namespace {
 
 constexpr std::size_t max_connection_count = 768;  // Below the usual limit of 1,024 descriptors.
 constexpr int max_attempt_count = 8;               // Concurrent operators share one challenge.
-constexpr std::size_t max_error_size = 300;
 
 using ResultHandler = std::function<void(const HttpResult&)>;
 // Must call the handler exactly once, with the result whose body is the server's status.
 using Exchange = std::function<void(const AdminEndpoint&, ResultHandler)>;
-
-// A server's text goes to the operator's terminal, so it must hold no escape sequence.
-std::string make_printable(std::string_view text) {
-  std::string result{text.substr(0, std::min(text.find('\n'), max_error_size))};
-  std::ranges::replace_if(
-      result, [](unsigned char character) { return character < ' ' || character > '~'; }, '?');
-  return result;
-}
 
 ServerReply parse_reply(const AdminEndpoint& endpoint, const HttpResult& result) {
   if (result.status_code == 0) return {.endpoint = endpoint, .error = make_printable(result.body)};

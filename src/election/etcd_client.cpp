@@ -9,6 +9,7 @@
 #include <boost/beast/http.hpp>
 #include <nlohmann/json.hpp>
 
+#include "core/printable_text.h"
 #include "core/units.h"
 
 namespace fogrelay {
@@ -39,7 +40,7 @@ nlohmann::json exchange_messages(asio::io_context& context, auto& stream, const 
                 [&](auto handler) { http::async_read(stream, buffer, response, handler); });
   if (response.result() != http::status::ok) {
     throw std::runtime_error{
-        fmt::format("HTTP status {}: {:?}", response.result_int(), response.body().substr(0, 200))};
+        fmt::format("HTTP status {}: {}", response.result_int(), make_printable(response.body()))};
   }
   return nlohmann::json::parse(response.body());
 }

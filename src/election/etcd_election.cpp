@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "core/printable_text.h"
 #include "core/random.h"
 #include "election/etcd_client.h"
 
@@ -54,7 +55,8 @@ EpochRegister read_register(const EtcdMember& member, const std::string& key) {
                        .revision = entry.at("mod_revision").get<std::string>()};
   const std::string& value = result.value;
   if (std::from_chars(value.data(), value.data() + value.size(), result.epoch).ec != std::errc{}) {
-    throw std::runtime_error{fmt::format("key {} holds {:?}: expected an epoch", key, value)};
+    throw std::runtime_error{
+        fmt::format("key {} holds \"{}\": expected an epoch", key, make_printable(value))};
   }
   return result;
 }

@@ -48,6 +48,7 @@ def measure_household_flow(internet, home, flow_mbps, duration_s):
                 samples.append((send_time - start_time, seconds + nanoseconds / 1e9 - send_time))
         except TimeoutError:
             thread.join()
+    assert len(samples) > 0.9 * duration_s / interval_s, "the flow did not load the link"
     return samples
 
 

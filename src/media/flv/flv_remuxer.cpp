@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/printable_text.h"
 #include "media/ts/ts_packet.h"
 
 namespace fogrelay {
@@ -36,10 +37,7 @@ const FlvCodec& find_codec(const FlvTag& tag) {
       return codec;
     }
   }
-  // Not formatted with {:?}, with which fmt 9 aborts on invalid UTF-8.
-  std::string name(tag.codec_name.empty() ? "unknown" : tag.codec_name);
-  std::ranges::replace_if(
-      name, [](unsigned char character) { return std::isprint(character) == 0; }, '?');
+  const std::string name = tag.codec_name.empty() ? "unknown" : make_printable(tag.codec_name);
   throw std::runtime_error(fmt::format(
       "its {} codec is \"{}\"; RTMP input must be H.264 or HEVC, with AAC, MP3, AC-3 or E-AC-3",
       tag.is_video ? "video" : "audio", name));
