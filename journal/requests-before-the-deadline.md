@@ -72,9 +72,27 @@ chunks / of catch-up chunks.
 | Keeping direct stripes until every fog source is live | None; removed |
 
 The last row of the first table is a loss. Live stripes take nearly all of such a link, so a second of backlog
-cannot drain in time; the window moves the skips from catch-up to live chunks. The next idea is to subscribe to fog
-nodes only after catching up. Also, on ordinary links the p99 of these runs, which joins dominate, rose from 155 to
+cannot drain in time; the window moves the skips from catch-up to live chunks. The next section removes them. Also, on ordinary links the p99 of these runs, which joins dominate, rose from 155 to
 160 ms; we did not find which change did that. `fog-rich` rose by 3 ms, and `final` did not move.
+
+## Narrow downlinks
+
+The trace showed congestion collapse: repairs overflowed the downlink's queue, displaced live stripes, and caused more
+repairs, for up to 9 s. The figures are for the last row above (4.6 to 5.5 Mbps, keyframes every 2 s).
+
+| Option | Carried of 480 | Skips | p99 delay, worst seed |
+|---|---|---|---|
+| None | 434 | 563 / 1,124 | 1,866 ms |
+| The window covers all repairs of the first 4 s, except last chances | 442 | 366 / 893 | 1,854 ms |
+| It covers last chances too | 424 | 423 / 938 | 1,852 ms |
+| The same, with a window 35 ms smaller | 446 | 324 / 1,002 | 1,838 ms |
+| **Measure the downlink, and take the next keyframe** | 480 | 0 / 0 | 217 ms |
+
+No window can fetch a backlog that does not fit. The first catch-up stripes leave the edge together, so their spacing
+gives the link's rate before the first chunk is complete, while the start can still be cancelled. The other two
+narrow rows also fall to 0 / 0. The cost is the first play, whose p99 rises from 1.1 to 2.0 s for these players;
+on ordinary links it is unchanged. Jitter, loss or a busy edge can make a link look narrow, at the same cost. At 100 ms
+and 20% loss, ten seeds carried 1,022 of 1,200 before and 1,002 after, with 1,965 and 1,926 live skips.
 
 ## What new seeds found
 
@@ -89,6 +107,22 @@ Seeds from 10,000 add up to 16 sites, 500 ms paths and 30% loss. They showed tha
 sites again, replaced a link before a long path could answer, and dropped the only live edge after one loss. It now
 walks the ranking and asks each set together. In `many-sites-down` the slowest answer fell from 3,079 to 1,746 ms.
 Our first version let a change of transport restart the same four sites for ever.
+
+A second pass over the failing seeds found four more faults.
+
+| Seeds | Fault | Fix |
+|---|---|---|
+| 10715 | A repair refusal expired an epoch's first chunk before any status had named its predecessor, so the old epoch's end went unlogged | The player waits for a status of the new epoch, for at most one deadline |
+| 31129, 10097, 10227, 10247, 10661 | The fallback dropped a link whose cookie was on its way, or had just arrived | A late cookie restores its site and UDP, and a cookie counts as an answer. Longer timeouts were not tried: they would slow the walk past dead sites |
+| 5945 | A player that had fallen back to TCP returned on a scheduler's UDP answer, although its edge's UDP was still lost, and so changed transport every 1 to 3 s | It returns when that edge answers over UDP. Unlogged skips: 99 to 7 |
+| 5945 | A status that had queued for 1.1 s started a full deadline on arrival | The stream's clock dates the status. 7 to 0 |
+
+We had blamed seeds 1295, 2857 and 5945 on TCP players. The traces show UDP players whose edge also serves TCP players.
+The link model puts a TCP sender's 1 s socket buffer into the link's own queue, and drops UDP once that queue exceeds
+100 ms. So TCP on an overloaded edge shuts out nearly all UDP, which a real socket buffer would not. With
+`udp_blocked = false` all three pass. In 2857 the viewer leaves before a TCP handshake through that queue could end;
+in 1295 the player keeps UDP because a second edge, which has lost the origin, answers. The next idea is to probe
+each silent edge over TCP whenever no status is current.
 
 [failover.md](../docs/failover.md) lists what still fails. The largest class is a player that receives nothing
 recent for over 3 s, and so cannot log chunks whose existence it does not know.

@@ -60,12 +60,14 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
   return reference_time;
 }
 
-void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence) {
+void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
+                                        TimePoint announcement_time) {
   const Duration step = scale_duration(stream_.get_chunk_interval(), min_interval_ratio);
   for (TimePoint time = now; sequence >= next_sequence_; --sequence.value, time -= step) {
     if (sequence <= stream_.get_expired_sequence() || chunks_.size() >= max_pending_count) return;
     PendingChunk& chunk = get_chunk(now, sequence);
     chunk.origin_time_bound = std::min(chunk.origin_time_bound, time);
+    chunk.announcement_time = std::min(chunk.announcement_time, announcement_time);
     if (!std::exchange(chunk.is_known, true)) {
       chunk.known_time = progress_time_ = now;
       chunk.reference_time = std::max(time, last_reference_time_) + get_reference_wait();
@@ -209,8 +211,8 @@ bool ChunkAssembler::release_next(TimePoint now) {
   }
   PendingChunk& chunk = entry->second;
   // Until something is played or skipped, chunks before a random access point are of no use.
-  const bool is_before_start = chunk.header && !chunk.header->random_access_offset &&
-                               counters_.played_count + counters_.skipped_count == 0;
+  const bool is_before_start =
+      chunk.header && !chunk.header->random_access_offset && !has_released();
   if (is_before_start || (chunk.header && play_pending(now, chunk, *chunk.header))) {
     next_sequence_ = next_sequence_.get_next();
   } else if (is_past_deadline(now, entry)) {
@@ -247,12 +249,16 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
     while (next_sequence_ <= predecessor) skip_next(SkipReason::deadline);
   } else {
     // An edge that is catching up may still be fetching the epoch's first chunk.
+    const Duration wait = now - entry->second.known_time;
+    const Duration deadline = config_.cluster->settings.playout_deadline;
     const bool awaits_edge =
-        !predecessor.is_set() && stream_.is_edge_behind() &&
-        now - entry->second.known_time < config_.cluster->settings.playout_deadline / 4;
+        !predecessor.is_set() && stream_.is_edge_behind() && wait < deadline / 4;
+    // A repair refusal can expire that chunk before any status has named its predecessor.
+    const bool awaits_status =
+        !predecessor.is_set() && stream_.get_latest_sequence() < epoch_start && wait < deadline;
     const bool awaits_first_chunk =
         !header && epoch_start > stream_.get_expired_sequence() && !is_past_deadline(now, entry);
-    if (awaits_edge || awaits_first_chunk) return false;
+    if (awaits_edge || awaits_status || awaits_first_chunk) return false;
   }
   next_sequence_ = epoch_start;
   while (chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
@@ -302,7 +308,7 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   if (sequence <= stream_.get_expired_sequence()) return true;
   if (!is_certain(sequence, chunk)) return false;
   const TimePoint cutoff_time = now - config_.cluster->settings.playout_deadline;
-  if (chunk.known_time <= cutoff_time) return true;
+  if (std::min(chunk.known_time, chunk.announcement_time) <= cutoff_time) return true;
   if (sequence > stream_.get_verified_sequence()) return false;
   for (; entry != chunks_.end(); ++entry) {
     const std::optional<ChunkHeader>& header = entry->second.header;

@@ -37,10 +37,13 @@ class ChunkAssembler {
   // Returns the chunk's reference time, if it has one.
   std::optional<TimePoint> add_stripe(TimePoint now, const Stripe& stripe, StripeSender sender);
   // Records that `sequence` and the earlier chunks of its epoch exist.
-  void add_known_sequence(TimePoint now, SequenceNumber sequence);
+  void add_known_sequence(TimePoint now, SequenceNumber sequence,
+                          TimePoint announcement_time = infinite_future);
   // Returns the fog nodes that sent corrupt stripes.
   [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
   void start_playback(TimePoint now, SequenceNumber start_sequence);
+  // Waits for another start. Requires !has_released().
+  void cancel_start() { next_sequence_ = {}; }
   // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
   void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
   // Plays and skips what is due.
@@ -48,6 +51,9 @@ class ChunkAssembler {
   void run_tick(TimePoint now);
 
   [[nodiscard]] bool is_started() const { return next_sequence_.is_set(); }
+  [[nodiscard]] bool has_released() const {
+    return counters_.played_count + counters_.skipped_count > 0;
+  }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
   // The first chunk from get_next_sequence() on that is not known to exist.
   [[nodiscard]] SequenceNumber find_first_unknown() const;

@@ -15,11 +15,15 @@ constexpr Duration supply_report_interval = 100ms;
 constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
 constexpr Duration max_retry_after = 5s;
 constexpr Duration unknown_path_timeout = 700ms;  // Longer than a satellite round trip.
+constexpr Duration late_answer_rtt = unknown_path_timeout / 2;  // Until the first sample.
 // An edge that was heard from within this time is more likely behind a lossy link than dead.
 constexpr Duration min_replacement_silence = 800ms;
 // The status, the request and two repairs take this many round trips.
 constexpr std::int64_t catch_up_round_trip_count = 4;
 constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
+// Fewer stripes than complete a chunk, so that the measurement precedes the first play.
+constexpr std::uint32_t burst_sample_count = data_stripe_count - 2;
+constexpr double max_drain_ratio = 0.5;  // Of the playout deadline.
 // A scheduler's handshake and answer, a subscription, and the first stripe.
 constexpr std::int64_t fog_search_round_trip_count = 4;
 constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
@@ -51,8 +55,12 @@ void EdgeClient::set_sites(TimePoint now, std::vector<Site> sites) {
       are_edges_silent(now) || (is_admitted() && is_stream_position_stale(now));
   sites_ = std::move(sites);
   link_edges(edges_.front().link.get_channel().get_server_address().transport);
-  // Whichever answers first will do, so all are asked together.
-  for (std::size_t index = 0; is_fallback && index < edges_.size(); ++index) {
+  if (is_fallback) probe_all_edges(now);
+}
+
+// Whichever answers first will do, so all are asked together.
+void EdgeClient::probe_all_edges(TimePoint now) {
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
     edges_[index].is_home |= !is_admitted();
     probe_edge(now, index);
   }
@@ -66,17 +74,47 @@ void EdgeClient::link_edges(Transport transport) {
   home_index_ = 0;
 }
 
+bool EdgeClient::has_timed_out(TimePoint now, const EdgeLink& edge) const {
+  const ServerLink& link = edge.link;
+  if (link.get_channel().has_keys()) {
+    return link.is_silent(now) &&
+           now - std::max(edge.receive_time, link.get_cookie_time()) > min_replacement_silence;
+  }
+  return link.is_awaiting_response() &&
+         link.get_silence(now) > (is_admitted() ? link.get_retry_timeout() : unknown_path_timeout);
+}
+
 bool EdgeClient::are_edges_silent(TimePoint now) const {
-  const auto has_timed_out = [&](const EdgeLink& edge) {
-    const ServerLink& link = edge.link;
-    if (link.get_channel().has_keys()) {
-      return link.is_silent(now) && now - edge.receive_time > min_replacement_silence;
-    }
-    return link.is_awaiting_response() &&
-           link.get_silence(now) >
-               (is_admitted() ? link.get_retry_timeout() : unknown_path_timeout);
+  return edges_.front().link.is_silent(now) &&
+         std::ranges::all_of(edges_,
+                             [&](const EdgeLink& edge) { return has_timed_out(now, edge); });
+}
+
+std::optional<Site> EdgeClient::find_late_site(TimePoint now, const Address& source,
+                                               ByteView datagram) const {
+  const auto is_responsive = [&](const EdgeLink& edge) {
+    return edge.link.get_channel().has_keys() && !has_timed_out(now, edge);
   };
-  return edges_.front().link.is_silent(now) && std::ranges::all_of(edges_, has_timed_out);
+  if (find_edge(source) || std::ranges::any_of(edges_, is_responsive) ||
+      !ChannelClient{identity_, network_, source}.is_own_cookie(datagram)) {
+    return std::nullopt;
+  }
+  for (const Site& site : site_selector_.get_cluster().sites) {
+    if (site.edge.ip == source.ip && site.edge.port == source.port) return site;
+  }
+  return std::nullopt;
+}
+
+void EdgeClient::resume_handshake(TimePoint now, const Site& site, ByteView cookie) {
+  if (!std::ranges::count(sites_, site)) {
+    sites_.back() = site;
+    link_edges(edges_.front().link.get_channel().get_server_address().transport);
+  }
+  EdgeLink& edge = edges_[std::ranges::find(sites_, site) - sites_.begin()];
+  edge.link.raise_initial_rtt(late_answer_rtt);
+  edge.link.get_channel().send_hello();
+  (void)edge.link.handle_datagram(now, cookie);
+  probe_all_edges(now);
 }
 
 std::optional<std::size_t> EdgeClient::find_edge(const Address& source) const {
@@ -96,6 +134,7 @@ void EdgeClient::handle_stripe_packet(TimePoint now, std::size_t index,
   const auto stripe = edge.receiver.receive_packet(packet, channel.get_keys().tag_key);
   if (!stripe) return;
   edge.receive_time = now;
+  if (stripe->header.is_repair) measure_downlink(now);
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.link.record_response();
@@ -176,7 +215,7 @@ void EdgeClient::handle_status(TimePoint now, std::size_t index, const EdgeStatu
 
 void EdgeClient::advance_playback(TimePoint now, const EdgeStatus& status) {
   if (!assembler_.is_started()) try_start_playback(now, status);
-  assembler_.add_known_sequence(now, status.latest_sequence);
+  assembler_.add_known_sequence(now, status.latest_sequence, stream_.get_latest_send_time(status));
   assembler_.release_chunks(now);
 }
 
@@ -225,8 +264,29 @@ void EdgeClient::try_start_playback(TimePoint now, const EdgeStatus& status) {
   }
 }
 
+// The first catch-up stripes leave the edge together, so the downlink sets their spacing. Only what
+// the live stream leaves of that link can fetch the backlog.
+void EdgeClient::measure_downlink(TimePoint now) {
+  if (burst_count_ == burst_sample_count) return;
+  if (++burst_count_ == 1) burst_start_time_ = now;
+  const SequenceNumber start = assembler_.get_next_sequence();
+  if (burst_count_ < burst_sample_count || !assembler_.is_started() || assembler_.has_released() ||
+      start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
+    return;
+  }
+  const double link_share = to_seconds(now - burst_start_time_) / (burst_sample_count - 1) *
+                            data_stripe_count / to_seconds(stream_.get_chunk_interval());
+  const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value - start.value + 1) *
+                           stream_.get_chunk_interval();
+  is_downlink_narrow_ = scale_duration(backlog, link_share) >
+                        scale_duration(config_.cluster->settings.playout_deadline,
+                                       max_drain_ratio * (1 - link_share));
+  if (is_downlink_narrow_) assembler_.cancel_start();
+}
+
 bool EdgeClient::is_start_too_old(const EdgeStatus& status) const {
   if (status.start_sequence > admission_sequence_) return false;
+  if (is_downlink_narrow_) return true;
   const auto chunk_count = static_cast<std::int64_t>(status.latest_sequence.get_index()) -
                            status.start_sequence.get_index() + 1;
   return chunk_count * stream_.get_chunk_interval() +

@@ -22,6 +22,12 @@ class EdgeClient {
   void connect_edges(TimePoint now, Transport transport);
   // Changes the indices of the edges.
   void set_sites(TimePoint now, std::vector<Site> sites);
+  // Returns the site whose cookie `datagram` is, if the player gave up on that link before the
+  // answer arrived, and no current edge is responsive.
+  [[nodiscard]] std::optional<Site> find_late_site(TimePoint now, const Address& source,
+                                                   ByteView datagram) const;
+  // Links `site` if necessary, which changes the indices of the edges, and connects with `cookie`.
+  void resume_handshake(TimePoint now, const Site& site, ByteView cookie);
   // Returns the index of the edge that `source` is, if any.
   [[nodiscard]] std::optional<std::size_t> find_edge(const Address& source) const;
   void handle_stripe_packet(TimePoint now, std::size_t index, const StripePacket& packet);
@@ -58,10 +64,14 @@ class EdgeClient {
   void handle_grant(TimePoint now, EdgeLink& edge, const EdgeStatus& status);
   void advance_playback(TimePoint now, const EdgeStatus& status);
   void try_start_playback(TimePoint now, const EdgeStatus& status);
+  // Call for each repair stripe. Cancels a start whose backlog the downlink cannot fetch in time.
+  void measure_downlink(TimePoint now);
   // True if the start is a past chunk that could not be fetched and repaired by its deadline.
   [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
   void accept_admission(std::size_t index);
   void link_edges(Transport transport);
+  void probe_all_edges(TimePoint now);
+  [[nodiscard]] bool has_timed_out(TimePoint now, const EdgeLink& edge) const;
 
   // Returns the index of the first usable edge, or edges_.size().
   [[nodiscard]] std::size_t select_home_edge(TimePoint now);
@@ -91,6 +101,9 @@ class EdgeClient {
   SequenceNumber admission_sequence_;
   SequenceNumber searched_sequence_;  // No edge has found a start up to this chunk.
   bool has_search_gap_ = false;
+  bool is_downlink_narrow_ = false;
+  std::uint32_t burst_count_ = 0;  // The first repair stripes.
+  TimePoint burst_start_time_;
   TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;

@@ -58,6 +58,8 @@ class Player final : public Node {
       if (transport_.handle_udp_answer(now)) reconnect_edges(now);
       next_timeout_ = now;
       can_defer_tick_ = false;
+    } else if (const std::optional<Site> site = edges_.find_late_site(now, source, datagram)) {
+      handle_late_cookie(now, *site, source.transport, datagram);
     }
   }
 
@@ -172,6 +174,14 @@ class Player final : public Node {
         fog_.mark_corrupt(now, node_id);
       }
     }
+  }
+
+  // On a long path, the fallback to other sites or to TCP can precede an edge's first answer.
+  void handle_late_cookie(TimePoint now, const Site& site, Transport transport, ByteView cookie) {
+    if (transport == Transport::udp && transport_.handle_udp_answer(now)) reconnect_edges(now);
+    if (transport != transport_.get_transport()) return;
+    forget_repairs();
+    edges_.resume_handshake(now, site, cookie);
   }
 
   void run_fog_tick(TimePoint now) {

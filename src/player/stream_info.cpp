@@ -12,6 +12,8 @@ constexpr Duration publication_delay = 100ms;
 // With half a chunk interval, covers a deferred tick and an edge that is farther than the home
 // edge.
 constexpr Duration request_margin = 100ms;
+// Covers the difference between two edges' estimates of the stream's clock.
+constexpr Duration max_edge_clock_skew = 250ms;
 
 }  // namespace
 
@@ -102,6 +104,12 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
 std::optional<TimePoint> StreamInfo::get_origin_time(const ChunkHeader& header) const {
   if (header.sequence.get_epoch() != clock_epoch_) return std::nullopt;
   return TimePoint{header.origin_time + clock_offset_};
+}
+
+TimePoint StreamInfo::get_latest_send_time(const EdgeStatus& status) const {
+  if (clock_epoch_ == 0 || status.latest_sequence.get_epoch() != clock_epoch_)
+    return infinite_future;
+  return TimePoint{status.stream_time + clock_offset_} + get_clock_error() + max_edge_clock_skew;
 }
 
 const Key256* StreamInfo::find_key(std::uint32_t key_id) {

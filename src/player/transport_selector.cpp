@@ -21,14 +21,14 @@ bool TransportSelector::handle_datagram(TimePoint now, const Address& source, By
     receive_time_ = now;
     has_received_ = true;
   }
-  if (!tcp_probe_ || source != tcp_probe_->get_server_address()) return false;
-  (void)tcp_probe_->handle_datagram(now, datagram);
-  if (tcp_probe_->has_keys()) tcp_answer_time_ = std::min(tcp_answer_time_, now);
+  if (!edge_probe_ || source != edge_probe_->get_server_address()) return false;
+  (void)edge_probe_->handle_datagram(now, datagram);
+  if (edge_probe_->has_keys()) probe_answer_time_ = std::min(probe_answer_time_, now);
   return true;
 }
 
 bool TransportSelector::handle_udp_answer(TimePoint now) {
-  if (transport_ == Transport::udp || drops_large_datagrams_) return false;
+  if (transport_ == Transport::udp || drops_large_datagrams_ || is_edge_udp_blocked_) return false;
   set_transport(now, Transport::udp);
   has_received_ = true;
   return true;
@@ -38,7 +38,8 @@ bool TransportSelector::take_hello(TimePoint now) {
   const bool is_udp = transport_ == Transport::udp;
   if (now < hello_time_ || drops_large_datagrams_ || (is_udp && edges_.is_admitted())) return false;
   hello_time_ = is_udp ? infinite_future : now + udp_probe_interval;
-  return true;
+  if (is_edge_udp_blocked_) start_edge_probe(Transport::udp);
+  return !is_edge_udp_blocked_;
 }
 
 bool TransportSelector::check_transport(TimePoint now, bool has_requested_stripes) {
@@ -46,10 +47,12 @@ bool TransportSelector::check_transport(TimePoint now, bool has_requested_stripe
   if (receive_time_ == infinite_past) receive_time_ = now;
   const bool is_udp = transport_ == Transport::udp;
   drops_large_datagrams_ = is_udp && lacks_large_datagrams(now, has_requested_stripes);
-  const bool has_failed =
-      drops_large_datagrams_ || are_edges_silent(now) || (is_udp && is_udp_blocked(now));
-  if (has_failed) set_transport(now, is_udp ? Transport::tcp : Transport::udp);
-  return has_failed;
+  const bool is_other_better =
+      is_udp ? is_udp_blocked(now) : edge_probe_ && edge_probe_->has_keys();
+  if (!drops_large_datagrams_ && !is_other_better && !are_edges_silent(now)) return false;
+  set_transport(now, is_udp ? Transport::tcp : Transport::udp);
+  is_edge_udp_blocked_ = is_udp && is_other_better;
+  return true;
 }
 
 std::optional<std::string_view> TransportSelector::take_fallback_reason() {
@@ -84,19 +87,23 @@ bool TransportSelector::lacks_large_datagrams(TimePoint now, bool has_requested_
 // while UDP stays silent tells them apart.
 bool TransportSelector::is_udp_blocked(TimePoint now) {
   if (now - receive_time_ < tcp_probe_silence) {
-    tcp_probe_.reset();
-  } else if (!tcp_probe_ && assembler_.get_counters().played_count > 0 &&
+    edge_probe_.reset();
+  } else if (!edge_probe_ && assembler_.get_counters().played_count > 0 &&
              !edges_.get_planner().is_starved() && edges_.get_edges().front().link.is_silent(now)) {
-    Address address = edges_.get_home_edge().link.get_channel().get_server_address();
-    address.transport = Transport::tcp;
-    tcp_probe_.emplace(identity_, network_, address).send_hello();
-    tcp_answer_time_ = infinite_future;
+    start_edge_probe(Transport::tcp);
   }
-  return tcp_probe_ && now - tcp_answer_time_ > tcp_probe_silence / 2;
+  return edge_probe_ && now - probe_answer_time_ > tcp_probe_silence / 2;
+}
+
+void TransportSelector::start_edge_probe(Transport transport) {
+  Address address = edges_.get_home_edge().link.get_channel().get_server_address();
+  address.transport = transport;
+  edge_probe_.emplace(identity_, network_, address).send_hello();
+  probe_answer_time_ = infinite_future;
 }
 
 void TransportSelector::set_transport(TimePoint now, Transport transport) {
-  tcp_probe_.reset();
+  edge_probe_.reset();
   transport_ = transport;
   has_tried_tcp_ = true;
   has_received_ = false;

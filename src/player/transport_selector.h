@@ -15,7 +15,7 @@ class TransportSelector {
 
   // Call for every datagram. Returns true if it answers this class's own probe.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  // A scheduler has answered, which proves UDP. Returns true if the transport has changed.
+  // A server has answered over UDP. Returns true if the transport has changed.
   [[nodiscard]] bool handle_udp_answer(TimePoint now);
   // After the player's own pause, the network gets time to answer before it is judged.
   void restart_silence(TimePoint now) { receive_time_ = now; }
@@ -32,6 +32,7 @@ class TransportSelector {
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool lacks_large_datagrams(TimePoint now, bool has_requested_stripes);
   [[nodiscard]] bool is_udp_blocked(TimePoint now);
+  void start_edge_probe(Transport transport);
   void set_transport(TimePoint now, Transport transport);
 
   const ClientIdentity& identity_;
@@ -39,12 +40,14 @@ class TransportSelector {
   const EdgeClient& edges_;
   const ChunkAssembler& assembler_;
   Transport transport_ = Transport::udp;
-  std::optional<ChannelClient> tcp_probe_;
+  std::optional<ChannelClient> edge_probe_;  // To the home edge, over the other transport.
+  // An edge has answered over TCP only, so a scheduler's answer over UDP proves nothing.
+  bool is_edge_udp_blocked_ = false;
   bool drops_large_datagrams_ = false;
   bool has_received_ = false;  // On the current transport.
   bool has_tried_tcp_ = false;
   bool should_report_tcp_ = false;
-  TimePoint tcp_answer_time_;
+  TimePoint probe_answer_time_;
   TimePoint first_request_time_;
   TimePoint receive_time_ = infinite_past;
   TimePoint hello_time_ = infinite_past;

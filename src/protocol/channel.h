@@ -67,6 +67,9 @@ class ChannelClient {
   [[nodiscard]] std::optional<ByteView> handle_datagram(TimePoint now, ByteView datagram);
 
   [[nodiscard]] const Address& get_server_address() const { return server_address_; }
+  // True if `datagram` answers a hello of this channel. All new channels of one identity to one
+  // address send the same hello.
+  [[nodiscard]] bool is_own_cookie(ByteView datagram) const;
   [[nodiscard]] bool has_keys() const { return state_ >= State::connecting; }
   [[nodiscard]] bool is_established() const { return state_ == State::established; }
   [[nodiscard]] const ChannelKeys& get_keys() const { return keys_; }

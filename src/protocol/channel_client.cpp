@@ -68,12 +68,17 @@ bool ChannelClient::is_from_server(const Address& source, ByteView datagram) con
          read_big_endian<std::uint64_t>(&datagram[1]) == nonce_;
 }
 
+bool ChannelClient::is_own_cookie(ByteView datagram) const {
+  return datagram.size() >= cookie_packet_size && has_packet_type(datagram, PacketType::cookie) &&
+         read_big_endian<std::uint64_t>(&datagram[1]) == nonce_;
+}
+
 std::optional<ByteView> ChannelClient::handle_datagram(TimePoint now, ByteView datagram) {
   if (datagram.size() < quote_packet_size) return std::nullopt;
   const auto quote = read_big_endian<std::uint64_t>(&datagram[1]);
   switch (static_cast<PacketType>(datagram[0])) {
     case PacketType::cookie:
-      if (quote == nonce_ && datagram.size() >= cookie_packet_size) handle_cookie(now, datagram);
+      if (is_own_cookie(datagram)) handle_cookie(now, datagram);
       break;
     case PacketType::probe:
       has_received_probe_ |= quote == nonce_;

@@ -46,6 +46,7 @@ class ServerLink {
   [[nodiscard]] bool is_tcp() const {
     return channel_.get_server_address().transport == Transport::tcp;
   }
+  [[nodiscard]] TimePoint get_cookie_time() const { return cookie_time_; }
   [[nodiscard]] bool has_rtt() const { return has_rtt_; }
   [[nodiscard]] Duration get_rtt() const { return smoothed_rtt_; }
   // How long to wait for an answer before repeating a request.

@@ -1,6 +1,7 @@
 // A player asks edges before each chunk's deadline, whatever it has failed to receive.
 #include <gtest/gtest.h>
 
+#include "player/chunk_assembler.h"
 #include "protocol/stripe_packet.h"
 #include "small_cluster.h"
 
@@ -88,6 +89,48 @@ TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
   EXPECT_LE(player.max_delay, 2s);
 }
 
+TEST_F(DeadlineTest, LogsSkipsByTheStreamClockWhenStatusesAreQueued) {
+  const TestNode& reference = cluster.add_player();
+  TestNode& player = add_playing_player();
+  player.access_delay = 1100ms;
+  player.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    return !is_stripe_packet(datagram);
+  };
+  cluster.run_for(8s);
+  int lag_sum = 0;
+  const int sample_count = 40;
+  for (int sample = 0; sample < sample_count; ++sample) {
+    cluster.run_for(100ms);
+    lag_sum += reference.played_count - player.played_count - player.skipped_count;
+  }
+  const Duration chunk_interval = 54ms;
+  EXPECT_GT(lag_sum * chunk_interval / sample_count, 1900ms);
+  EXPECT_LT(lag_sum * chunk_interval / sample_count, 2700ms);
+}
+
+TEST_F(DeadlineTest, LogsTheEndOfAnEpochIfARefusalPrecedesTheStatus) {
+  const auto info = std::make_shared<ClusterInfo>();
+  PlayerConfig config;
+  config.cluster = info;
+  TestNode output{cluster, {}};
+  StreamInfo stream{info->settings};
+  ChunkAssembler assembler{config, stream, output};
+  const TimePoint now{10s};
+  assembler.start_playback(now, SequenceNumber::from_parts(1, 100));
+  EdgeStatus status;
+  status.latest_sequence = SequenceNumber::from_parts(2, 40);
+  status.expired_sequence = SequenceNumber::from_parts(2, 4);
+  status.epoch_predecessor = SequenceNumber::from_parts(1, 109);
+  status.chunk_interval = 50ms;
+
+  stream.add_expired_sequence(status.expired_sequence);
+  assembler.add_known_sequence(now, status.latest_sequence);
+  assembler.release_chunks(now);
+  stream.handle_status(now + 300ms, status, 300ms);
+  assembler.release_chunks(now + 300ms);
+  EXPECT_EQ(output.skipped_count, 10 + 5);
+}
+
 TEST(MissingKeyTest, SkipsAVerifiedChunkNoSoonerThanItsOwnDeadline) {
   SmallCluster cluster{{.key_rotation_interval = 5s}, 100, 60};
   TestNode& player = cluster.add_player();
@@ -121,6 +164,20 @@ TEST_F(DeadlineTest, CatchesUpWithoutOverflowingTheDownlinkQueue) {
   }
   EXPECT_GT(player.played_count, 40);
   EXPECT_LE(max_burst_count, 4 * data_stripe_count);
+}
+
+TEST_F(DeadlineTest, WaitsForTheNextKeyframeOnlyIfTheDownlinkCannotFetchTheBacklog) {
+  cluster.run_for(450ms);  // The start is this old.
+  TestNode& narrow_player = cluster.add_player();
+  narrow_player.kilobyte_duration = 1750us;  // 4.6 Mbps.
+  TestNode& wide_player = cluster.add_player();
+  wide_player.kilobyte_duration = 400us;
+  cluster.run_for(400ms);
+  EXPECT_EQ(narrow_player.played_count, 0);
+  EXPECT_GT(wide_player.played_count, 0);
+  cluster.run_for(5s);
+  EXPECT_GT(narrow_player.played_count, 80);
+  EXPECT_EQ(narrow_player.skipped_count, 0);
 }
 
 class DistantJoinTest : public DeadlineTest, public testing::WithParamInterface<int> {};

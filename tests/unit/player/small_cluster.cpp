@@ -11,7 +11,9 @@ void TestNode::send(const Address& destination, ByteView header, ByteView payloa
   Bytes datagram(header.size() + payload.size());
   copy_bytes(header, datagram.data());
   copy_bytes(payload, datagram.data() + header.size());
-  cluster.transmit_datagram(address, destination, std::move(datagram));
+  Address source = address;
+  source.transport = destination.transport;
+  cluster.transmit_datagram(source, destination, std::move(datagram));
 }
 
 void TestNode::trace_message(Direction direction, const Address& peer, ByteView plaintext) {
@@ -114,7 +116,8 @@ void SmallCluster::kill_fog_nodes(std::size_t count) {
 }
 
 bool SmallCluster::is_edge(const Address& address) const {
-  return std::ranges::count(info_->sites, address, &Site::edge) > 0;
+  return std::ranges::any_of(info_->sites,
+                             [&](const Site& site) { return site.edge.ip == address.ip; });
 }
 
 void SmallCluster::run_for(Duration duration) {
@@ -149,7 +152,14 @@ void SmallCluster::transmit_datagram(const Address& source, const Address& desti
                                      Bytes datagram) {
   const Duration delay =
       nodes_.at(source.get_ipv4()).access_delay + nodes_.at(destination.get_ipv4()).access_delay;
-  packets_.emplace(now_ + delay, Packet{source, destination, std::move(datagram)});
+  TimePoint arrival_time = now_ + delay;
+  if (TestNode& target = nodes_.at(destination.get_ipv4()); target.kilobyte_duration > 0us) {
+    if (target.queue_end_time > arrival_time + 100ms) return;
+    const auto size = static_cast<std::int64_t>(datagram.size() + source.get_wire_overhead());
+    arrival_time = target.queue_end_time =
+        std::max(arrival_time, target.queue_end_time) + target.kilobyte_duration * size / 1000;
+  }
+  packets_.emplace(arrival_time, Packet{source, destination, std::move(datagram)});
 }
 
 }  // namespace fogrelay

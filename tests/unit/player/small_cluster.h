@@ -35,6 +35,8 @@ struct TestNode final : Network, PlayerOutput {
   std::unique_ptr<Node> node;  // Null once it has left.
   bool is_frozen = false;      // It loses its input.
   std::optional<TokenBucket> downlink;
+  Duration kilobyte_duration{};  // In a FIFO downlink that drops after 100 ms.
+  TimePoint queue_end_time;
   Duration access_delay = 5ms;  // One way. A path adds those of both ends.
   // May alter a datagram that arrives. Returns false to drop it.
   std::function<bool(const Address& source, Bytes& datagram)> filter_datagram;
