@@ -3,7 +3,7 @@
 **Decision.** A node may tell its driver that datagrams can wait for its next timeout. The driver then
 passes each one with the time at which the kernel received it. A player does so unless one stripe would
 complete its oldest chunk or a repair is outstanding, and omits its ticks until that chunk can be complete.
-A fog node does so while it has stripes queued.
+It gained a fog node nothing ([fog-cpu-floor.md](fog-cpu-floor.md)).
 
 ## Problem
 
@@ -57,6 +57,9 @@ most one chunk interval. Near the deadline it does not.
 |---|---|---|---|---|---|
 | A tick every 10 ms | 123 | 2.22 | 189 / 289 / 324 | 165 / 263 / 338 | 202 / 307 / 342 |
 | None before the earliest release | 85 | 1.65, 1.61 | 189 / 290 / 325 | 165 / 261 / 334 | 202 / 307 / 343 |
+
+On the idle machine, alternating with the commit before any deferral: 1.51, 1.68 and 1.40% of a core
+before, 0.78, 0.84 and 0.86% after.
 
 ## Not built
 

@@ -41,12 +41,13 @@ The real node, variants side by side and rotated over the cores, six runs each o
 | Variant | Wake-ups per second | % of a core |
 |---|---|---|
 | Before | 325 | 5.9 (5.55-6.44) |
-| [Deferred input](deferred-input.md), adopted | 224 | 5.7 (5.43-5.93) |
+| [Deferred input](deferred-input.md) while stripes are queued | 224 | 5.7 (5.43-5.93) |
 | That, and batches of 7.2 ms for 4.8 ms | 161 | 5.0 (4.88-5.38) |
 | Deferred input and `IP_PMTUDISC_DO`, three runs | 225 | 5.4 (5.11-5.54), beside 5.75 (5.56-5.78) |
 
-- Deferred input gains less than the noise in CPU time, but a third of the wake-ups, and costs no delay
-  in the simulator (191 / 297 ms at p50 / p99 with and without).
+- Deferred input saves a third of the wake-ups, and we first adopted it. On the idle machine, alternating,
+  the node used 3.55, 3.20 and 3.16% without it and 3.38, 3.46 and 3.55% with it, so it was removed again.
+  Our guess is that the wake-ups that it saves are the cheap ones, with no timer to program and nothing to send.
 - Longer batches gain 12%, and were not adopted. The bucket holds 8 ms, so a router that wakes more than
   0.8 ms late would lose upload, where it now has 3.2 ms. A full node has 0.3% to spare, and upload is viewers.
 - `IP_PMTUDISC_DO` gains 6%, and was not adopted: on a path with a smaller MTU a stripe would be

@@ -22,11 +22,15 @@ using ResultHandler = std::function<void(const HttpResult&)>;
 // Must call the handler exactly once, with the result whose body is the server's status.
 using Exchange = std::function<void(const AdminEndpoint&, ResultHandler)>;
 
+std::string get_first_line(std::string_view text) {
+  return make_printable(text.substr(0, text.find('\n')));
+}
+
 ServerReply parse_reply(const AdminEndpoint& endpoint, const HttpResult& result) {
-  if (result.status_code == 0) return {.endpoint = endpoint, .error = make_printable(result.body)};
+  if (result.status_code == 0) return {.endpoint = endpoint, .error = get_first_line(result.body)};
   if (result.status_code != 200) {
     return {.endpoint = endpoint,
-            .error = fmt::format("HTTP {}: {}", result.status_code, make_printable(result.body))};
+            .error = fmt::format("HTTP {}: {}", result.status_code, get_first_line(result.body))};
   }
   try {
     auto status = parse_json(result.body).get<ServerStatus>();
@@ -35,7 +39,7 @@ ServerReply parse_reply(const AdminEndpoint& endpoint, const HttpResult& result)
         .endpoint = endpoint,
         .error = fmt::format("the server at this address is {}", format_server_name(status.name))};
   } catch (const std::exception& error) {
-    return {.endpoint = endpoint, .error = "invalid status: " + make_printable(error.what())};
+    return {.endpoint = endpoint, .error = "invalid status: " + get_first_line(error.what())};
   }
 }
 

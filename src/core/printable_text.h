@@ -9,10 +9,10 @@ namespace fogrelay {
 
 inline constexpr std::size_t max_printable_size = 300;
 
-// Returns the start of the first line, with '?' for each byte that is not printable ASCII. fmt 9's
+// Returns the start of `text`, with '?' for each byte that is not printable ASCII. fmt 9's
 // {:?} is no substitute: it aborts on invalid UTF-8.
 [[nodiscard]] inline std::string make_printable(std::string_view text) {
-  std::string result{text.substr(0, std::min(text.find('\n'), max_printable_size))};
+  std::string result{text.substr(0, max_printable_size)};
   std::ranges::replace_if(
       result, [](unsigned char character) { return character < ' ' || character > '~'; }, '?');
   return result;

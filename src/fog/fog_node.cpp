@@ -4,7 +4,6 @@
 #include <stdexcept>
 #include <utility>
 
-#include "core/input_deferral.h"
 #include "fog/feed_client.h"
 #include "fog/forwarder.h"
 #include "protocol/capacity.h"
@@ -95,11 +94,6 @@ class FogNodeImpl final : public FogNode {
     return std::max(now_,
                     std::min({maintenance_time_, punch_time_, feed_.get_next_timeout(),
                               registration_.get_next_timeout(), forwarder_.get_next_timeout()}));
-  }
-
-  // While the uplink is busy, a new stripe would only join the queue.
-  [[nodiscard]] bool can_defer_input() const override {
-    return forwarder_.get_next_timeout() <= now_ + max_input_delay;
   }
 
   void shut_down(TimePoint now) override {

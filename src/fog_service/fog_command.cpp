@@ -69,10 +69,9 @@ class OwnerService {
 
 void run_fog_node(FogFile file, const FogHooks& hooks) {
   // The send buffer holds one chunk's burst. The node paces, so more would only hide a backlog.
-  EventLoop loop({.bind_address = file.bind_address,
-                  .socket_options = {.receive_buffer_size = 512 << 10,
-                                     .send_buffer_size = 1 << 20,
-                                     .records_arrival_time = true}});
+  EventLoop loop(
+      {.bind_address = file.bind_address,
+       .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20}});
   loop.stop_on_signals();
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
   file.config.local_address =

@@ -5,8 +5,8 @@
 namespace fogrelay {
 namespace {
 
-TEST(PrintableTextTest, ReplacesEscapesAndInvalidUtf8AndKeepsOneBoundedLine) {
-  EXPECT_EQ(make_printable("a\x1b[2J\xff\nsecond line"), "a?[2J?");
+TEST(PrintableTextTest, ReplacesEscapesAndInvalidUtf8AndBoundsTheSize) {
+  EXPECT_EQ(make_printable("a\x1b[2J\xff\nz"), "a?[2J??z");
   EXPECT_EQ(make_printable(std::string(1000, 'x')).size(), max_printable_size);
 }
 
