@@ -1,7 +1,7 @@
 # Making the data plane fast
 
 `docs/performance.md` has the method and the current figures. Unless marked as shared, each figure
-here is from an idle 32-vCPU machine, and from one run unless several are given. Each session of runs
+here is from an idle 32-vCPU machine, and from one run unless several are given. Each group of runs
 had a fresh virtual machine, so compare within a row group, not across.
 
 ## One site needs several cores
@@ -77,7 +77,7 @@ identical.
 - The old code delivered the whole site in these three runs too, so they do not show that the short
   round is gone. The evidence for that is the 13% fewer cores, and one run each on the shared machine:
   76% delivered before at a load of 8, and 100% after at a load of 32.
-- Another session, after only: 16.1 Gbps on 6.37, 6.99 and 6.51 cores, thread efficiency 87%, 87% and
+- On another virtual machine, after only: 16.1 Gbps on 6.37, 6.99 and 6.51 cores, thread efficiency 87%, 87% and
   86%, 6.1, 6.8 and 5.4 ms added by the storm. One thread carried 4,000 whole streams in each run, at
   4,539, 4,191 and 4,167 per core against nginx's 1,305, 1,337 and 1,319.
 
@@ -125,7 +125,7 @@ Stripes on TCP count when they are handed to the connection.
 | Default | 3.36, 3.42 |
 | Read the socket only at the next pacing timeout | 3.21, 3.44 |
 | That, and pacing batches of 6.8 ms instead of 4.8 ms | 3.44, 3.42 |
-| nginx-rtmp, another session | 1.02 |
+| nginx-rtmp, another virtual machine | 1.02 |
 
 The guess was that wake-ups dominate. They do not: the profile is flat over the UDP send path, at
 about the same cost per call as nginx's TCP writes, and the node makes 2.4 times as many calls. Both

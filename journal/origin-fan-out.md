@@ -97,7 +97,7 @@ real edge verifies 4 chunks per frame, not 60.
 | p99 in ms, three runs | Verified, on shared threads | Without the wait for a thread |
 |---|---|---|
 | A socket per fan-out thread | 10.05, 10.11, 10.81 | |
-| + no tree search for the newest chunk (1% of the profile); another session | 10.62, 10.24, 10.56 | 6.98, 6.30, 5.98 |
+| + no tree search for the newest chunk (1% of the profile); another virtual machine | 10.62, 10.24, 10.56 | 6.98, 6.30, 5.98 |
 | + `datagrams_per_stripe = 2`, which halves the signatures | 8.32, 8.32, 8.26 | 6.43, 6.75, 6.02 |
 
 The first two changes gain nothing above the noise, so **with the default settings the target is still

@@ -34,4 +34,4 @@ it (worst window 313 against 311 ms).
 A wake-up costs about 60 µs here. On loopback, the 20 stripes of a chunk arrive within a few
 wake-ups. From 20 real homes they would arrive separately, up to 370 a second, so the same machine
 would need more than 1%. Reading the socket only at ticks would bound that, at the cost of up to one
-tick of delay. It was not tried.
+tick of delay. [deferred-input.md](deferred-input.md) continues from here.
