@@ -1,5 +1,6 @@
 #include "edge/edge.h"
 
+#include <deque>
 #include <utility>
 
 #include "edge/feed_service.h"
@@ -26,6 +27,7 @@ constexpr Duration egress_delay_threshold = 40ms;
 constexpr std::uint64_t min_repair_sample_chunk_count = 4;
 constexpr double control_rate_gain = 0.2;
 constexpr double saturated_utilization = 0.9;
+constexpr Duration saturation_window = 1s;
 
 class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
  public:
@@ -145,7 +147,11 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     } else if (role == PeerRole::fog && std::holds_alternative<FeedUpdate>(*message)) {
       feeds_.handle_update(now, peer, std::get<FeedUpdate>(*message));
     } else if (role == PeerRole::server && std::holds_alternative<HeadroomReport>(*message)) {
-      context_.send_message(peer, make_report());
+      const auto& request = std::get<HeadroomReport>(*message);
+      overload_.merge_report(now, request);
+      HeadroomReport reply = make_report();
+      reply.request_time = request.request_time;
+      context_.send_message(peer, reply);
     }
     send_site_list_page(now, peer, *message);
   }
@@ -202,9 +208,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.is_unavailable =
         is_draining_ || !follower_->is_current(now_) || get_stripe_rate() == 0;
     if (context_.is_unavailable) warm_time_ = now_ + warm_up_duration;
-    const bool may_admit = is_ready() && !are_joins_frozen_ && !has_starved_players() &&
-                           !exchange_.has_starved_players(now_) &&
-
+    exchange_.update_detector(now_, make_report(), overload_);
+    const bool may_admit = is_ready() && !are_joins_frozen_ && !players_.is_refusing(now_) &&
+                           !exchange_.has_starved_players(now_) && !overload_.is_overloaded(now_) &&
                            context_.get_excess_backlog() < context_.settings.playout_deadline / 8;
     players_.admit_players(
         now_,
@@ -212,6 +218,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
       measure_egress();
+      measure_saturation();
       players_.run_maintenance(now_);
     }
     if (now_ >= report_time_) {
@@ -232,14 +239,23 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     update_capacity();
   }
 
+  void measure_saturation() {
+    const std::uint64_t sent_count = context_.paced_network.get_sent_byte_count();
+    sent_byte_counts_.emplace_back(now_, sent_count);
+    const auto [start_time, start_count] = sent_byte_counts_.front();
+    if (now_ - start_time < saturation_window) return;
+    sent_byte_counts_.pop_front();
+    if (static_cast<double>(sent_count - start_count) >
+        saturated_utilization * context_.paced_network.get_rate() * to_seconds(now_ - start_time)) {
+      overload_.record_saturation(now_);
+    }
+  }
+
   void run_sweep() {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
     if (now_ >= warm_time_)
       context_.ledger.record_overdue_leases(now_, players_.count_overdue_leases(now_));
-    const std::uint64_t sent_count = context_.paced_network.get_sent_byte_count();
-    is_saturated_ = static_cast<double>(sent_count - std::exchange(sent_byte_count_, sent_count)) >
-                    saturated_utilization * context_.paced_network.get_rate() * elapsed;
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const double rate =
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed;
@@ -257,10 +273,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                                  get_stripe_rate());
   }
 
-  [[nodiscard]] bool has_starved_players() const {
-    return players_.is_refusing(now_) || (is_saturated_ && players_.are_players_skipping(now_));
-  }
-
   [[nodiscard]] double get_stripe_rate() const {
     return context_.meter.get_planning_cost().bytes_per_second;
   }
@@ -270,10 +282,15 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const auto to_rate = [&](double slot_count) {
       return Bitrate::from_bytes_per_second(std::max(0.0, slot_count) * get_stripe_rate());
     };
-    return {.committed_rate = to_rate(ledger.get_committed()),
-            .capacity = to_rate(context_.is_unavailable ? 0 : ledger.get_admission_capacity()),
-            .has_starved_players = has_starved_players(),
-            .feed_count = feed_count_};
+    HeadroomReport report{
+        .committed_rate = to_rate(ledger.get_committed()),
+        .capacity = to_rate(context_.is_unavailable ? 0 : ledger.get_admission_capacity()),
+        .has_starved_players = players_.is_refusing(now_),
+        .feed_count = feed_count_,
+        .player_count = static_cast<std::uint32_t>(ledger.get_total().lease_count),
+        .skipping_count = static_cast<std::uint32_t>(players_.get_skipping_count())};
+    overload_.fill_report(now_, report);
+    return report;
   }
 
   EdgeContext context_;
@@ -284,12 +301,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   FeedService feeds_;
   PlayerService players_;
   UplinkEstimator estimator_;
+  OverloadDetector overload_;
   bool are_joins_frozen_ = false;
   std::set<std::uint64_t> revoked_nodes_;
   bool is_draining_ = false;
-  bool is_saturated_ = false;
   std::uint32_t feed_count_ = 0;
-  std::uint64_t sent_byte_count_ = 0;
+  std::deque<std::pair<TimePoint, std::uint64_t>> sent_byte_counts_;
   double control_rate_ = 0;
   std::uint64_t control_byte_count_ = 0;
   std::uint64_t sample_chunk_count_ = 0;

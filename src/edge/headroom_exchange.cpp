@@ -10,6 +10,12 @@ namespace {
 
 constexpr std::size_t max_neighbor_count = 8;
 constexpr Duration report_lifetime = 2s;
+// A neighbor that falls silent may be partitioned, or lose its reports in an egress queue that it
+// cannot measure. It counts as saturated, and its last counts stand, until it is presumed dead.
+constexpr Duration min_suspect_silence = 900ms;
+constexpr Duration max_suspect_silence = 10s;
+// An edge without feeds cannot measure its true cap, but the queue at that cap delays its reports.
+constexpr Duration saturated_queue_delay = 40ms;
 
 }  // namespace
 
@@ -40,12 +46,32 @@ bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, Byt
   if (const auto* report = message ? std::get_if<HeadroomReport>(&*message) : nullptr) {
     neighbor->report = *report;
     neighbor->report_time = now;
+    neighbor->queue_delay =
+        neighbor->rtt_baseline.add_sample(now, now.time_since_epoch() - report->request_time);
   }
   return message.has_value();
 }
 
-void HeadroomExchange::send_reports(TimePoint now, const HeadroomReport& report) {
+void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
+  report.request_time = now.time_since_epoch();
   for (Neighbor& neighbor : neighbors_) neighbor.link.send_request(now, report);
+}
+
+void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
+                                       OverloadDetector& detector) const {
+  double skipping_count = own_report.skipping_count;
+  double player_count = own_report.player_count;
+  for (const Neighbor& neighbor : neighbors_) {
+    const Duration silence = now - neighbor.report_time;
+    if (silence > max_suspect_silence) continue;
+    if (silence > min_suspect_silence || neighbor.queue_delay > saturated_queue_delay) {
+      detector.record_saturation(now);
+    }
+    detector.merge_report(neighbor.report_time, neighbor.report);
+    skipping_count += neighbor.report.skipping_count;
+    player_count += neighbor.report.player_count;
+  }
+  detector.record_skips(now, skipping_count, player_count);
 }
 
 double HeadroomExchange::get_headroom(TimePoint now) const {

@@ -3,7 +3,9 @@
 
 #include <vector>
 
+#include "edge/overload_detector.h"
 #include "protocol/server_link.h"
+#include "protocol/uplink_estimator.h"
 
 namespace fogrelay {
 
@@ -18,7 +20,10 @@ class HeadroomExchange {
   void set_sites(const ClusterInfo& cluster);
   // Returns false if the datagram is for the edge's own channel server.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  void send_reports(TimePoint now, const HeadroomReport& report);
+  void send_reports(TimePoint now, HeadroomReport report);
+  // Passes the neighbors' reports and this edge's `own_report` to `detector`.
+  void update_detector(TimePoint now, const HeadroomReport& own_report,
+                       OverloadDetector& detector) const;
 
   // The estimated sum over all other edges, in bytes per second. It may be negative.
   [[nodiscard]] double get_headroom(TimePoint now) const;
@@ -30,6 +35,8 @@ class HeadroomExchange {
     ServerLink link;
     HeadroomReport report;
     TimePoint report_time = infinite_past;
+    DelayBaseline rtt_baseline;
+    Duration queue_delay{};  // Of the last round trip, which passes both edges' egress queues.
   };
 
   std::uint32_t site_id_;

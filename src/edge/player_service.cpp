@@ -12,9 +12,7 @@ namespace {
 constexpr Duration delay_window = 2500ms;
 constexpr Duration min_outage_duration = 3s;  // Without an update from any player.
 constexpr Duration outage_return_duration = 5s;
-constexpr double max_skipping_share = 0.005;
-// On a small edge, the share decays before a skipping player reports again.
-constexpr Duration skipping_duration = 2500ms;
+constexpr Duration skipping_duration = 2500ms;  // Longer than the renewal interval.
 constexpr std::size_t max_delay_sample_count = 1 << 17;
 constexpr std::uint32_t max_reported_count = 1000;
 
@@ -69,7 +67,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     if (session.is_lapsed && session.is_home) restore_lease(now, peer);
     allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, urgency);
     if (session.needs_start) choose_start(now, peer, update.admission_sequence);
-    if (session.is_home) record_playback(now, update);
+    if (session.is_home) record_playback(now, peer, update);
   }
   EdgeStatus status = sessions_.make_status(now, peer);
   status.echoed_send_time = update.send_time;
@@ -103,12 +101,10 @@ void PlayerService::restore_lease(TimePoint now, PeerIndex peer) {
   sessions_.update_commitment(now, peer);
 }
 
-void PlayerService::record_playback(TimePoint now, const PlayerUpdate& update) {
+void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   played_count_ += std::min(update.played_count, max_reported_count);
   skipped_count_ += std::min(update.skipped_count, max_reported_count);
-  const double report_count = std::max(4, context_.ledger.get_total().lease_count / 4);
-  skipping_share_ += ((update.skipped_count > 0 ? 1 : 0) - skipping_share_) / report_count;
-  if (skipping_share_ > max_skipping_share) skipping_end_time_ = now + skipping_duration;
+  if (update.skipped_count > 0) skip_times_[peer] = now;
   if (update.max_delay > 0us && delay_samples_.size() < max_delay_sample_count) {
     delay_samples_.push_back(update.max_delay);
   }
@@ -152,6 +148,8 @@ std::optional<PeerIndex> PlayerService::find_next_player(TimePoint now) {
 void PlayerService::run_maintenance(TimePoint now) {
   allocator_.rebalance_grants(now);
   join_classes_.measure_growth(now);
+  std::erase_if(skip_times_,
+                [&](const auto& entry) { return now - entry.second > skipping_duration; });
   if (now - delay_window_time_ < delay_window) return;
   delay_window_time_ = now;
   const auto percentile = delay_samples_.begin() + std::ssize(delay_samples_) * 99 / 100;

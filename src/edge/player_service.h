@@ -25,8 +25,7 @@ class PlayerService {
   void run_maintenance(TimePoint now);
 
   [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
-  // True if more than a few of the recent reports name a skip.
-  [[nodiscard]] bool are_players_skipping(TimePoint now) const { return now < skipping_end_time_; }
+  [[nodiscard]] std::size_t get_skipping_count() const { return skip_times_.size(); }
   [[nodiscard]] int count_overdue_leases(TimePoint now) const {
     return sessions_.count_overdue_leases(now);
   }
@@ -39,7 +38,7 @@ class PlayerService {
   void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void request_admission(TimePoint now, PeerIndex peer);
   void restore_lease(TimePoint now, PeerIndex peer);
-  void record_playback(TimePoint now, const PlayerUpdate& update);
+  void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The player that has waited longest among those for which there is room.
   [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now);
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer);
@@ -65,8 +64,7 @@ class PlayerService {
   std::uint64_t admitted_count_ = 0;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
-  double skipping_share_ = 0;
-  TimePoint skipping_end_time_ = infinite_past;
+  std::map<PeerIndex, TimePoint> skip_times_;  // Of each player's last report of a skip, if recent.
   std::vector<Duration> delay_samples_;
   TimePoint delay_window_time_;
   Duration delay_p99_{};

@@ -259,12 +259,22 @@ struct HeadroomReport {
   Bitrate capacity;
   bool has_starved_players = false;
   std::uint32_t feed_count = 0;
+  std::uint32_t player_count = 0;
+  std::uint32_t skipping_count = 0;        // Players that have recently reported a skip.
+  std::optional<Duration> saturation_age;  // These two are relayed; see OverloadDetector.
+  std::optional<Duration> skip_age;
+  Duration request_time{};  // On the requester's clock; the reply echoes it.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.committed_rate);
     visit(2, self.capacity);
     visit(3, self.has_starved_players);
     visit(4, self.feed_count);
+    visit(5, self.player_count);
+    visit(6, self.skipping_count);
+    visit(7, self.saturation_age);
+    visit(8, self.skip_age);
+    visit(9, self.request_time);
   }
 };
 
