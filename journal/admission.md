@@ -124,6 +124,39 @@ carried of a bound of 1,837. Of the rest, about 6% are fog slots that silent lea
 A cut that takes players also fills an edge for a moment. In `real-homes.toml` with seed 103 that started a hold
 with a fifth of the fog idle (2,309 carried). The edge must now have been full for 5 s before (2,504).
 
+## Admission during an overload
+
+The promise joins two conditions that need not arise at one edge: over 1% of all players skip, and any edge is
+above 95% of its true cap. An edge stopped admitting only if it or one of its eight neighbors saw both. Five of the
+500 odd random scenarios from seed 10001 broke `admitted_during_overload`. We had suspected admissions that arrive
+late over lossy links. The traces showed three other causes, fixed in this order:
+
+| Cause | Change | Seeds that it fixed | Admitted / carried, summed over the 500 |
+|---|---|---|---|
+| | Before | | 8,104 / 3,993 |
+| The conditions arise at different edges, or beyond the eight neighbors | Edges relay the age of each (`OverloadDetector`). Saturation is measured every 250 ms instead of every second, and skipping players are counted instead of averaged | 10085, 10215, 10327 | 8,067 / 3,959 |
+| The overloaded edge is partitioned, or loses its reports at a cap of 5% | A neighbor that has been silent for 0.9 to 10 s counts as saturated, and its last counts stand | 10235, 10661, 10925 | 8,062 / 3,926 |
+| An edge without feeds cannot measure its true cap | A report that queues for over 40 ms counts as saturation | 11601 | 8,074 / 3,901 |
+
+Seeds 10925 and 11601 come from running seeds 10001 to 11999 after the first change. None of those 1,000 breaks the
+rule now. We developed against them, so they are no independent sample.
+
+The cost is 2.3% of the carried players in these scenarios, which have severe faults and players at up to 30% loss:
+joins wait longer. `final.toml` (scale 0.15, seed 8) carries 540 before and after. A full system of six edges in which
+8 of 458 players have 30% loss carries 393 and 393 before, and 394 and 393 after (seeds 1 and 2).
+
+Skips alone must not stop admission, or 1% of viewers with bad links would close the system. For the same reason the
+share of skipping players is taken over an edge and its neighbors, not over one edge.
+
+Still open:
+
+- A partition between edges that lasts over 10 s looks like a dead edge, so the other side admits again.
+- Observations travel only between neighbors, at up to 0.5 s a hop, and expire after 2 s. With hundreds of edges
+  they do not reach all of them. We tested at most 16.
+- An edge without feeds now notices that it is saturated, but still plans with its configured cap.
+- `join_unanswered` remains in 20 of the 1,000 scenarios. Seeds 10083 and 10227, like 31129 and 31199,
+  have players at 30% loss or on TCP at 400 ms. We did not trace their handshakes.
+
 ## No leak
 
 `scenarios/hour-of-churn.toml` (sim, seed 1): the mean number admitted per five minutes is 107.9 at

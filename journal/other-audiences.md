@@ -75,3 +75,4 @@ saturated links, the sum of the limits was at worst 55% of the upload, against 6
   how many (11). The next suspects are reports and admissions that arrive seconds late over the lossy links.
   One related case is fixed: with 20 players, one player's skips decayed from the edge's average before its next
   report (`stress/one-skipping-viewer.toml`). The edge now remembers them for 2.5 s, which helps none of the others.
+  The others were solved later ([admission.md](admission.md#admission-during-an-overload)).
