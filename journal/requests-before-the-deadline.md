@@ -91,8 +91,8 @@ repairs, for up to 9 s. The figures are for the last row above (4.6 to 5.5 Mbps,
 No window can fetch a backlog that does not fit. The first catch-up stripes leave the edge together, so their spacing
 gives the link's rate before the first chunk is complete, while the start can still be cancelled. The other two
 narrow rows also fall to 0 / 0. The cost is the first play, whose p99 rises from 1.1 to 2.0 s for these players;
-on ordinary links it is unchanged. Jitter, loss or a busy edge can make a link look narrow, at the same cost. At 100 ms
-and 20% loss, ten seeds carried 1,022 of 1,200 before and 1,002 after, with 1,965 and 1,926 live skips.
+on ordinary links it is unchanged. Jitter, loss or a busy edge can make a link look narrow, at the same cost, so the
+longest gap is left out. At 100 ms and 20% loss, 411 of 480 were carried before, 399 with that gap, and 412 without it.
 
 ## What new seeds found
 
@@ -108,11 +108,12 @@ sites again, replaced a link before a long path could answer, and dropped the on
 walks the ranking and asks each set together. In `many-sites-down` the slowest answer fell from 3,079 to 1,746 ms.
 Our first version let a change of transport restart the same four sites for ever.
 
-A second pass over the failing seeds found four more faults.
+A second pass over the failing seeds found five more faults.
 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 10715 | A repair refusal expired an epoch's first chunk before any status had named its predecessor, so the old epoch's end went unlogged | The player waits for a status of the new epoch, for at most one deadline |
+| 10715, by chance after other changes | Playback stopped for good. The next chunk had expired before it became known, a later one of its epoch was known, and the expiry had moved on to a new epoch | The known chunk proves that the earlier one exists, so it is skipped |
 | 31129, 10097, 10227, 10247, 10661 | The fallback dropped a link whose cookie was on its way, or had just arrived | A late cookie restores its site and UDP, and a cookie counts as an answer. Longer timeouts were not tried: they would slow the walk past dead sites |
 | 5945 | A player that had fallen back to TCP returned on a scheduler's UDP answer, although its edge's UDP was still lost, and so changed transport every 1 to 3 s | It returns when that edge answers over UDP. Unlogged skips: 99 to 7 |
 | 5945 | A status that had queued for 1.1 s started a full deadline on arrival | The stream's clock dates the status. 7 to 0 |

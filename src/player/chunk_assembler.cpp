@@ -231,8 +231,13 @@ bool ChunkAssembler::release_next(TimePoint now) {
 bool ChunkAssembler::cross_epoch(TimePoint now) {
   const auto entry = std::ranges::find_if(
       chunks_, [](const auto& candidate) { return candidate.second.is_known; });
-  if (entry == chunks_.end() || entry->first.get_epoch() == next_sequence_.get_epoch())
-    return false;
+  if (entry == chunks_.end()) return false;
+  if (entry->first.get_epoch() == next_sequence_.get_epoch()) {
+    // The epoch goes on, so next_sequence_ exists. An expired chunk never becomes known.
+    if (next_sequence_ > stream_.get_expired_sequence()) return false;
+    skip_next(SkipReason::deadline);
+    return true;
+  }
   const std::optional<ChunkHeader>& header = entry->second.header;
   const auto epoch_start = SequenceNumber::from_parts(entry->first.get_epoch(), 0);
   const SequenceNumber predecessor = header && entry->first == epoch_start

@@ -268,14 +268,17 @@ void EdgeClient::try_start_playback(TimePoint now, const EdgeStatus& status) {
 // the live stream leaves of that link can fetch the backlog.
 void EdgeClient::measure_downlink(TimePoint now) {
   if (burst_count_ == burst_sample_count) return;
-  if (++burst_count_ == 1) burst_start_time_ = now;
+  if (++burst_count_ == 1) burst_start_time_ = burst_end_time_ = now;
+  max_burst_gap_ = std::max(max_burst_gap_, now - std::exchange(burst_end_time_, now));
   const SequenceNumber start = assembler_.get_next_sequence();
   if (burst_count_ < burst_sample_count || !assembler_.is_started() || assembler_.has_released() ||
       start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
     return;
   }
-  const double link_share = to_seconds(now - burst_start_time_) / (burst_sample_count - 1) *
-                            data_stripe_count / to_seconds(stream_.get_chunk_interval());
+  // The longest gap may be a retransmission or a pause of the sender.
+  const double link_share = to_seconds(now - burst_start_time_ - max_burst_gap_) /
+                            (burst_sample_count - 2) * data_stripe_count /
+                            to_seconds(stream_.get_chunk_interval());
   const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value - start.value + 1) *
                            stream_.get_chunk_interval();
   is_downlink_narrow_ = scale_duration(backlog, link_share) >

@@ -104,6 +104,8 @@ class EdgeClient {
   bool is_downlink_narrow_ = false;
   std::uint32_t burst_count_ = 0;  // The first repair stripes.
   TimePoint burst_start_time_;
+  TimePoint burst_end_time_;
+  Duration max_burst_gap_{};
   TimePoint admission_time_ = infinite_future;
   std::size_t home_index_ = 0;
   std::uint32_t fog_stripe_count_ = 0;

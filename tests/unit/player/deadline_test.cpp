@@ -108,26 +108,42 @@ TEST_F(DeadlineTest, LogsSkipsByTheStreamClockWhenStatusesAreQueued) {
   EXPECT_LT(lag_sum * chunk_interval / sample_count, 2700ms);
 }
 
-TEST_F(DeadlineTest, LogsTheEndOfAnEpochIfARefusalPrecedesTheStatus) {
-  const auto info = std::make_shared<ClusterInfo>();
+// The player is at chunk 1:100. Epoch 1 ends at 1:109, and chunks up to 2:4 have expired.
+class EpochEndTest : public DeadlineTest {
+ protected:
+  EpochEndTest() {
+    config.cluster = info;
+    assembler.start_playback(now, SequenceNumber::from_parts(1, 100));
+    status.latest_sequence = SequenceNumber::from_parts(2, 40);
+    status.expired_sequence = SequenceNumber::from_parts(2, 4);
+    status.epoch_predecessor = SequenceNumber::from_parts(1, 109);
+    status.chunk_interval = 50ms;
+  }
+
+  const TimePoint now{10s};
+  std::shared_ptr<ClusterInfo> info = std::make_shared<ClusterInfo>();
   PlayerConfig config;
-  config.cluster = info;
   TestNode output{cluster, {}};
   StreamInfo stream{info->settings};
   ChunkAssembler assembler{config, stream, output};
-  const TimePoint now{10s};
-  assembler.start_playback(now, SequenceNumber::from_parts(1, 100));
   EdgeStatus status;
-  status.latest_sequence = SequenceNumber::from_parts(2, 40);
-  status.expired_sequence = SequenceNumber::from_parts(2, 4);
-  status.epoch_predecessor = SequenceNumber::from_parts(1, 109);
-  status.chunk_interval = 50ms;
+};
 
+TEST_F(EpochEndTest, LogsItIfARefusalPrecedesTheStatus) {
   stream.add_expired_sequence(status.expired_sequence);
   assembler.add_known_sequence(now, status.latest_sequence);
   assembler.release_chunks(now);
   stream.handle_status(now + 300ms, status, 300ms);
   assembler.release_chunks(now + 300ms);
+  EXPECT_EQ(output.skipped_count, 10 + 5);
+}
+
+TEST_F(EpochEndTest, LogsAnUnknownChunkBeforeKnownOnes) {
+  stream.add_expired_sequence(SequenceNumber::from_parts(1, 102));
+  assembler.add_known_sequence(now, SequenceNumber::from_parts(1, 105));
+  stream.handle_status(now, status, 30ms);
+  assembler.add_known_sequence(now, status.latest_sequence);
+  assembler.release_chunks(now);
   EXPECT_EQ(output.skipped_count, 10 + 5);
 }
 
@@ -178,6 +194,20 @@ TEST_F(DeadlineTest, WaitsForTheNextKeyframeOnlyIfTheDownlinkCannotFetchTheBackl
   cluster.run_for(5s);
   EXPECT_GT(narrow_player.played_count, 80);
   EXPECT_EQ(narrow_player.skipped_count, 0);
+}
+
+TEST_F(DeadlineTest, KeepsItsStartIfOneStallInterruptsTheFirstStripes) {
+  cluster.run_for(450ms);
+  TestNode& player = cluster.add_player(true);
+  player.kilobyte_duration = 100us;
+  int stripe_count = 0;
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    stripe_count += is_stripe_packet(datagram) ? 1 : 0;
+    // The rest of the first burst is lost, so the measurement ends in the retry.
+    return !is_stripe_packet(datagram) || stripe_count <= 10 || stripe_count > 40;
+  };
+  cluster.run_for(500ms);
+  EXPECT_GT(player.played_count, 0);
 }
 
 class DistantJoinTest : public DeadlineTest, public testing::WithParamInterface<int> {};
