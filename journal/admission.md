@@ -124,6 +124,10 @@ carried of a bound of 1,837. Of the rest, about 6% are fog slots that silent lea
 A cut that takes players also fills an edge for a moment. In `real-homes.toml` with seed 103 that started a hold
 with a fifth of the fog idle (2,309 carried). The edge must now have been full for 5 s before (2,504).
 
+On a 40 Mbps edge one player is a tenth of the capacity, so an edge without room for another can be 89.7% committed.
+It then held nothing: `stress/viewer-outage.toml` admitted 387 and 391 instead of 357 with two of six seeds. One
+player's slots now count towards the 90%, and seeds 1 to 8 admit 357 to 359.
+
 ## Admission during an overload
 
 The promise joins two conditions that need not arise at one edge: over 1% of all players skip, and any edge is
@@ -139,7 +143,7 @@ late over lossy links. The traces showed three other causes, fixed in this order
 | An edge without feeds cannot measure its true cap | A report that queues for over 40 ms counts as saturation | 11601 | 8,074 / 3,901 |
 
 Seeds 10925 and 11601 come from running seeds 10001 to 11999 after the first change. None of those 1,000 breaks the
-rule now. We developed against them, so they are no independent sample.
+rule now. We developed against them; 300 unseen odd seeds from 40001 do not break it either.
 
 The cost is 2.3% of the carried players in these scenarios, which have severe faults and players at up to 30% loss:
 joins wait longer. `final.toml` (scale 0.15, seed 8) carries 540 before and after. A full system of six edges in which

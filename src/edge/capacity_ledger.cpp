@@ -51,7 +51,10 @@ void CapacityLedger::update_commitment(Commitment& current, const Commitment& re
 
 void CapacityLedger::record_overdue_leases(TimePoint now, int lease_count) {
   if (now >= hold_end_time_) held_lease_count_ = 0;
-  if (get_committed() < min_hold_utilization * get_admission_capacity()) spare_capacity_time_ = now;
+  // Room for less than one player is no spare capacity, and on a small edge it exceeds a tenth.
+  if (get_committed() + data_stripe_count < min_hold_utilization * get_admission_capacity()) {
+    spare_capacity_time_ = now;
+  }
   if (total_.lease_count == 0) return;
   const double usual_count = usual_overdue_share_.get_median() * total_.lease_count;
   usual_overdue_share_.add_sample(1.0 * lease_count / total_.lease_count);

@@ -44,5 +44,18 @@ TEST_F(CapacityLedgerTest, CommitsAheadOfARisingRepairRate) {
   EXPECT_GT(ledger.get_committed() - ledger.get_reserve(), 200);
 }
 
+TEST(SmallEdgeLedgerTest, HoldsOverdueLeasesIfItHasNoRoomForAnotherPlayer) {
+  const Settings settings;
+  CapacityLedger ledger{settings};
+  Commitment commitment;
+  ledger.set_capacity(150);
+  ledger.update_commitment(commitment, {.direct_slots = 120, .lease_count = 50});
+  const double committed_slots = ledger.get_committed();
+  ASSERT_LT(committed_slots, 0.9 * ledger.get_admission_capacity());
+  TimePoint now;
+  for (const int count : {0, 0, 0, 0, 0, 0, 5}) ledger.record_overdue_leases(now += 1s, count);
+  EXPECT_DOUBLE_EQ(ledger.get_committed(), committed_slots + 5 * 20);
+}
+
 }  // namespace
 }  // namespace fogrelay
