@@ -126,7 +126,10 @@ with a fifth of the fog idle (2,309 carried). The edge must now have been full f
 
 On a 40 Mbps edge one player is a tenth of the capacity, so an edge without room for another can be 89.7% committed.
 It then held nothing: `stress/viewer-outage.toml` admitted 387 and 391 instead of 357 with two of six seeds. One
-player's slots now count towards the 90%, and seeds 1 to 8 admit 357 to 359.
+player's slots now count towards the 90%, and seeds 1 to 8 have admitted 357 to 359 when the players return.
+Seed 1 has 355 at 15 s, 357 through the outage, and 361 from 39 s, without a skip after 33 s. That exceeds the
+end-to-end test's limit of three above the count at 15 s. We did not find why it fills more slowly than other seeds.
+With seed 2, 36 chunks are skipped after 34 s, against none before these changes; that is not traced either.
 
 ## Admission during an overload
 
