@@ -164,6 +164,23 @@ Still open:
 - `join_unanswered` remains in 20 of the 1,000 scenarios. Seeds 10083 and 10227, like 31129 and 31199,
   have players at 30% loss or on TCP at 400 ms. We did not trace their handshakes.
 
+A dead edge cannot be told from a partitioned one, which has a cost. With 4 of 384 players on 3 Mbps downlinks and one
+of four edges killed during the joins, nobody was admitted for 12 s, and 291 were carried instead of 302. We kept
+it, because the alternative breaks a promise.
+
+## Two edges spent the same surplus
+
+The test on `stress/viewer-outage.toml` then failed with 361 admitted against a limit of 358. The first reading was that
+the test was wrong, because its baseline was still rising. The edges' metrics showed otherwise: they ended 101.6%
+committed, where 98% is the limit. The returning players had left two edges overcommitted. Each of the other two
+counted on the other's surplus to cover that, and both admitted two players before the next report.
+
+Each edge now keeps free a part of the deficits in proportion to the surplus that it last reported, so simultaneous
+admissions cannot exceed the total. That run admits 358, seeds 2 to 6 admit 358 or 359 (357 to 359 without the outage,
+seeds 1 to 4), and `final.toml` still carries 3,628 (seed 101). The test is unchanged.
+
+The returning players skip for one to four seconds after their return, where they did not before leases could lapse.
+
 ## No leak
 
 `scenarios/hour-of-churn.toml` (sim, seed 1): the mean number admitted per five minutes is 107.9 at

@@ -213,8 +213,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                            !exchange_.has_starved_players(now_) && !overload_.is_overloaded(now_) &&
                            context_.get_excess_backlog() < context_.settings.playout_deadline / 8;
     players_.admit_players(
-        now_,
-        may_admit ? std::optional{exchange_.get_headroom(now_) / get_stripe_rate()} : std::nullopt);
+        now_, may_admit ? std::optional{exchange_.get_deficit_share(now_) / get_stripe_rate()}
+                        : std::nullopt);
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
       measure_egress();

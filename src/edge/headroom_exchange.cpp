@@ -17,6 +17,10 @@ constexpr Duration max_suspect_silence = 10s;
 // An edge without feeds cannot measure its true cap, but the queue at that cap delays its reports.
 constexpr Duration saturated_queue_delay = 40ms;
 
+double get_headroom(const HeadroomReport& report) {
+  return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
+}
+
 }  // namespace
 
 HeadroomExchange::HeadroomExchange(const ClusterInfo& cluster, std::uint32_t site_id,
@@ -54,6 +58,7 @@ bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, Byt
 
 void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
   report.request_time = now.time_since_epoch();
+  reported_surplus_ = std::max(0.0, get_headroom(report));
   for (Neighbor& neighbor : neighbors_) neighbor.link.send_request(now, report);
 }
 
@@ -74,10 +79,15 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
   detector.record_skips(now, skipping_count, player_count);
 }
 
-double HeadroomExchange::get_headroom(TimePoint now) const {
-  return estimate_sum(now, [](const HeadroomReport& report) {
-    return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
-  });
+// Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
+// spend it, so each covers a part in proportion to the surplus that it last reported.
+double HeadroomExchange::get_deficit_share(TimePoint now) const {
+  const double surplus = estimate_sum(
+      now, [](const HeadroomReport& report) { return std::max(0.0, get_headroom(report)); });
+  const double deficit = surplus - estimate_sum(now, get_headroom);
+  const double proportional_share =
+      reported_surplus_ > 0 ? deficit * reported_surplus_ / (reported_surplus_ + surplus) : 0;
+  return std::max(proportional_share, deficit - surplus);
 }
 
 double HeadroomExchange::get_feed_count(TimePoint now) const {

@@ -25,9 +25,10 @@ class HeadroomExchange {
   void update_detector(TimePoint now, const HeadroomReport& own_report,
                        OverloadDetector& detector) const;
 
-  // The estimated sum over all other edges, in bytes per second. It may be negative.
-  [[nodiscard]] double get_headroom(TimePoint now) const;
-  [[nodiscard]] double get_feed_count(TimePoint now) const;  // Likewise.
+  // What this edge must keep free for other edges that are overcommitted, in bytes per second.
+  [[nodiscard]] double get_deficit_share(TimePoint now) const;
+  // The estimated sum over all other edges.
+  [[nodiscard]] double get_feed_count(TimePoint now) const;
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
 
  private:
@@ -47,6 +48,7 @@ class HeadroomExchange {
 
   std::vector<Neighbor> neighbors_;
   std::size_t other_site_count_ = 0;
+  double reported_surplus_ = 0;
 };
 
 }  // namespace fogrelay

@@ -126,8 +126,8 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
   }
 }
 
-void PlayerService::admit_players(TimePoint now, std::optional<double> other_headroom) {
-  other_headroom_ = other_headroom;
+void PlayerService::admit_players(TimePoint now, std::optional<double> deficit_share) {
+  deficit_share_ = deficit_share;
   while (const std::optional<PeerIndex> peer = find_next_player(now)) {
     admit_player(now, *peer);
     announce_status(now, *peer);
@@ -159,7 +159,7 @@ void PlayerService::run_maintenance(TimePoint now) {
 }
 
 bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
-  if (!other_headroom_) return false;
+  if (!deficit_share_) return false;
   const CapacityLedger& ledger = context_.ledger;
   const double cost = data_stripe_count * context_.get_weight(peer);
   const JoinClass join_class = sessions_.get_session(peer).join_class;
@@ -169,7 +169,7 @@ bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
     return false;
   }
   return ledger.get_committed() + join_classes_.get_required_slots(now, join_class, cost) <=
-         ledger.get_admission_capacity() + std::min(0.0, *other_headroom_);
+         ledger.get_admission_capacity() - *deficit_share_;
 }
 
 void PlayerService::admit_player(TimePoint now, PeerIndex peer) {

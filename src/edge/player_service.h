@@ -19,8 +19,8 @@ class PlayerService {
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
   void handle_close(PeerIndex peer);
   void push_chunk(TimePoint now, const ChunkHeader& header);
-  // `other_headroom` is in slots. nullopt: the edge admits nobody.
-  void admit_players(TimePoint now, std::optional<double> other_headroom);
+  // `deficit_share` is the slots to keep free for other edges. nullopt: the edge admits nobody.
+  void admit_players(TimePoint now, std::optional<double> deficit_share);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
 
@@ -56,7 +56,7 @@ class PlayerService {
   // The classes have different limits, so they queue apart and block nobody.
   std::array<WaitingQueue, join_class_count> waiting_queues_;
   std::uint64_t queue_counter_ = 0;
-  std::optional<double> other_headroom_;
+  std::optional<double> deficit_share_;
   TimePoint update_time_ = infinite_past;  // Of the last update from any player.
   TimePoint outage_end_time_ = infinite_past;
   std::set<PeerIndex> seeking_peers_;  // They wait for the next random access point.
