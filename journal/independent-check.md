@@ -89,7 +89,8 @@ and the new binary on one scenario. Eighteen such scenarios had 4 sites with 160
 | The skip timer subtracted the predecessor's age from the deadline of the first verified chunk. If that was the pending chunk itself, waiting for its key, the skip came a chunk interval early. | Half of 10 players cut off from edges for 25 s, keys rotating every 5 s: 483 times `skip_before_deadline`, against 0 before. | Fixed in `947bd1e`. |
 | When all edges were silent for over 5 s, every lease lapsed, although nobody had taken its capacity. | A 5% cut, then all edges paused for 8 s: 34 windows over 3 s against 17, and players still skipping at the end. Without the cut, 21 against 15. | Fixed in `5bee7ca`: 17 and 15. |
 | An edge withdraws a lapsed lease's direct stripes at any age. The contract allows no revocation without a replacement, and `src/check` takes it as a refusal. | 3% of players paused for 9 s, then a 5% cut: 3 players lost stripes older than 3 s, against none. The same scenario carries 343 players, against 310. | Kept, and stated in [promises.md](../docs/promises.md). |
-| A saturated edge admits while one of its 20 players skips. Probably its average over `lease_count` / 4 reports forgets that player between two of its reports. | Random scenario 7583 with 40 seeds: `admitted_during_overload` in 3, against 1 before. | Open. |
+| A saturated edge admits while one of its 20 players skips. Probably its average over `lease_count` / 4 reports forgets that player between two of its reports. | Random scenario 7583 with 40 seeds: `admitted_during_overload` in 3, against 1 before. | Fixed in `50adf7a`: 0 of 40. |
+| Since `9fbe37f` a dead edge counts as saturated for 10 s. If a few players skip on their own slow links, no edge admits meanwhile. | 4 of 384 players have about 3 Mbps, and one of four edges dies during the joins: no admission for about 12 s, and 291 carried against 302. One seed. | Kept, and stated in [architecture.md](../docs/architecture.md). It breaks no promise. |
 
 Suspicions that proved wrong:
 
@@ -113,4 +114,13 @@ Two earlier changes to tests were reviewed:
   bound is what the edge enforces: 1.25 times the planning rate is 1.42 times the mean at the default peak.
 - **`test_polite_uplink.py` kept its limits,** and sends the same 6,542 packets unless its sender stalls. The
   old sender also passes, at 0.1 and 19.4 ms against 0.2 and 18.7 ms. After a stall it omitted any number of
-  packets, so it could have passed on a link that was not overloaded.
+  packets, so it could have passed on a link that was not overloaded. It now requires 90% of them.
+
+The check then passed at `6fa89b5` with seeds 71 and 72, each run once. Random scenarios with further seeds:
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `692fca2` | 7300 to 7959 | 7823, `skip_not_logged`: the only origin freezes for good, and a late joiner releases nothing. It fails at `0f0c6b8` too. |
+| `4af1f3d` | 8000 to 8499 | None |
+| `4af1f3d` | 31000 to 31199, half of them wide | 31199, `skip` and `admission`. It breaks both at `0f0c6b8` too. |
+| `6fa89b5` | 8500 to 8799 | None |
