@@ -24,6 +24,30 @@ other. Two ways to avoid that were rejected, because they would measure another 
 | 300 machines | Collapse at about 75 s, when the system filled | The tunnel's process was at 95 to 100% of a core nearly everywhere, while swarms were mostly on time. With 32 machines it carried 26,000 packets per second and host at 60%; with 299 peers it has little to batch. |
 | 300 machines with `--gateway` | Passed: 1,081,428 carried, no skip | The tunnel's process fell to 29% on host 0, and the gateway took 14%. |
 
+## The repeat at 6fa89b5
+
+Site selection and admission had changed, and edges now exchange overload observations, which had been
+tested with at most 16 edges. So we repeated the largest run once, after a rehearsal on 8 machines.
+
+| Figure | First runs | At 6fa89b5 |
+|---|---|---|
+| 8 machines: carried; worst 5 s p99 | 28,839; 1,429 ms | 28,838; 1,437 ms |
+| 300 machines: carried; worst 5 s p99 | 1,081,428; 1,542 ms | 1,080,646; 1,478 ms |
+| 300 machines: skips | 0 | 26 |
+| 300 machines: CPU time per carried viewer; lateness p99 | 90 ms; 15 ms | 93 ms; 18 ms |
+
+The repeat carried 782 fewer (0.07%) and is no longer free of skips. These are single runs on different
+machines, so they cannot separate the code from the machines. All 26 skipped chunks are from 117 to 133 s,
+inside the cut, and edges refused 670 direct stripes, against none on 8 machines. The skips are on 20 hosts.
+The host with the most, 5, ran up to 238 ms late, but the others had one or two each, so one slow swarm
+does not explain them directly; a slow edge on that host still could. The other candidate is that a cut
+of whole sites' fog exhausts some edges' reserve. The run had no `--metrics`, which would have shown which edges refused.
+
+Until the launch, each host sent one datagram per 5 s to its gateway peers, because the tunnel delays the
+first packet on an idle link. The records were 643 MB, or 116 MB with `gzip -1`, and reached one host in 3 s.
+
+The 32-machine runs, the full-size site and the control plane were not repeated.
+
 ## The gateway
 
 Each pair of 300 hosts exchanges about 80 packets per second, so bundling by destination would have
