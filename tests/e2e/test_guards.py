@@ -21,6 +21,9 @@ HELLO, COOKIE, CONNECT, SUBSCRIPTION_UPDATE = 0x10, 0x11, 0x13, 0x17
 HELLO_SIZE = 112
 UDP_OVERHEAD = 28
 ETHERTYPE_IPV4 = 0x0800
+# Not 127.0.0.1, where a probe could take the port of a node that a parallel test has killed, and
+# receive the stripes that its edge still sends.
+PROBE_ADDRESS = "127.0.0.77"
 
 
 def get_udp_address(member):
@@ -63,7 +66,7 @@ def test_no_reply_to_a_stranger_is_larger_than_the_request(start_cluster, stream
             for first_byte in [*range(0x0F, 0x21), 0, 0x80, 0xC0, 0xFF]:
                 for size in (1, 8, 9, 25, 51, 82, HELLO_SIZE - 1, HELLO_SIZE, 300, 1472):
                     client = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                    client.bind(("127.0.0.1", 0))
+                    client.bind((PROBE_ADDRESS, 0))
                     request = bytes([first_byte]) + generator.randbytes(size - 1)
                     client.sendto(request, address)
                     probes.append((client, request))
