@@ -54,3 +54,29 @@ This run includes the deferred tick of [player-cpu.md](player-cpu.md).
 | 30 | 476 | 0 | 99.9 | 68.3 | 104.2 | 174.3 | 96.5 | 16.8 | 10.3 | 9.7 | 53.8 |
 
 No skip, gap, decoding error or growth.
+
+## A soak beside the tests
+
+The amplification test once failed because a probe received 36 stripes from an edge. A soak on the same machine
+had just killed a fog node, the probe had taken its ephemeral port, and an edge feeds a silent node for 7 s. The
+packets' sequence number, 11 minutes into a stream, identified the soak. The probes now have their own loopback
+address, with the same assertions.
+
+## Seed 5, commit 6fa89b5: passed
+
+The machine also ran the tests and full scenarios in sockets mode. Seed 4 had passed on an earlier commit of that day.
+
+| Minute | Faults | Skips | Fog % | p50 ms | p99 ms | Max ms | origin MiB | edge MiB | scheduler MiB | fog MiB | play MiB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3 | 34 | 0 | 100 | 69.2 | 106.9 | 194.6 | 97 | 16.9 | 10.8 | 10.1 | 49.1 |
+| 6 | 76 | 0 | 100 | 69.1 | 106 | 151.7 | 97.1 | 17.1 | 10.8 | 10.1 | 49.2 |
+| 9 | 127 | 0 | 100 | 69 | 116 | 207.1 | 97.1 | 17.3 | 10.8 | 10.1 | 49.6 |
+| 12 | 191 | 0 | 100 | 69.3 | 122.7 | 258.6 | 97.2 | 17.4 | 10.8 | 10.1 | 49.5 |
+| 15 | 243 | 0 | 100 | 69.5 | 110 | 164.8 | 97.2 | 17.4 | 10.8 | 10.1 | 49.6 |
+| 18 | 295 | 0 | 100 | 69.3 | 107.8 | 168.2 | 97.2 | 17.5 | 10.8 | 10.1 | 49.6 |
+| 21 | 349 | 0 | 100 | 69.2 | 107.2 | 146.9 | 97.3 | 17.5 | 10.8 | 10.2 | 49.9 |
+| 24 | 393 | 0 | 100 | 69.3 | 106.2 | 127.1 | 97.3 | 17.6 | 10.8 | 10.2 | 49.8 |
+| 27 | 426 | 0 | 100 | 69.5 | 114.5 | 189.2 | 97.3 | 17.6 | 10.8 | 10.2 | 50 |
+| 30 | 483 | 0 | 100 | 69.1 | 105.4 | 218.5 | 97.3 | 17.6 | 10.8 | 10.2 | 50.1 |
+
+No skip, gap, decoding error or growth.

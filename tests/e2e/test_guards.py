@@ -21,7 +21,7 @@ HELLO, COOKIE, CONNECT, SUBSCRIPTION_UPDATE = 0x10, 0x11, 0x13, 0x17
 HELLO_SIZE = 112
 UDP_OVERHEAD = 28
 ETHERTYPE_IPV4 = 0x0800
-# Not 127.0.0.1, where a probe could take the port of a node that a parallel test has killed, and
+# Not 127.0.0.1, where a probe could take the port of a killed node of another local cluster, and
 # receive the stripes that its edge still sends.
 PROBE_ADDRESS = "127.0.0.77"
 
