@@ -31,7 +31,7 @@ struct Settings {
   bool pack_chunks = false;
 
   // Layout.
-  // false with 18 stripes per node is the reference layout, which carries a thirteenth as many. It
+  // false with 18 stripes per node is the reference layout, which carries a tenth as many. It
   // is kept for comparison. See journal/stripe-layout.md.
   bool parity_stripes = true;
   std::uint32_t stripes_per_node = 0;
