@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_library(abort_on_invariant OBJECT support/abort_on_invariant.cpp)
+target_link_libraries(abort_on_invariant PRIVATE fogrelay_base)
+
 # unit/ mirrors src/. The tests of each component become the executable <component>_tests, linked
 # with fogrelay_<component>. A CMakeLists.txt in their directory can add dependencies.
 foreach(component_directory ${component_directories})
@@ -12,7 +15,8 @@ foreach(component_directory ${component_directories})
   endif()
   add_executable(${component}_tests ${sources})
   target_include_directories(${component}_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(${component}_tests PRIVATE fogrelay_${component} GTest::gmock_main)
+  target_link_libraries(${component}_tests PRIVATE fogrelay_${component} GTest::gmock_main
+                                                   abort_on_invariant)
   if(EXISTS ${test_directory}/CMakeLists.txt)
     add_subdirectory(${test_directory})
   endif()

@@ -1,1 +1,5 @@
+import os
+
 pytest_plugins = ["host_stalls", "pytester"]
+
+os.environ["FOGRELAY_ABORT_ON_INVARIANT"] = "1"

@@ -1,11 +1,15 @@
 #include "apps/admin/admin_target.h"
 
+#include "base/invariant.h"
+
 namespace fogrelay::admin {
 
 void collect_status(const AdminTarget& target, const posix::EventLoop& loop, ServerStatus& status) {
   MetricCollector sink{status.metrics};
   target.node.collect_metrics(sink);
   loop.collect_metrics(sink);
+  sink.add_count("invariant_failures_total", "Failed assertions, each of which is a bug.",
+                 get_invariant_failure_count());
   const Controls& controls = status.controls;
   status.is_ready = target.node.is_ready() && !controls.is_draining;
   status.set_flag("ready", "1 if /readyz answers with 200.", status.is_ready);

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 
+#include "base/invariant.h"
 #include "testing/harness/run/result_merger.h"
 #include "testing/simulator/simulator.h"
 #include "testing/swarm/supervisor.h"
@@ -12,6 +14,7 @@ namespace fogrelay::bench {
 namespace {
 
 harness::RunOptions prepare_run(const BenchOptions& options) {
+  setenv(abort_on_invariant_variable, "1", 1);
   harness::RunOptions run = options.run;
   run.collects_metrics = !options.metrics_path.empty();
   if (!run.trace_directory.empty()) std::filesystem::create_directories(run.trace_directory);
