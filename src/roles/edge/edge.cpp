@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "roles/edge/chunk_sequencer.h"
-#include "roles/edge/egress_prober.h"
+#include "roles/edge/egress_monitor.h"
 #include "roles/edge/feed_service.h"
 #include "roles/edge/headroom_exchange.h"
 #include "roles/edge/origin_follower.h"
@@ -44,8 +44,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         probes_(context_.paced_network, context_.config.egress_cap),
         feeds_(context_),
         players_(context_, follower_.get_catalog_store()),
-        estimator_(context_.config.egress_cap),
-        prober_(context_, estimator_),
+        egress_(context_.config.egress_cap, context_.paced_network, context_.server),
         now_(now),
         warm_time_(now + warm_up_duration),
         sweep_time_(now) {}
@@ -67,7 +66,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (is_tick_due) run_tick();
     if (now >= get_send_time()) context_.queue.send_stripes(now);
     // The estimator assumes that a probe follows everything else that is sent at the same time.
-    if (is_tick_due) prober_.send_probe(now);
+    if (is_tick_due) egress_.send_probe(now);
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
@@ -117,7 +116,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.server.collect_metrics("edge", sink);
     sink.add_metric("edge_egress_cap_bytes_per_second",
                     "The lesser of the configured cap and the measured egress.",
-                    estimator_.get_capacity().get_bytes_per_second());
+                    egress_.get_capacity().get_bytes_per_second());
     sink.add_metric("edge_committed_bytes_per_second",
                     "Egress that feeds and admitted players may call on, the reserve included.",
                     ledger.get_committed().bytes_per_second);
@@ -197,7 +196,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       reply.request_time = request.request_time;
       context_.send_message(peer, reply);
     }
-    prober_.handle_message(now, peer, *message);
+    egress_.handle_message(now, peer, *message);
     send_site_list_page(now, peer, std::get_if<PlayerUpdate>(&*message));
     send_site_list_page(now, peer, std::get_if<FeedUpdate>(&*message));
   }
@@ -211,7 +210,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void handle_close(TimePoint /*now*/, PeerIndex peer) override {
     context_.queue.cancel_all(peer);
     feeds_.handle_close(peer);
-    prober_.handle_close(peer);
+    egress_.handle_close(peer);
     players_.handle_close(peer);
   }
 
@@ -246,13 +245,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
 
   // A pause ends with the probe of a tick.
   [[nodiscard]] TimePoint get_send_time() const {
-    return estimator_.is_paused() ? infinite_future : context_.queue.get_next_timeout();
+    return egress_.is_paused() ? infinite_future : context_.queue.get_next_timeout();
   }
 
   void advance_time(TimePoint now) {
     now_ = now;
-    context_.paced_network.advance_time(now);
-    estimator_.record_progress(now, context_.paced_network.get_sent_byte_count());
+    egress_.advance_time(now, context_.queue.get_next_timeout() != infinite_future);
   }
 
   void run_tick() {
@@ -308,10 +306,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void measure_egress() {
-    estimator_.update_estimate(now_);
-    context_.paced_network.set_limit(estimator_.get_pacing_limit());
-    context_.is_egress_delayed = estimator_.is_congested() || estimator_.has_delayed_probes();
-    if (estimator_.is_congested()) overload_.record_saturation(now_);
+    egress_.update_estimate(now_);
+    context_.is_egress_delayed = egress_.is_delayed();
+    if (egress_.is_saturated()) overload_.record_saturation(now_);
     update_capacity();
   }
 
@@ -322,7 +319,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (now_ - start_time < saturation_window) return;
     sent_byte_counts_.pop_front();
     if (static_cast<double>(sent_count - start_count) >
-        saturated_utilization * get_sustained_rate(estimator_.get_capacity()) *
+        saturated_utilization * get_sustained_rate(egress_.get_capacity()) *
             to_seconds(now_ - start_time)) {
       overload_.record_saturation(now_);
     }
@@ -361,14 +358,13 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (!has_stream()) return;
     // The backlog of a shorter loss can still be sent in time.
     context_.has_lost_capacity =
-        estimator_.is_congested() &&
-        now_ - estimator_.get_intact_time() > get_discard_backlog(context_.settings);
+        egress_.get_shortfall_duration(now_) > get_discard_backlog(context_.settings);
     for (const auto& [id, track] : tracks_) {
       if (!track.is_live) continue;
       context_.has_lost_capacity |= track.meter.is_above_declared_rate();
       context_.ledger.set_stripe_rate(id, track.meter.get_planning_cost().rate);
     }
-    context_.ledger.set_capacity(ByteRate{get_sustained_rate(estimator_.get_capacity())} -
+    context_.ledger.set_capacity(ByteRate{get_sustained_rate(egress_.get_capacity())} -
                                  control_rate_);
     context_.queue.set_capacity_lost(context_.has_lost_capacity);
     context_.queue.set_player_rate(context_.ledger.get_capacity() -
@@ -413,8 +409,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   StreamReporter streams_{context_.config, context_.config.max_stream_count, identity_,
                           context_.paced_network,
                           std::bind_front(&PlayerService::end_excess_stream, &players_)};
-  EgressEstimator estimator_;
-  EgressProber prober_;
+  EgressMonitor egress_;
   OverloadDetector overload_;
   std::set<std::uint64_t> revoked_nodes_;
   bool is_draining_ = false;

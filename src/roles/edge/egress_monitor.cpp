@@ -1,4 +1,4 @@
-#include "roles/edge/egress_prober.h"
+#include "roles/edge/egress_monitor.h"
 
 #include <utility>
 
@@ -18,7 +18,17 @@ constexpr std::uint32_t min_baseline_sample_count = 2;
 
 }  // namespace
 
-void EgressProber::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
+void EgressMonitor::advance_time(TimePoint now, bool /*has_backlog*/) {
+  network_.advance_time(now);
+  estimator_.record_progress(now, network_.get_sent_byte_count());
+}
+
+void EgressMonitor::update_estimate(TimePoint now) {
+  estimator_.update_estimate(now);
+  network_.set_limit(estimator_.get_pacing_limit());
+}
+
+void EgressMonitor::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
   const auto target = std::ranges::find(targets_, peer, &Target::peer);
   if (target != targets_.end()) {
     target->receive_time = now;
@@ -28,8 +38,8 @@ void EgressProber::handle_message(TimePoint now, PeerIndex peer, const ControlMe
   }
 }
 
-void EgressProber::add_target(TimePoint now, PeerIndex peer) {
-  const Peer& client = context_.server.get_peer(peer);
+void EgressMonitor::add_target(TimePoint now, PeerIndex peer) {
+  const Peer& client = server_.get_peer(peer);
   const PeerRole role = client.role;
   if (client.is_reliable()) return;  // Its retransmissions would read as queueing.
   if (role == PeerRole::viewer && !targets_.empty() && !has_player_targets()) return;
@@ -40,7 +50,7 @@ void EgressProber::add_target(TimePoint now, PeerIndex peer) {
   }
 }
 
-void EgressProber::handle_reply(TimePoint now, Target& target, const DelayProbe& reply) {
+void EgressMonitor::handle_reply(TimePoint now, Target& target, const DelayProbe& reply) {
   const TimePoint send_time{reply.send_time};
   if (std::erase(target.unanswered_probe_times, send_time) == 0 || reply.receive_time < 0us ||
       TimePoint{reply.receive_time} > infinite_future) {
@@ -70,11 +80,11 @@ void EgressProber::handle_reply(TimePoint now, Target& target, const DelayProbe&
   }
 }
 
-void EgressProber::handle_close(PeerIndex peer) {
+void EgressMonitor::handle_close(PeerIndex peer) {
   std::erase_if(targets_, [&](const Target& target) { return target.peer == peer; });
 }
 
-void EgressProber::send_probe(TimePoint now) {
+void EgressMonitor::send_probe(TimePoint now) {
   if (estimator_.start_probe_round(now)) {
     round_time_ = now;
     for (Target& target : targets_) probe_target(now, target);
@@ -93,12 +103,13 @@ void EgressProber::send_probe(TimePoint now) {
     probe_target(now, *target);
 }
 
-void EgressProber::probe_target(TimePoint now, Target& target) {
+void EgressMonitor::probe_target(TimePoint now, Target& target) {
   probe_time_ = target.probe_time = now;
   std::erase_if(target.unanswered_probe_times,
                 [&](TimePoint time) { return now - time > target_timeout; });
   target.unanswered_probe_times.push_back(now);
-  context_.send_message(target.peer, DelayProbe{.send_time = now.time_since_epoch()});
+  server_.send_message(target.peer,
+                       encode_control_message(DelayProbe{.send_time = now.time_since_epoch()}));
 }
 
 }  // namespace fogrelay::edge
