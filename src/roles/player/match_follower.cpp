@@ -66,6 +66,7 @@ class MatchFollower final : public Player, PlayerOutput {
     config_.max_rate = max_rate;
     session_->set_max_rate(max_rate);
   }
+  [[nodiscard]] const Catalog& get_catalog() const override { return session_->get_catalog(); }
 
  private:
   void play_chunk(const PlayedChunk& chunk) override {

@@ -183,6 +183,7 @@ class PlayerImpl final : public Player {
 
   void set_token(std::string token) override { identity_.token = std::move(token); }
   void set_max_rate(Bitrate max_rate) override { config_.max_rate = max_rate; }
+  [[nodiscard]] const Catalog& get_catalog() const override { return client_.get_catalog(); }
 
   void collect_metrics(MetricSink& sink) const override {
     const PlaybackCounters& counters = gate_.get_counters();

@@ -7,6 +7,7 @@
 
 #include "base/node.h"
 #include "base/stream/player_output.h"
+#include "wire/catalog.h"
 #include "wire/cluster.h"
 #include "wire/coding/chunk.h"
 #include "wire/messages.h"
@@ -40,6 +41,8 @@ class Player : public Node {
   virtual void set_token(std::string token) = 0;
   // Replaces PlayerConfig::max_rate, from one of the next keyframes on.
   virtual void set_max_rate(Bitrate max_rate) = 0;
+  // The cluster's streams and renditions. It is empty until an edge has answered.
+  [[nodiscard]] virtual const Catalog& get_catalog() const = 0;
 };
 
 // Starts to join at its first timeout. is_ready(): it has played a chunk.
