@@ -79,6 +79,8 @@ struct PlayerUpdate {
   std::uint32_t corrupt_count = 0;
   bool is_downlink_slow = false;
   std::uint32_t switch_reason = 0;  // The SwitchReason of the current rendition.
+  // The wire rate that the player's own line carries. Zero unless it limits the rendition.
+  Bitrate downlink_rate;
 };
 
 struct EpochStart {

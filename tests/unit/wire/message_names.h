@@ -20,7 +20,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_queued_elsewhere, site_list, is_optional, admission_sequence,
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
-                       corrupt_count, is_downlink_slow, switch_reason))
+                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
