@@ -105,6 +105,32 @@ def test_short_faults_delay_playback_without_a_gap(tmp_path, mode):
         assert max(delays_ms[start_s - 1 : start_s + 1]) > delays_ms[7] + added_ms
 
 
+def test_cpu_limit_bounds_what_edges_send(tmp_path):
+    event = 'at_s = 3\nkind = "cpu_limit"\nrole = "edge"\nfraction = 1\nrun_fraction = 0.02\n'
+    scenario = write_scenario(tmp_path, event + "duration_s = 5", duration_s=20)
+    _, report = run_bench(tmp_path, scenario, "--mode", "sim")
+    rates_mbps = [row["edge_mbps"] for row in report["timeline"]]
+    limit_mbps = 0.02 * 60
+    assert 0.5 * limit_mbps < sum(rates_mbps[3:8]) / 5 < 1.1 * limit_mbps
+    assert min(rates_mbps[2], rates_mbps[18]) > 1.5 * limit_mbps
+    assert report["bound_viewers"] == 48
+
+
+def test_cpu_limit_of_the_origin_delays_its_input_and_loses_none(tmp_path):
+    event = 'at_s = 4\nkind = "cpu_limit"\nrole = "origin"\nperiod_ms = 1000\n'
+    exit_code, report = run_bench(tmp_path, write_scenario(tmp_path, event), "--mode", "sim")
+    assert (exit_code, report["origin_gap_ms"]) == (0, 0)
+    assert report["timeline"][5]["p99_ms"] > report["timeline"][3]["p99_ms"] + 100
+
+
+def test_rendition_outage_leaves_a_gap_in_one_track(tmp_path):
+    event = 'at_s = 3\nkind = "rendition_outage"\nrendition_index = 1\nduration_s = 2\n'
+    scenario = write_scenario(tmp_path, event, stream_keys="lower_renditions_kbps = [300]")
+    exit_code, report = run_bench(tmp_path, scenario, "--mode", "sim")
+    assert (exit_code, report["carried_by_rendition"]) == (0, [20, 0])
+    assert 2000 <= report["origin_gap_ms"] <= 3000
+
+
 def write_slow_line_scenario(directory):
     event = 'at_s = 0\nkind = "player_slow"\nfraction = 0.25\ndownlink_mbps = 0.7\n'
     ladder = "lower_renditions_kbps = [300]"

@@ -190,6 +190,16 @@ const CatalogChunk* ChunkCatalog::find_chunk(SequenceNumber sequence) const {
   return index < chunks.size() && chunks[index].sequence == sequence ? &chunks[index] : nullptr;
 }
 
+bool ChunkCatalog::has_gap(Period period) const {
+  auto chunk = std::ranges::partition_point(
+      chunks, [&](const CatalogChunk& other) { return other.span.start <= period.start; });
+  for (; chunk != chunks.end(); ++chunk) {
+    if (chunk->follows_gap) return true;
+    if (chunk->span.end > period.end) return false;
+  }
+  return chunks.empty() || chunks.back().span.end < period.end;
+}
+
 ChunkCatalogs build_chunk_catalogs(const RunDescription& description, Record& record) {
   ChunkCatalogs catalogs;
   for (TrackId track; track <= description.get_lowest_track(); ++track.value) {

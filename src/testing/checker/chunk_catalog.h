@@ -28,6 +28,8 @@ struct ChunkCatalog {
   // The index of the first chunk whose sequence number is at least `sequence`.
   [[nodiscard]] std::size_t find_index(SequenceNumber sequence) const;
   [[nodiscard]] const CatalogChunk* find_chunk(SequenceNumber sequence) const;
+  // True if some input in `period` of the stream's timeline was never published.
+  [[nodiscard]] bool has_gap(Period period) const;
 };
 
 using ChunkCatalogs = std::vector<ChunkCatalog>;  // By track.

@@ -32,7 +32,7 @@ class LivenessChecker {
       const Period history{start - recovery_timeout, window.end + length};
       for (const ChunkCatalog& catalog : catalogs_) {
         if (find_chunks(catalog.track, window).empty() &&
-            can_publish(description_, record_, history)) {
+            can_publish(description_, record_, history, catalog.track)) {
           results.violations.add_violation(Promise::liveness, "stream_not_published",
                                            {.time = start, .track = catalog.track});
         }

@@ -100,6 +100,7 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.acceptances, shard.acceptances);
   append_elements(total.queue_periods, shard.queue_periods);
   append_elements(total.origin_outages, shard.origin_outages);
+  append_elements(total.input_outages, shard.input_outages);
   append_elements(total.audit_times, shard.audit_times);
   append_elements(total.invalid_reasons, shard.invalid_reasons);
   total.lateness_us.add_histogram(shard.lateness_us);

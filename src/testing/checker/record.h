@@ -183,6 +183,22 @@ struct OriginOutage {
   }
 };
 
+// One rendition's input did not reach one origin.
+struct InputOutage {
+  NodeIndex origin = 0;
+  TrackId track;
+  Period period;
+
+  [[nodiscard]] bool overlaps_period(Period other) const {
+    return period.start <= other.end && other.start < period.end;
+  }
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.origin);
+    visit(2, self.track);
+    visit(3, self.period);
+  }
+};
+
 // How often each exception kept an event from being a violation.
 struct ExcuseCounts {
   std::uint64_t replaced_stripe_count = 0;
@@ -191,6 +207,7 @@ struct ExcuseCounts {
   std::uint64_t expired_session_count = 0;
   std::uint64_t link_lowering_count = 0;
   std::uint64_t shortage_lowering_count = 0;
+  std::uint64_t stopped_rendition_lowering_count = 0;
   // These three rest on Record::losses.
   std::uint64_t lost_join_count = 0;
   std::uint64_t lost_handshake_skip_count = 0;
@@ -214,6 +231,7 @@ struct Record {
   std::vector<Acceptance> acceptances;
   std::vector<QueuePeriod> queue_periods;
   std::vector<OriginOutage> origin_outages;
+  std::vector<InputOutage> input_outages;
   std::vector<RunTime> audit_times;
   std::vector<std::string> invalid_reasons;
   Histogram lateness_us;
@@ -240,6 +258,7 @@ struct Record {
     visit(17, self.queue_periods);
     visit(18, self.isp_bytes);
     visit(19, self.fog_cross_site_bytes);
+    visit(20, self.input_outages);
   }
 };
 

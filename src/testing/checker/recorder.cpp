@@ -85,6 +85,12 @@ void Recorder::record_origin_outage(NodeIndex origin, const Outage& outage, bool
   state_->shard.record.origin_outages.push_back({origin, outage, loses_disk});
 }
 
+void Recorder::record_input_outage(NodeIndex origin, TrackId track, RunTime start, RunTime end) {
+  state_->shard.trace.write_event(
+      {.time = start, .node = origin, .event = "input_outage", .value = track.value});
+  state_->shard.record.input_outages.push_back({origin, track, {start, end}});
+}
+
 void Recorder::record_audit(RunTime audit_time) {
   state_->shard.trace.write_event({.time = audit_time, .event = "audit"});
   state_->shard.record.audit_times.push_back(audit_time);

@@ -76,6 +76,8 @@ class Recorder {
 
   // An origin's fault, reported at its start. `loses_disk`: disk = "empty" or "stale".
   void record_origin_outage(NodeIndex origin, const Outage& outage, bool loses_disk);
+  // The input of `track` does not reach `origin` from `start` until `end`.
+  void record_input_outage(NodeIndex origin, TrackId track, RunTime start, RunTime end);
   // A durability audit: the harness asks the origins for all chunks of the last 60 s. Call
   // record_audit at its start and record_fetched_chunk, with the same `audit_time`, for each chunk
   // returned. Audit after each origin crash, once an origin serves again, and at the end.

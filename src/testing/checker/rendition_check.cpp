@@ -18,12 +18,16 @@ constexpr Duration link_probe_timeout = 30s;
 
 class RenditionChecker {
  public:
-  RenditionChecker(const RunDescription& description, Record& record)
+  RenditionChecker(const RunDescription& description, const ChunkCatalogs& catalogs, Record& record)
       : description_(description),
+        catalogs_(catalogs),
         record_(record),
         switch_timeout_(2 * (description.keyframe_interval + description.playout_deadline)),
         stream_sources_(describe_origins(description, record)) {
     stream_sources_.push_back({.outages = description.encoder_stalls});
+    for (const InputOutage& entry : record.input_outages) {
+      stream_sources_.push_back({.outages = {{entry.period.start, entry.period.end}}});
+    }
     for (const SessionRecord& session : record.sessions) {
       if (session.admission_time) joins_.emplace(*session.admission_time, &session);
     }
@@ -50,6 +54,17 @@ class RenditionChecker {
   [[nodiscard]] bool is_link_intact(NodeIndex player, Period period, TrackId track) const {
     return !has_outage(description_.nodes[player], period) &&
            is_link_sufficient(description_, player, period, track);
+  }
+
+  // True if a rendition_outage left a gap in `track` at some time in `period`.
+  [[nodiscard]] bool is_stopped(TrackId track, Period period) const {
+    // The track resumes at a keyframe.
+    const Period input_period{period.start - description_.keyframe_interval, period.end};
+    return std::ranges::any_of(record_.input_outages,
+                               [&](const InputOutage& entry) {
+                                 return entry.track == track && entry.overlaps_period(input_period);
+                               }) &&
+           catalogs_[track.value].has_gap(period);
   }
 
   // True if a fault took supply or interrupted the stream in the seconds up to `time`.
@@ -87,6 +102,11 @@ class RenditionChecker {
       ++record_.excuses.link_lowering_count;
       return;
     }
+    if (is_stopped(previous_track, decision) ||
+        is_stopped(session.segments[index - 1].track, decision)) {
+      ++record_.excuses.stopped_rendition_lowering_count;
+      return;
+    }
     const bool has_fault = has_recent_fault(segment.start_time);
     if (has_fault && segment.shortage_time >= decision.start) {
       ++record_.excuses.shortage_lowering_count;
@@ -111,7 +131,8 @@ class RenditionChecker {
          join != joins_.end() && join->first + switch_timeout_ < period.end; ++join) {
       const auto& [time, other] = *join;
       if (!is_link_intact(session.node, {time - link_probe_timeout, time + switch_timeout_},
-                          admitted_track)) {
+                          admitted_track) ||
+          is_stopped(admitted_track, {time, time + switch_timeout_})) {
         continue;
       }
       rate += description_.get_rate(other->get_admitted_track()).bits_per_second;
@@ -139,10 +160,11 @@ class RenditionChecker {
   }
 
   const RunDescription& description_;
+  const ChunkCatalogs& catalogs_;
   Record& record_;
   // From a decision to the first chunk of the new track, if the next keyframe is missed.
   Duration switch_timeout_;
-  std::vector<NodeDescription> stream_sources_;  // The origins and the encoder.
+  std::vector<NodeDescription> stream_sources_;  // The origins, the encoder and the inputs.
   std::multimap<RunTime, const SessionRecord*> joins_;
   std::map<RunTime, bool> recent_faults_;
   std::map<RunTime, bool> sufficient_supplies_;
@@ -150,9 +172,10 @@ class RenditionChecker {
 
 }  // namespace
 
-void check_renditions(const RunDescription& description, Record& record) {
+void check_renditions(const RunDescription& description, const ChunkCatalogs& catalogs,
+                      Record& record) {
   if (description.get_track_count() == 1) return;
-  RenditionChecker checker(description, record);
+  RenditionChecker checker(description, catalogs, record);
   for (const SessionRecord& session : record.sessions) checker.check_session(session);
 }
 

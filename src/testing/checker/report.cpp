@@ -54,7 +54,7 @@ Report ReportBuilder::build_report(const std::filesystem::path& trace_directory)
   const std::optional<std::uint64_t> worst_window_p99 = check_timeliness(record);
   check_durability(description, catalogs, record);
   check_admission(description, record);
-  check_renditions(description, record);
+  check_renditions(description, catalogs, record);
   check_overload_admissions(description, record);
   const LivenessResults liveness = check_liveness(description, catalogs, record);
   if (!trace_directory.empty()) {

@@ -261,6 +261,7 @@ Json create_excuse_json(const ExcuseCounts& excuses) {
           {"sessions_expired", excuses.expired_session_count},
           {"lowered_for_link", excuses.link_lowering_count},
           {"lowered_for_shortage", excuses.shortage_lowering_count},
+          {"lowered_for_stopped_rendition", excuses.stopped_rendition_lowering_count},
           {"joins_lost", excuses.lost_join_count},
           {"skips_after_lost_handshake", excuses.lost_handshake_skip_count},
           {"chunks_never_heard_of", excuses.unheard_chunk_count}};

@@ -153,8 +153,13 @@ std::vector<NodeDescription> describe_origins(const RunDescription& description,
   return origins;
 }
 
-bool can_publish(const RunDescription& description, const Record& record, Period period) {
-  const std::vector<NodeDescription> origins = describe_origins(description, record);
+bool can_publish(const RunDescription& description, const Record& record, Period period,
+                 std::optional<TrackId> track) {
+  std::vector<NodeDescription> origins = describe_origins(description, record);
+  for (const InputOutage& entry : record.input_outages) {
+    if (track.value_or(entry.track) != entry.track) continue;
+    origins.at(entry.origin).outages.push_back({entry.period.start, entry.period.end});
+  }
   const auto intact_count = std::ranges::count_if(
       origins, [&](const NodeDescription& origin) { return !has_outage(origin, period); });
   return 2 * intact_count > std::ssize(origins) &&

@@ -17,9 +17,10 @@ void check_overload_admissions(const RunDescription& description, Record& record
 // The origins, with the outages that the harness chose at run time.
 [[nodiscard]] std::vector<NodeDescription> describe_origins(const RunDescription& description,
                                                             const Record& record);
-// True if the encoder and a majority of the origins have no fault in `period`.
+// True if the encoder and a majority of the origins have no fault in `period`, and those origins
+// have the input of `track` or, without it, of every track.
 [[nodiscard]] bool can_publish(const RunDescription& description, const Record& record,
-                               Period period);
+                               Period period, std::optional<TrackId> track = std::nullopt);
 // The delays of the seconds in [first_second, first_second + second_count).
 [[nodiscard]] Histogram merge_delays(const Record& record, std::size_t first_second,
                                      std::size_t second_count);

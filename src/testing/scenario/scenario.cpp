@@ -31,7 +31,7 @@ std::string_view get_target_role_name(TargetRole role) {
 
 bool has_target_role(EventKind kind) {
   return kind == EventKind::kill || kind == EventKind::pause || kind == EventKind::partition ||
-         kind == EventKind::delay_spike;
+         kind == EventKind::delay_spike || kind == EventKind::cpu_limit;
 }
 
 bool is_encoder_event(EventKind kind) {

@@ -95,6 +95,8 @@ enum class EventKind : std::uint8_t {
   encoder_stall,
   delay_spike,
   player_slow,
+  cpu_limit,
+  rendition_outage,
 };
 // `site` is a site's edge and scheduler together. `all` is valid only as Event::from_role.
 enum class TargetRole : std::uint8_t { origin, edge, scheduler, fog, player, site, all };
@@ -125,6 +127,9 @@ struct Event {
   std::uint32_t bytes = 1280;              // path_mtu
   double delay_ms = 100;                   // delay_spike
   double downlink_mbps = 2;                // player_slow
+  double run_fraction = 0.5;               // cpu_limit
+  double period_ms = 100;                  // cpu_limit
+  std::uint32_t rendition_index = 0;       // rendition_outage
 };
 
 struct Scenario {

@@ -15,6 +15,7 @@ namespace {
 
 constexpr double max_time_s = 86'400;
 constexpr double max_delay_ms = 10'000;
+constexpr double max_cpu_period_ms = 1000;  // As for a Linux control group.
 constexpr double max_link_mbps = 100'000;
 constexpr std::size_t max_table_count = 1000;
 constexpr std::size_t max_isp_count = 250;
@@ -160,7 +161,8 @@ PlayerGroup read_player_group(const config_file::ConfigTable& table) {
 }
 
 // Reads only the keys of event.kind, so another kind's key is reported as unknown.
-void read_event_parameters(const config_file::ConfigTable& table, Event& event) {
+void read_event_parameters(const config_file::ConfigTable& table, const StreamSpec& stream,
+                           Event& event) {
   switch (event.kind) {
     case EventKind::power_cut:
       return read_boolean(table, "include_players", event.include_players);
@@ -189,12 +191,21 @@ void read_event_parameters(const config_file::ConfigTable& table, Event& event) 
       return read_number(table, "delay_ms", 0, max_delay_ms, event.delay_ms);
     case EventKind::player_slow:
       return read_number(table, "downlink_mbps", 0.01, max_link_mbps, event.downlink_mbps);
+    case EventKind::cpu_limit:
+      read_number(table, "run_fraction", 0.01, 1, event.run_fraction);
+      return read_number(table, "period_ms", 1, max_cpu_period_ms, event.period_ms);
+    case EventKind::rendition_outage:
+      if (table.has_key("rendition_index")) {
+        event.rendition_index =
+            get_count(table, "rendition_index", 0, stream.lower_renditions_kbps.size());
+      }
+      return;
     default:
       return;
   }
 }
 
-Event read_event(const config_file::ConfigTable& table, std::uint32_t site_count) {
+Event read_event(const config_file::ConfigTable& table, const Scenario& scenario) {
   Event event;
   event.at_s = table.get_number("at_s", 0, max_time_s);
   event.kind = static_cast<EventKind>(
@@ -202,12 +213,13 @@ Event read_event(const config_file::ConfigTable& table, std::uint32_t site_count
   read_fraction(table, "fraction", event.fraction);
   read_number(table, "spread_s", 0, max_time_s, event.spread_s);
   read_number(table, "duration_s", 0, max_time_s, event.duration_s);
-  if (table.has_key("site")) event.site = get_count(table, "site", 0, site_count - 1);
+  if (table.has_key("site"))
+    event.site = get_count(table, "site", 0, scenario.edges.site_count - 1);
   if (has_target_role(event.kind)) {
     event.role = static_cast<TargetRole>(
         table.get_choice("role", {target_role_names.begin(), target_role_names.end() - 1}));
   }
-  read_event_parameters(table, event);
+  read_event_parameters(table, scenario.stream, event);
   return event;
 }
 
@@ -240,7 +252,7 @@ Scenario read_root(const config_file::ConfigTable& root) {
     scenario.players.push_back(read_player_group(table));
   }
   for (const config_file::ConfigTable& table : get_bounded_tables(root, "events")) {
-    scenario.events.push_back(read_event(table, scenario.edges.site_count));
+    scenario.events.push_back(read_event(table, scenario));
   }
   root.reject_unknown_keys();
   if (scenario.players.empty())

@@ -71,12 +71,47 @@ void NodeHost::update_process() {
   wake_time_ = infinite_future;
   defers_input_ = false;
   if (!is_responsive()) return;
+  wake_time_ = now_;
+  if (find_resume_time(now_)) return;
+  hand_over_postponed_input(now_);
+  run_role(now_, [](Node&, TimePoint) {});
+}
+
+std::optional<TimePoint> NodeHost::find_resume_time(TimePoint now) const {
+  if (!cpu_quota_) return std::nullopt;
+  now = std::max({now_, now, services_.earliest_time});
+  const TimePoint resume_time = cpu_quota_->get_resume_time(now);
+  return resume_time > now ? std::optional{resume_time} : std::nullopt;
+}
+
+bool NodeHost::try_postpone_input(TimePoint now) {
+  const std::optional<TimePoint> resume_time = find_resume_time(now);
+  if (resume_time) wake_time_ = std::min(wake_time_, *resume_time);
+  return resume_time || has_postponed_input();
+}
+
+void NodeHost::hand_over_postponed_input(TimePoint now) {
   for (const BufferedDatagram& datagram : std::exchange(socket_buffer_, {})) {
-    hand_over_datagram(now_, services_.plan.world.find_node(datagram.source).value_or(node_),
+    hand_over_datagram(now, services_.plan.world.find_node(datagram.source).value_or(node_),
                        datagram.source, datagram.bytes);
   }
   socket_buffer_size_ = 0;
-  call_role(now_, [](Node&, TimePoint) {});
+  for (const auto& function : std::exchange(postponed_calls_, {})) run_role(now, function);
+}
+
+void NodeHost::update_cpu_quota(const FaultState& previous_faults) {
+  const auto get_parameters = [](const FaultState& faults) {
+    return std::tie(faults.run_fraction, faults.cpu_period, faults.rate_ratio);
+  };
+  if (get_parameters(faults_) == get_parameters(previous_faults)) return;
+  cpu_quota_.reset();
+  if (faults_.run_fraction == 1) return;
+  const double uplink_mbps =
+      node_role_ == Role::player ? 0 : services_.plan.world.get_node(node_).rate_mbps;
+  const double phase = to_fraction(mix_bits(services_.plan.get_scenario().seed + mix_bits(node_)));
+  cpu_quota_ = std::make_unique<CpuQuota>(faults_.run_fraction, faults_.cpu_period,
+                                          scale_duration(faults_.cpu_period, phase),
+                                          Bitrate::from_mbps(uplink_mbps * faults_.rate_ratio));
 }
 
 void NodeHost::apply_action(TimePoint now, const Action& action) {
@@ -111,7 +146,7 @@ void NodeHost::apply_event(const Action& action) {
   } else {
     active_events_.push_back(action.event_index);
   }
-  faults_ = combine_events(scenario, active_events_);
+  update_cpu_quota(std::exchange(faults_, combine_events(scenario, active_events_)));
   link_.apply_faults(faults_);
   FastRandom random(scenario.seed, RandomPurpose::fault,
                     (std::uint64_t{action.event_index} << 32) | node_);
@@ -148,6 +183,7 @@ void NodeHost::stop_process(bool is_graceful) {
   if (node_role_ == Role::player) recorder_.record_leave(get_run_time());
   if (is_graceful && is_responsive()) driven_node_->shut_down(now_ + clock_origin_);
   role_.reset();
+  postponed_calls_.clear();
   socket_buffer_.clear();
   socket_buffer_size_ = 0;
 }
@@ -206,7 +242,7 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
   if (!link_.pass_firewall(envelope)) return record_loss(envelope, datagram, std::nullopt);
   Address source = services_.plan.world.get_address(envelope.source, envelope.source_port);
   source.transport = envelope.transport;
-  if (!faults_.is_paused) {
+  if (!faults_.is_paused && !try_postpone_input(envelope.time)) {
     return hand_over_datagram(envelope.time, envelope.source, source, datagram);
   }
   const bool is_server = services_.plan.world.is_server(node_);
@@ -224,7 +260,7 @@ void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Ad
     recorder_.record_receive(get_run_time(), source_node, datagram);
     role.handle_datagram(role_time, source, datagram);
   };
-  if (!defers_input_) return call_role(now, pass_datagram);
+  if (!defers_input_) return run_role(now, pass_datagram);
   // EventLoop would pass the datagram at wake_time_, with its arrival time. Passing it now and
   // postponing what the role sends and plays has the same effect, and saves a copy.
   deferred_output_time_ = wake_time_;
@@ -234,7 +270,13 @@ void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Ad
 
 void NodeHost::run_timeouts(TimePoint end) {
   while (wake_time_ < end) {
-    call_role(wake_time_, [](Node& role, TimePoint now) { role.handle_timeout(now); });
+    const TimePoint time = wake_time_;
+    if (const std::optional<TimePoint> resume_time = find_resume_time(time)) {
+      wake_time_ = *resume_time;
+      continue;
+    }
+    if (has_postponed_input()) hand_over_postponed_input(time);
+    run_role(time, [](Node& role, TimePoint now) { role.handle_timeout(now); });
     if (wake_time_ == now_) wake_time_ += busy_timeout_interval;
   }
 }
@@ -264,8 +306,9 @@ void NodeHost::transmit_datagram(const Address& destination, ByteView header, By
   if (size == 0) return;
   const std::optional<NodeIndex> remote_node = services_.plan.world.find_node(destination);
   const ByteView prefix = header.empty() ? payload : header;
-  recorder_.record_send(get_run_time(), remote_node, prefix,
-                        size + destination.get_wire_overhead());
+  const std::size_t wire_size = size + destination.get_wire_overhead();
+  recorder_.record_send(get_run_time(), remote_node, prefix, wire_size);
+  if (cpu_quota_) cpu_quota_->charge_send(now_, wire_size);
   if (!remote_node) return counters_.count_packet(LinkOutcome::unroutable);
   std::optional<Envelope> envelope = link_.pass_uplink(
       get_output_time(), {*remote_node, destination.port}, destination.transport, size);

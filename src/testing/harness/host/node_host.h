@@ -7,6 +7,7 @@
 #include "base/node_proxy.h"
 #include "base/pause_detector.h"
 #include "testing/checker/recorder.h"
+#include "testing/harness/host/cpu_quota.h"
 #include "testing/harness/host/role_factory.h"
 #include "testing/harness/link/access_link.h"
 #include "testing/harness/link/stripe_tamperer.h"
@@ -42,15 +43,15 @@ class NodeHost final : private Network, private PlayerOutput {
   void run_timeouts(TimePoint end);
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
 
-  // Calls function(role, role's time), unless the node is down or paused.
+  // Calls function(role, role's time), unless the node is down or paused. Under a cpu_limit the
+  // call may be postponed, so `function` must own what it reads.
   template <typename Function>
   void call_role(TimePoint now, Function&& function) {
     if (!is_responsive()) return;
-    advance_time(now);
-    function(*driven_node_, now_ + clock_origin_);
-    wake_time_ = std::max(now_, driven_node_->get_next_timeout() - clock_origin_);
-    defers_input_ = should_defer_input(*driven_node_, now_ + clock_origin_);
+    if (!try_postpone_input(now)) return run_role(now, function);
+    postponed_calls_.emplace_back(std::forward<Function>(function));
   }
+  [[nodiscard]] const FaultState& get_faults() const { return faults_; }
   [[nodiscard]] bool is_responsive() const { return role_ && !faults_.is_paused; }
   [[nodiscard]] const Node* get_role() const { return role_.get(); }  // Null while down.
   [[nodiscard]] NodeIndex get_node() const { return node_; }
@@ -72,6 +73,22 @@ class NodeHost final : private Network, private PlayerOutput {
     now_ = std::max({now_, now, services_.earliest_time});
     pause_detector_.advance_time(*driven_node_, now_ + clock_origin_);
   }
+  template <typename Function>
+  void run_role(TimePoint now, Function&& function) {
+    advance_time(now);
+    function(*driven_node_, now_ + clock_origin_);
+    wake_time_ = std::max(now_, driven_node_->get_next_timeout() - clock_origin_);
+    defers_input_ = !cpu_quota_ && should_defer_input(*driven_node_, now_ + clock_origin_);
+  }
+  // The first time from `now` on at which a cpu_limit lets the node run, or nullopt if it runs now.
+  [[nodiscard]] std::optional<TimePoint> find_resume_time(TimePoint now) const;
+  // True if a cpu_limit holds back the node's input. The node then wakes as soon as it may.
+  [[nodiscard]] bool try_postpone_input(TimePoint now);
+  [[nodiscard]] bool has_postponed_input() const {
+    return !socket_buffer_.empty() || !postponed_calls_.empty();
+  }
+  void hand_over_postponed_input(TimePoint now);
+  void update_cpu_quota(const FaultState& previous_faults);
   void transmit_datagram(const Address& destination, ByteView header, ByteView payload,
                          bool uses_alternate_port);
   void hand_over_datagram(TimePoint now, NodeIndex source_node, const Address& source,
@@ -110,8 +127,10 @@ class NodeHost final : private Network, private PlayerOutput {
   std::vector<std::uint16_t> active_events_;
   std::uint32_t start_count_ = 0;
   std::uint32_t session_index_ = 0;
-  std::vector<BufferedDatagram> socket_buffer_;  // Fills while the node is paused.
+  std::vector<BufferedDatagram> socket_buffer_;  // Fills while the node does not run.
   std::size_t socket_buffer_size_ = 0;
+  std::unique_ptr<CpuQuota> cpu_quota_;  // Null without a cpu_limit.
+  std::vector<std::function<void(Node&, TimePoint)>> postponed_calls_;
 };
 
 }  // namespace fogrelay::harness

@@ -59,6 +59,10 @@ void OriginHarness::apply_fault(const Action& action, const FaultState& faults) 
   if (action.kind != ActionKind::begin_event) return;
   const scenario::Event& event = plan_.get_scenario().events[action.event_index];
   if (event.kind == scenario::EventKind::kill) backend.crash_machine(event.disk);
+  if (event.kind == scenario::EventKind::rendition_outage) {
+    recorder_.record_input_outage(action.node, {static_cast<std::uint16_t>(event.rendition_index)},
+                                  action.time, plan_.get_event_end(action));
+  }
   for (const checker::Outage& outage : get_outages(plan_, action)) {
     recorder_.record_origin_outage(action.node, outage, event.disk != scenario::DiskState::kept);
   }
@@ -67,7 +71,7 @@ void OriginHarness::apply_fault(const Action& action, const FaultState& faults) 
 void OriginHarness::handle_frame(std::size_t tick, NodeHost& host) {
   const TimePoint time{static_cast<std::int64_t>(tick) * frame_interval};
   frame_time_ = plan_.to_run_time(time);
-  host.call_role(time, [&](Node& role, TimePoint now) {
+  host.call_role(time, [this, tick, &host](Node& role, TimePoint now) {
     auto& origin = dynamic_cast<origin::Origin&>(role);
     record_inherited_chunks(origin);
     if (origin.is_active()) ledger_.active_origin = host.get_node();
@@ -78,15 +82,17 @@ void OriginHarness::handle_frame(std::size_t tick, NodeHost& host) {
       }
     }
     for (const std::size_t frame_index : plan_.frames.find_input_frames(tick)) {
-      feed_frame(origin, host.get_node(), now, frame_index);
+      feed_frame(origin, host, now, frame_index);
     }
   });
 }
 
-void OriginHarness::feed_frame(origin::Origin& origin, NodeIndex node, TimePoint now,
+void OriginHarness::feed_frame(origin::Origin& origin, const NodeHost& host, TimePoint now,
                                std::size_t frame_index) {
-  const std::size_t expected_index = std::exchange(next_frame_indices_[node], frame_index + 1);
   for (TrackId id; id <= plan_.description.get_lowest_track(); ++id.value) {
+    if (host.get_faults().stopped_renditions[id.value]) continue;
+    const std::size_t expected_index =
+        std::exchange(next_frame_indices_[{host.get_node(), id}], frame_index + 1);
     const Frame frame = plan_.frames.get_frame(frame_index, id.value);
     buffer_.resize(frame.size);
     checker::fill_payload(plan_.get_scenario().seed, frame.offset, buffer_);

@@ -59,7 +59,8 @@ class OriginHarness final : private origin::OriginObserver {
   };
   void handle_sealed_chunk(TimePoint now, const origin::SealedChunk& chunk) override;
   void handle_published_chunk(TimePoint now, TrackId track_id, SequenceNumber sequence) override;
-  void feed_frame(origin::Origin& origin, NodeIndex node, TimePoint now, std::size_t frame_index);
+  void feed_frame(origin::Origin& origin, const NodeHost& host, TimePoint now,
+                  std::size_t frame_index);
   void record_inherited_chunks(const origin::Origin& origin);
   void audit_track(checker::RunTime audit_time, const origin::Origin& origin, TrackId track_id);
   [[nodiscard]] std::optional<ByteView> read_payload(const origin::Origin& origin, TrackId track_id,
@@ -70,7 +71,7 @@ class OriginHarness final : private origin::OriginObserver {
   OriginLedger& ledger_;
   Backends backends_;
   std::vector<std::size_t> audit_frame_indices_;
-  std::map<NodeIndex, std::size_t> next_frame_indices_;
+  std::map<std::pair<NodeIndex, TrackId>, std::size_t> next_frame_indices_;
   std::map<TrackId, std::map<SequenceNumber, Bytes>> sealed_payloads_;
   std::vector<Publication> inherited_publications_;  // Sealed by an origin of another shard.
   checker::RunTime frame_time_{};

@@ -40,8 +40,11 @@ void AccessLink::apply_faults(const FaultState& faults) {
   const double loss = 1 - (1 - access.loss) * (1 - faults.extra_loss);
   uplink_loss_.set_loss(loss, access.loss_burst);
   downlink_loss_.set_loss(loss, access.loss_burst);
-  shaper_.set_rate(Bitrate::from_mbps(
-      std::min(world_.get_node(node_).rate_mbps * faults.rate_ratio, faults.max_rate_mbps)));
+  // CpuQuota limits what a node sends. What a player can take in is limited here.
+  const double cpu_ratio = shapes_downlink_ ? faults.run_fraction : 1;
+  shaper_.set_rate(
+      Bitrate::from_mbps(cpu_ratio * std::min(world_.get_node(node_).rate_mbps * faults.rate_ratio,
+                                              faults.max_rate_mbps)));
   extra_delay_ = faults.extra_delay;
   unreachable_role_mask_ = faults.unreachable_role_mask;
   max_udp_wire_size_ = faults.max_udp_wire_size;

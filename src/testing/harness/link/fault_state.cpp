@@ -54,6 +54,13 @@ void add_event(FaultState& state, const scenario::Event& event) {
     case scenario::EventKind::player_slow:
       state.max_rate_mbps = std::min(state.max_rate_mbps, event.downlink_mbps);
       break;
+    case scenario::EventKind::cpu_limit:
+      state.run_fraction *= event.run_fraction;
+      state.cpu_period = std::max(state.cpu_period, from_seconds(event.period_ms / 1000));
+      break;
+    case scenario::EventKind::rendition_outage:
+      state.stopped_renditions.set(event.rendition_index);
+      break;
     case scenario::EventKind::bitrate_change:
     case scenario::EventKind::encoder_stall:
       break;

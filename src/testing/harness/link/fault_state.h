@@ -1,6 +1,7 @@
 // The combined effect of the events that are in force on one node.
 #pragma once
 
+#include <bitset>
 #include <limits>
 #include <span>
 
@@ -20,6 +21,9 @@ struct FaultState {
   double rate_ratio = 1;
   double max_rate_mbps = std::numeric_limits<double>::infinity();
   Duration extra_delay{};  // Of each packet that the node sends.
+  double run_fraction = 1;
+  Duration cpu_period{};  // The longest of the cpu_limit events.
+  std::bitset<scenario::max_rendition_count> stopped_renditions;  // Of an origin's input.
   double extra_loss = 0;
   double chunk_drop_probability = 0;
   double packet_drop_probability = 0;

@@ -72,12 +72,12 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
     node.outages.push_back(
         {action.time, plan.get_event_end(action), checker::OutageKind::partition, Role::fog});
   }
-  add_change(node.slowdowns, faults.rate_ratio);
+  add_change(node.slowdowns, faults.rate_ratio * faults.run_fraction);
   add_change(node.slowdowns,
              std::min(1.0, faults.max_rate_mbps / plan.world.get_node(action.node).rate_mbps));
-  if (faults.extra_delay > 0us) {
-    node.delay_spikes.push_back({action.time, plan.get_event_end(action), faults.extra_delay});
-  }
+  const Duration delay =
+      faults.extra_delay + scale_duration(faults.cpu_period, 1 - faults.run_fraction);
+  if (delay > 0us) node.delay_spikes.push_back({action.time, plan.get_event_end(action), delay});
   add_change(node.degradations, (1 - faults.extra_loss) * (1 - faults.chunk_drop_probability) *
                                     (1 - faults.packet_drop_probability));
   // A node that has corrupted data need not be trusted again.
@@ -119,6 +119,9 @@ checker::FaultLabel describe_event(const scenario::Event& event) {
   std::string text{scenario::get_event_kind_name(event.kind)};
   if (scenario::has_target_role(event.kind)) {
     text += fmt::format(" {}", scenario::get_target_role_name(event.role));
+  }
+  if (event.kind == scenario::EventKind::rendition_outage) {
+    text += fmt::format(" {} at", event.rendition_index);
   }
   if (event.kind == scenario::EventKind::bitrate_change) {
     text += fmt::format(" x{:g}", event.bitrate_ratio);

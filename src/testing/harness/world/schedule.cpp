@@ -19,6 +19,8 @@ Role get_target_node_role(const scenario::Event& event) {
   switch (event.kind) {
     case scenario::EventKind::edge_slow:
       return Role::edge;
+    case scenario::EventKind::rendition_outage:
+      return Role::origin;
     case scenario::EventKind::player_loss:
     case scenario::EventKind::player_lie:
     case scenario::EventKind::path_mtu:

@@ -1,4 +1,5 @@
 #include "scripted_run.h"
+#include "testing/checker/session_record.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -27,7 +28,8 @@ class RenditionTest : public ScriptedRun {
     const TrackId track{static_cast<std::uint16_t>(get_rendition(offset))};
     return get_interval(track) * ((offset - get_rendition_offset(track.value)) / chunk_size);
   }
-  static SequenceNumber get_track_sequence(TrackId track, RunTime time) {
+  [[nodiscard]] SequenceNumber get_track_sequence(TrackId track, RunTime time) const {
+    if (track == high && time >= outage_.end) time -= outage_.end - outage_.start;
     return get_sequence(time / get_interval(track));
   }
   [[nodiscard]] Bytes get_track_payload(TrackId track, RunTime time) const {
@@ -38,9 +40,14 @@ class RenditionTest : public ScriptedRun {
     return payload;
   }
 
-  void start_run() {
+  // The input of the high track is missing in `outage`.
+  void start_run(Period outage = {}) {
+    outage_ = outage;
+    if (outage.end > outage.start)
+      get_recorder().record_input_outage(origin, high, outage.start, outage.end);
     for (const TrackId track : {high, low}) {
       for (RunTime time{}; time < end_time; time += get_interval(track)) {
+        if (track == high && outage.start <= time && time < outage.end) continue;
         const SequenceNumber sequence = get_track_sequence(track, time);
         get_recorder().record_published_chunk(time + 210ms, sequence,
                                               get_track_payload(track, time), track);
@@ -70,6 +77,9 @@ class RenditionTest : public ScriptedRun {
     play_track(high, 0s, 10s);
     refuse_chunk(high, get_sequence(100), 10200ms);
   }
+
+ private:
+  Period outage_;
 };
 
 TEST_F(RenditionTest, RaisingAndRevokingBreakNoRule) {
@@ -208,6 +218,26 @@ TEST_F(RenditionTest, PermitsLoweringForAsLongAsTheLinkIsSlow) {
   play_track(high, 45s, end_time, second_player);
   EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(json["excused"]["lowered_for_link"], 1);
+}
+
+TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped) {
+  start_run({10s, 25s});
+  play_track(high, 0s, 10s);
+  play_track(low, 10s, 27s);
+  play_track(high, 27s, end_time);
+  admit_player(second_player, 14s);
+  play_track(low, 14s, end_time, second_player);
+  EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(json["excused"]["lowered_for_stopped_rendition"], 1);
+}
+
+TEST_F(RenditionTest, DetectsLoweringForAnInputOutageThatLeftNoGap) {
+  start_run();
+  get_recorder().record_input_outage(origin, high, 9s, 12s);
+  play_track(high, 0s, 10s);
+  play_track(low, 10s, 14s);
+  play_track(high, 14s, end_time);
+  EXPECT_EQ(find_violations(), (RuleCounts{{"rendition_lowered", 1}}));
 }
 
 TEST_F(RenditionTest, DetectsAJoinAheadOfALoweredPlayer) {
