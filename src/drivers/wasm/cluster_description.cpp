@@ -94,6 +94,7 @@ std::string format_cluster_description(const ClusterDescription& description) {
   for (const SettingDescription& setting : get_setting_descriptions(cluster.settings)) {
     document["settings"][setting.key] = setting.value;
   }
+  document["settings"].erase("overflow_url");  // Only authenticated viewers may learn it.
   return document.dump() + '\n';
 }
 

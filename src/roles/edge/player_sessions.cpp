@@ -4,6 +4,7 @@
 
 #include "roles/edge/track_status.h"
 #include "wire/credentials.h"
+#include "wire/overflow_url.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -215,7 +216,12 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   }
   if (!session.has_lease()) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);
-    status.overflow_url = context_.overflow_url;
+    const EdgeStream* stream = session.track->stream;
+    status.overflow_url = create_overflow_url(
+        context_.overflow_url,
+        {stream != nullptr ? std::string_view{stream->name} : "",
+         context_.tracks.get_stream_count(), context_.config.get_wall_time(now)},
+        *context_.config.keys);
     return status;
   }
   session.is_admission_reliable = context_.server.get_peer(peer).is_reliable();

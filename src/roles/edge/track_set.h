@@ -28,6 +28,7 @@ class TrackSet {
   [[nodiscard]] const EdgeStream* find_live_stream(std::uint64_t id) const;
   // The live track with the highest rate, one stripe of which is a fog node's slot.
   [[nodiscard]] const EdgeTrack& get_largest_track() const { return *largest_track_; }
+  [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
   // True once a stream has had several renditions.
   [[nodiscard]] bool has_ladder() const { return has_ladder_; }
   [[nodiscard]] std::map<TrackId, EdgeTrack>& get_tracks() { return tracks_; }

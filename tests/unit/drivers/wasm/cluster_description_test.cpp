@@ -38,6 +38,12 @@ TEST(ClusterDescriptionTest, PreservesTheClusterAndIgnoresMembersOfALaterVersion
   EXPECT_EQ(cluster.settings.playout_deadline, 2500ms);
 }
 
+TEST(ClusterDescriptionTest, OmitsTheOverflowUrl) {
+  ClusterDescription description = create_description();
+  description.cluster.settings.overflow_url = "https://cdn.example/private.m3u8";
+  EXPECT_THAT(format_cluster_description(description), testing::Not(testing::HasSubstr("cdn.")));
+}
+
 TEST(ClusterDescriptionTest, ResolvesAHostNameAndFindsItAgainForAWebSocket) {
   const ClusterDescription description = parse_with_patch("{}");
   EXPECT_THAT(description.find_addresses("edge.example.com:7000"),

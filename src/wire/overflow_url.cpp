@@ -1,0 +1,68 @@
+#include "wire/overflow_url.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace fogrelay::inline wire {
+namespace {
+
+constexpr std::string_view signed_directory = "/signed/";
+constexpr std::string_view playlist_suffix = "/index.m3u8";
+constexpr std::size_t signature_text_size = 2 * sizeof(Key128);
+
+std::string compute_signature(const Key256& cluster_secret, std::uint32_t expiry_s,
+                              std::string_view stream_name) {
+  const std::string message = fmt::format("{}/{}", expiry_s, stream_name);
+  const Key128 mac =
+      truncate_key(derive_key(cluster_secret, "overflow url", {to_byte_view(message)}));
+  return fmt::format("{:02x}", fmt::join(mac, ""));
+}
+
+}  // namespace
+
+std::string create_overflow_url(std::string_view operator_url, const OverflowRequest& request,
+                                const KeyRing& keys) {
+  const std::string_view without_query = operator_url.substr(0, operator_url.find_first_of("?#"));
+  if (!without_query.ends_with(playlist_suffix)) {
+    return std::string{request.stream_count > 1 ? "" : operator_url};
+  }
+  if (request.stream_name.empty()) return {};
+  const Duration expiry = request.wall_time - (request.wall_time % overflow_url_interval) +
+                          overflow_url_interval + min_overflow_url_lifetime;
+  const auto expiry_s = static_cast<std::uint32_t>(expiry / 1s);
+  const std::size_t base_size = without_query.size() - playlist_suffix.size();
+  return fmt::format("{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory,
+                     expiry_s, compute_signature(keys.get_secret(), expiry_s, request.stream_name),
+                     request.stream_name, operator_url.substr(base_size));
+}
+
+std::optional<SignedPath> parse_signed_path(std::string_view path) {
+  for (std::size_t index = path.find(signed_directory); index != std::string_view::npos;
+       index = path.find(signed_directory, index + 1)) {
+    SignedPath result;
+    const auto [end, error] = std::from_chars(path.begin() + index + signed_directory.size(),
+                                              path.end(), result.expiry_s);
+    const std::string_view rest{end, path.end()};
+    if (error != std::errc{} || !rest.starts_with('-') || rest.find('/') != 1 + signature_text_size)
+      continue;
+    result.signature = rest.substr(1, signature_text_size);
+    result.resource_path = rest.substr(1 + signature_text_size);
+    result.stream_name = result.resource_path.substr(1, result.resource_path.find('/', 1) - 1);
+    // Without the final slash, a stream named index.m3u8 would sign the default stream's playlist.
+    if (result.resource_path.size() > result.stream_name.size() + 1) return result;
+  }
+  return std::nullopt;
+}
+
+bool verify_signed_path(const SignedPath& path, const KeyRing& keys, Duration wall_time) {
+  return wall_time < std::chrono::seconds{path.expiry_s} &&
+         std::ranges::any_of(keys.get_accepted_generations(), [&](const KeyGeneration& generation) {
+           const std::string expected =
+               compute_signature(generation.secret, path.expiry_s, path.stream_name);
+           return are_secrets_equal(to_byte_view(expected), to_byte_view(path.signature));
+         });
+}
+
+}  // namespace fogrelay::inline wire

@@ -1,0 +1,45 @@
+// The expiring, signed URL at which a waiting viewer plays its stream from a CDN.
+//
+// Its path ends with /signed/EXPIRY-SIGNATURE/STREAM/index.m3u8. The signature is in the path, so
+// that the relative URIs of the playlists inherit it. See journal/signed-overflow-urls.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "wire/key_ring.h"
+
+namespace fogrelay::inline wire {
+
+// All viewers of a stream get the same URL for one interval, so any cache can share its responses.
+inline constexpr Duration overflow_url_interval = std::chrono::hours{1};
+// An HLS client that was redirected cannot renew its URL, so this covers a match with extra time.
+inline constexpr Duration min_overflow_url_lifetime = std::chrono::hours{3};
+
+struct OverflowRequest {
+  std::string_view stream_name;  // Empty if the edge does not know the stream yet.
+  std::size_t stream_count = 0;  // Of the cluster.
+  Duration wall_time{};          // Since the Unix epoch.
+};
+
+// Returns the URL for one viewer, or an empty string if there is none. An `operator_url` whose path
+// ends with /index.m3u8 leads to a packager, and is signed. Any other shows one fixed stream, and
+// is returned unchanged unless the cluster has several streams.
+[[nodiscard]] std::string create_overflow_url(std::string_view operator_url,
+                                              const OverflowRequest& request, const KeyRing& keys);
+
+// The members reference the parsed path.
+struct SignedPath {
+  std::uint32_t expiry_s = 0;  // Since the Unix epoch.
+  std::string_view signature;
+  std::string_view stream_name;
+  std::string_view resource_path;  // From the slash before the stream's name.
+};
+
+// Returns nullopt if `path` has no well-formed signature. Directories before /signed/ are ignored.
+[[nodiscard]] std::optional<SignedPath> parse_signed_path(std::string_view path);
+// True if an accepted generation of `keys` signed `path`, and it has not expired at `wall_time`.
+[[nodiscard]] bool verify_signed_path(const SignedPath& path, const KeyRing& keys,
+                                      Duration wall_time);
+
+}  // namespace fogrelay::inline wire
