@@ -1,4 +1,5 @@
-// Holds the codec to messages.proto, with libprotobuf as the reference implementation.
+// Holds the codec to messages.proto, with libprotobuf as the reference implementation, and
+// both to the schema and the recorded messages of release bb1ba53.
 #include <google/protobuf/descriptor.pb.h>
 #include <google/protobuf/dynamic_message.h>
 #include <gtest/gtest.h>
@@ -9,6 +10,7 @@
 
 #include "base/random.h"
 #include "message_names.h"
+#include "support/recorded_release.h"
 #include "wire/codec.h"
 
 namespace fogrelay::inline wire {
@@ -21,6 +23,7 @@ using protobuf::Reflection;
 
 // Two bool fields then differ in some sample, except with a probability of 2^-64.
 constexpr int sample_count = 64;
+constexpr int recorded_sample_count = 4;
 
 // Gives a member and the field of the same name the same random value. A generator throws
 // std::runtime_error if their types differ.
@@ -133,28 +136,45 @@ class SampleGenerator {
   Random random_{expand_test_seed(1)};
 };
 
-class SchemaTest : public testing::Test {
- protected:
-  void SetUp() override {
-    std::ifstream stream{DESCRIPTOR_PATH, std::ios::binary};
+class Schema {
+ public:
+  explicit Schema(const char* descriptor_path) {
+    std::ifstream stream{descriptor_path, std::ios::binary};
     protobuf::FileDescriptorSet files;
-    ASSERT_TRUE(files.ParseFromIstream(&stream));
-    ASSERT_NE(pool.BuildFile(files.file(0)), nullptr);
+    if (files.ParseFromIstream(&stream)) file_ = pool_.BuildFile(files.file(0));
+    if (file_ == nullptr) throw std::runtime_error{std::string{descriptor_path} + " is invalid"};
   }
 
+  [[nodiscard]] const protobuf::FileDescriptor& get_file() const { return *file_; }
   std::unique_ptr<protobuf::Message> create_message(const std::string& name) {
     return std::unique_ptr<protobuf::Message>{
-        factory.GetPrototype(pool.FindMessageTypeByName("fogrelay." + name))->New()};
+        factory_.GetPrototype(file_->FindMessageTypeByName(name))->New()};
+  }
+  // Returns the fields of `bytes` that this schema has, as text.
+  std::string format_known_fields(const std::string& name, ByteView bytes) {
+    const auto message = create_message(name);
+    EXPECT_TRUE(message->ParseFromString(std::string{to_string_view(bytes)})) << name;
+    message->DiscardUnknownFields();
+    return message->DebugString();
   }
 
+ private:
+  protobuf::DescriptorPool pool_;
+  protobuf::DynamicMessageFactory factory_;
+  const protobuf::FileDescriptor* file_ = nullptr;
+};
+
+class SchemaTest : public testing::Test {
+ protected:
   // Checks both directions for random samples of each alternative. The message `name` is the oneof
   // of Variant, or an envelope around it.
   template <typename Variant>
   void expect_same_encoding(const std::string& name, const auto& encode, const auto& decode) {
+    RecordedRelease release{name};
     boost::mp11::mp_for_each<Variant>([&]<typename Struct>(const Struct& /*alternative*/) {
       for (int index = 0; index < sample_count && !HasFailure(); ++index) {
         Variant value = Struct{};
-        const auto expected = create_message(name);
+        const auto expected = schema.create_message(name);
         protobuf::Message* oneof = expected.get();
         const Reflection* reflection = oneof->GetReflection();
         if (oneof->GetDescriptor()->oneof_decl_count() == 0) {
@@ -167,7 +187,8 @@ class SchemaTest : public testing::Test {
                                    *reflection->MutableMessage(oneof, field));
 
         const std::string encoded{to_string_view(encode(value))};
-        const auto parsed = create_message(name);
+        if (index < recorded_sample_count) release.record_message(to_byte_view(encoded));
+        const auto parsed = schema.create_message(name);
         ASSERT_TRUE(parsed->ParseFromString(encoded)) << field->name();
         ASSERT_EQ(parsed->DebugString(), expected->DebugString());
 
@@ -176,12 +197,41 @@ class SchemaTest : public testing::Test {
         EXPECT_EQ(decoded ? to_string_view(encode(*decoded)) : "", encoded) << field->name();
       }
     });
+
+    // This build decodes each message of the release, and the release reads the same values back.
+    EXPECT_FALSE(release.get_messages().empty());
+    for (const Bytes& recorded : release.get_messages()) {
+      const std::string expected = released_schema.format_known_fields(name, recorded);
+      const std::optional<Variant> decoded = decode(recorded);
+      ASSERT_TRUE(decoded) << expected;
+      EXPECT_EQ(released_schema.format_known_fields(name, encode(*decoded)), expected);
+    }
   }
 
-  protobuf::DescriptorPool pool;
-  protobuf::DynamicMessageFactory factory;
+  Schema schema{DESCRIPTOR_PATH};
+  Schema released_schema{RELEASED_DESCRIPTOR_PATH};
   SampleGenerator generator;
 };
+
+// Names are compared too: a number that got another meaning would still decode.
+TEST_F(SchemaTest, EveryReleasedFieldAndEnumeratorKeepsItsNameNumberAndType) {
+  const protobuf::FileDescriptor& released = released_schema.get_file();
+  const protobuf::DescriptorPool& pool = *schema.get_file().pool();
+  for (int type_index = 0; type_index < released.message_type_count(); ++type_index) {
+    const protobuf::Descriptor& type = *released.message_type(type_index);
+    for (int index = 0; index < type.field_count(); ++index) {
+      const Field* field = pool.FindFieldByName(type.field(index)->full_name());
+      EXPECT_EQ(field ? field->DebugString() : "", type.field(index)->DebugString()) << type.name();
+    }
+  }
+  for (int type_index = 0; type_index < released.enum_type_count(); ++type_index) {
+    const protobuf::EnumDescriptor& type = *released.enum_type(type_index);
+    for (int index = 0; index < type.value_count(); ++index) {
+      const auto* value = pool.FindEnumValueByName(type.value(index)->full_name());
+      EXPECT_EQ(value ? value->DebugString() : "", type.value(index)->DebugString());
+    }
+  }
+}
 
 TEST_F(SchemaTest, ControlMessagesMatchTheProtoFile) {
   const auto encode = [](const ControlMessage& message) {
