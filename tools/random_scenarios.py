@@ -1,16 +1,18 @@
 #!/usr/bin/env python3
 """Generates small seeded fault scenarios, and runs each one in the simulator.
 
-The class `mixed` has faults of any kind and size. The class `transient` has a full system and short
-faults. docs/bench.md says which promises must hold in each.
+The class `mild` has faults that the supply can absorb, `transient` has a full system and short
+faults, and `severe` has faults of any size. docs/bench.md says which promises must hold in each.
 """
 
 import argparse
+import itertools
 import json
 import os
 import subprocess
 import sys
 import tempfile
+import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -23,6 +25,9 @@ from mixed_schedules import Table
 
 RUN_TIMEOUT_S = 600
 PLAYOUT_DEADLINE_S = 2
+MAX_TIMELY_DELAY_MS = 3000
+CLASSES = ["mild", "transient", "severe"]
+ASSERTION_PREFIX = "invariant violated: "
 
 
 def format_table(header: str, table: Table) -> str:
@@ -39,30 +44,55 @@ def format_scenario(scenario: Table) -> str:
     return "\n".join(sections)
 
 
-def is_severe(name: str, seed: int) -> bool:
-    """True if the scenario may break timeliness."""
-    return not name.startswith("transient") and mixed_schedules.is_severe(seed)
+def get_class(seed: int, is_transient: bool) -> str:
+    """Only a severe scenario may break timeliness."""
+    if is_transient:
+        return "transient"
+    return "severe" if mixed_schedules.is_severe(seed) else "mild"
+
+
+def get_seed_class(arguments: argparse.Namespace, seed: int) -> str:
+    if arguments.schedule_class in ("mixed", "transient"):
+        return get_class(seed, arguments.schedule_class == "transient")
+    return get_class(seed, seed % 5 == 4)
+
+
+def select_seeds(arguments: argparse.Namespace) -> list[int]:
+    seeds = (
+        seed
+        for seed in itertools.count(arguments.first_seed)
+        if arguments.schedule_class in (None, "mixed", get_seed_class(arguments, seed))
+    )
+    return list(itertools.islice(seeds, arguments.count))
 
 
 def get_scenario_text(arguments: argparse.Namespace, source: int | Path) -> str:
     """`source` is a seed or a scenario file."""
     if isinstance(source, Path):
         return source.read_text()
-    if arguments.schedule_class == "transient":
-        scenario = transient_schedules.generate_scenario(source, arguments.fault)
+    schedule_class = get_seed_class(arguments, source)
+    features = arguments.features
+    if features is None:
+        features = schedule_extensions.draw_features(source)
+    if schedule_class == "transient":
+        first_kinds = [kind for kind in transient_schedules.FEATURE_FAULTS if kind in features]
+        scenario = transient_schedules.generate_scenario(source, arguments.fault, first_kinds)
     else:
         scenario = mixed_schedules.generate_scenario(source)
-    if arguments.ladder:
-        schedule_extensions.add_ladder(scenario, is_severe(scenario["name"], source))
-    if arguments.isps:
-        schedule_extensions.add_isps(scenario)
+    schedule_extensions.add_features(scenario, features, schedule_class)
     return format_scenario(scenario)
+
+
+def get_scenario_class(scenario_text: str) -> str:
+    scenario = tomllib.loads(scenario_text)
+    return get_class(scenario.get("seed", 1), scenario["name"].startswith("transient"))
 
 
 @dataclass
 class Outcome:
     failures: dict[str, str] = field(default_factory=dict)  # The first case of each broken rule.
     totals: Counter[str] = field(default_factory=Counter)
+    excuses: Counter[str] = field(default_factory=Counter)
     skip_counts: Counter[str] = field(default_factory=Counter)  # By the preceding fault.
 
 
@@ -75,24 +105,39 @@ def count_skips_by_fault(report: Table) -> Counter[str]:
     return +skip_counts
 
 
-def judge_report(report: Table) -> Outcome:
+def are_only_slow_lines_late(report: Table) -> bool:
+    """Viewers on lines below the lowest rendition must skip. All others keep the promise."""
+
+    def is_timely(key: str) -> bool:
+        p99_ms = report["delay_ms"].get(key)
+        return p99_ms is not None and p99_ms <= MAX_TIMELY_DELAY_MS
+
+    return is_timely("worst_window_p99_without_slow_lines") and not is_timely("worst_window_p99")
+
+
+def judge_report(report: Table, severe: bool) -> Outcome:
     liveness = report["liveness"]
-    outcome = Outcome(totals=Counter(report["excused"]))
-    outcome.totals["players_checked_for_liveness"] = liveness["checked_players"]
+    outcome = Outcome(excuses=Counter(report["excused"]))
     if not report["valid"]:
         outcome.failures["invalid"] = report["invalid_reason"]
     admitted_count = report["players"]["admitted"]
-    outcome.totals["players_admitted"] = admitted_count
-    outcome.totals["players_without_skip"] = round(admitted_count * report["skip_free_fraction"])
-    severe = is_severe(report["scenario"], report["seed"])
-    if not severe:
-        outcome.skip_counts = count_skips_by_fault(report)
+    outcome.totals.update(
+        admitted=admitted_count,
+        skip_free=round(admitted_count * report["skip_free_fraction"]),
+        checked_for_liveness=liveness["checked_players"],
+        due=report["chunks"]["due"],
+        on_time=round(report["chunks"]["due"] * report["on_time_fraction"]),
+        skipped=report["chunks"]["skipped"],
+    )
+    may_be_late = severe or are_only_slow_lines_late(report)
     for entry in report["violation_details"] + liveness["violation_details"]:
-        if entry["promise"] != "timeliness" or not severe:
+        if entry["promise"] != "timeliness" or not may_be_late:
             example = " ".join(f"{key}={value}" for key, value in entry["examples"][0].items())
             outcome.failures[entry["rule"]] = f"x{entry['count']} {example}"
     if not severe and admitted_count == 0:
         outcome.failures["nobody_admitted"] = ""
+    if not severe and outcome.failures:
+        outcome.skip_counts = count_skips_by_fault(report)
     return outcome
 
 
@@ -109,12 +154,41 @@ def run_scenario(binary: Path, scenario_text: str) -> Outcome:
             )
         except subprocess.TimeoutExpired:
             return Outcome({"timeout": f"no report after {RUN_TIMEOUT_S} s"})
+        if ASSERTION_PREFIX in result.stderr:
+            return Outcome({"assertion": result.stderr.split(ASSERTION_PREFIX)[1].strip()})
         if not report_path.exists():
             return Outcome({"crash": f"exit status {result.returncode}: {result.stderr.strip()}"})
-        return judge_report(json.loads(report_path.read_text()))
+        report = json.loads(report_path.read_text())
+        return judge_report(report, get_scenario_class(scenario_text) == "severe")
 
 
-def main() -> int:
+def print_class_summary(schedule_class: str, outcomes: dict[str, Outcome]) -> None:
+    """`outcomes` is by seed or file name."""
+    totals = sum((outcome.totals for outcome in outcomes.values()), Counter[str]())
+    failure_count = sum(bool(outcome.failures) for outcome in outcomes.values())
+    print(
+        f"{schedule_class}: {failure_count} of {len(outcomes)} failed; "
+        f"{totals['on_time'] / max(1, totals['due']):.3%} of {totals['due']} chunks on time, "
+        f"{totals['skipped']} skipped; "
+        f"{totals['skip_free'] / max(1, totals['admitted']):.3%} of {totals['admitted']} admitted "
+        f"players without a skip, {totals['checked_for_liveness']} checked for liveness"
+    )
+    for rule in sorted({rule for outcome in outcomes.values() for rule in outcome.failures}):
+        names = [name for name, outcome in outcomes.items() if rule in outcome.failures]
+        print(f"  {rule} fails {len(names)}: {' '.join(names)}")
+    excuses = sum((outcome.excuses for outcome in outcomes.values()), Counter[str]())
+    print("  excused:", ", ".join(f"{name} {count}" for name, count in sorted(excuses.items())))
+
+
+def parse_features(text: str) -> list[str]:
+    features = [] if text == "none" else text.split(",")
+    for name in features:
+        if name not in schedule_extensions.FEATURE_PROBABILITIES:
+            raise argparse.ArgumentTypeError(f"unknown feature {name!r}")
+    return features
+
+
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("files", type=Path, nargs="*", help="run these files instead of seeds")
     parser.add_argument("--binary", type=Path, default=Path("build/bin/fogrelay"))
@@ -123,45 +197,53 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--print", type=int, metavar="SEED", help="print one scenario and exit")
     parser.add_argument(
-        "--class", dest="schedule_class", choices=["mixed", "transient"], default="mixed"
+        "--class",
+        dest="schedule_class",
+        choices=[*CLASSES, "mixed"],
+        help="run only this class; mixed is mild and severe",
     )
     parser.add_argument(
         "--fault",
-        choices=transient_schedules.FAULT_WEIGHTS,
+        choices=[*transient_schedules.FAULT_WEIGHTS, *transient_schedules.FEATURE_FAULTS],
         help="use only this kind of short fault",
     )
-    parser.add_argument("--ladder", action="store_true", help="add renditions and a forecast")
-    parser.add_argument("--isps", action="store_true", help="add ISPs and unknown locations")
+    parser.add_argument(
+        "--features",
+        type=parse_features,
+        help=f"none, or a list of {','.join(schedule_extensions.FEATURE_PROBABILITIES)}; "
+        "by default each seed draws its own",
+    )
     arguments = parser.parse_args()
     if arguments.fault and arguments.schedule_class != "transient":
         parser.error("--fault needs --class transient")
+    if arguments.print is None and not arguments.binary.is_file():
+        parser.error(f"--binary {arguments.binary} does not exist")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
     if arguments.print is not None:
         print(get_scenario_text(arguments, arguments.print), end="")
         return 0
-    if not arguments.binary.is_file():
-        parser.error(f"--binary {arguments.binary} does not exist")
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    scenarios = arguments.files or seeds
+    sources = arguments.files or select_seeds(arguments)
+    texts = [get_scenario_text(arguments, source) for source in sources]
+    outcomes_by_class: dict[str, dict[str, Outcome]] = {name: {} for name in CLASSES}
     failure_count = 0
-    scenarios_by_rule: dict[str, list[str]] = {}
-    totals: Counter[str] = Counter()
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        texts = [get_scenario_text(arguments, source) for source in scenarios]
         outcomes = executor.map(lambda text: run_scenario(arguments.binary, text), texts)
-        for scenario, outcome in zip(scenarios, outcomes, strict=True):
+        for source, text, outcome in zip(sources, texts, outcomes, strict=True):
+            schedule_class = get_scenario_class(text)
+            outcomes_by_class[schedule_class][str(source)] = outcome
             failure_count += bool(outcome.failures)
-            totals.update(outcome.totals)
             for rule, example in outcome.failures.items():
-                scenarios_by_rule.setdefault(rule, []).append(str(scenario))
-                print(f"{scenario}: {rule} {example}", flush=True)
+                print(f"{source} ({schedule_class}): {rule} {example}", flush=True)
             for fault, skip_count in outcome.skip_counts.items():
-                print(f"{scenario}: {skip_count} skips after {fault}", flush=True)
-    for rule, names in sorted(scenarios_by_rule.items()):
-        print(f"{rule} fails {len(names)}: {' '.join(names)}")
-    print("totals:", ", ".join(f"{name} {count}" for name, count in totals.items()))
-    skip_free_fraction = totals["players_without_skip"] / max(1, totals["players_admitted"])
-    print(f"{skip_free_fraction:.3%} of the admitted players had no skip")
-    print(f"{failure_count} of {len(scenarios)} scenarios failed; --print SEED shows one")
+                print(f"{source} ({schedule_class}): {skip_count} skips after {fault}", flush=True)
+    for schedule_class, class_outcomes in outcomes_by_class.items():
+        if class_outcomes:
+            print_class_summary(schedule_class, class_outcomes)
+    print(f"{failure_count} of {len(sources)} scenarios failed; --print SEED shows one")
     return 1 if failure_count else 0
 
 

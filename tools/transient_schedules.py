@@ -7,6 +7,7 @@ it.
 
 import math
 import random
+from collections.abc import Sequence
 
 from mixed_schedules import Table, draw_number, generate_access, get_duration_s
 
@@ -48,6 +49,8 @@ FAULT_WEIGHTS = {
     "player_lie": 0.5,
     "path_mtu": 0.5,
 }
+FEATURE_FAULTS = ["cpu_limit", "rendition_outage"]  # Drawn only as features of a schedule.
+CPU_PERIOD_S = 0.1
 
 
 def get_stream_backlog_s(stream: Table) -> float:
@@ -96,17 +99,37 @@ def generate_fault(generator: random.Random, kind: str, backlog_s: float, stream
         "player_loss": {"loss": deficit / 2, "duration_s": partial_s},
         "path_mtu": {"bytes": generator.choice([0, 1280])},
     }
+    if kind == "cpu_limit":
+        # Each stop delays the stream too.
+        parameters[kind] = {
+            "role": generator.choice(ROLES),
+            "run_fraction": ratio,
+            "period_ms": CPU_PERIOD_S * 1000,
+            "duration_s": round(max(partial_s - CPU_PERIOD_S, partial_s / 2), 3),
+        }
+    if kind == "rendition_outage":
+        # Input that never arrives is due to nobody, so an outage of any length leaves no backlog.
+        parameters[kind] = {
+            "fraction": generator.choice([0.3, 1]),
+            "duration_s": generator.choice([backlog_s, 1, 8]),
+        }
     return {"kind": kind, "fraction": fraction, "duration_s": backlog_s} | parameters.get(kind, {})
 
 
 def generate_events(
-    generator: random.Random, stream: Table, fog_count: int, fault_kind: str | None
+    generator: random.Random,
+    stream: Table,
+    fog_count: int,
+    fault_kind: str | None,
+    first_kinds: Sequence[str],
 ) -> list[Table]:
     budget_s = BACKLOG_BUDGET_S - get_stream_backlog_s(stream)
     events: list[Table] = []
     at_s = draw_number(generator, FIRST_FAULT_S, FIRST_FAULT_S + 2)
-    while at_s < MAX_FAULT_START_S:
+    while at_s < MAX_FAULT_START_S or len(events) < len(first_kinds):
         (kind,) = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+        if len(events) < len(first_kinds):
+            kind = first_kinds[len(events)]
         backlog_s = draw_number(generator, 0.2 * budget_s, budget_s)
         fault = generate_fault(generator, fault_kind or kind, backlog_s, stream)
         if fault["kind"] == "player_slow" and not fault_kind:
@@ -152,8 +175,8 @@ def generate_player_group(generator: random.Random, count: int) -> Table:
     }
 
 
-def generate_scenario(seed: int, fault_kind: str | None = None) -> Table:
-    """With `fault_kind`, every short fault is of that kind."""
+def generate_scenario(seed: int, fault_kind: str | None, first_kinds: Sequence[str]) -> Table:
+    """The short faults are all of `fault_kind`, or else begin with those of `first_kinds`."""
     generator = random.Random(f"transient-{seed}")
     bitrate_mbps = generator.choice([2, 4])
     stream: Table = {
@@ -173,7 +196,7 @@ def generate_scenario(seed: int, fault_kind: str | None = None) -> Table:
         fog_count = min(fog_count, max_fog_count)
     # Each edge has room for a few whole streams, so that it can admit players.
     edge_mbps = generator.choice([0.1, 0.2, 0.5]) * fog_mbps + 3 * site_count * bitrate_mbps
-    events = generate_events(generator, stream, fog_count, fault_kind)
+    events = generate_events(generator, stream, fog_count, fault_kind, first_kinds)
     # A lone origin's restart takes longer than the playout deadline.
     needs_replicas = any((e["kind"], e.get("role")) == ("kill", "origin") for e in events)
     group_size = math.ceil(OFFERED_RATIO * (fog_mbps + edge_mbps) / bitrate_mbps / 2)

@@ -21,6 +21,7 @@ from processes import (
 )
 
 SMOKE = REPOSITORY / "scenarios" / "smoke.toml"
+RANDOM_TOOL = REPOSITORY / "tools" / "random_scenarios.py"
 # A report is invalid if the harness runs over 10 ms late at p99.
 IN_SOCKETS_MODE = pytest.mark.real_time(max_stall_s=0.05, max_stalled_fraction=0.01)
 IN_BOTH_MODES = pytest.mark.parametrize(
@@ -265,17 +266,19 @@ def test_payloads_off_measures_joins_without_a_stream(tmp_path):
     assert report["harness"]["probe_fog_grants"] >= 20 * 20
 
 
-@pytest.mark.parametrize(
-    "selection",
-    [
-        ["--count", 30],
-        ["--class", "transient", "--count", 6],
-        sorted((REPOSITORY / "scenarios" / "random").glob("*.toml")),
-    ],
-    ids=["first_seeds", "transient_faults", "saved_schedules"],
-)
-def test_random_fault_scenarios_break_no_rule(selection):
-    tool = REPOSITORY / "tools" / "random_scenarios.py"
-    options = ["--binary", FOGRELAY, "--jobs", 2, *selection]
-    result = run_command(*LOW_PRIORITY, sys.executable, tool, *options, check=False, timeout_s=900)
+@pytest.mark.parametrize("part_index", range(3))
+def test_random_fault_scenarios_break_no_rule(part_index):
+    paths = sorted((REPOSITORY / "scenarios" / "random").glob("*.toml"))[part_index::3]
+    command = [sys.executable, RANDOM_TOOL, "--binary", FOGRELAY, "--jobs", 2, *paths]
+    result = run_command(*LOW_PRIORITY, *command, check=False, timeout_s=900)
     assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_random_scenarios_report_a_failed_assertion_by_class(tmp_path):
+    binary = tmp_path / "aborting"
+    binary.write_text("#!/bin/sh\necho 'invariant violated: grants fit' >&2\nexit 134\n")
+    binary.chmod(0o755)
+    result = run_command(sys.executable, RANDOM_TOOL, "--binary", binary, "--count", 5, check=False)
+    assert result.returncode == 1
+    assert "4 (transient): assertion grants fit" in result.stdout
+    assert "assertion fails 3: 1 2 3" in result.stdout

@@ -64,6 +64,12 @@ bool is_link_sufficient(const RunDescription& description, NodeIndex player, Per
              max_chunk_failure_probability;
 }
 
+bool has_slow_line(const RunDescription& description, NodeIndex player) {
+  return static_cast<double>(description.nodes[player].true_cap.bits_per_second) <
+         max_draw_ratio *
+             get_peak_wire_rate(description, {-never, -never}, description.get_lowest_track());
+}
+
 bool is_supply_intact(const RunDescription& description, Period period) {
   return get_ratio_range(description.stream_rate_changes, period).maximum <= 1 &&
          std::ranges::none_of(description.nodes, [&](const NodeDescription& node) {

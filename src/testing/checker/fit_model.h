@@ -10,6 +10,9 @@ namespace fogrelay::checker {
 // track and its repairs, and with time for enough repairs before each deadline.
 [[nodiscard]] bool is_link_sufficient(const RunDescription& description, NodeIndex player,
                                       Period period, TrackId track);
+// True if the player's link, without any fault, lacks the rate for the lowest track and its
+// repairs.
+[[nodiscard]] bool has_slow_line(const RunDescription& description, NodeIndex player);
 // True if no fault takes supply from the audience at any time in `period`.
 [[nodiscard]] bool is_supply_intact(const RunDescription& description, Period period);
 // True if the supply, whatever earlier faults have left of it, does not change in `period`.

@@ -1,5 +1,6 @@
 #include "testing/checker/histogram.h"
 
+#include <algorithm>
 #include <bit>
 #include <numeric>
 
@@ -38,6 +39,13 @@ void Histogram::add_histogram(const Histogram& other) {
     counts[index] += other.counts[index];
   }
   infinite_count += other.infinite_count;
+}
+
+void Histogram::subtract_histogram(const Histogram& part) {
+  for (std::size_t index = 0; index < std::min(counts.size(), part.counts.size()); ++index) {
+    counts[index] -= part.counts[index];
+  }
+  infinite_count -= part.infinite_count;
 }
 
 std::uint64_t Histogram::get_count() const {

@@ -14,6 +14,8 @@ struct Histogram {
 
   void add_value(std::uint64_t value, std::uint64_t count = 1);
   void add_histogram(const Histogram& other);
+  // *this must include every value of `part`.
+  void subtract_histogram(const Histogram& part);
   [[nodiscard]] std::uint64_t get_count() const;
   // The nearest-rank quantile `per_mille` / 1000: 0 if there is no value, nullopt if infinite.
   [[nodiscard]] std::optional<std::uint64_t> get_quantile(std::uint64_t per_mille) const;

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "testing/checker/edge_contacts.h"
+#include "testing/checker/fit_model.h"
 #include "testing/checker/packet_reader.h"
 #include "testing/checker/player_supply.h"
 #include "testing/checker/sender_recorder.h"
@@ -539,6 +540,7 @@ class PlayerRecorder final : public SenderRecorder {
     SecondRecord* second = shard_.find_second(t0);
     if (second == nullptr || t0 < record.admission_time) return;
     second->delays_ms.add_value(to_milliseconds(now - t0));
+    if (has_slow_line_) second->slow_line_delays_ms.add_value(to_milliseconds(now - t0));
     ++record.played_count;
     if (now - t0 > shard_.description.playout_deadline / 2) process_->shortage_time = now;
     if (now - t0 <= shard_.description.playout_deadline) {
@@ -548,6 +550,7 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   std::unique_ptr<Process> process_;
+  bool has_slow_line_ = has_slow_line(shard_.description, node_);
 };
 
 }  // namespace

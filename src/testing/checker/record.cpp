@@ -89,6 +89,8 @@ void merge_record(Record& total, Record shard) {
   for (std::size_t second = 0; second < total.seconds.size(); ++second) {
     total.seconds[second].on_time_count += shard.seconds[second].on_time_count;
     total.seconds[second].delays_ms.add_histogram(shard.seconds[second].delays_ms);
+    total.seconds[second].slow_line_delays_ms.add_histogram(
+        shard.seconds[second].slow_line_delays_ms);
     total.seconds[second].fog_bytes += shard.seconds[second].fog_bytes;
   }
   append_elements(total.sessions, shard.sessions);

@@ -149,12 +149,14 @@ struct QueuePeriod {
 struct SecondRecord {
   std::uint64_t on_time_count = 0;
   Histogram delays_ms;
+  Histogram slow_line_delays_ms;  // The part of delays_ms for which has_slow_line holds.
   std::uint64_t fog_bytes = 0;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.on_time_count);
     visit(2, self.delays_ms);
     visit(3, self.fog_bytes);
+    visit(4, self.slow_line_delays_ms);
   }
 };
 

@@ -51,7 +51,7 @@ Report ReportBuilder::build_report(const std::filesystem::path& trace_directory)
   check_lateness(description, record);
   const ChunkCatalogs catalogs = build_chunk_catalogs(description, record);
   const SessionResults sessions = check_sessions(description, catalogs, record);
-  const std::optional<std::uint64_t> worst_window_p99 = check_timeliness(record);
+  const WorstWindows worst_windows = check_timeliness(record);
   check_durability(description, catalogs, record);
   check_admission(description, record);
   check_renditions(description, catalogs, record);
@@ -62,7 +62,7 @@ Report ReportBuilder::build_report(const std::filesystem::path& trace_directory)
     for (const ChunkCatalog& catalog : catalogs) write_catalog_trace(catalog, trace_directory);
   }
   const Json json =
-      create_report_json(description, record, catalogs, sessions, liveness, worst_window_p99);
+      create_report_json(description, record, catalogs, sessions, liveness, worst_windows);
   return {.is_passed = record.invalid_reasons.empty() && record.violations.rules.empty(),
           .json = json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n',
           .summary = render_summary(json),

@@ -293,8 +293,7 @@ Json create_violation_details(const ViolationLog& violations) {
 
 Json create_report_json(const RunDescription& description, const Record& record,
                         const ChunkCatalogs& catalogs, const SessionResults& sessions,
-                        const LivenessResults& liveness,
-                        std::optional<std::uint64_t> worst_window_p99) {
+                        const LivenessResults& liveness, const WorstWindows& worst_windows) {
   Audience audience(record.seconds.size(), description.get_track_count());
   std::vector<Audience> groups(description.group_count, audience);
   std::uint64_t edge_cap = 0;
@@ -333,7 +332,9 @@ Json create_report_json(const RunDescription& description, const Record& record,
   report["delay_ms"] = {{"p50", to_json_value(delays.get_quantile(500))},
                         {"p99", to_json_value(delays.get_quantile(990))},
                         {"p999", to_json_value(delays.get_quantile(999))},
-                        {"worst_window_p99", to_json_value(worst_window_p99)}};
+                        {"worst_window_p99", to_json_value(worst_windows.p99_ms)},
+                        {"worst_window_p99_without_slow_lines",
+                         to_json_value(worst_windows.p99_without_slow_lines_ms)}};
   report["join_ms"] = create_join_json(record, audience, audience.get_carried_count(description));
   report["edge"] = create_edge_json(description, record);
   report["edge"]["cap_mbps"] = static_cast<double>(edge_cap) / 1e6;

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "testing/checker/liveness_check.h"
+#include "testing/checker/run_checks.h"
 #include "testing/checker/session_check.h"
 
 namespace fogrelay::checker {
@@ -14,7 +15,7 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] Json create_report_json(const RunDescription& description, const Record& record,
                                       const ChunkCatalogs& catalogs, const SessionResults& sessions,
                                       const LivenessResults& liveness,
-                                      std::optional<std::uint64_t> worst_window_p99);
+                                      const WorstWindows& worst_windows);
 [[nodiscard]] std::string render_summary(const Json& report);
 [[nodiscard]] std::string render_html(const Json& report);
 

@@ -166,11 +166,12 @@ bool can_publish(const RunDescription& description, const Record& record, Period
          !has_outage({.outages = description.encoder_stalls}, period);
 }
 
-Histogram merge_delays(const Record& record, std::size_t first_second, std::size_t second_count) {
+Histogram merge_delays(const Record& record, std::size_t first_second, std::size_t second_count,
+                       Histogram SecondRecord::*member) {
   Histogram delays;
   const std::size_t end = std::min(first_second + second_count, record.seconds.size());
   for (std::size_t second = first_second; second < end; ++second) {
-    delays.add_histogram(record.seconds[second].delays_ms);
+    delays.add_histogram(record.seconds[second].*member);
   }
   return delays;
 }
@@ -181,16 +182,24 @@ double get_trailing_rate(const EdgeLoad& load, std::size_t index) {
   return 8 * std::accumulate(load.wire_bytes.begin() + start, load.wire_bytes.begin() + end, 0.0);
 }
 
-std::optional<std::uint64_t> check_timeliness(Record& record) {
+WorstWindows check_timeliness(Record& record) {
   check_window(record, "run_p99_over_3_s", 0, record.seconds.size());
-  std::optional<std::uint64_t> worst_p99 = 0;
+  WorstWindows worst;
+  const auto raise_p99 = [](std::optional<std::uint64_t>& worst_p99,
+                            std::optional<std::uint64_t> p99) {
+    worst_p99 = worst_p99 && p99 ? std::max(worst_p99, p99) : std::nullopt;
+  };
   const std::size_t last_start =
       std::max(record.seconds.size(), window_second_count) - window_second_count;
   for (std::size_t second = 0; second <= last_start; ++second) {
-    const auto p99 = check_window(record, "window_p99_over_3_s", second, window_second_count);
-    worst_p99 = worst_p99 && p99 ? std::max(worst_p99, p99) : std::nullopt;
+    raise_p99(worst.p99_ms,
+              check_window(record, "window_p99_over_3_s", second, window_second_count));
+    Histogram delays = merge_delays(record, second, window_second_count);
+    delays.subtract_histogram(
+        merge_delays(record, second, window_second_count, &SecondRecord::slow_line_delays_ms));
+    raise_p99(worst.p99_without_slow_lines_ms, delays.get_quantile(990));
   }
-  return worst_p99;
+  return worst;
 }
 
 void check_durability(const RunDescription& description, const ChunkCatalogs& catalogs,

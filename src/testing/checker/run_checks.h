@@ -5,9 +5,14 @@
 
 namespace fogrelay::checker {
 
-// Returns the highest p99 delay of any window in milliseconds, or nullopt if that is infinite.
+// The highest p99 delay of any window, or nullopt if that is infinite.
+struct WorstWindows {
+  std::optional<std::uint64_t> p99_ms = 0;
+  std::optional<std::uint64_t> p99_without_slow_lines_ms = 0;  // See has_slow_line.
+};
+
 // check_sessions must have run.
-std::optional<std::uint64_t> check_timeliness(Record& record);
+WorstWindows check_timeliness(Record& record);
 // Also makes the run invalid if an origin crash was never audited.
 void check_durability(const RunDescription& description, const ChunkCatalogs& catalogs,
                       Record& record);
@@ -23,7 +28,8 @@ void check_overload_admissions(const RunDescription& description, Record& record
                                Period period, std::optional<TrackId> track = std::nullopt);
 // The delays of the seconds in [first_second, first_second + second_count).
 [[nodiscard]] Histogram merge_delays(const Record& record, std::size_t first_second,
-                                     std::size_t second_count);
+                                     std::size_t second_count,
+                                     Histogram SecondRecord::*member = &SecondRecord::delays_ms);
 // An edge's wire rate in bits per second over the second that ends with load interval `index`.
 [[nodiscard]] double get_trailing_rate(const EdgeLoad& load, std::size_t index);
 

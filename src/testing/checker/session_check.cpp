@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "testing/checker/fit_model.h"
 #include "testing/checker/loss_evidence.h"
 #include "testing/checker/supply.h"
 
@@ -208,7 +209,9 @@ class SessionChecker {
     ++results_.outcomes.back().due_count;
     ++results_.outcomes.back().skipped_count;
     extend_gap(chunk);
-    ++record_.seconds[chunk.t0 / 1s].delays_ms.infinite_count;
+    SecondRecord& second = record_.seconds[chunk.t0 / 1s];
+    ++second.delays_ms.infinite_count;
+    if (has_slow_line(description_, session.node)) ++second.slow_line_delays_ms.infinite_count;
     if (is_impaired(description_, session.node, {chunk.t0, get_deadline(chunk)})) {
       ++results_.impaired_skip_count;
     }

@@ -23,7 +23,8 @@ TEST_F(ReportTest, ComputesEachFigureOfAFaultlessRun) {
   EXPECT_TRUE(report.is_passed);
   EXPECT_EQ(json["players"],
             R"({"offered":2,"admitted":2,"carried":2,"evicted":0,"sessions":2})"_json);
-  EXPECT_EQ(json["delay_ms"], R"({"p50":200,"p99":300,"p999":300,"worst_window_p99":300})"_json);
+  EXPECT_EQ(json["delay_ms"], R"({"p50":200,"p99":300,"p999":300,"worst_window_p99":300,
+                "worst_window_p99_without_slow_lines":0})"_json);
   EXPECT_EQ(json["join_ms"], R"({"answer_p99":50,"wait_p99":50,"first_play_p99":250})"_json);
   EXPECT_EQ(json["groups"],
             R"([{"offered":2,"admitted":2,"carried":2,"on_time_fraction":1,"gap_ms_p99":0}])"_json);

@@ -45,6 +45,19 @@ TEST_F(SkipTest, AllowsASkipOneRttBeforeTheDeadline) {
   EXPECT_EQ(json["skip_free_fraction"], 0);
 }
 
+TEST_F(SkipTest, ASkipOnASlowLineBreaksTimelinessButNotTheFigureWithoutSlowLines) {
+  description.nodes[second_player].true_cap = {1'000'000};
+  admit_player(second_player);
+  play_chunks(second_player, 0, end_index, 300ms);
+  get_node(player).record_leave(14s);
+  EXPECT_THAT(find_violations("timeliness"), testing::Not(IsEmpty()));
+  EXPECT_EQ(json["delay_ms"]["worst_window_p99_without_slow_lines"], 300);
+
+  publish_chunks();
+  admit_player(second_player);
+  EXPECT_TRUE(finish_run()["delay_ms"]["worst_window_p99_without_slow_lines"].is_null());
+}
+
 TEST_F(SkipTest, DetectsAnEarlierSkip) {
   request_repair(edge, 10500ms, true);
   EXPECT_EQ(skip_chunk(12s - path_rtt - 1us), (RuleCounts{{"skip_before_deadline", 1}}));
