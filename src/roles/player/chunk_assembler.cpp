@@ -31,13 +31,13 @@ Bytes& get_spare_buffer() {
 
 ChunkAssembler::ChunkAssembler(const ClusterInfo& cluster, const PlayerHooks& hooks,
                                StreamInfo& stream, PlayerOutput& output)
-    : cluster_(cluster), hooks_(hooks), stream_(stream), output_(output) {}
+    : cluster_(cluster), hooks_(hooks), stream_(stream), log_(output) {}
 
 std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe& stripe,
                                                     StripeSender sender) {
-  ++counters_.stripe_count;
+  ++stripe_count_;
   const SequenceNumber sequence = stripe.header.sequence;
-  if (sequence < next_sequence_) {
+  if (sequence < get_next_sequence()) {
     const ReleasedChunk& released = released_chunks_.at(sequence.value % released_chunks_.size());
     return released.sequence == sequence ? std::optional{released.reference_time} : std::nullopt;
   }
@@ -67,10 +67,15 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
 
 void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
                                         TimePoint announcement_time) {
+  if (sequence >= end_sequence_) {
+    if (end_sequence_.get_index() == 0) return;  // Only an EpochStart names its predecessor.
+    sequence.value = end_sequence_.value - 1;
+    announcement_time = infinite_future;
+  }
   const Duration step = scale_duration(stream_.get_chunk_interval(), min_interval_ratio);
   const bool follows_outage =
       is_started() && stream_.get_deadlines().may_have_expired(now, find_first_unknown());
-  for (TimePoint time = now; sequence >= next_sequence_; --sequence.value, time -= step) {
+  for (TimePoint time = now; sequence >= get_next_sequence(); --sequence.value, time -= step) {
     if (sequence <= stream_.get_expired_sequence() || chunks_.size() >= max_pending_count) return;
     PendingChunk& chunk = get_chunk(now, sequence);
     chunk.max_origin_time = std::min(chunk.max_origin_time, time);
@@ -107,7 +112,7 @@ std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& 
 }
 
 void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence) {
-  next_sequence_ = start_sequence;
+  log_.set_start(start_sequence);
   while (!chunks_.empty() && chunks_.begin()->first < start_sequence) remove_chunk(chunks_.begin());
   // Before the start, gaps between known chunks were not recorded.
   SequenceNumber known_sequence = stream_.get_latest_sequence();
@@ -120,28 +125,30 @@ void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence
 
 void ChunkAssembler::take_over(ChunkAssembler& other) {
   chunks_.swap(other.chunks_);
-  next_sequence_ = other.next_sequence_;
+  log_.copy_position(other.log_);
   played_origin_time_ = other.played_origin_time_;
-  counters_ = other.counters_;
+}
+
+void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
+  end_sequence_ = end_sequence;
+  chunks_.erase(chunks_.lower_bound(end_sequence), chunks_.end());
+  add_known_sequence(now, end_sequence);
 }
 
 void ChunkAssembler::release_chunks(TimePoint now) {
-  while (const std::optional<SequenceNumber> sequence = gaps_.take_chunk(now, stream_)) {
-    ++counters_.skipped_count;
-    output_.report_skip(*sequence, SkipReason::deadline);
-  }
-  while (is_started() && release_next(now)) {
+  log_.log_crossed_chunks(now, stream_);
+  while (is_started() && !is_finished() && release_next(now)) {
   }
 }
 
 void ChunkAssembler::run_tick(TimePoint now) {
   release_chunks(now);
-  if (const auto next = chunks_.find(next_sequence_); next != chunks_.end()) {
+  if (const auto next = chunks_.find(get_next_sequence()); next != chunks_.end()) {
     // The skip waits until the deadline is certain, which takes longer while statuses are delayed.
-    const TimePoint deadline = stream_.get_deadlines().get_min_origin_time(next_sequence_) +
+    const TimePoint deadline = stream_.get_deadlines().get_min_origin_time(get_next_sequence()) +
                                cluster_.settings.playout_deadline;
     if (now - std::max(deadline, next->second.known_time) > max_skip_uncertainty)
-      report_gap(next_sequence_);
+      report_gap(get_next_sequence());
   }
   for (auto entry = chunks_.begin(); entry != chunks_.end();) {
     auto& [sequence, chunk] = *entry;
@@ -178,7 +185,7 @@ void ChunkAssembler::forget_repairs() {
 }
 
 SequenceNumber ChunkAssembler::find_first_unknown() const {
-  SequenceNumber unknown_sequence = next_sequence_;
+  SequenceNumber unknown_sequence = get_next_sequence();
   for (const auto& [sequence, chunk] : chunks_) {
     if (sequence != unknown_sequence || !chunk.is_known()) break;
     unknown_sequence = sequence.get_next();
@@ -187,7 +194,7 @@ SequenceNumber ChunkAssembler::find_first_unknown() const {
 }
 
 bool ChunkAssembler::may_create_chunk(SequenceNumber sequence, StripeSender sender) const {
-  if (chunks_.size() >= max_pending_count) return false;
+  if (chunks_.size() >= max_pending_count || sequence >= end_sequence_) return false;
   if (!sender) return true;
   const SequenceNumber certain = stream_.get_confirmed_sequence();
   const bool is_near = sequence.value <= certain.value + max_unconfirmed_lead ||
@@ -244,7 +251,7 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
       return;
     }
   }
-  ++counters_.corrupt_count;
+  ++corrupt_count_;
   chunk.audit_state = AuditState::pending;
   unaudited_stripes_[sequence] = chunk.stripes;
   if (unaudited_stripes_.size() > max_unaudited_count) {
@@ -254,42 +261,41 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
 
 bool ChunkAssembler::release_next(TimePoint now) {
   const auto entry = chunks_.begin();
-  if (entry == chunks_.end() || entry->first != next_sequence_) {
+  if (entry == chunks_.end() || entry->first != get_next_sequence()) {
     const SequenceNumber expired = stream_.get_expired_sequence();
-    if (next_sequence_ > expired || next_sequence_.get_epoch() != expired.get_epoch()) {
+    if (get_next_sequence() > expired || get_next_sequence().get_epoch() != expired.get_epoch()) {
       return cross_epoch(now);
     }
-    skip_next(SkipReason::deadline);
+    skip_next(SkipReason::deadline, SkipEvidence::unseen);
     return true;
   }
   PendingChunk& chunk = entry->second;
-  // Until something is played or skipped, chunks before a random access point are of no use.
-  const bool is_before_start =
-      chunk.header && !chunk.header->random_access_offset && !has_released() && !has_crossed_gap_;
-  if (is_before_start || (chunk.header && play_pending(now, chunk, *chunk.header))) {
-    next_sequence_ = next_sequence_.get_next();
-  } else if (is_past_deadline(now, entry)) {
+  if (chunk.header && !chunk.header->random_access_offset && log_.is_before_start()) {
+    log_.set_start(entry->first.get_next());
+  } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
+    if (!is_past_deadline(now, entry)) return false;
+    const bool was_refused = chunk.was_refused || chunk.evidence == SkipEvidence::refused;
     skip_next(chunk.was_corrupt() ? SkipReason::corrupt
-              : chunk.was_refused ? SkipReason::refused
-                                  : SkipReason::deadline);
-  } else {
-    return false;
+              : was_refused       ? SkipReason::refused
+                                  : SkipReason::deadline,
+              chunk.header ? SkipEvidence::missing_key : chunk.evidence);
   }
   remove_chunk(entry);
   return true;
 }
 
-// Nothing is known of next_sequence_. Its epoch may have ended: the first chunk of a later epoch
+// Nothing is known of the next chunk. Its epoch may have ended: the first chunk of a later epoch
 // names its predecessor, which tells a gap that never existed from one that must be filled.
 bool ChunkAssembler::cross_epoch(TimePoint now) {
-  const std::uint32_t epoch = next_sequence_.get_epoch();
+  const std::uint32_t epoch = get_next_sequence().get_epoch();
   const auto entry = std::ranges::find_if(
       chunks_, [](const auto& candidate) { return candidate.second.is_known(); });
   const std::optional<EpochStart> start = stream_.find_epoch_start_after(epoch);
-  // The first chunk from next_sequence_ on whose existence is certain.
+  // The first chunk from the next one on whose existence is certain.
   std::optional<SequenceNumber> successor;
   const auto add_candidate = [&](SequenceNumber sequence) {
-    if (sequence >= next_sequence_) successor = std::min(successor.value_or(sequence), sequence);
+    if (sequence >= get_next_sequence())
+      successor = std::min(successor.value_or(sequence), sequence);
   };
   add_candidate(stream_.get_expired_sequence());
   if (entry != chunks_.end()) add_candidate(entry->first);
@@ -300,9 +306,10 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
   if (!successor) return false;
 
   if (successor->get_epoch() == epoch) {
-    // The epoch goes on, so next_sequence_ exists. An expired chunk never becomes known.
-    if (next_sequence_ > stream_.get_expired_sequence()) add_known_sequence(now, *successor);
-    if (!chunks_.contains(next_sequence_)) skip_next(SkipReason::deadline);
+    // The epoch goes on, so the next chunk exists. An expired chunk never becomes known.
+    if (get_next_sequence() > stream_.get_expired_sequence()) add_known_sequence(now, *successor);
+    if (!chunks_.contains(get_next_sequence()))
+      skip_next(SkipReason::deadline, SkipEvidence::unseen);
     return true;
   }
   const auto epoch_start = SequenceNumber::from_parts(successor->get_epoch(), 0);
@@ -311,17 +318,15 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
                                     epoch_start > stream_.get_expired_sequence() &&
                                     !is_past_deadline(now, entry);
     if (awaits_epoch_start(now) || awaits_first_chunk) return false;
-    report_gap(next_sequence_);
+    report_gap(get_next_sequence());
   } else if (!start->predecessor.is_set() || epoch_start <= stream_.get_expired_sequence() ||
              now - played_origin_time_ > cluster_.settings.playout_deadline / 2) {
     // A new leader inherits only recent chunks. After a longer stall, the old one may have
     // published chunks after the predecessor that reached no edge.
-    report_gap(next_sequence_);
+    report_gap(get_next_sequence());
   }
-  gaps_.add_gap(next_sequence_, epoch_start.get_epoch());
-  has_crossed_gap_ |= is_in_gap_;
+  log_.cross_to_epoch(epoch_start.get_epoch());
   epoch_wait_time_.reset();
-  next_sequence_ = epoch_start;
   while (!chunks_.empty() && chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
   return true;
 }
@@ -329,11 +334,6 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
 bool ChunkAssembler::awaits_epoch_start(TimePoint now) {
   if (!epoch_wait_time_) epoch_wait_time_ = now;
   return now - *epoch_wait_time_ < cluster_.settings.playout_deadline / 2;
-}
-
-void ChunkAssembler::report_gap(SequenceNumber first_sequence) {
-  if (std::exchange(is_in_gap_, true)) return;
-  output_.report_notice(PlayerNotice::gap, std::to_string(first_sequence.value));
 }
 
 bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
@@ -346,25 +346,22 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
       now - std::min(stream_.get_origin_time(header).value_or(infinite_future), chunk.known_time);
   const std::size_t size = content->payload.size();
   const std::size_t fog_size = size * chunk.stripes.get_fog_count() / data_stripe_count;
-  output_.play_chunk({.sequence = header.sequence,
-                      .payload = content->payload,
-                      .random_access_offset = header.random_access_offset,
-                      .preamble = content->preamble,
-                      .is_discontinuity = header.is_discontinuity,
-                      .delay = delay,
-                      .fog_bytes = fog_size,
-                      .edge_bytes = size - fog_size});
+  log_.play_next({.sequence = header.sequence,
+                  .payload = content->payload,
+                  .random_access_offset = header.random_access_offset,
+                  .preamble = content->preamble,
+                  .is_discontinuity = header.is_discontinuity,
+                  .delay = delay,
+                  .fog_bytes = fog_size,
+                  .edge_bytes = size - fog_size});
   played_origin_time_ = now - delay;
-  is_in_gap_ = false;
   is_near_deadline_ =
       delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
   // The first chunks are old by design.
-  if (static_cast<std::int64_t>(++counters_.played_count) * stream_.get_chunk_interval() >
+  if (static_cast<std::int64_t>(log_.get_counters().played_count) * stream_.get_chunk_interval() >
       cluster_.settings.playout_deadline) {
     max_delay_ = std::max(max_delay_, delay);
   }
-  counters_.fog_byte_count += fog_size;
-  counters_.edge_byte_count += size - fog_size;
   return true;
 }
 
@@ -418,16 +415,14 @@ bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chu
          });
 }
 
-void ChunkAssembler::skip_next(SkipReason reason) {
-  ++counters_.skipped_count;
+void ChunkAssembler::skip_next(SkipReason reason, SkipEvidence evidence) {
   is_near_deadline_ = false;
-  output_.report_skip(next_sequence_, reason);
-  next_sequence_ = next_sequence_.get_next();
+  log_.skip_next(reason, evidence);
 }
 
 void ChunkAssembler::remove_chunk(ChunkMap::iterator entry) {
   PendingChunk& chunk = entry->second;
-  stream_.get_deadlines().remove_before(next_sequence_);
+  stream_.get_deadlines().remove_before(get_next_sequence());
   if (chunk.is_known()) {
     due_count_ += chunk.is_counted ? 0 : 1;
     released_chunks_.at(entry->first.value % released_chunks_.size()) = {entry->first,

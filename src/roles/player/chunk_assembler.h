@@ -5,25 +5,11 @@
 #include <utility>
 #include <vector>
 
-#include "roles/player/gap_log.h"
-#include "roles/player/pending_chunk.h"
 #include "roles/player/player.h"
-#include "roles/player/stream_info.h"
+#include "roles/player/release_log.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
-
-struct PlaybackCounters {
-  std::uint64_t played_count = 0;
-  std::uint64_t skipped_count = 0;
-  std::uint64_t fog_byte_count = 0;
-  std::uint64_t edge_byte_count = 0;
-  std::uint64_t stripe_count = 0;
-  std::uint64_t corrupt_count = 0;       // Failed verifications.
-  std::uint64_t refused_skip_count = 0;  // Only PlaybackGate sets these three.
-  std::uint64_t corrupt_skip_count = 0;
-  SwitchReason switch_reason{};
-};
 
 // An edge may drop these queued stripes: the chunk no longer needs them.
 struct RepairCancellation {
@@ -50,7 +36,9 @@ class ChunkAssembler {
   // Starts where `other` is, with its pending chunks.
   void take_over(ChunkAssembler& other);
   // Waits for another start. Requires !has_released().
-  void cancel_start() { next_sequence_ = {}; }
+  void cancel_start() { log_.set_start({}); }
+  // Makes the chunks before `end_sequence` known. Later ones are neither kept nor released.
+  void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
   // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
   void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
   // Only such a round trip bounds that of the path. Those over TCP may all include retransmissions.
@@ -63,14 +51,13 @@ class ChunkAssembler {
   // Call when the indices of the edges change, by which repairs refer to them.
   void forget_repairs();
   // Logs that the chunks from `first_sequence` to the next played one may be lost.
-  void report_gap(SequenceNumber first_sequence);
+  void report_gap(SequenceNumber first_sequence) { log_.report_gap(first_sequence); }
 
-  [[nodiscard]] bool is_started() const { return next_sequence_.is_set(); }
-  [[nodiscard]] bool has_released() const {
-    return counters_.played_count + counters_.skipped_count > 0;
-  }
-  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
-  [[nodiscard]] const GapLog& get_gaps() const { return gaps_; }
+  [[nodiscard]] bool is_started() const { return get_next_sequence().is_set(); }
+  [[nodiscard]] bool is_finished() const { return get_next_sequence() >= end_sequence_; }
+  [[nodiscard]] bool has_released() const { return log_.has_released(); }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return log_.get_next_sequence(); }
+  [[nodiscard]] const ReleaseLog& get_log() const { return log_; }
   [[nodiscard]] bool has_pending_work() const {
     return !chunks_.empty() || !cancellations_.empty();
   }
@@ -96,7 +83,12 @@ class ChunkAssembler {
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // When the last played chunk reached the origin.
   [[nodiscard]] TimePoint get_played_origin_time() const { return played_origin_time_; }
-  [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
+  [[nodiscard]] PlaybackCounters get_counters() const {
+    PlaybackCounters counters = log_.get_counters();
+    counters.stripe_count = stripe_count_;
+    counters.corrupt_count = corrupt_count_;
+    return counters;
+  }
   [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
   [[nodiscard]] std::vector<RepairCancellation>& get_cancellations() { return cancellations_; }
 
@@ -106,7 +98,7 @@ class ChunkAssembler {
     TimePoint reference_time;
   };
 
-  // The first chunk from next_sequence_ on that is not known to exist.
+  // The first chunk from the next one on that is not known to exist.
   [[nodiscard]] SequenceNumber find_first_unknown() const;
   [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
   [[nodiscard]] PendingChunk& get_chunk(TimePoint now, SequenceNumber sequence);
@@ -125,13 +117,13 @@ class ChunkAssembler {
   [[nodiscard]] TimePoint get_skip_time(SequenceNumber sequence,
                                         const ChunkHeader& successor) const;
   [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
-  void skip_next(SkipReason reason);
+  void skip_next(SkipReason reason, SkipEvidence evidence);
   void remove_chunk(ChunkMap::iterator entry);
 
   const ClusterInfo& cluster_;
   const PlayerHooks& hooks_;
   StreamInfo& stream_;
-  PlayerOutput& output_;
+  ReleaseLog log_;
   ChunkMap chunks_;
   // Of the latest failed verifications. An audit's reply may come after its chunk has been
   // replaced.
@@ -139,10 +131,7 @@ class ChunkAssembler {
   std::vector<ChunkMap::node_type> unused_nodes_;  // Keep their buffers.
   std::array<ReleasedChunk, 32> released_chunks_{};
   std::vector<RepairCancellation> cancellations_;
-  SequenceNumber next_sequence_;
-  GapLog gaps_;
-  bool is_in_gap_ = false;
-  bool has_crossed_gap_ = false;  // The first random access point may have been in that gap.
+  SequenceNumber end_sequence_{UINT64_MAX};
   std::optional<TimePoint> epoch_wait_time_;
   TimePoint played_origin_time_ = infinite_past;
   bool has_fog_ = false;
@@ -152,7 +141,8 @@ class ChunkAssembler {
   Duration min_completion_lag_{};  // From the reference time. It decays upward.
   Duration max_delay_{};
   Duration datagram_rtt_{};
-  PlaybackCounters counters_;
+  std::uint64_t stripe_count_ = 0;
+  std::uint64_t corrupt_count_ = 0;
 };
 
 }  // namespace fogrelay::player

@@ -31,8 +31,7 @@ DeadlineEstimator::Bound DeadlineEstimator::BoundList::find_bound(SequenceNumber
 
 RepairPhase DeadlineEstimator::get_phase(TimePoint now, const ChunkTiming& chunk,
                                          TimePoint request_time, Duration retry_timeout) const {
-  // The margin covers the error of max_origin_time.
-  if (now - chunk.max_origin_time > playout_deadline_ * 5 / 4) return RepairPhase::expired;
+  if (has_expired(now, chunk)) return RepairPhase::expired;
   if (is_request_due(now, chunk, request_time)) return RepairPhase::hedged;
   const Duration retry_duration =
       std::min(2 * retry_timeout + chunk_interval_ + request_margin, playout_deadline_ / 3);

@@ -13,7 +13,7 @@ inline constexpr double min_interval_ratio = 0.8;
 enum class RepairPhase : std::uint8_t {
   ordinary,  // A stripe that its source is still to send counts as in flight.
   urgent,    // About two retries are left. Only a requested stripe counts as in flight.
-  hedged,    // A later request might not be answered in time, so a silent edge gets a backup.
+  hedged,    // A later request might not be answered in time, so DeadlineGuard asks two edges.
   expired,
 };
 
@@ -49,6 +49,10 @@ class DeadlineEstimator {
   // with one that leaves now for the edges in use. `retry_timeout` is the home edge's.
   [[nodiscard]] RepairPhase get_phase(TimePoint now, const ChunkTiming& chunk,
                                       TimePoint request_time, Duration retry_timeout) const;
+  // The margin covers the error of max_origin_time.
+  [[nodiscard]] bool has_expired(TimePoint now, const ChunkTiming& chunk) const {
+    return now - chunk.max_origin_time > playout_deadline_ * 5 / 4;
+  }
   // The likely time until the deadline of `chunk`.
   [[nodiscard]] Duration estimate_slack(TimePoint now, const ChunkTiming& chunk) const;
   // True if a request for `chunk` that leaves after `request_time` might be too late.

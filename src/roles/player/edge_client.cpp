@@ -7,6 +7,7 @@
 namespace fogrelay::player {
 namespace {
 
+constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
 constexpr Duration renewal_interval = 2s;
 constexpr Duration failed_edge_interval = 1500ms;
 // "Unavailable" expires, because the player may not be polling that edge. A poll renews it in time.
@@ -195,10 +196,9 @@ TimePoint EdgeClient::run_join(TimePoint now) {
   return next_time;
 }
 
-void EdgeClient::run_tick(TimePoint now, const FogSupply& supply) {
+void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges) {
   fog_stripe_count_ = static_cast<std::uint32_t>(supply.tolerated.count());
   const std::size_t usable_index = edges_.select_current(now);
-  const std::size_t home_index = edges_.get_current_index();
   for (EdgeConnection& edge : edges_) {
     if (edge.is_silent(now) && now - edge.data_time > 3 * stream_.get_chunk_interval()) {
       edge.held_mask |= edge.granted_mask;
@@ -211,6 +211,15 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply) {
        stream_.get_confirmed_sequence() > stream_.get_latest_sequence())) {
     subscription_.get_start().search_keyframe(now);
   }
+  const DirectPlanner::Masks masks = plan_stripes(now, supply, stream_edges);
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    if (planner_.is_complete()) edges_[index].held_mask = 0;
+    update_edge(now, index, masks.at(index) | edges_[index].held_mask, usable_index);
+  }
+}
+
+DirectPlanner::Masks EdgeClient::plan_stripes(TimePoint now, const FogSupply& supply,
+                                              EdgeSelection stream_edges) {
   // Direct stripes bridge a search for fog nodes that would leave too much to catch up on.
   const bool is_search_slow =
       now - get_discovery_start_time() + fog_search_round_trip_count * stream_.get_min_rtt() >
@@ -221,42 +230,62 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply) {
                                   get_backlog_budget(config_.cluster->settings))
           : DirectPlanner::Masks{};
   // If the downlink's queue is what delays the statuses, more stripes would keep it full.
-  if (subscription_.is_position_stale(edges_.get_request_horizon(now)) &&
-      downlink_delay_ < config_.cluster->settings.playout_deadline / 4) {
-    request_all_stripes(now, masks);
-  } else if (subscription_.is_position_stale(edges_.get_connect_horizon(now))) {
-    connect_second_edge(now);
-  }
-  const SupplyCounts supply_counts = count_supply();
-  for (std::size_t index = 0; index < edges_.size(); ++index) {
+  if (downlink_delay_ >= config_.cluster->settings.playout_deadline / 4) return masks;
+  for (std::size_t index = 0; stream_edges.any() && index < edges_.size(); ++index) {
     EdgeConnection& edge = edges_[index];
-    const bool is_home = index == home_index;
-    if (planner_.is_complete()) edge.held_mask = 0;
-    const StripeMask mask = masks.at(index) | edge.held_mask;
-    const bool has_changed = is_home != edge.is_home || mask != edge.requested_mask;
-    // When a second edge fails too, the rest are tried together.
-    if (index > home_index && home_index > 0 && edges_[home_index].has_missed_response()) {
-      probe_edge(now, edge);
-    }
-    // Failed edges that rank above the home edge are polled, so that the player can return.
-    if (!has_changed && !is_home && mask == 0 && index >= usable_index &&
-        !edge.is_awaiting_status) {
-      close_if_idle(now, edge);
-      continue;
-    }
-    const bool has_new_supply = is_home && is_discovery_complete_ &&
-                                supply_counts != edge.reported_supply &&
-                                now - edge.get_request_time() > supply_report_interval;
-    if (has_changed || has_new_supply || now >= edge.get_due_time(now) ||
-        needs_stall_probe(now, edge, is_home)) {
-      if (has_changed) edge.change_time = now;
-      edge.is_home = is_home;
-      edge.requested_mask = mask;
-      edge.is_urgent = planner_.is_urgent();
-      edge.reported_supply = supply_counts;
-      edge.use_time = now;
-      send_update(now, edge);
-    }
+    if (!stream_edges[index] && edge.requested_mask == 0) continue;
+    masks.at(index) = all_data_stripes_mask;
+    // After a refusal, the next periodic update repeats the request.
+    if (edge.sent_mask == all_data_stripes_mask) edge.requested_mask = all_data_stripes_mask;
+  }
+  return masks;
+}
+
+void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
+                             std::size_t usable_index) {
+  EdgeConnection& edge = edges_[index];
+  const std::size_t home_index = edges_.get_current_index();
+  const bool is_home = index == home_index;
+  const bool has_changed = is_home != edge.is_home || mask != edge.requested_mask;
+  // When a second edge fails too, the rest are tried together.
+  if (index > home_index && home_index > 0 && edges_[home_index].has_missed_response())
+    probe_edge(now, edge);
+  // Failed edges that rank above the home edge are polled, so that the player can return.
+  if (!has_changed && !is_home && mask == 0 && index >= usable_index && !edge.is_awaiting_status)
+    return close_if_idle(now, edge);
+  const SupplyCounts supply_counts = count_supply();
+  const bool has_new_supply = is_home && is_discovery_complete_ &&
+                              supply_counts != edge.reported_supply &&
+                              now - edge.get_request_time() > supply_report_interval;
+  if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
+      !needs_stall_probe(now, edge, is_home)) {
+    return;
+  }
+  if (has_changed) edge.change_time = now;
+  edge.is_home = is_home;
+  edge.requested_mask = mask;
+  edge.is_urgent = planner_.is_urgent();
+  edge.reported_supply = supply_counts;
+  edge.use_time = now;
+  send_update(now, edge);
+}
+
+void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch) {
+  while (!batch.empty()) {
+    const QueuedRepair first = batch.front();
+    EdgeConnection& edge = edges_[first.edge_index];
+    RepairRequest message{.is_catch_up = first.is_catch_up,
+                          .omitted_count = subscription_.get_fog().take_omitted_count()};
+    std::erase_if(batch, [&](const QueuedRepair& queued) {
+      if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
+          message.requests.size() == edge.get_path().get_message_limit() / max_request_size) {
+        return false;
+      }
+      message.requests.push_back(queued.request);
+      requested_count_ += count_stripes(queued.request.mask);
+      return true;
+    });
+    send_with_lease(now, edge, std::move(message), track_id);
   }
 }
 
@@ -277,7 +306,7 @@ void EdgeClient::change_track(TimePoint now, TrackId track_id) {
     edge.requested_mask = edge.granted_mask = edge.previous_mask = edge.held_mask = 0;
     edge.grant_sequence = {};
     edge.tracker = {};
-    edge.refusal_end_time = infinite_past;
+    edge.refusal_end_time = edge.shortage_end_time = infinite_past;
   }
 }
 
@@ -292,18 +321,6 @@ void EdgeClient::connect_second_edge(TimePoint now) {
   edge.use_time = now;
   if (!edge.is_established() || now - edge.get_request_time() > renewal_interval) {
     probe_edge(now, edge);
-  }
-}
-
-void EdgeClient::request_all_stripes(TimePoint now, DirectPlanner::Masks& masks) {
-  const auto hedge_edges = edges_.choose_hedge_edges(now);
-  for (std::size_t index = 0; index < edges_.size(); ++index) {
-    if (hedge_edges[index] || edges_[index].requested_mask != 0) {
-      masks.at(index) = all_data_stripes_mask;
-      // After a refusal, the next periodic update repeats the request.
-      if (edges_[index].sent_mask == all_data_stripes_mask)
-        edges_[index].requested_mask = all_data_stripes_mask;
-    }
   }
 }
 
@@ -404,7 +421,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
   update.is_rejoining = lease_.has_ended();
-  update.playback_epoch = assembler_.get_gaps().get_open_epoch().value_or(
+  update.playback_epoch = assembler_.get_log().get_open_epoch().value_or(
       subscription_.get_start().get_playback_position().get_epoch());
   update.player_id = player_id_;
   update.track_id = stream_.get_track_id();

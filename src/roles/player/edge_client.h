@@ -9,6 +9,13 @@
 
 namespace fogrelay::player {
 
+struct QueuedRepair {
+  std::size_t edge_index = 0;
+  bool is_catch_up = false;
+  StripeRequest request;
+};
+using RepairBatch = std::vector<QueuedRepair>;
+
 class EdgeClient {
  public:
   // The references must outlive *this.
@@ -28,7 +35,8 @@ class EdgeClient {
     is_discovery_complete_ = true;
     edges_.get_current().next_request_time = now;
   }
-  void run_tick(TimePoint now, const FogSupply& supply);
+  // Requests all direct stripes from `stream_edges`, whatever `supply` is.
+  void run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges);
   // Checks soon whether the edge still answers.
   void probe_edge(TimePoint now, EdgeConnection& edge);
   void probe_all_edges(TimePoint now);
@@ -44,6 +52,8 @@ class EdgeClient {
     edge.use_time = now;
     edge.send_notification(now, request);
   }
+  // Sends the requests of `batch` in as few messages as possible, and empties it.
+  void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch);
   // Ends the session at `edge`.
   void leave_edge(TimePoint now, EdgeConnection& edge) const;
   // Returns true if the grace period has just ended. The player must then connect and join again.
@@ -60,6 +70,17 @@ class EdgeClient {
   // Moves the subscription and the sessions to another track, which ends all direct stripes.
   void change_track(TimePoint now, TrackId track_id);
 
+  // True if a refusal of needed direct stripes is in force until the next tick: by any edge, or by
+  // `edge`.
+  [[nodiscard]] bool is_refused(TimePoint now) const {
+    return planner_.is_refused(now + get_refusal_margin());
+  }
+  [[nodiscard]] bool is_refused_by(TimePoint now, const EdgeConnection& edge) const {
+    return is_refused(now) && now + get_refusal_margin() < edge.shortage_end_time;
+  }
+  // The track of the sessions and of the direct stripes.
+  [[nodiscard]] TrackId get_track_id() const { return stream_.get_track_id(); }
+  [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
   [[nodiscard]] bool is_discovery_complete() const { return is_discovery_complete_; }
   [[nodiscard]] const PlayerLease& get_lease() const { return lease_; }
   [[nodiscard]] TimePoint get_discovery_start_time() const {
@@ -73,8 +94,14 @@ class EdgeClient {
   void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
   void select_track(TimePoint now, TrackId track_id);
   void restart_discovery();
-  // Requests the whole stream from the hedge edges, and from those already asked.
-  void request_all_stripes(TimePoint now, DirectPlanner::Masks& masks);
+  [[nodiscard]] Duration get_refusal_margin() const {
+    return std::max<Duration>(15ms, stream_.get_chunk_interval() / 4);
+  }
+  [[nodiscard]] DirectPlanner::Masks plan_stripes(TimePoint now, const FogSupply& supply,
+                                                  EdgeSelection stream_edges);
+  // Sends an update to edges_[index] if one is due, or if `mask` or the home edge has changed.
+  // `usable_index` is that of the first usable edge.
+  void update_edge(TimePoint now, std::size_t index, StripeMask mask, std::size_t usable_index);
   [[nodiscard]] SupplyCounts count_supply() const;
   // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
@@ -95,6 +122,7 @@ class EdgeClient {
   CatalogStore catalog_;
   std::uint64_t player_id_;
   std::uint32_t fog_stripe_count_ = 0;
+  std::uint64_t requested_count_ = 0;  // Stripes in repair requests.
   std::optional<NatType> nat_type_;
   bool is_discovery_complete_ = false;
   bool is_downlink_slow_ = false;

@@ -46,7 +46,9 @@ struct EdgeConnection : SiteConnection {
   // until it has an answer or a replacement.
   StripeMask held_mask = 0;
   TimePoint data_time;
-  TimePoint refusal_end_time = infinite_past;
+  TimePoint refusal_end_time = infinite_past;  // When the player may ask again.
+  // Until this time, the edge's refusal of direct stripes that the player needs is in force.
+  TimePoint shortage_end_time = infinite_past;
   TimePoint repair_refusal_end_time = infinite_past;
 
   // When to send the next update. A silent home edge may only be behind a lossy link, so the

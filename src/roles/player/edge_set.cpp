@@ -125,8 +125,8 @@ bool EdgeSet::have_all_timed_out(TimePoint now) const {
          });
 }
 
-std::bitset<max_edge_link_count> EdgeSet::choose_hedge_edges(TimePoint now) const {
-  std::bitset<max_edge_link_count> chosen;
+EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
+  EdgeSelection chosen;
   chosen.set(get_current_index()).set(find_alternative(now, get_current_index()));
   std::vector<std::size_t> open_indices;
   for (const EdgeConnection& edge : *this) {

@@ -11,6 +11,8 @@
 
 namespace fogrelay::player {
 
+using EdgeSelection = std::bitset<max_edge_link_count>;  // By index.
+
 class EdgeSet : public ServerSet<EdgeConnection> {
  public:
   // The references must outlive *this.
@@ -37,7 +39,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   [[nodiscard]] bool is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const;
   // The edges to ask when no time is left for a retry: the home edge and its alternative, and the
   // most recently heard others until two have an open channel.
-  [[nodiscard]] std::bitset<max_edge_link_count> choose_hedge_edges(TimePoint now) const;
+  [[nodiscard]] EdgeSelection choose_hedge_edges(TimePoint now) const;
   // Call before closing a channel, to keep its keys.
   void retire_edge(TimePoint now, const EdgeConnection& edge);
   // Recently replaced connections, whose stripes may still be in flight.

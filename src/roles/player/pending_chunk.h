@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "base/stripes.h"
@@ -16,6 +17,13 @@ using StripeSet = std::bitset<stripe_index_count>;
 
 inline StripeMask get_data_mask(const StripeSet& stripes) {
   return static_cast<StripeMask>((stripes & StripeSet{all_data_stripes_mask}).to_ulong());
+}
+
+// Returns `count` stripes of `candidates`, as many as possible of them from `preferred_mask`.
+inline StripeMask take_preferred_stripes(StripeMask candidates, StripeMask preferred_mask,
+                                         std::uint32_t count) {
+  const StripeMask mask = take_stripes(candidates & preferred_mask, count);
+  return mask | take_stripes(candidates & ~mask, count - count_stripes(mask));
 }
 
 // The fog node that sent a stripe, or nullopt for an edge.
@@ -88,6 +96,18 @@ enum class AuditState : std::uint8_t {
   complete,  // They have been removed.
 };
 
+// What DeadlineGuard had done for a chunk when it was skipped. The first three are the reasons for
+// which a skip can lack evidence.
+enum class SkipEvidence : std::uint8_t {
+  missing_key,  // The chunk was verified, but no edge sent its content key.
+  unseen,       // It became known too late, or while the player was suspended or had no lease.
+  not_due,      // It expired before the next tick, or before the player's bound on its deadline.
+  asked,
+  refused,
+};
+inline constexpr std::array<std::string_view, 5> skip_evidence_names{"missing_key", "unseen",
+                                                                     "not_due", "asked", "refused"};
+
 struct PendingChunk {
   ChunkState state = ChunkState::unconfirmed;
   TimePoint known_time;
@@ -114,6 +134,7 @@ struct PendingChunk {
   std::uint32_t attempt_count = 0;  // Requests to edges that timed out.
   std::vector<FogRequest> fog_requests;
   bool was_refused = false;
+  SkipEvidence evidence = SkipEvidence::unseen;
 
   // A burst makes max_origin_time too early, so it counts only after an outage.
   [[nodiscard]] ChunkTiming get_timing(SequenceNumber sequence) const {
@@ -125,9 +146,15 @@ struct PendingChunk {
     for (const OutstandingRepair& repair : repairs) mask |= repair.mask;
     return mask;
   }
-  // Gives up an audit, and every stripe with it.
+  void add_request(TimePoint now, std::size_t edge_index, StripeMask mask, Duration timeout) {
+    repairs.push_back({.edge_index = edge_index, .mask = mask, .expiry_time = now + timeout});
+    EdgeRequest& total = edge_requests.at(edge_index);
+    if ((mask & ~total.mask) != 0) total = {total.mask | mask, now};
+  }
+  // Gives up an audit, and with it every stripe and the requests that they answered.
   void discard_stripes() {
     audit_state = AuditState::complete;
+    edge_requests = {};
     stripes.clear_stripes();
   }
   [[nodiscard]] bool is_known() const { return state != ChunkState::unconfirmed; }

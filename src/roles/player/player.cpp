@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/input_deferral.h"
+#include "roles/player/deadline_guard.h"
 #include "roles/player/downlink_monitor.h"
 #include "roles/player/edge_client.h"
 #include "roles/player/match_follower.h"
@@ -92,10 +93,7 @@ class PlayerImpl final : public Player {
     if (client_.end_expired_session(now, std::exchange(tick_time_, now))) restart_join(now);
     can_defer_tick_ = false;
     const bool has_switched = transport_.check_transport(now);
-    if (has_switched && assembler_.is_started() &&
-        (transport_.is_testing_tcp() || transport_.get_transport() == Transport::udp)) {
-      repairs_.request_before_reconnect(now);
-    }
+    if (has_switched && lease_.is_active()) guard_.prepare_reconnect(now);
     if (has_switched) reconnect_edges(now);
     if (uses_fog()) schedulers_.locate_site(now);
     update_sites(now, has_switched && !transport_.has_reached_server());
@@ -135,12 +133,13 @@ class PlayerImpl final : public Player {
       repairs_.set_catch_up_end_time(now + 2 * stream_.get_chunk_interval());
     }
     planned_supply_ = switcher_.is_pulling() ? make_complete_supply() : supply;
-    client_.run_tick(now, planned_supply_);
+    client_.run_tick(now, planned_supply_, guard_.select_stream_edges(now));
     report_starvation(now);
     downlink_.observe_sources(now, edges_.get_current(), is_starved_);
     repairs_.set_window_size(switcher_.get_window_size());
     client_.set_downlink_slow(downlink_.is_slow());
     if (!switcher_.is_link_reserved(now)) repairs_.run_tick(now);
+    guard_.run_tick(now);
     can_defer_tick_ = client_.is_discovery_complete() && has_connected && !switcher_.is_busy();
     if (!report_time_ || now >= *report_time_ + report_interval_ ||
         (fog_.has_new_accusation() && now >= *report_time_ + min_accusation_interval)) {
@@ -190,6 +189,12 @@ class PlayerImpl final : public Player {
     switcher_.collect_metrics(sink);
     sink.add_count("player_played_chunks_total", "Chunks played.", counters.played_count);
     sink.add_count("player_skipped_chunks_total", "Chunks skipped.", counters.skipped_count);
+    for (std::size_t index = 0; index < skip_evidence_names.size(); ++index) {
+      sink.add_labeled_metric("player_skip_evidence_total",
+                              "Skipped chunks, by what the player had requested from edges.",
+                              {{"evidence", std::string{skip_evidence_names.at(index)}}},
+                              static_cast<double>(subscription_.get_evidence_count(index)));
+    }
     sink.add_count("player_corrupt_chunks_total", "Failed verifications.",
                    subscription_.get_corrupt_count());
     sink.add_count("player_fog_bytes_total", "Played bytes from fog nodes.",
@@ -198,7 +203,7 @@ class PlayerImpl final : public Player {
     sink.add_count("player_received_stripes_total", "Stripes received.",
                    subscription_.get_stripe_count());
     sink.add_count("player_requested_stripes_total", "Stripes requested from edges as repairs.",
-                   repairs_.get_requested_count());
+                   client_.get_requested_count());
     sink.add_count("player_source_failures_total", "Fog subscriptions that failed or were refused.",
                    fog_.get_failure_count());
     sink.add_count("player_fog_stripes", "Live fog stripes.", fog_.get_supply().live.count());
@@ -393,6 +398,7 @@ class PlayerImpl final : public Player {
   RenditionSwitcher switcher_{config_, hooks_, subscription_, client_, gate_};
   SchedulerClient schedulers_;
   RepairScheduler repairs_{settings_, subscription_, client_};
+  DeadlineGuard guard_{subscription_, client_};
   FogSupply planned_supply_;
   DownlinkMonitor downlink_{stream_, assembler_};
   TransportSelector transport_;

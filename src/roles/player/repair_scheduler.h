@@ -6,8 +6,7 @@
 namespace fogrelay::player {
 
 // It asks the cheapest source that can answer in time: the stripe's fog node, then the home edge,
-// then each other edge in turn. By the end of RepairPhase::hedged's first tick, the chunk has been
-// asked of an edge that answered, or of two.
+// then each other edge in turn. This is an optimization: DeadlineGuard keeps the promise.
 class RepairScheduler {
  public:
   // The references must outlive *this.
@@ -15,28 +14,21 @@ class RepairScheduler {
       : settings_(settings), subscription_(subscription), client_(client) {}
 
   void run_tick(TimePoint now);
-  // Uses working channels, which are about to be replaced, for the requests that cannot wait.
-  void request_before_reconnect(TimePoint now);
   // Chunks that were known before `time` have a lower priority at the edge; with nullopt, all.
   void set_catch_up_end_time(std::optional<TimePoint> time) { catch_up_end_time_ = time; }
   // On a narrow downlink, at most `stripe_count` requested stripes may be outstanding.
   void set_window_size(std::optional<std::uint32_t> stripe_count) { window_size_ = stripe_count; }
   void handle_refusal(TimePoint now, std::size_t edge_index, const RepairRefusal& refusal);
 
-  [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
-
  private:
   void schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
-  void request_missing(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
-                       RepairPhase phase);
-  void hedge_requests(TimePoint now, const ChunkTiming& timing, PendingChunk& chunk,
-                      RepairPhase phase);
+  void request_missing(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_urgent);
   [[nodiscard]] bool is_catch_up(TimePoint now, SequenceNumber sequence,
                                  const PendingChunk& chunk) const;
-  // The stripes that a reliable connection is still to deliver from that edge over a narrow link.
-  // Another request for them would only lengthen its queue.
-  [[nodiscard]] StripeSet get_queued_stripes(std::size_t edge_index, SequenceNumber sequence,
-                                             const PendingChunk& chunk) const;
+  // The stripes of `chunk` that edges_[edge_index] is still to deliver without a further request.
+  [[nodiscard]] StripeMask get_expected_mask(TimePoint now, std::size_t edge_index,
+                                             SequenceNumber sequence, const PendingChunk& chunk,
+                                             bool is_urgent) const;
   void remove_timed_out(TimePoint now, PendingChunk& chunk);
   // Asks for the stripes that `expected` lacks.
   void request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
@@ -44,18 +36,9 @@ class RepairScheduler {
   [[nodiscard]] std::uint32_t count_outstanding_stripes(TimePoint now) const;
   // True if further catch-up must wait for the answers to earlier requests.
   [[nodiscard]] bool is_window_full() const;
-  [[nodiscard]] bool is_refused(TimePoint now) const;
   void request_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
-  // Adds the stripes that subscriptions and grants are still to deliver.
-  void add_expected(TimePoint now, SequenceNumber sequence, const PendingChunk& chunk,
-                    StripeSet& expected) const;
   [[nodiscard]] std::optional<std::size_t> choose_edge(TimePoint now, std::uint32_t attempt_count,
                                                        bool is_urgent) const;
-  // The direct stripes that edges are still to send from a backlog. On a long path or among full
-  // edges, repairs would only duplicate them and keep the edges saturated. Otherwise returns none.
-  [[nodiscard]] StripeSet get_backlog_stripes(TimePoint now, SequenceNumber sequence,
-                                              const PendingChunk& chunk) const;
-  void send_requests(TimePoint now);
 
   const Settings& settings_;
   Subscription& subscription_;
@@ -64,15 +47,9 @@ class RepairScheduler {
   FogSources& fog_ = subscription_.get_fog();
   EdgeClient& client_;
   EdgeSet& edges_ = client_.get_edges();
-  struct QueuedRequest {
-    std::size_t edge_index = 0;
-    bool is_catch_up = false;
-    StripeRequest request;
-  };
-  std::vector<QueuedRequest> queued_requests_;
+  RepairBatch batch_;
   std::optional<TimePoint> catch_up_end_time_;
   std::optional<std::uint32_t> window_size_;
-  std::uint64_t requested_count_ = 0;
   std::uint32_t outstanding_count_ = 0;  // Stripes that edges have yet to send.
 };
 

@@ -25,6 +25,8 @@ void Subscription::change_track(TimePoint now, TrackId track_id) {
   if (fog_.has_sources()) fog_.leave_all(now);
   earlier_stripe_count_ = get_stripe_count();
   earlier_corrupt_count_ = get_corrupt_count();
+  for (std::size_t index = 0; index < earlier_evidence_counts_.size(); ++index)
+    earlier_evidence_counts_.at(index) = get_evidence_count(index);
   const StreamInfo previous_stream = stream_;
   reconstruct_object(stream_, settings_, track_id);
   stream_.copy_clock(previous_stream);

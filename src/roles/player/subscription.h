@@ -27,12 +27,15 @@ class Subscription {
   [[nodiscard]] bool lacks_stream(TimePoint now) const;
   // True if chunks may be nearing their deadline without the player's knowledge.
   [[nodiscard]] bool is_position_stale(TimePoint now) const;
-  // These two cover all tracks so far.
+  // These three cover all tracks so far.
   [[nodiscard]] std::uint64_t get_stripe_count() const {
     return earlier_stripe_count_ + assembler_.get_counters().stripe_count;
   }
   [[nodiscard]] std::uint64_t get_corrupt_count() const {
     return earlier_corrupt_count_ + assembler_.get_counters().corrupt_count;
+  }
+  [[nodiscard]] std::uint64_t get_evidence_count(std::size_t index) const {
+    return earlier_evidence_counts_.at(index) + assembler_.get_counters().evidence_counts.at(index);
   }
   [[nodiscard]] StreamInfo& get_stream() { return stream_; }
   [[nodiscard]] ChunkAssembler& get_assembler() { return assembler_; }
@@ -50,6 +53,7 @@ class Subscription {
   StartSelector start_{settings_, stream_, assembler_};
   std::uint64_t earlier_stripe_count_ = 0;
   std::uint64_t earlier_corrupt_count_ = 0;
+  decltype(PlaybackCounters::evidence_counts) earlier_evidence_counts_{};
 };
 
 }  // namespace fogrelay::player

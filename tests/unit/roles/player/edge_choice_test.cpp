@@ -63,13 +63,14 @@ TEST(EdgeChoiceTest, DistantPlayerDoesNotDuplicateTheBacklogOfItsDirectStripes) 
   home.is_frozen = false;
   cluster.run_for(1s);
   int repair_count = 0;
-  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
-    repair_count += packet && packet->header.is_repair ? 1 : 0;
+    repair_count += source == home.address && packet && packet->header.is_repair ? 1 : 0;
     return true;
   };
   cluster.run_for(4s);
   EXPECT_LT(repair_count, 18 * data_stripe_count);  // The chunks of the second that was missed.
+  EXPECT_EQ(player.skipped_count, 0);
 }
 
 TEST(EdgeChoiceTest, ReleasesItsDirectStripesAtEachEdgeThatAReferralReplaces) {
