@@ -112,6 +112,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     return;
   const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : edge.get_rtt();
   if (is_reply) edge.add_rtt_sample(rtt);
+  if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
   if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
   if (is_reply && !edge.get_path().is_reliable()) assembler_.set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);

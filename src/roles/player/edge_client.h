@@ -47,8 +47,11 @@ class EdgeClient {
                        std::optional<TrackId> track_id = std::nullopt) const {
     if (!edge.is_lease_confirmed) request.lease = lease_.get_bytes();
     request.track_id = track_id.value_or(stream_.get_track_id());
-    if constexpr (std::same_as<decltype(request), RepairRequest>)
-      request.downlink_delay = downlink_delay_;
+    if constexpr (std::same_as<decltype(request), RepairRequest>) {
+      // An answer that misses its deadline would only delay the next chunks on a narrow link.
+      if (downlink_delay_ > 0us)
+        request.downlink_delay = downlink_delay_ + stream_.get_min_rtt() / 2;
+    }
     edge.use_time = now;
     edge.send_notification(now, request);
   }

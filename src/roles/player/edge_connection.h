@@ -24,6 +24,7 @@ struct EdgeConnection : SiteConnection {
   TimePoint receive_time = infinite_past;    // Of the latest authentic packet.
   TimePoint match_end_time = infinite_past;  // Of the latest StreamError::ended.
   bool is_lease_confirmed = false;
+  Duration min_rtt = Duration::max();
   Duration queue_delay{};
   std::uint32_t free_stripe_count = 0;
 

@@ -147,8 +147,11 @@ TimePoint EdgeSet::get_reconnect_horizon(TimePoint now) const {
 
 TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
   if (!get_current().is_open()) return get_reconnect_horizon(now);
-  const Duration rtt = std::max(get_current().get_rtt(),
-                                (*this)[find_alternative(now, get_current_index())].get_rtt());
+  // A queue on the player's own link delays all edges alike, and earlier requests only lengthen it.
+  const EdgeConnection& home = get_current();
+  const Duration excess =
+      (*this)[find_alternative(now, get_current_index())].get_rtt() - home.get_rtt();
+  const Duration rtt = std::min(home.get_rtt(), home.min_rtt) + std::max(0us, excess);
   return now + std::clamp(rtt - stream_.get_min_rtt(), 0us, max_rtt_excess);
 }
 
