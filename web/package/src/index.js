@@ -146,6 +146,8 @@ export class FogrelayPlayer extends EventTarget {
     switch (message.type) {
       case "openPeer":
         return this.#peers?.openConnection(message);
+      case "probeNat":
+        return this.#peers?.probeNat(message);
       case "close":
         return this.#peers?.closeConnection(message.id);
       case "segment":

@@ -13,6 +13,7 @@ export type PageMessage =
       isEdgeOnly: boolean;
     }
   | { type: "opened" | "failed"; id: number }
+  | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "setToken"; token: string }
   | { type: "updateAddresses"; cluster: string }
   | { type: "setMaxBitrate"; maxBitrateKbps: number }
@@ -60,6 +61,14 @@ export interface PeerRequest {
   introduction: string;
 }
 
+export interface NatProbeRequest {
+  type: "probeNat";
+  // Both are "IP:PORT".
+  edge: string;
+  scheduler: string;
+  timeoutMs: number;
+}
+
 export type ModuleEvent = {
   [Name in keyof PlayerEventDetails]: { type: "event"; name: Name; detail: PlayerEventDetails[Name] };
 }[keyof PlayerEventDetails];
@@ -68,6 +77,7 @@ export type ModuleMessage =
   | Segment
   | Status
   | PeerRequest
+  | NatProbeRequest
   | ModuleEvent
   | { type: "openWebSocket"; id: number; host: string }
   | { type: "send"; id: number; bytes: Bytes }

@@ -1,8 +1,9 @@
 // The WebRTC connections to edges, schedulers and fog nodes. Only a page can create them. The worker
 // sends datagrams on a data channel, and receives them as the RTP payloads of an audio track.
+import { detectNatBehavior } from "./nat_probe.js";
 import { findOpusPayloadType, formatAnswer } from "./session_description.js";
 
-/** @import {PeerRequest} from "./messages.js" */
+/** @import {NatProbeRequest, PeerRequest} from "./messages.js" */
 
 // Chromium refuses a page's 501st connection, and counts closed ones until it collects them.
 const MAX_UNCOLLECTED_COUNT = 100;
@@ -56,6 +57,22 @@ export class PeerConnections {
     this.#lastSetup = this.#lastSetup
       .then(() => this.#connectPeer(request))
       .catch(() => this.#reportFailure(request.id));
+  }
+
+  /** @param {NatProbeRequest} request */
+  probeNat(request) {
+    /** @type {RTCPeerConnection[]} */
+    const connections = [];
+    // The connections that are already queued carry the join, so they go first.
+    this.#lastSetup
+      .then(() => this.#parameters)
+      .then(({ configuration }) => {
+        connections.push(new RTCPeerConnection(configuration), new RTCPeerConnection(configuration));
+        return detectNatBehavior(connections[0], connections[1], request);
+      })
+      .then((behavior) => this.#worker.postMessage({ type: "natBehavior", ...behavior }))
+      .catch(() => {}) // The module repeats a probe that has no result.
+      .finally(() => connections.forEach(releaseConnection));
   }
 
   /** @param {number} id */

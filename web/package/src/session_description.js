@@ -18,9 +18,56 @@ export function findOpusPayloadType(offer) {
  * @param {string} address
  * @param {number} index
  */
-function formatCandidate(address, index) {
+export function formatCandidate(address, index) {
   const ipAndPort = address.replace(/^\[?(.*?)\]?:(\d+)$/, "$1 $2");
-  return `a=candidate:${index + 1} 1 udp ${HOST_CANDIDATE_PRIORITY - 256 * index} ${ipAndPort} typ host`;
+  return `candidate:${index + 1} 1 udp ${HOST_CANDIDATE_PRIORITY - 256 * index} ${ipAndPort} typ host`;
+}
+
+/** @param {string[]} addresses */
+function formatCandidateLines(addresses) {
+  return addresses.map((address, index) => `a=${formatCandidate(address, index)}`);
+}
+
+/** With this suffix of a node's username fragment, a node can send ICE checks to the browser. */
+export function formatPasswordSuffix(/** @type {string} */ offer) {
+  return `+${/^a=ice-pwd:(\S+)/m.exec(offer)?.[1]}`;
+}
+
+/**
+ * @param {string[]} mediaIds
+ * @param {string} usernameSuffix
+ */
+function formatSessionLines(mediaIds, usernameSuffix) {
+  return [
+    "v=0",
+    "o=- 0 0 IN IP4 0.0.0.0",
+    "s=-",
+    "t=0 0",
+    `a=group:BUNDLE ${mediaIds.join(" ")}`,
+    `a=fingerprint:sha-256 ${FINGERPRINT}`,
+    `a=ice-ufrag:fogr${usernameSuffix}`,
+    "a=ice-pwd:fogrelayfogrelayfogrelay",
+  ];
+}
+
+/**
+ * @param {string} mediaId
+ * @param {"active" | "passive"} dtlsRole
+ */
+function formatDataLines(mediaId, dtlsRole) {
+  return [
+    "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
+    "c=IN IP4 0.0.0.0",
+    `a=mid:${mediaId}`,
+    `a=setup:${dtlsRole}`,
+    "a=sctp-port:5000",
+  ];
+}
+
+/** An offer or an answer that makes the browser the DTLS server, so that it starts no handshake. */
+export function formatProbeDescription(/** @type {string} */ address, usernameSuffix = "") {
+  const lines = [...formatSessionLines(["0"], usernameSuffix), ...formatDataLines("0", "active")];
+  return [...lines, ...formatCandidateLines([address]), ""].join("\r\n");
 }
 
 /**
@@ -31,15 +78,8 @@ export function formatAnswer(offer, { addresses, introduction }) {
   const [audioId, dataId] = [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1]);
   const payloadType = findOpusPayloadType(offer);
   return [
-    "v=0",
-    "o=- 0 0 IN IP4 0.0.0.0",
-    "s=-",
-    "t=0 0",
+    ...formatSessionLines([audioId, dataId], introduction && introduction + formatPasswordSuffix(offer)),
     "a=ice-lite",
-    `a=group:BUNDLE ${audioId} ${dataId}`,
-    `a=fingerprint:sha-256 ${FINGERPRINT}`,
-    `a=ice-ufrag:fogr${introduction}`,
-    "a=ice-pwd:fogrelayfogrelayfogrelay",
     `m=audio 9 UDP/TLS/RTP/SAVPF ${payloadType}`,
     "c=IN IP4 0.0.0.0",
     `a=mid:${audioId}`,
@@ -48,13 +88,9 @@ export function formatAnswer(offer, { addresses, introduction }) {
     "a=rtcp-mux",
     `a=rtpmap:${payloadType} opus/48000/2`,
     "a=ssrc:1 cname:fogrelay",
-    ...addresses.map(formatCandidate),
+    ...formatCandidateLines(addresses),
     "a=end-of-candidates",
-    "m=application 9 UDP/DTLS/SCTP webrtc-datachannel",
-    "c=IN IP4 0.0.0.0",
-    `a=mid:${dataId}`,
-    "a=setup:passive",
-    "a=sctp-port:5000",
+    ...formatDataLines(dataId, "passive"),
     "",
   ].join("\r\n");
 }
