@@ -34,6 +34,14 @@ struct SendProgress {
   std::uint64_t unsent_size = 0;
 };
 
+// In the terms of RFC 4787.
+struct NatBehavior {
+  bool has_dependent_mapping = false;  // A socket gets another public port for each destination.
+  bool filters_by_port = false;
+
+  bool operator==(const NatBehavior&) const = default;
+};
+
 // Implementations must not re-enter the node.
 class Network {
  public:
@@ -57,7 +65,7 @@ class Network {
   [[nodiscard]] virtual std::size_t get_datagram_limit(const Address& /*destination*/) const {
     return max_datagram_size;
   }
-  // The next three are for a browser, whose driver opens a socket and a connection for each
+  // The next four are for a browser, whose driver opens a socket and a connection for each
   // destination at the first datagram to it.
   [[nodiscard]] virtual bool has_socket_per_peer() const { return false; }
   // False if a datagram to `destination` would wait for the driver's handshake.
@@ -66,6 +74,11 @@ class Network {
   // hole for it.
   virtual void request_introduction(const Address& /*fog_node*/, const Address& /*scheduler*/,
                                     ByteView /*token*/) {}
+  // The latest result. Starts a probe of the two servers if none is known, or it may be outdated.
+  [[nodiscard]] virtual std::optional<NatBehavior> detect_nat(const Address& /*edge*/,
+                                                              const Address& /*scheduler*/) {
+    return std::nullopt;
+  }
   // nullopt if datagrams leave at the `now` at which they are sent, as in a simulation.
   [[nodiscard]] virtual std::optional<SendProgress> get_send_progress() const {
     return std::nullopt;

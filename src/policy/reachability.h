@@ -5,6 +5,8 @@
 
 namespace fogrelay::inline policy {
 
+inline constexpr std::size_t introduction_token_size = 24;  // Of FogGrant::introduction_token.
+
 // Ordered from the hardest to reach to the easiest.
 enum class Reachability : std::uint8_t { symmetric, port_restricted, easy };
 inline constexpr std::size_t reachability_count = 3;

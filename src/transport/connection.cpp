@@ -82,8 +82,6 @@ void Connection::record_request(TimePoint now) {
 }
 
 NatType classify_nat(const ChannelClient& edge, const ChannelClient& scheduler) {
-  // The ports of two sockets say nothing about the NAT.
-  if (edge.get_network().has_socket_per_peer()) return NatType::port_restricted;
   const auto& first = edge.get_observed_address();
   const auto& second = scheduler.get_observed_address();
   if (first && second && first->ip == second->ip && first->port != second->port) {

@@ -269,6 +269,7 @@ struct Heartbeat {
   std::uint32_t revocable_count = 0;
   std::uint32_t redeemed_serial = 0;  // The highest ticket serial of this channel that arrived.
   std::uint16_t mapped_port = 0;      // If not 0, it replaces the port that the scheduler observes.
+  bool sends_ice_checks = false;      // The node knows Introduction::ice_check.
 };
 
 struct HeartbeatReply {
@@ -283,6 +284,8 @@ struct HeartbeatReply {
 // Scheduler to a fog node behind a NAT: send a packet to this player to open the path.
 struct Introduction {
   Address player_address;
+  // If not empty, the packet to send. It shows a browser the port that a symmetric NAT has chosen.
+  Bytes ice_check;
 };
 
 // Which of a pool's free slots a request may take.

@@ -32,7 +32,7 @@ enum class PacketType : std::uint8_t {
   path_response = 0x5c,
   path_probe = 0x5d,
   path_probe_reply = 0x5e,
-  introduction_request = 0x5f,  // Followed by FogGrant::introduction_token.
+  introduction_request = 0x5f,  // Then FogGrant::introduction_token and Introduction::ice_check.
   site_probe = 0x60,
   site_probe_reply = 0x61,
   check_in = 0x62,

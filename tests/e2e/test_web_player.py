@@ -32,6 +32,35 @@ def test_fog_nodes_supply_a_browser_without_a_skip_while_a_fifth_die(
         assert viewer.take_console_errors() == []
 
 
+@pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
+def test_a_browser_behind_a_cone_nat_uses_fog_nodes_behind_symmetric_nats(
+    internet, start_servers, browser_name
+):
+    cluster = start_servers("--site-count", 1)
+    cluster.start_fog_nodes(20, prefix=add_nat_home(internet, "symmetric").prefix)
+    with WebViewer(add_nat_home(internet, "address_restricted"), browser_name) as viewer:
+        viewer.open_player_page(cluster.description["web_player_url"])
+        viewer.wait_for_fog_delivery()
+        assert viewer.get_statistics()["skippedCount"] == 0
+        assert viewer.take_console_errors() == []
+
+
+@pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
+@pytest.mark.parametrize(
+    ("nat_type", "node_nat_type"),
+    [("symmetric", "port_restricted"), ("port_restricted", "symmetric")],
+)
+def test_a_browser_connects_to_no_node_that_its_nat_cannot_reach(
+    internet, start_servers, browser_name, nat_type, node_nat_type
+):
+    cluster = start_servers("--site-count", 1)
+    cluster.start_fog_nodes(2, prefix=add_nat_home(internet, node_nat_type).prefix)
+    with WebViewer(add_nat_home(internet, nat_type), browser_name) as viewer:
+        viewer.get(cluster.description["web_player_url"])
+        _, statistics = viewer.wait_for_chunks(40)
+    assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
+
+
 def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, stream_path):
     cluster = start_servers("--site-count", 1, fog_count=17)
     cluster.start_fog_nodes(3, program=[BUILD_DIRECTORY / "bin/faulty_fog"])

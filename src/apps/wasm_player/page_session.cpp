@@ -83,6 +83,8 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     network_.handle_open(message.at("id"));
   } else if (type == "failed") {
     network_.handle_failure(message.at("id"));
+  } else if (type == "natBehavior") {
+    network_.handle_nat_behavior({message.at("hasDependentMapping"), message.at("filtersByPort")});
   } else if (type == "setToken") {
     player_->set_token(read_token(message));
   } else if (type == "updateAddresses") {
@@ -130,6 +132,13 @@ void PageSession::send_message(wasm::ConnectionId id, ByteView message) {
 
 void PageSession::close_connection(wasm::ConnectionId id) {
   post_message({{"type", "close"}, {"id", id}});
+}
+
+void PageSession::probe_nat(const Address& edge, const Address& scheduler) {
+  post_message({{"type", "probeNat"},
+                {"edge", format_address(edge)},
+                {"scheduler", format_address(scheduler)},
+                {"timeoutMs", to_milliseconds(wasm::nat_probe_timeout)}});
 }
 
 std::vector<Address> PageSession::resolve_host(const std::string& host_port) {

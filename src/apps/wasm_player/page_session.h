@@ -28,6 +28,7 @@ class PageSession final : private wasm::ConnectionHost {
                        const std::optional<wasm::IntroductionRoute>& introduction) override;
   void send_message(wasm::ConnectionId id, ByteView message) override;
   void close_connection(wasm::ConnectionId id) override;
+  void probe_nat(const Address& edge, const Address& scheduler) override;
   [[nodiscard]] std::vector<Address> resolve_host(const std::string& host_port);
   void update_addresses(std::string_view description_text);
   void post_status();

@@ -17,6 +17,7 @@ constexpr Duration answer_timeout = 2s;
 constexpr Duration min_outage_duration = 1s;
 // After a longer one, peers and NATs are likely to have dropped the connections.
 constexpr Duration max_suspension = 20s;
+constexpr Duration min_nat_behavior_lifetime = 30s;
 constexpr Duration fog_idle_timeout = 5s;
 constexpr Duration server_idle_timeout =
     10min;  // A new connection delays a repair by 5 round trips.
@@ -50,6 +51,17 @@ bool BrowserNetwork::is_connected(const Address& destination) const {
 void BrowserNetwork::request_introduction(const Address& fog_node, const Address& scheduler,
                                           ByteView token) {
   open_if_absent(fog_node, IntroductionRoute{scheduler, token}).is_fog_node = true;
+}
+
+std::optional<NatBehavior> BrowserNetwork::detect_nat(const Address& edge,
+                                                      const Address& scheduler) {
+  // A device that moves to another network has an outage.
+  if (nat_behavior_ ? outage_time_ > nat_probe_time_ + min_nat_behavior_lifetime
+                    : now_ >= nat_probe_time_ + nat_probe_timeout) {
+    nat_probe_time_ = now_;
+    host_.probe_nat(edge, scheduler);
+  }
+  return nat_behavior_;
 }
 
 void BrowserNetwork::set_time(TimePoint now) {

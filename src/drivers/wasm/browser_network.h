@@ -12,6 +12,8 @@ namespace fogrelay::wasm {
 
 using ConnectionId = std::uint32_t;  // Never reused.
 
+inline constexpr Duration nat_probe_timeout = 3s;
+
 // The arguments of Network::request_introduction.
 struct IntroductionRoute {
   Address scheduler;
@@ -26,6 +28,8 @@ class ConnectionHost {
                                const std::optional<IntroductionRoute>& introduction) = 0;
   virtual void send_message(ConnectionId id, ByteView message) = 0;
   virtual void close_connection(ConnectionId id) = 0;
+  // Calls BrowserNetwork::handle_nat_behavior within nat_probe_timeout, or not at all.
+  virtual void probe_nat(const Address& edge, const Address& scheduler) = 0;
 };
 
 // Opens a connection at the first datagram to its peer, and closes it once it is idle or dead.
@@ -43,10 +47,13 @@ class BrowserNetwork final : public Network {
   [[nodiscard]] bool is_connected(const Address& destination) const override;
   void request_introduction(const Address& fog_node, const Address& scheduler,
                             ByteView token) override;
+  [[nodiscard]] std::optional<NatBehavior> detect_nat(const Address& edge,
+                                                      const Address& scheduler) override;
 
   void set_time(TimePoint now);  // For all following calls.
   void handle_open(ConnectionId id);
   void handle_failure(ConnectionId id);
+  void handle_nat_behavior(const NatBehavior& behavior) { nat_behavior_ = behavior; }
   // `message` is an RTP payload, or a WebSocket message, for which `rtp_timestamp` is ignored.
   void handle_message(ConnectionId id, std::uint32_t rtp_timestamp, ByteView message);
   void check_connections();  // Call it several times a second.
@@ -89,6 +96,8 @@ class BrowserNetwork final : public Network {
   TimePoint now_;
   TimePoint receive_time_ = infinite_past;  // On any connection.
   TimePoint outage_time_ = infinite_past;   // When all connections were last silent.
+  std::optional<NatBehavior> nat_behavior_;
+  TimePoint nat_probe_time_ = infinite_past;
   ConnectionId last_id_ = 0;
   std::map<Address, PeerConnection> connections_;
 };

@@ -4,15 +4,18 @@
 
 #include <utility>
 
+#include "base/byte_writer.h"
 #include "drivers/webrtc/connection_table.h"
 #include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
+#include "policy/reachability.h"
 
 namespace fogrelay::webrtc {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::string_view username_prefix = "fogr";  // Any introduction token follows, in hex.
+constexpr std::string_view username_prefix = "fogr";
+constexpr std::size_t max_username_size = 160;
 constexpr std::uint16_t forbidden_code = 403;
 
 enum class Protocol : std::uint8_t { native, stun, dtls, rtp };
@@ -23,6 +26,28 @@ Protocol classify_datagram(const Address& source, ByteView datagram) {
   if (datagram[0] < 4) return Protocol::stun;
   if (datagram[0] >= 20 && datagram[0] < 64) return Protocol::dtls;
   return datagram[0] >= 128 && datagram[0] < 192 ? Protocol::rtp : Protocol::native;
+}
+
+// What a page appends to username_prefix: a token in hexadecimal, then "+" and the password.
+struct UsernameSuffix {
+  Bytes introduction_token;
+  std::string_view browser_password;
+};
+
+UsernameSuffix parse_username_suffix(std::string_view username) {
+  const std::string_view text =
+      username.substr(0, username.find(':')).substr(username_prefix.size());
+  UsernameSuffix suffix{Bytes(introduction_token_size)};
+  std::size_t token_size = 0;
+  const char* token_end = nullptr;
+  if (sodium_hex2bin(suffix.introduction_token.data(), suffix.introduction_token.size(),
+                     text.data(), text.size(), nullptr, &token_size, &token_end) != 0) {
+    return {};
+  }
+  suffix.introduction_token.resize(token_size);
+  const std::string_view remainder = text.substr(2 * token_size);
+  if (remainder.starts_with('+')) suffix.browser_password = remainder.substr(1);
+  return suffix;
 }
 
 // A role sends these only to a peer that has shown a token or a ticket.
@@ -67,6 +92,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     now_ = now;
     switch (classify_datagram(source, datagram)) {
       case Protocol::native:
+        // A fog node sends what this packet holds, so only forward_token may write it.
+        if (has_packet_type(datagram, PacketType::introduction_request)) return;
         return NodeProxy::handle_datagram(now, source, datagram);
       case Protocol::stun:
         return handle_stun(source, datagram);
@@ -135,11 +162,27 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   void handle_stun(const Address& source, ByteView datagram) {
     const std::optional<BindingRequest> request = parse_binding_request(datagram, ice_password);
-    if (!request || !request->username.starts_with(username_prefix)) return;
+    if (!request || !request->username.starts_with(username_prefix) ||
+        request->username.size() > max_username_size) {
+      return;
+    }
     BrowserConnection* connection = connections_->find_connection(source);
     if (connection != nullptr) connection->receive_time = now_;
+    const UsernameSuffix suffix =
+        introduces_browsers_ ? parse_username_suffix(request->username) : UsernameSuffix{};
+    const bool is_introduction = !suffix.introduction_token.empty();
+    const Bytes reverse_check = suffix.browser_password.empty()
+                                    ? Bytes{}
+                                    : write_reverse_check(*request, suffix.browser_password);
+    if (is_introduction) {
+      forward_token(source, suffix.introduction_token, reverse_check);
+    } else if (!reverse_check.empty()) {  // The page tests the filter of its NAT.
+      if (reverse_check.size() <= datagram.size()) {
+        network_.send_from_alternate_port(source, reverse_check);
+      }
+      return;
+    }
     // The error keeps the browser from choosing the scheduler in place of the fog node.
-    const bool is_introduction = introduces_browsers_ && forward_token(source, request->username);
     StunWriter writer{is_introduction ? StunType::error : StunType::success,
                       request->transaction_id};
     if (is_introduction) {
@@ -151,20 +194,11 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     if (response.size() <= datagram.size()) send_own_datagram(source, connection, response);
   }
 
-  // Passes the introduction token in `username` to the role. Returns false if there is none.
-  bool forward_token(const Address& source, std::string_view username) {
-    username.remove_prefix(username_prefix.size());
-    std::array<std::uint8_t, 64> packet{
-        static_cast<std::uint8_t>(PacketType::introduction_request)};
-    std::size_t token_size = 0;
-    const char* token_end = nullptr;
-    if (sodium_hex2bin(&packet[1], packet.size() - 1, username.data(), username.size(), nullptr,
-                       &token_size, &token_end) != 0 ||
-        token_size == 0) {
-      return false;
-    }
-    NodeProxy::handle_datagram(now_, source, {packet.data(), 1 + token_size});
-    return true;
+  void forward_token(const Address& source, ByteView token, ByteView reverse_check) {
+    Bytes packet{static_cast<std::uint8_t>(PacketType::introduction_request)};
+    append_bytes(packet, token);
+    append_bytes(packet, reverse_check);
+    NodeProxy::handle_datagram(now_, source, packet);
   }
 
   void handle_dtls(const Address& source, ByteView datagram) {
@@ -195,6 +229,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     // Browsers differ in the payload type of Opus, so each names it as its data channel's id.
     connection.stream->set_payload_type(connection.sctp.get_stream_id());
     for (const Bytes& message : result.messages) {
+      if (has_packet_type(message, PacketType::introduction_request)) continue;
       if (!std::ranges::equal(message, echo_request)) {
         NodeProxy::handle_datagram(now_, {source.ip, source.port, Transport::webrtc}, message);
       } else if (reserve_own_upload(source, &connection, message.size() + srtp_overhead)) {

@@ -18,7 +18,8 @@ struct EndpointOptions {
   std::size_t max_connection_count = 8192;
   std::size_t max_unserved_count = 512;
   Executor execute_task = create_thread_pool(1);
-  // Schedulers: an ICE check with a token is a PacketType::introduction_request.
+  // Schedulers: an ICE check with a token is a PacketType::introduction_request. One with only
+  // the browser's password is answered with an ICE check from the alternate port.
   bool introduces_browsers = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <nettle/hmac.h>
 
+#include <algorithm>
 #include <boost/crc.hpp>
 
 #include "base/byte_writer.h"
@@ -17,7 +18,10 @@ constexpr std::uint16_t username_type = 0x0006;
 constexpr std::uint16_t integrity_type = 0x0008;
 constexpr std::uint16_t error_code_type = 0x0009;
 constexpr std::uint16_t mapped_address_type = 0x0020;
+constexpr std::uint16_t priority_type = 0x0024;
 constexpr std::uint16_t fingerprint_type = 0x8028;
+constexpr std::uint16_t ice_controlled_type = 0x8029;
+constexpr std::uint32_t peer_reflexive_priority = 110U << 24 | 0xffffff;  // RFC 8445, 5.1.2.1.
 
 using Integrity = std::array<std::uint8_t, SHA1_DIGEST_SIZE>;
 
@@ -60,6 +64,22 @@ std::optional<BindingRequest> parse_binding_request(ByteView datagram, std::stri
     offset += attribute_header_size + pad_to_word(size);
   }
   return std::nullopt;
+}
+
+Bytes write_reverse_check(const BindingRequest& request, std::string_view browser_password) {
+  const std::size_t separator = std::min(request.username.find(':'), request.username.size());
+  const std::string_view node_fragment = request.username.substr(0, separator);
+  const std::string_view browser_fragment =
+      request.username.substr(std::min(separator + 1, request.username.size()));
+  TransactionId transaction_id = request.transaction_id;
+  std::ranges::reverse(transaction_id);
+  StunWriter writer{StunType::request, transaction_id};
+  writer.add_attribute(
+      username_type, to_byte_view(std::string{browser_fragment}.append(":").append(node_fragment)));
+  writer.add_attribute(priority_type, to_big_endian(peer_reflexive_priority));
+  writer.add_attribute(ice_controlled_type, to_big_endian(std::uint64_t{0}));
+  const ByteView message = writer.finish_message(browser_password);
+  return {message.begin(), message.end()};
 }
 
 StunWriter::StunWriter(StunType type, const TransactionId& transaction_id) : bytes_(header_size) {

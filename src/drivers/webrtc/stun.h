@@ -21,6 +21,11 @@ struct BindingRequest {
 [[nodiscard]] std::optional<BindingRequest> parse_binding_request(ByteView datagram,
                                                                   std::string_view password);
 
+// A check of the controlled agent, from which a browser learns the sender's address as a
+// peer-reflexive candidate. It is no larger than `request`, which is the browser's own check.
+[[nodiscard]] Bytes write_reverse_check(const BindingRequest& request,
+                                        std::string_view browser_password);
+
 enum class StunType : std::uint16_t { request = 0x0001, success = 0x0101, error = 0x0111 };
 
 class StunWriter {

@@ -71,7 +71,7 @@ class FogNodeImpl final : public FogNode {
       if (feed->stripe && now >= fresh_input_time_) staggerer_.add_stripe(now, *feed->stripe);
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
-      if (reply->introduced_player) puncher_.add_target(now, *reply->introduced_player);
+      if (reply->introduction) puncher_.add_target(now, *reply->introduction);
       if (reply->queue_delay) {
         scheduler_delay_ = *reply->queue_delay;
         update_stripe_indices();
@@ -322,6 +322,7 @@ class FogNodeImpl final : public FogNode {
       heartbeat_.nat_type = NatType::open;
     }
     heartbeat_.stripe_indices = registration_.get_stripe_indices();
+    heartbeat_.sends_ice_checks = true;
     heartbeat_.has_feed = feed_.has_feed(now_);
     heartbeat_.slot_count = table_.get_slot_count();
     heartbeat_.needed_count = table_.get_needed_count();

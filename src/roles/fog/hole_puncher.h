@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "wire/channel_packet.h"
+#include "wire/messages.h"
 
 namespace fogrelay::fog {
 
@@ -12,9 +13,10 @@ class HolePuncher {
   // `network` must outlive *this.
   HolePuncher(Network& network, std::uint64_t node_id) : network_(network), node_id_(node_id) {}
 
-  void add_target(TimePoint now, const Address& address) {
+  void add_target(TimePoint now, const Introduction& introduction) {
+    remove_target(introduction.player_address);
     if (targets_.size() == max_target_count) return;
-    send_punch(targets_.emplace_back(Target{.address = address}));
+    send_punch(targets_.emplace_back(Target{introduction.player_address, introduction.ice_check}));
     next_timeout_ = std::min(next_timeout_, now + punch_interval);
   }
   void remove_target(const Address& address) {
@@ -33,11 +35,14 @@ class HolePuncher {
   static constexpr std::size_t max_target_count = 1024;
   struct Target {
     Address address;
+    Bytes ice_check;
     std::uint32_t remaining_count = 3;
   };
 
   void send_punch(Target& target) {
-    network_.send(target.address, channel_packet::make_prefix(PacketType::punch, node_id_), {});
+    const auto punch = channel_packet::make_prefix(PacketType::punch, node_id_);
+    network_.send(target.address, target.ice_check.empty() ? ByteView{punch} : target.ice_check,
+                  {});
     --target.remaining_count;
   }
 

@@ -52,8 +52,9 @@ std::optional<Registration::Result> Registration::handle_datagram(TimePoint now,
   if (const auto* reply = reception.find_message<HeartbeatReply>()) {
     result.queue_delay = handle_reply(now, *scheduler, *reply);
   } else if (const auto* introduction = reception.find_message<Introduction>()) {
-    result.introduced_player =
-        apply_nat64_prefix(introduction->player_address, scheduler->get_server_address());
+    result.introduction = {
+        apply_nat64_prefix(introduction->player_address, scheduler->get_server_address()),
+        introduction->ice_check};
   }
   return result;
 }

@@ -18,7 +18,7 @@ class Registration {
 
   struct Result {
     std::optional<Duration> queue_delay;  // On the node's uplink. Set by a heartbeat reply.
-    std::optional<Address> introduced_player;
+    std::optional<Introduction> introduction;
   };
   // Returns nullopt if the datagram is from none of the schedulers.
   [[nodiscard]] std::optional<Result> handle_datagram(TimePoint now, const Address& source,

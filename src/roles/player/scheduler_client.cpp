@@ -11,7 +11,8 @@ constexpr Duration max_backoff = 8s;
 constexpr Duration starved_search_interval = 1s;
 constexpr Duration extra_search_interval = 20s;
 constexpr Duration silent_retry_interval = 3s;
-constexpr Duration site_timeout = 700ms;  // From the start of the join.
+constexpr Duration site_timeout = 700ms;  // Both are from the start of the join.
+constexpr Duration nat_type_timeout = 1200ms;
 constexpr std::size_t max_search_site_count = 6;
 constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
 
@@ -36,7 +37,11 @@ void SchedulerClient::set_sites(const std::vector<Site>& sites) {
 
 void SchedulerClient::locate_site(TimePoint now) {
   locator_.handle_timeout(now);
-  has_site_ = locator_.try_select_site(now, site_timeout);
+  start_time_ = std::min(start_time_, now);
+  // A browser's connections to nodes that it cannot reach would take longer to fail than its probe.
+  const bool awaits_nat_type = schedulers_.front().get_network().has_socket_per_peer() &&
+                               !nat_type_ && now - start_time_ < nat_type_timeout;
+  can_search_ = locator_.try_select_site(now, site_timeout) && !awaits_nat_type;
 }
 
 bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
@@ -104,7 +109,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
       return;
     }
   } else {
-    if (!has_site_ || !is_search_due(now, planner)) return;
+    if (!can_search_ || !is_search_due(now, planner)) return;
     search_site_ids_.clear();
   }
 
@@ -185,8 +190,20 @@ std::optional<SchedulerClient::Request> SchedulerClient::plan_request(TimePoint 
 std::optional<NatType> SchedulerClient::detect_nat_type(const Connection& home_edge) {
   const auto observer = std::ranges::find_if(
       schedulers_, [](const SchedulerConnection& scheduler) { return scheduler.has_keys(); });
-  if (observer != schedulers_.end() && home_edge.get_observed_address()) {
-    nat_type_ = classify_nat(home_edge, *observer);
+  Network& network = home_edge.get_network();
+  if (!network.has_socket_per_peer()) {
+    if (observer != schedulers_.end() && home_edge.get_observed_address()) {
+      nat_type_ = classify_nat(home_edge, *observer);
+    }
+  } else if (home_edge.get_path().can_reach_fog_nodes()) {
+    // The ports of two sockets say nothing about the NAT, so the driver probes it.
+    const Connection& scheduler = observer != schedulers_.end() ? *observer : schedulers_.front();
+    if (const std::optional<NatBehavior> behavior =
+            network.detect_nat(home_edge.get_server_address(), scheduler.get_server_address())) {
+      nat_type_ = behavior->has_dependent_mapping ? NatType::symmetric
+                  : behavior->filters_by_port     ? NatType::port_restricted
+                                                  : NatType::cone;
+    }
   }
   return nat_type_;
 }

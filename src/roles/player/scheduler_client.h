@@ -28,7 +28,7 @@ class SchedulerClient {
   // A starved player searches more often, and may release its fog stripes.
   void run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
                   const DirectPlanner& planner);
-  // nullopt until a scheduler has answered.
+  // nullopt until an edge and a scheduler have answered.
   std::optional<NatType> detect_nat_type(const Connection& home_edge);
   void send_report(TimePoint now, ReceiverReport report, std::uint32_t scheduler_mask);
   void close_channels() { schedulers_.close_channels(); }
@@ -72,7 +72,8 @@ class SchedulerClient {
   std::uint32_t request_id_ = 0;
   std::uint32_t failure_count_ = 0;
   std::optional<NatType> nat_type_;
-  bool has_site_ = false;
+  bool can_search_ = false;
+  TimePoint start_time_ = infinite_future;
   bool has_searched_ = false;
   bool was_satisfied_ = true;  // By the last search.
   bool was_starved_ = false;

@@ -81,6 +81,7 @@ const FogEntry& FogPool::handle_heartbeat(TimePoint now, PeerIndex peer, std::ui
     join_scopes(entry);
   }
   entry.nat_type = heartbeat.nat_type;
+  entry.accepts_browsers = heartbeat.nat_type != NatType::symmetric || heartbeat.sends_ice_checks;
   // The arrival time proves nothing: the heartbeat may have waited in a paused scheduler's socket.
   const TimePoint echoed_time{heartbeat.echoed_scheduler_time};
   if (heartbeat.echoed_scheduler_time > 0us && echoed_time <= now) {

@@ -80,6 +80,7 @@ struct FogEntry {
   Address address;
   Location location;
   NatType nat_type{};
+  bool accepts_browsers = false;
   Bytes stripe_indices;            // Assigned.
   Bytes ready_stripe_indices;      // Assigned, and confirmed by the node.
   Bytes retired_stripe_indices;    // No longer assigned, but fed while they have subscribers.
@@ -158,6 +159,11 @@ class FogPool {
   [[nodiscard]] const Totals& get_totals() const { return totals_; }
   [[nodiscard]] const Totals& get_group_totals(std::size_t group) const {
     return group_totals_.at(group);
+  }
+  [[nodiscard]] std::int64_t count_free_slots(Reachability reachability) const {
+    const auto index = static_cast<std::size_t>(reachability);
+    return group_totals_.at(index).free_count +
+           group_totals_.at(reachability_count + index).free_count;
   }
   [[nodiscard]] PoolReport make_report() const;
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }

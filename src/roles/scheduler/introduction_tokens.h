@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "policy/reachability.h"
 #include "transport/channel_server.h"
 
 namespace fogrelay::scheduler {
@@ -15,7 +16,7 @@ struct IntroductionClaim {
 
 class IntroductionTokens {
  public:
-  static constexpr std::size_t token_size = 24;
+  static constexpr std::size_t token_size = introduction_token_size;
   static constexpr Duration token_lifetime = 6s;
 
   explicit IntroductionTokens(const Key128& key) : key_(key) {}

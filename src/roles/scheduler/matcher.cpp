@@ -203,6 +203,7 @@ std::uint8_t Matcher::get_path_class(const FogEntry& entry) const {
 
 bool Matcher::is_usable(const FogEntry& entry) const {
   return now_ - entry.alive_time < FogPool::liveness_timeout &&
+         (entry.accepts_browsers || player_.address.transport != Transport::webrtc) &&
          (usable_mask_ >> get_path_class(entry) & 1) != 0 &&
          std::ranges::count(request_.excluded_node_ids, entry.node_id) == 0;
 }

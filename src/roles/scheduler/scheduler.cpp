@@ -99,6 +99,10 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     sink.add_count("scheduler_slots_needed", "Slots that players depend on.", totals.needed_count);
     sink.add_count("scheduler_slots_revocable", "Slots that carry redundancy.",
                    totals.revocable_count);
+    sink.add_count("scheduler_free_slots_easy", "Free slots that every player can reach.",
+                   pool_.count_free_slots(Reachability::easy));
+    sink.add_count("scheduler_free_slots_symmetric", "Free slots behind symmetric NATs.",
+                   pool_.count_free_slots(Reachability::symmetric));
     sink.add_count("scheduler_banned_nodes", "Nodes banned as corrupt.",
                    reputation_.get_banned_nodes().size());
     sink.add_count("scheduler_demoted_nodes", "Nodes demoted as lossy.",
@@ -230,12 +234,17 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     server_.send_message(peer, encode_control_message(reply));
   }
 
-  void introduce_socket(TimePoint now, const Address& source, ByteView token) {
+  void introduce_socket(TimePoint now, const Address& source, ByteView request) {
+    const ByteView token = request.first(std::min(request.size(), IntroductionTokens::token_size));
     const auto claim = introduction_tokens_.verify_token(now, token, source);
     const FogEntry* entry = claim ? pool_.find_node(claim->node_id) : nullptr;
     if (claim && entry != nullptr &&
         viewer_limits_[claim->player].introductions.try_consume_tokens(now, 1)) {
-      server_.send_message(entry->peer, encode_control_message(Introduction{source}));
+      Introduction introduction{source};
+      if (entry->nat_type == NatType::symmetric) {
+        introduction.ice_check.assign(request.begin() + std::ssize(token), request.end());
+      }
+      server_.send_message(entry->peer, encode_control_message(introduction));
     }
   }
 

@@ -56,11 +56,11 @@ BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,
-                       redeemed_serial, mapped_port))
+                       redeemed_serial, mapped_port, sends_ice_checks))
 BOOST_DESCRIBE_STRUCT(HeartbeatReply, (),
                       (scheduler_time, stripe_indices, is_draining, is_suspended, echoed_send_time,
                        site_id))
-BOOST_DESCRIBE_STRUCT(Introduction, (), (player_address))
+BOOST_DESCRIBE_STRUCT(Introduction, (), (player_address, ice_check))
 BOOST_DESCRIBE_ENUM(SlotClaim, any, complete)
 BOOST_DESCRIBE_STRUCT(AssignmentRequest, (),
                       (request_id, lease, site_id, nat_type, needed_count, extra_count,

@@ -5,27 +5,29 @@
 namespace fogrelay::harness {
 namespace {
 
-constexpr Duration creation_duration = 100ms;  // Of an RTCPeerConnection, among 20.
-constexpr Duration min_retry_interval = 100ms;
+constexpr Duration triggered_check_delay = 60ms;  // Chromium's interval between checks.
 constexpr Duration sctp_retry_interval = 1s;
 constexpr Duration check_interval = 250ms;
 
 }  // namespace
 
 BrowserModel::BrowserModel(Network& network)
-    : NodeProxy(network), driver_(*this, [this](const Address& source, ByteView datagram) {
+    : NodeProxy(network),
+      socket_(network),
+      driver_(*this, [this](const Address& source, ByteView datagram) {
         NodeProxy::handle_datagram(now_, source, datagram);
       }) {}
 
 void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   driver_.set_time(now_ = now);
   const bool is_rtp = source.transport == Transport::webrtc;
-  const auto entry = connections_.find(is_rtp ? Address{source.ip, source.port} : source);
-  if (entry == connections_.end()) return;
-  PeerConnection& connection = entry->second;
-  const auto is_answer_to = [&](WebRtcStep step) {
-    return !is_rtp && std::ranges::equal(datagram.first(2), write_webrtc_header(step, true));
-  };
+  if (nat_probe_ && source.transport == Transport::udp) {
+    nat_probe_->handle_datagram(now, source, datagram);
+  }
+  PeerConnection* found = find_connection(source, datagram);
+  if (found == nullptr) return;
+  PeerConnection& connection = *found;
+  const auto is_answer_to = [&](WebRtcStep step) { return !is_rtp && is_answer(datagram, step); };
   message_.clear();
   if (!connection.is_open()) {
     if (!is_answer_to(connection.step)) return;
@@ -45,13 +47,18 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
 
 void BrowserModel::handle_timeout(TimePoint now) {
   driver_.set_time(now_ = now);
+  if (nat_probe_) {
+    const std::optional<NatBehavior> behavior = nat_probe_->handle_timeout(now);
+    if (behavior) driver_.handle_nat_behavior(*behavior);
+    if (behavior || nat_probe_->has_expired(now)) nat_probe_.reset();
+  }
   NodeProxy::handle_timeout(now);
   if (now < next_timeout_) return;
   driver_.check_connections();
   next_timeout_ = now + check_interval;
   for (auto& [peer, connection] : connections_) {
     if (peer.transport == Transport::tcp && connection.is_open()) continue;
-    if (now >= connection.step_time) send_step(peer, connection);
+    if (now >= connection.step_time) send_step(connection);
     next_timeout_ = std::min(next_timeout_, connection.step_time);
   }
 }
@@ -59,12 +66,12 @@ void BrowserModel::handle_timeout(TimePoint now) {
 void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
                                    const std::optional<wasm::IntroductionRoute>& introduction) {
   peers_[id] = peer;
-  PeerConnection& connection = connections_[peer] = {.id = id};
+  PeerConnection& connection = connections_[peer] = {.id = id, .candidate = peer};
   // After TCP's own handshake, TLS and the WebSocket upgrade take the last two steps.
   if (peer.transport == Transport::tcp) {
     return start_step(connection, WebRtcStep::key_exchange, 0us, sctp_retry_interval / 2);
   }
-  start_step(connection, WebRtcStep::ice_check, creation_duration, 0us);
+  start_step(connection, WebRtcStep::ice_check, connection_creation_duration, 0us);
   if (!introduction) return;
   connection.scheduler = introduction->scheduler;
   append_bytes(connection.introduction, write_webrtc_header(WebRtcStep::introduction, false));
@@ -73,7 +80,7 @@ void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
 
 // A player's uplink has no rate limit, so its packets need not have their real sizes.
 void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
-  const Address& peer = peers_.at(id);
+  const Address& peer = connections_.at(peers_.at(id)).candidate;
   if (peer.transport == Transport::tcp) {
     NodeProxy::send(peer, message.subspan(sizeof(std::uint16_t)), {});
   } else if (std::ranges::equal(message, echo_request)) {
@@ -87,17 +94,35 @@ void BrowserModel::close_connection(wasm::ConnectionId id) {
   connections_.erase(peers_.extract(id).mapped());
 }
 
+BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& source,
+                                                            ByteView datagram) {
+  const Address address{source.ip, source.port,
+                        source.transport == Transport::tcp ? Transport::tcp : Transport::udp};
+  for (auto entry = connections_.lower_bound({source.ip});
+       entry != connections_.end() && entry->first.ip == source.ip; ++entry) {
+    PeerConnection& connection = entry->second;
+    if (connection.candidate == address) return &connection;
+    if (connection.step == WebRtcStep::ice_check && !connection.introduction.empty() &&
+        source.transport == Transport::udp && is_answer(datagram, WebRtcStep::reverse_check)) {
+      connection.candidate = address;
+      start_step(connection, WebRtcStep::ice_check, triggered_check_delay, 0us);
+    }
+  }
+  return nullptr;
+}
+
 void BrowserModel::start_step(PeerConnection& connection, WebRtcStep step, Duration delay,
                               Duration rtt) {
   connection.step = step;
   connection.step_time = now_ + delay;
-  connection.retry_interval =
-      step == WebRtcStep::sctp_init ? sctp_retry_interval : std::max(min_retry_interval, 2 * rtt);
+  connection.retry_interval = step == WebRtcStep::sctp_init
+                                  ? sctp_retry_interval
+                                  : std::max(min_ice_retry_interval, 2 * rtt);
   next_timeout_ = std::min(next_timeout_, connection.step_time);
 }
 
-void BrowserModel::send_step(const Address& peer, PeerConnection& connection) {
-  NodeProxy::send(peer, write_webrtc_header(connection.step, false), {});
+void BrowserModel::send_step(PeerConnection& connection) {
+  NodeProxy::send(connection.candidate, write_webrtc_header(connection.step, false), {});
   if (connection.step == WebRtcStep::ice_check && !connection.introduction.empty()) {
     NodeProxy::send(connection.scheduler, connection.introduction, {});
   }

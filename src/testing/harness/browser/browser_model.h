@@ -6,6 +6,7 @@
 
 #include "base/node_proxy.h"
 #include "drivers/wasm/browser_network.h"
+#include "testing/harness/browser/nat_probe_model.h"
 #include "testing/harness/browser/webrtc_packets.h"
 
 namespace fogrelay::harness {
@@ -17,7 +18,8 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(next_timeout_, NodeProxy::get_next_timeout());
+    return std::min({next_timeout_, NodeProxy::get_next_timeout(),
+                     nat_probe_ ? nat_probe_->get_next_timeout() : infinite_future});
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
@@ -31,10 +33,15 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
                             ByteView token) override {
     driver_.request_introduction(fog_node, scheduler, token);
   }
+  [[nodiscard]] std::optional<NatBehavior> detect_nat(const Address& edge,
+                                                      const Address& scheduler) override {
+    return driver_.detect_nat(edge, scheduler);
+  }
 
  private:
   struct PeerConnection {
     wasm::ConnectionId id = 0;
+    Address candidate;  // The peer's address, or the one from which its ICE check came.
     WebRtcStep step = WebRtcStep::ice_check;
     TimePoint step_time;  // When the browser next sends `step`.
     TimePoint step_send_time;
@@ -50,10 +57,17 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
                        const std::optional<wasm::IntroductionRoute>& introduction) override;
   void send_message(wasm::ConnectionId id, ByteView message) override;
   void close_connection(wasm::ConnectionId id) override;
+  void probe_nat(const Address& edge, const Address& scheduler) override {
+    nat_probe_.emplace(socket_, now_, edge, scheduler);
+  }
+  // Returns null if no connection has this candidate. An ICE check from the peer adds one.
+  [[nodiscard]] PeerConnection* find_connection(const Address& source, ByteView datagram);
   void start_step(PeerConnection& connection, WebRtcStep step, Duration delay, Duration rtt);
-  void send_step(const Address& peer, PeerConnection& connection);
+  void send_step(PeerConnection& connection);
 
+  Network& socket_;
   wasm::BrowserNetwork driver_;
+  std::optional<NatProbeModel> nat_probe_;
   std::map<Address, PeerConnection> connections_;
   std::map<wasm::ConnectionId, Address> peers_;
   Bytes message_;

@@ -1,6 +1,19 @@
 #include "testing/harness/browser/endpoint_model.h"
 
+#include "base/byte_writer.h"
+
 namespace fogrelay::harness {
+namespace {
+
+Bytes write_answer(const Address& browser, WebRtcStep step) {
+  Bytes answer;
+  append_bytes(answer, write_webrtc_header(step, true));
+  append_integer<std::uint16_t>(answer, browser.port);
+  answer.resize(answer_wire_sizes.at(static_cast<std::size_t>(step)) - ipv4_udp_overhead);
+  return answer;
+}
+
+}  // namespace
 
 void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (source.transport == Transport::webrtc) {
@@ -17,7 +30,10 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
   if (step == WebRtcStep::introduction) {
     Bytes request{datagram.begin() + 1, datagram.end()};
     request[0] = static_cast<std::uint8_t>(PacketType::introduction_request);
+    append_bytes(request, write_answer(source, WebRtcStep::reverse_check));
     NodeProxy::handle_datagram(now, source, request);
+  } else if (step == WebRtcStep::reverse_check) {
+    return send_from_alternate_port(source, write_answer(source, step));
   }
   const bool needs_keys = step == WebRtcStep::sctp_init || step == WebRtcStep::echo;
   if (!needs_keys || browsers_.contains(source)) send_answer(now, source, step);
@@ -31,9 +47,8 @@ void EndpointModel::send(const Address& destination, ByteView header, ByteView p
 }
 
 void EndpointModel::send_answer(TimePoint now, const Address& browser, WebRtcStep step) {
-  static constexpr std::array<std::uint8_t, max_datagram_size> padding{};
   const std::size_t min_wire_size = browser.get_wire_overhead() + 2;
-  const bool is_established = step >= WebRtcStep::consent;
+  const bool is_established = step >= WebRtcStep::consent && step != WebRtcStep::mapping_check;
   std::size_t wire_size = answer_wire_sizes.at(static_cast<std::size_t>(step));
   if (is_established) {
     const auto credit = std::min(static_cast<std::size_t>(saved_size_), wire_size - min_wire_size);
@@ -42,8 +57,9 @@ void EndpointModel::send_answer(TimePoint now, const Address& browser, WebRtcSte
   }
   if (reserve_upload(now, wire_size,
                      is_established ? TrafficClass::control : TrafficClass::unauthenticated)) {
-    NodeProxy::send(browser, write_webrtc_header(step, true),
-                    ByteView{padding}.first(wire_size - min_wire_size));
+    const Bytes answer = write_answer(browser, step);
+    NodeProxy::send(browser, ByteView{answer}.first(2),
+                    ByteView{answer}.subspan(2, wire_size - min_wire_size));
   }
 }
 

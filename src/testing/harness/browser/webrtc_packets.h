@@ -16,14 +16,29 @@ enum class WebRtcStep : std::uint8_t {
   sctp_init,
   consent,
   echo,
-  introduction,     // The token follows.
+  introduction,   // The token follows.
+  mapping_check,  // The answer continues with the port that the server observes.
+  // A node's own ICE check. It answers a filter test, or the scheduler passes it to a fog node.
+  reverse_check,
   acknowledgement,  // Only an answer, to each of the role's datagrams.
 };
 
 // Over IPv4, by WebRtcStep.
-inline constexpr std::array<std::size_t, 9> answer_wire_sizes{
-    consent_response_size,    64, 654, 95, 146, consent_response_size, 55, 88,
-    sctp_acknowledgement_size};
+inline constexpr std::array<std::size_t, 11> answer_wire_sizes{consent_response_size,
+                                                               64,
+                                                               654,
+                                                               95,
+                                                               146,
+                                                               consent_response_size,
+                                                               55,
+                                                               88,
+                                                               consent_response_size,
+                                                               200,
+                                                               sctp_acknowledgement_size};
+
+// Of an RTCPeerConnection, among 20.
+inline constexpr Duration connection_creation_duration = 100ms;
+inline constexpr Duration min_ice_retry_interval = 100ms;  // Firefox's, which doubles each time.
 
 // The handshake has the packet types of a channel's, so the promise checker treats both alike.
 [[nodiscard]] inline std::array<std::uint8_t, 2> write_webrtc_header(WebRtcStep step,
@@ -31,6 +46,11 @@ inline constexpr std::array<std::size_t, 9> answer_wire_sizes{
   const PacketType handshake_type = is_answer ? PacketType::cookie : PacketType::hello;
   return {static_cast<std::uint8_t>(step < WebRtcStep::consent ? handshake_type : PacketType{}),
           static_cast<std::uint8_t>(step)};
+}
+
+[[nodiscard]] inline bool is_answer(ByteView datagram, WebRtcStep step) {
+  return datagram.size() >= 2 &&
+         std::ranges::equal(datagram.first(2), write_webrtc_header(step, true));
 }
 
 }  // namespace fogrelay::harness

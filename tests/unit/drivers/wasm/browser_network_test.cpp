@@ -33,6 +33,7 @@ class BrowserNetworkTest : public testing::Test, private ConnectionHost {
   const Address tcp_peer{udp_peer.ip, udp_peer.port, Transport::tcp};
   const Bytes request = Bytes(20, static_cast<std::uint8_t>(PacketType::sealed));
   TimePoint now;
+  int nat_probe_count = 0;
   std::map<ConnectionId, HostConnection> connections;
   std::vector<std::pair<Address, Bytes>> datagrams;
   BrowserNetwork network{*this, [this](const Address& source, ByteView datagram) {
@@ -49,7 +50,33 @@ class BrowserNetworkTest : public testing::Test, private ConnectionHost {
     connections.at(id).messages.emplace_back(message.begin(), message.end());
   }
   void close_connection(ConnectionId id) override { EXPECT_EQ(connections.erase(id), 1); }
+  void probe_nat(const Address& /*edge*/, const Address& /*scheduler*/) override {
+    ++nat_probe_count;
+  }
 };
+
+TEST_F(BrowserNetworkTest, ProbesTheNatUntilItHasAResultAndAgainAfterAnOutage) {
+  const auto run_for = [&](Duration duration, bool has_traffic) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      if (has_traffic) receive_datagram(1, request);
+      advance_time(250ms);
+      (void)network.detect_nat(udp_peer, udp_peer);
+    }
+  };
+  network.send(udp_peer, request, {});
+  network.handle_open(1);
+  run_for(2 * nat_probe_timeout, true);
+  EXPECT_EQ(nat_probe_count, 2);
+  EXPECT_EQ(network.detect_nat(udp_peer, udp_peer), std::nullopt);
+
+  const NatBehavior behavior{.filters_by_port = true};
+  network.handle_nat_behavior(behavior);
+  run_for(60s, true);
+  EXPECT_EQ(nat_probe_count, 2);
+  run_for(5s, false);
+  EXPECT_EQ(nat_probe_count, 3);
+  EXPECT_EQ(network.detect_nat(udp_peer, udp_peer), behavior);
+}
 
 TEST_F(BrowserNetworkTest, QueuesTheNewestDistinctDatagramsUntilTheConnectionOpens) {
   for (std::uint8_t value = 0; value < 20; ++value) {

@@ -6,7 +6,9 @@
 #include <map>
 
 #include "drivers/webrtc/connection_table.h"
+#include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
+#include "policy/reachability.h"
 #include "support/hex.h"
 #include "support/recording_network.h"
 #include "testing/webrtc_client/webrtc_client.h"
@@ -275,6 +277,36 @@ TEST_F(EndpointTest, OnlyASchedulerTakesTheTokenOfAnIceCheckAndFailsTheCheck) {
     EXPECT_EQ(network.take_datagrams().at(0).bytes[1], 0x01);
   }
   EXPECT_THAT(role.datagrams, ElementsAre(Pair(Address::from_ipv4(1, 1), Bytes{0x5f, 0x0a, 0xff})));
+}
+
+TEST_F(EndpointTest, ASchedulerWritesAnIceCheckUnderTheBrowsersPassword) {
+  start_endpoint({.introduces_browsers = true});
+  const Address browser = Address::from_ipv4(1, 1);
+  const Bytes filter_test = write_ice_check("fogr+secret:abcd");
+  endpoint->handle_datagram(now, browser, filter_test);
+  ASSERT_EQ(network.datagrams.size(), 1);
+  const Bytes& check = network.datagrams[0].bytes;
+  EXPECT_LE(check.size(), filter_test.size());
+  EXPECT_EQ(parse_binding_request(check, "secret").value_or(BindingRequest{}).username,
+            "abcd:fogr+secret");
+
+  endpoint->handle_datagram(now, browser, write_ice_check("fogr0aff+secret:abcd"));
+  ASSERT_EQ(role.datagrams.size(), 1);
+  const ByteView forwarded_check = ByteView{role.datagrams[0].second}.subspan(3);
+  EXPECT_EQ(parse_binding_request(forwarded_check, "secret").value_or(BindingRequest{}).username,
+            "abcd:fogr0aff+secret");
+}
+
+TEST_F(EndpointTest, APeerCannotChooseTheBytesThatFollowItsToken) {
+  start_endpoint({.execute_task = run_inline, .introduces_browsers = true});
+  Browser& browser = connect_browser();
+  const Bytes request(40, static_cast<std::uint8_t>(PacketType::introduction_request));
+  browser.client.send_datagram(request);
+  browser.uplink.send({}, request, {});
+  const std::string long_token(2 * introduction_token_size + 2, 'a');
+  browser.uplink.send({}, write_ice_check("fogr" + long_token + ":abcd"), {});
+  run_round_trips(browser);
+  EXPECT_THAT(role.datagrams, IsEmpty());
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ class PoolTest : public testing::Test {
                           .echoed_scheduler_time = now.time_since_epoch(),
                           .nat_type = nat_type,
                           .has_feed = true,
-                          .slot_count = 100};
+                          .slot_count = 100,
+                          .sends_ice_checks = sends_ice_checks};
       const Home home{address, {.site_id = id % 2, .domain_id = id / 2 % 10}};
       heartbeat.stripe_indices =
           pool.handle_heartbeat(now, id, id, heartbeat, true, false, home).stripe_indices;
@@ -53,6 +54,7 @@ class PoolTest : public testing::Test {
   Reputation reputation{pool};
   TimePoint now{10s};
   std::mt19937 generator{1};
+  bool sends_ice_checks = false;
 };
 
 TEST_F(PoolTest, AssignsDistinctStripesFromTheOwnSiteAndSpreadsThemOverDomains) {
@@ -65,6 +67,19 @@ TEST_F(PoolTest, AssignsDistinctStripesFromTheOwnSiteAndSpreadsThemOverDomains) 
     EXPECT_TRUE(match.is_revocable || match.entry->location.site_id == 0);
   }
   EXPECT_EQ(stripe_indices.size(), data_stripe_count + settings.max_extra_stripes);
+}
+
+TEST_F(PoolTest, GivesABrowserANodeBehindASymmetricNatOnlyIfItSendsIceChecks) {
+  add_nodes(0, 1, NatType::symmetric);
+  sends_ice_checks = true;
+  add_nodes(1, 1, NatType::symmetric);
+  const AssignmentRequest request{.nat_type = NatType::cone, .needed_count = data_stripe_count};
+  const Home browser{.address = {.transport = Transport::webrtc}};
+  const std::vector<Match> matches =
+      Matcher{settings, pool, now, request, browser}.match_stripes(100);
+  ASSERT_EQ(matches.size(), 1);
+  EXPECT_EQ(matches[0].entry->node_id, 1);
+  EXPECT_EQ(request_stripes().size(), 2);
 }
 
 TEST_F(PoolTest, RefusesRestrictedClaimsAsThePoolFills) {
