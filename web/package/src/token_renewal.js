@@ -1,6 +1,8 @@
 // Decides when to ask the application for a viewer token.
 import { describeError, getRetryDelay } from "./resource_loading.js";
 
+const MAX_TOKEN_LENGTH = 4096;
+const TOKEN_PATTERN = /^[\w=-]+\.[\w=-]+\.[\w=-]*$/;
 const LIFETIME_FRACTION = 0.75;
 const MIN_RENEWAL_INTERVAL_MS = 15000; // Also limits the rate if this device's clock is wrong.
 
@@ -28,6 +30,10 @@ export class TokenRenewal {
   async requestToken() {
     const token = await this.#getToken.call(undefined);
     if (typeof token !== "string" || !token.trim()) throw new Error("getToken returned no text");
+    // An expired login session often answers with a sign-in form, which must not replace the token.
+    if (token.trim().length > MAX_TOKEN_LENGTH || !TOKEN_PATTERN.test(token.trim())) {
+      throw new Error(`getToken returned no JSON Web Token of at most ${MAX_TOKEN_LENGTH} characters`);
+    }
     const lifetimeMs = readExpiryTime(token) - Date.now();
     this.#renewalTime = Date.now() + Math.max(LIFETIME_FRACTION * lifetimeMs, MIN_RENEWAL_INTERVAL_MS);
     return token.trim();
