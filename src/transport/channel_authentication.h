@@ -19,9 +19,11 @@ struct Principal {
   TimePoint access_expiry;  // Of a viewer: until when its leases open channels.
   StreamAccess stream_access;
   Generation token_generation = 0;  // Of a fog node or a server.
+  // Of a viewer: the latest wall time at which its token is known to be valid.
+  Duration token_validity_time = Duration::max();
 };
 
-using Authentication = std::variant<Principal, DenialCause>;
+using Authentication = std::variant<Principal, Denial>;
 
 [[nodiscard]] Authentication authenticate_peer(const ServerConfig& config, TimePoint now,
                                                PeerRole role, const Credential& credential);

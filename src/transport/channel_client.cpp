@@ -80,8 +80,7 @@ std::optional<ByteView> ChannelClient::handle_datagram(TimePoint now, ByteView d
       break;
     case PacketType::denial:
       if (has_own_id && datagram.size() > prefix_size) {
-        const auto cause = static_cast<DenialCause>(datagram[prefix_size]);
-        if (state_ == State::connecting || ends_session(cause)) handle_denial(now, cause);
+        handle_denial_packet(now, datagram.subspan(prefix_size));
       }
       break;
     case PacketType::path_challenge:
@@ -152,6 +151,20 @@ bool ChannelClient::exchange_keys() {
 
 std::optional<LeaseKey> ChannelClient::find_lease_key() const {
   return is_lease_refused_ ? std::nullopt : parse_lease_key(identity_->lease);
+}
+
+// Anyone on the path can forge a denial without a MAC, so that one must not end a session.
+void ChannelClient::handle_denial_packet(TimePoint now, ByteView body) {
+  const auto cause = static_cast<DenialCause>(body[0]);
+  if (!ends_session(cause)) {
+    if (state_ == State::connecting) handle_denial(now, cause);
+  } else if (are_secrets_equal(body.subspan(1), compute_denial_mac(keys_, body[0]))) {
+    handle_denial(now, cause);
+  } else if (state_ == State::connecting) {
+    handle_denial(now, DenialCause::not_entitled);
+  } else {
+    reset_state();
+  }
 }
 
 // The lease and the token take turns, because a server whose clock was wrong may accept either

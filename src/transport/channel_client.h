@@ -71,6 +71,7 @@ class ChannelClient {
   // Chooses the credential, and derives the keys. Returns false if first_message_ is invalid.
   [[nodiscard]] bool exchange_keys();
   [[nodiscard]] std::optional<LeaseKey> find_lease_key() const;
+  void handle_denial_packet(TimePoint now, ByteView body);
   void handle_denial(TimePoint now, DenialCause cause);
   [[nodiscard]] std::uint64_t hash_token() const;
   void handle_path_challenge(ByteView datagram);

@@ -77,7 +77,7 @@ void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {
   discard_reassembly(channel);
   indices_by_id_.erase(channel.id);
   if (const TimePoint expiry = channel.cookie_time + cookie_lifetime; now <= expiry) {
-    retired_ids_.emplace(channel.id, std::nullopt);
+    retired_ids_.emplace(channel.id, Bytes{});
     retired_id_expiries_.emplace_back(expiry, channel.id);
   }
   if (state == State::open) {
@@ -89,14 +89,37 @@ void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {
 }
 
 void ChannelServer::deny_channel(TimePoint now, PeerIndex peer, DenialCause cause) {
+  close_with_denial(now, peer, {cause, channels_[peer].peer.id});
+}
+
+void ChannelServer::close_with_denial(TimePoint now, PeerIndex peer, const Denial& denial) {
   const Channel& channel = channels_[peer];
-  record_denial(now, channel.peer.address, cause);
-  send_stateless_reject(channel.peer.address, channel.id, cause);
+  Bytes body(1 + sizeof(Key128), static_cast<std::uint8_t>(denial.cause));
+  copy_bytes(compute_denial_mac(channel.peer.keys, body[0]), &body[1]);
+  record_denial(now, channel.peer.address, denial);
+  send_stateless_reject(channel.peer.address, channel.id, body);
   close_channel(now, peer);
   // Each further packet of the client gets the denial again.
-  if (retired_ids_.insert_or_assign(channel.id, cause).second) {
+  if (retired_ids_.insert_or_assign(channel.id, std::move(body)).second) {
     retired_id_expiries_.emplace_back(now + cookie_lifetime, channel.id);
   }
+}
+
+bool ChannelServer::enforce_match_access(TimePoint now, PeerIndex peer,
+                                         const std::string& stream_name) {
+  const std::optional<Duration> start_time =
+      config_.find_match_start_time ? config_.find_match_start_time(stream_name) : std::nullopt;
+  if (!start_time) return true;
+  Peer& viewer = channels_[peer].peer;
+  if (viewer.token_validity_time < *start_time) {
+    lease_refusals_[viewer.id] = {*start_time, now + cookie_lifetime};
+    close_channel(now, peer);
+    return false;
+  }
+  // The viewer's leases must prove the same to other edges, whatever the error of rounding.
+  const TimePoint local_start_time = now + (*start_time - config_.get_wall_time(now)) + 1s;
+  viewer.access_expiry = std::max(viewer.access_expiry, local_start_time + lease_access_duration);
+  return true;
 }
 
 void ChannelServer::enforce_access(TimePoint now, PeerIndex peer) {
@@ -131,6 +154,7 @@ void ChannelServer::close_idle_channels(TimePoint now) {
        retired_id_expiries_.pop_front()) {
     retired_ids_.erase(retired_id_expiries_.front().second);
   }
+  std::erase_if(lease_refusals_, [now](const auto& entry) { return entry.second.end_time < now; });
   handshake_.erase_expired_keys(now);
   denials_.remove_expired(now);
 }
@@ -160,7 +184,7 @@ void ChannelServer::refuse_old_protocol(TimePoint now, const Address& source, By
     network_.send(source, make_prefix(PacketType::version_1_cookie, read_identifier(datagram)),
                   handshake_.issue_cookie(now, source));
   } else if (handshake_.verify_cookie(now, source, datagram.subspan(1, cookie_size))) {
-    record_denial(now, source, DenialCause::old_protocol);
+    record_denial(now, source, {DenialCause::old_protocol});
     const auto type = static_cast<std::uint8_t>(PacketType::version_1_denial);
     network_.send(source, {&type, 1}, datagram.last(8));
   }
@@ -179,7 +203,7 @@ void ChannelServer::handle_sealed(TimePoint now, const Address& source, ByteView
   } else if (is_connect) {
     peer = accept_handshake(now, source, datagram);
   } else {
-    send_stateless_reject(source, id, std::nullopt);
+    send_stateless_reject(source, id);
   }
   if (!peer) return;
 
@@ -201,7 +225,7 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
   const ConnectionId id = read_identifier(datagram);
   const auto cookie_time = handshake_.verify_cookie(now, source, datagram.subspan(1, cookie_size));
   if (!cookie_time) {
-    send_stateless_reject(source, id, std::nullopt);
+    send_stateless_reject(source, id);
     return std::nullopt;
   }
   // The role is in the clear, so a surge of viewers cannot use up the handshakes of fog nodes.
@@ -222,8 +246,8 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
   if (!exchange) {
     const auto cause =
         is_lease_key_id(key_id) ? DenialCause::invalid_lease : DenialCause::wrong_server_key;
-    record_denial(now, source, cause);
-    send_stateless_reject(source, id, cause);
+    record_denial(now, source, {cause});
+    send_stateless_reject(source, id, to_big_endian(static_cast<std::uint8_t>(cause)));
     return std::nullopt;
   }
   const auto& [keys, generation] = *exchange;
@@ -301,6 +325,23 @@ void ChannelServer::discard_reassembly(Channel& channel) {
   channel.reassembly.reset();
 }
 
+Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
+                                                  const Credential& credential) const {
+  if (!options_.accepts_clients && role != PeerRole::server) {
+    return Denial{DenialCause::wrong_audience};
+  }
+  Authentication authentication = authenticate_peer(config_, now, role, credential);
+  const auto* principal = std::get_if<Principal>(&authentication);
+  if (principal == nullptr) return authentication;
+  if (is_revoked(role, principal->id)) return Denial{DenialCause::revoked_account, principal->id};
+  if (const auto refusal = lease_refusals_.find(principal->id);
+      credential.kind == CredentialKind::lease && refusal != lease_refusals_.end() &&
+      principal->token_validity_time < refusal->second.match_start_time) {
+    return Denial{DenialCause::invalid_lease};
+  }
+  return authentication;
+}
+
 void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential& credential) {
   Channel& channel = channels_[peer];
   const Address& address = channel.peer.address;
@@ -309,16 +350,9 @@ void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential
       channels_[other->second].cookie_time > channel.cookie_time) {
     return close_channel(now, peer);  // A delayed packet of the client's earlier attempt.
   }
-  Authentication authentication =
-      options_.accepts_clients || channel.peer.role == PeerRole::server
-          ? authenticate_peer(config_, now, channel.peer.role, credential)
-          : DenialCause::wrong_audience;
-  if (const auto* principal = std::get_if<Principal>(&authentication);
-      principal != nullptr && is_revoked(channel.peer.role, principal->id)) {
-    authentication = DenialCause::revoked_account;
-  }
-  if (const auto* cause = std::get_if<DenialCause>(&authentication)) {
-    return deny_channel(now, peer, *cause);
+  const Authentication authentication = authenticate_client(now, channel.peer.role, credential);
+  if (const auto* denial = std::get_if<Denial>(&authentication)) {
+    return close_with_denial(now, peer, *denial);
   }
   get_failure_limit(address).consume_tokens(now, -1);
   denials_.record_acceptance(address);
@@ -350,7 +384,7 @@ void ChannelServer::validate_path(TimePoint now, PeerIndex peer, const Address& 
   Channel& channel = channels_[peer];
   // A replay, or a delayed packet from the previous address.
   if (packet.counter <= channel.replay_window.get_highest_counter()) return;
-  if (channel.state != State::open) return send_stateless_reject(source, channel.id, std::nullopt);
+  if (channel.state != State::open) return send_stateless_reject(source, channel.id);
   const auto challenge =
       handshake_.make_path_challenge(channel.id, channel.migration_count, source);
   if (!has_packet_type(datagram, PacketType::path_response)) {
@@ -412,16 +446,15 @@ void ChannelServer::send_key_update(Channel& channel) {
   send_reply(channel, encode_key_message(update));
 }
 
-void ChannelServer::record_denial(TimePoint now, const Address& source, DenialCause cause) {
-  denials_.record_denial(now, source, cause);
-  if (config_.report_denial) config_.report_denial(now, source, cause);
+void ChannelServer::record_denial(TimePoint now, const Address& source, const Denial& denial) {
+  denials_.record_denial(now, source, denial.cause);
+  if (config_.report_denial) config_.report_denial(now, source, denial);
 }
 
 void ChannelServer::send_stateless_reject(const Address& destination, ConnectionId id,
-                                          std::optional<DenialCause> cause) {
-  if (!cause) return network_.send(destination, make_prefix(PacketType::reset, id), {});
-  network_.send(destination, make_prefix(PacketType::denial, id),
-                to_big_endian(static_cast<std::uint8_t>(*cause)));
+                                          ByteView denial_body) {
+  const PacketType type = denial_body.empty() ? PacketType::reset : PacketType::denial;
+  network_.send(destination, make_prefix(type, id), denial_body);
 }
 
 TokenBucket& ChannelServer::get_failure_limit(const Address& source) {

@@ -61,6 +61,10 @@ class ChannelServer {
   void close_channel(TimePoint now, PeerIndex peer);
   // Closes the channel, and tells its client why. For an open one, ends_session(cause) must hold.
   void deny_channel(TimePoint now, PeerIndex peer, DenialCause cause);
+  // Returns false, and closes the viewer's channel, unless its token was still valid when the
+  // current match of `stream_name` started. The viewer's next channel then needs a token.
+  [[nodiscard]] bool enforce_match_access(TimePoint now, PeerIndex peer,
+                                          const std::string& stream_name);
   void set_revoked_viewers(std::set<std::uint64_t> ids) { revoked_viewer_ids_ = std::move(ids); }
   // Call about every second. It also closes the channels of revoked viewers and retired tokens.
   void close_idle_channels(TimePoint now);
@@ -118,10 +122,13 @@ class ChannelServer {
   }
   void enforce_access(TimePoint now, PeerIndex peer);
   void send_reply(Channel& channel, ByteView message);
-  void record_denial(TimePoint now, const Address& source, DenialCause cause);
-  // Sends a denial, or a reset if there is no `cause`.
+  [[nodiscard]] Authentication authenticate_client(TimePoint now, PeerRole role,
+                                                   const Credential& credential) const;
+  void close_with_denial(TimePoint now, PeerIndex peer, const Denial& denial);
+  void record_denial(TimePoint now, const Address& source, const Denial& denial);
+  // Sends a denial, or a reset if `denial_body` is empty.
   void send_stateless_reject(const Address& destination, ConnectionId id,
-                             std::optional<DenialCause> cause);
+                             ByteView denial_body = {});
   [[nodiscard]] TokenBucket& get_failure_limit(const Address& source);
 
   const ServerConfig& config_;
@@ -136,14 +143,20 @@ class ChannelServer {
   // Of open channels.
   boost::unordered_flat_map<Address, PeerIndex, std::hash<Address>> indices_by_address_;
   std::list<Reassembly> reassemblies_;  // The oldest first.
-  // Closed channels whose cookie may still be valid, with the cause if they were denied. A replayed
-  // connect must not derive their keys again. max_handshake_rate bounds their number.
-  std::unordered_map<ConnectionId, std::optional<DenialCause>> retired_ids_;
+  // Closed channels whose cookie may still be valid, with the body of their denial, if any. A
+  // replayed connect must not derive their keys again. max_handshake_rate bounds their number.
+  std::unordered_map<ConnectionId, Bytes> retired_ids_;
   std::deque<std::pair<TimePoint, ConnectionId>> retired_id_expiries_;
   std::array<TokenBucket, 2> handshake_limits_;
   TokenBucket renewal_limit_;
   std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
   std::set<std::uint64_t> revoked_viewer_ids_;
+  // By viewer id: the viewer's leases from before `match_start_time` open no channel.
+  struct LeaseRefusal {
+    Duration match_start_time{};
+    TimePoint end_time;
+  };
+  std::unordered_map<std::uint64_t, LeaseRefusal> lease_refusals_;
   DenialCounters denials_;
   std::uint64_t refused_renewal_count_ = 0;
   std::uint64_t migration_count_ = 0;

@@ -34,6 +34,10 @@ ChannelKeys derive_channel_keys(const noise::TransportKeys& transport_keys) {
           .tag_key = truncate_key(derive_key(secret, "stripe tag"))};
 }
 
+Key128 compute_denial_mac(const ChannelKeys& keys, std::uint8_t cause) {
+  return truncate_key(derive_key(keys.secret, "denial", {to_big_endian(cause)}));
+}
+
 std::array<std::uint8_t, prefix_size> make_prefix(PacketType type, std::uint64_t identifier) {
   std::array<std::uint8_t, prefix_size> prefix{static_cast<std::uint8_t>(type)};
   write_big_endian(&prefix[1], identifier);

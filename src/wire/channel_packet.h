@@ -9,7 +9,7 @@
 //   sealed          type, connection id (8), counter (8), sealed: message, or nothing to close
 //   sealed_reply    type, acknowledged credential serial (1), counter (8), sealed: message
 //   reset           type, connection id (8)
-//   denial          type, connection id (8), cause (1)
+//   denial          type, connection id (8), cause (1), MAC (16; absent before the key exchange)
 //   path_challenge  type, connection id (8), challenge (8), observed address (18)
 //   path_response   type, connection id (8), counter (8), sealed: challenge (8)
 //
@@ -78,6 +78,11 @@ inline constexpr std::size_t path_challenge_size = prefix_size + challenge_size 
 inline constexpr std::size_t max_connect_plaintext_size =
     reply_header_size + max_message_size - connect_header_size;
 
+[[nodiscard]] inline bool is_viewer_connect(ByteView datagram) {
+  return has_packet_type(datagram, PacketType::connect) && datagram.size() > role_offset &&
+         static_cast<PeerRole>(datagram[role_offset]) == PeerRole::viewer;
+}
+
 // Eight zeros, with which no lease's key id starts in practice, then the start of the key.
 [[nodiscard]] Key128 make_server_key_id(const Key256& server_public_key);
 [[nodiscard]] inline bool is_lease_key_id(ByteView key_id) {
@@ -88,6 +93,8 @@ inline constexpr std::size_t max_connect_plaintext_size =
 
 [[nodiscard]] std::array<std::uint8_t, prefix_size> make_prefix(PacketType type,
                                                                 std::uint64_t identifier);
+// `cause` is a DenialCause.
+[[nodiscard]] Key128 compute_denial_mac(const ChannelKeys& keys, std::uint8_t cause);
 // `datagram` must hold prefix_size bytes.
 [[nodiscard]] inline std::uint64_t read_identifier(ByteView datagram) {
   return read_big_endian<std::uint64_t>(&datagram[1]);

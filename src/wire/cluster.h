@@ -66,6 +66,16 @@ using TokenVerdict = std::variant<std::string, RestrictedViewer, DenialCause>;
 // `wall_time` is the time since the Unix epoch.
 using ViewerTokenVerifier = std::function<TokenVerdict(std::string_view token, Duration wall_time)>;
 
+struct TokenClaims {
+  std::string subject;
+  Duration expiry{};  // Since the Unix epoch. It includes the verifier's clock tolerance.
+};
+
+struct Denial {
+  DenialCause cause{};
+  std::optional<std::uint64_t> viewer_id;  // Set if the client has proved its account.
+};
+
 struct ServerConfig : NodeConfig {
   // Shared by origins, edges and schedulers. Between two calls of the role, the driver may assign a
   // successor to the ring.
@@ -74,8 +84,11 @@ struct ServerConfig : NodeConfig {
   // the wall clock is stepped, so do not store the result.
   std::function<Duration()> get_wall_clock_offset = [] { return Duration{}; };
   ViewerTokenVerifier verify_viewer_token;  // Empty: no viewer is accepted.
-  // These two are optional.
-  std::function<void(TimePoint now, const Address& source, DenialCause cause)> report_denial;
+  // The remaining members are optional. This one does not verify `token`.
+  std::function<TokenClaims(std::string_view token)> read_token_claims;
+  // Returns the wall time at which an operator started the current match of a stream.
+  std::function<std::optional<Duration>(const std::string& stream_name)> find_match_start_time;
+  std::function<void(TimePoint now, const Address& source, const Denial& denial)> report_denial;
   std::function<void(std::uint64_t connection_id, const Key256& client_key,
                      const Key256& server_key)>
       log_channel_keys;

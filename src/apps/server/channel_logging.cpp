@@ -33,7 +33,8 @@ void enable_key_log(ServerConfig& config, const std::string& path) {
 
 void enable_channel_logging(ServerConfig& config) {
   config.report_denial = [next_log_times = std::map<DenialCause, TimePoint>{}](
-                             TimePoint now, const Address& source, DenialCause cause) mutable {
+                             TimePoint now, const Address& source, const Denial& denial) mutable {
+    const DenialCause cause = denial.cause;
     if (now < next_log_times[cause]) return;
     next_log_times[cause] = now + denial_log_interval;
     spdlog::warn("refused a connection from {}: {}{}", format_address(source),

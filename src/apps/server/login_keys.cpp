@@ -92,7 +92,8 @@ std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,
 void LoginKeys::poll_url(const std::filesystem::path& stored_path) {
   const TimePoint now = posix::get_monotonic_time();
   const bool is_urgent = has_unknown_key_ || !url_error_.empty();
-  if (!url_ || now - request_time_ < (is_urgent ? min_request_interval : request_interval)) return;
+  const Duration interval = is_urgent ? min_request_interval : request_interval;
+  if (!url_ || now < retry_time_ || now - request_time_ < interval) return;
   request_time_ = now;
   has_unknown_key_ = false;
   try {
@@ -103,6 +104,9 @@ void LoginKeys::poll_url(const std::filesystem::path& stored_path) {
       posix::write_text_file(stored_path, response, posix::FileAccess::everyone);
     }
     url_error_.clear();
+  } catch (const HttpStatusError& error) {
+    url_error_ = fmt::format("jwks_url: {}", error.what());
+    retry_time_ = now + error.retry_after;
   } catch (const std::exception& error) {
     url_error_ = fmt::format("jwks_url: {}", error.what());
   }

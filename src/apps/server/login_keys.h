@@ -35,6 +35,7 @@ class LoginKeys {
   std::optional<std::filesystem::path> ca_path_;
   std::string response_;  // Empty, or a valid key set.
   TimePoint request_time_ = infinite_past;
+  TimePoint retry_time_ = infinite_past;  // The end of the latest Retry-After.
   std::string url_error_;
   std::string logged_error_;
   std::atomic<bool> has_unknown_key_ = false;

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/url/parse.hpp>
 #include <boost/url/url_view.hpp>
 
@@ -60,8 +61,11 @@ std::string read_url(const std::string& url, const std::optional<std::filesystem
   if (result != CURLE_OK) throw std::runtime_error(curl_easy_strerror(result));
   long status_code = 0;
   curl_easy_getinfo(request.get(), CURLINFO_RESPONSE_CODE, &status_code);
-  if (status_code != 200) throw std::runtime_error(fmt::format("HTTP status {}", status_code));
-  return std::move(body.text);
+  if (status_code == 200) return std::move(body.text);
+  curl_off_t retry_after_seconds = 0;
+  curl_easy_getinfo(request.get(), CURLINFO_RETRY_AFTER, &retry_after_seconds);
+  throw HttpStatusError(fmt::format("HTTP status {}", status_code),
+                        std::clamp<curl_off_t>(retry_after_seconds, 0, 3600) * 1s);
 }
 
 }  // namespace fogrelay::server

@@ -20,8 +20,23 @@ Json decode_object(std::string_view text) {
   return value.is_object() ? std::move(value) : Json::object();
 }
 
-bool has_audience(const Json& audience, const std::string& expected_audience) {
+// The name of a claim may itself contain dots, as the URLs of Auth0 and client ids of Keycloak do.
+const Json* find_claim(const Json& object, std::string_view path) {
+  for (std::size_t size = path.size(); size > 0 && size != std::string_view::npos;
+       size = path.rfind('.', size - 1)) {
+    const auto member = object.find(path.substr(0, size));
+    if (member == object.end()) continue;
+    const Json* claim = size == path.size() ? &*member : find_claim(*member, path.substr(size + 1));
+    if (claim != nullptr) return claim;
+  }
+  return nullptr;
+}
+
+// The access tokens of Amazon Cognito have "client_id" in place of "aud".
+bool has_audience(const Json& claims, const std::string& expected_audience) {
+  const Json audience = claims.value("aud", Json{});
   if (expected_audience.empty()) return audience.is_null();
+  if (audience.is_null()) return claims.value("client_id", Json{}) == expected_audience;
   return audience.is_array()
              ? std::find(audience.begin(), audience.end(), expected_audience) != audience.end()
              : audience == expected_audience;
@@ -49,15 +64,16 @@ TokenVerdict check_claims(Json claims, const ViewerTokenPolicy& policy, Duration
     return DenialCause::malformed;
   }
   if (!policy.issuer.empty() && claims["iss"] != policy.issuer) return DenialCause::wrong_issuer;
-  if (!has_audience(claims["aud"], policy.audience)) return DenialCause::wrong_audience;
+  if (!has_audience(claims, policy.audience)) return DenialCause::wrong_audience;
   if (expiry.get<double>() <= to_seconds(wall_time - token_clock_tolerance)) {
     return DenialCause::expired;
   }
   if (start.get<double>() > to_seconds(wall_time + token_clock_tolerance)) {
     return DenialCause::not_yet_valid;
   }
-  if (!policy.required_claim.empty() &&
-      !has_required_value(claims[policy.required_claim], policy.required_value)) {
+  if (const Json* claim = find_claim(claims, policy.required_claim);
+      !policy.required_claim.empty() &&
+      (claim == nullptr || !has_required_value(*claim, policy.required_value))) {
     return DenialCause::not_entitled;
   }
   if (!claims.contains("streams")) return subject.get<std::string>();
@@ -101,6 +117,19 @@ ViewerTokenVerifier create_viewer_token_verifier(const ViewerTokenPolicy& policy
   return [policy, keys = std::move(keys)](std::string_view token, Duration wall_time) {
     return verify_token(token, policy, keys, wall_time);
   };
+}
+
+TokenClaims read_token_claims(std::string_view token) {
+  constexpr double max_expiry_seconds = 1e11;  // A Duration holds it.
+  const std::string_view message = token.substr(0, token.rfind('.'));
+  Json claims = decode_object(message.substr(message.find('.') + 1));
+  TokenClaims result;
+  if (claims["sub"].is_string()) result.subject = claims["sub"];
+  if (claims["exp"].is_number()) {
+    result.expiry = from_seconds(std::clamp(claims["exp"].get<double>(), 0.0, max_expiry_seconds)) +
+                    token_clock_tolerance;
+  }
+  return result;
 }
 
 std::string issue_viewer_token(const ViewerTokenPolicy& policy, const std::string& subject,

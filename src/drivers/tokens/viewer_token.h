@@ -16,9 +16,12 @@ struct ViewerTokenPolicy {
   // HS256: shared secrets. Otherwise: public keys in PEM. A token may match any of them, so the
   // login service can change its key during a match.
   std::vector<std::string> keys;
-  std::string issuer;          // If not empty, "iss" must equal it.
-  std::string audience;        // "aud" must name it. If empty, a token must have no "aud".
-  std::string required_claim;  // If not empty, this claim must have or list required_value.
+  std::string issuer;  // If not empty, "iss" must equal it.
+  // "aud" must name it, or "client_id" in a token without "aud". If empty, a token must have no
+  // "aud".
+  std::string audience;
+  // If not empty, this claim must have or list required_value. A dot selects a nested claim.
+  std::string required_claim;
   std::string required_value;
 };
 
@@ -27,6 +30,9 @@ struct ViewerTokenPolicy {
 // `keys` are accepted besides those of `policy`. A token's "kid" excludes those with another id.
 [[nodiscard]] ViewerTokenVerifier create_viewer_token_verifier(
     const ViewerTokenPolicy& policy, std::vector<VerificationKey> keys = {});
+
+// Does not verify `token`. A claim that is absent or has another type is left at its default.
+[[nodiscard]] TokenClaims read_token_claims(std::string_view token);
 
 // Signs a token with the first key of `policy`: a secret, or a private key in PEM. `expiry` is a
 // time since the Unix epoch. With no `stream_names`, the token is valid for all streams.

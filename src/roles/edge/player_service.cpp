@@ -39,7 +39,8 @@ void PlayerService::handle_close(PeerIndex peer) {
   sessions_.detach_session(peer);
 }
 
-const EdgeTrack* PlayerService::resolve_track(PeerIndex peer, const PlayerUpdate& update) {
+const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
+                                              const PlayerUpdate& update) {
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
   const Catalog& catalog = catalog_.get_catalog();
   StreamError error = StreamError::none;
@@ -55,6 +56,10 @@ const EdgeTrack* PlayerService::resolve_track(PeerIndex peer, const PlayerUpdate
     leave_queue(peer);
     error = StreamError::ended;
   } else if (track != nullptr) {
+    if (!update.is_leaving && track->stream != nullptr &&
+        !context_.server.enforce_match_access(now, peer, track->stream->name)) {
+      return nullptr;
+    }
     if (update.is_leaving || sessions_.find_track(peer, track->id) != nullptr) return track;
     if (track->stream != nullptr) error = StreamError::forbidden;
   }
@@ -89,7 +94,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     if (const CatalogStream* stream = find_stream(catalog_.get_catalog(), update.stream_name))
       switcher_.offer_live_track(now, peer, update, derive_stream_id(stream->name));
   }
-  const EdgeTrack* track = resolve_track(peer, update);
+  const EdgeTrack* track = resolve_track(now, peer, update);
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
   EdgeSession& session = sessions_.get_session(peer);
   announced_peers_.erase(peer);

@@ -48,7 +48,8 @@ class PlayerService {
   void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The track of `update`, or in a first join any track of its stream. Returns nullptr, and tells
   // the player, if the edge does not carry it or the viewer may not watch it.
-  [[nodiscard]] const EdgeTrack* resolve_track(PeerIndex peer, const PlayerUpdate& update);
+  [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
+                                               const PlayerUpdate& update);
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
   void request_admission(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);

@@ -286,6 +286,57 @@ TEST_F(ChannelTest, RetirementClosesAServerChannelUnlessItsClientHasTheNewSecret
   }
 }
 
+TEST_F(ChannelTest, OnlyADenialWithItsMacEndsASession) {
+  for (const std::size_t removed_size : {sizeof(Key128), std::size_t{1}, std::size_t{0}}) {
+    create_client(PeerRole::viewer, valid_token);
+    exchange_message("first");
+    server->deny_channel(now, 0, DenialCause::revoked_account);
+    const Bytes denial = server_network.take_datagrams().at(0).bytes;
+    (void)client->handle_datagram(now, ByteView{denial}.first(denial.size() - removed_size));
+    EXPECT_EQ(client->is_denied(), removed_size == 0);
+  }
+  EXPECT_EQ(client->get_denial_cause(), DenialCause::revoked_account);
+
+  create_client(PeerRole::viewer, valid_token);
+  client->send_message(now, to_byte_view("first"));
+  run_round_trip();
+  Bytes forged = client_network.take_datagrams().at(0).bytes;
+  forged.resize(channel_packet::prefix_size + 1 + sizeof(Key128));
+  forged[0] = static_cast<std::uint8_t>(PacketType::denial);
+  forged[channel_packet::prefix_size] = static_cast<std::uint8_t>(DenialCause::too_many_streams);
+  (void)client->handle_datagram(now, forged);
+  ASSERT_TRUE(client->is_denied());
+  EXPECT_FALSE(ends_session(client->get_denial_cause()));
+}
+
+TEST_F(ChannelTest, MatchNeedsATokenThatWasValidAtItsStart) {
+  Duration start_time = 150s;
+  config.read_token_claims = [](std::string_view) { return TokenClaims{"viewer", 200s}; };
+  config.find_match_start_time = [&](const std::string& name) {
+    return name == "next" ? std::optional{start_time} : std::nullopt;
+  };
+  create_client(PeerRole::viewer, valid_token);
+  exchange_message("first");
+  EXPECT_TRUE(server->enforce_match_access(now, 0, "next"));
+
+  // The lease outlasts the token for that match, also at another server.
+  identity->lease = issue_current_lease();
+  valid_token = "another";
+  now = TimePoint{300s};
+  restart_server();
+  client->discard_channel();
+  exchange_message("second");
+  EXPECT_TRUE(server->enforce_match_access(now, 0, "next"));
+
+  start_time = 250s;
+  EXPECT_TRUE(server->enforce_match_access(now, 0, "other"));
+  EXPECT_FALSE(server->enforce_match_access(now, 0, "next"));
+  for (int attempt = 0; attempt < 3; ++attempt) exchange_message("refused");
+  EXPECT_THAT(requests, ElementsAre("first", "second"));
+  ASSERT_TRUE(client->is_denied());
+  EXPECT_EQ(client->get_denial_cause(), DenialCause::expired);
+}
+
 TEST_F(ChannelTest, DeniesAClientWithAnotherServerKey) {
   identity->keys = {derive_server_public_key(expand_test_seed(3)), {}};
   exchange_message("request");

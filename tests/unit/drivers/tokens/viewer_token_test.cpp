@@ -81,6 +81,40 @@ TEST(ViewerTokenTest, RequiresTheEntitlementClaim) {
   }
 }
 
+TEST(ViewerTokenTest, RequiredClaimMayBeNestedAndItsNamesMayContainDots) {
+  const auto verify_claims = [](const std::string& path, const char* claims) {
+    return create_viewer_token_verifier(
+        {.keys = {secret}, .required_claim = path, .required_value = "sport"})(
+        sign_token(json_t::parse(claims)), now);
+  };
+  for (const char* claims : {R"({"a": {"b": {"c": ["sport"]}}})", R"({"a.b.c": "sport"})",
+                             R"({"a": {"b.c": "sport"}})", R"({"a.b": {"c": "sport"}})"}) {
+    EXPECT_EQ(verify_claims("a.b.c", claims), TokenVerdict{"viewer"}) << claims;
+  }
+  for (const char* claims : {R"({"a": "sport"})", R"({"a": {"b": ["c", "sport"]}})",
+                             R"({"c": "sport"})", R"({"a": {"b": {"c": {"sport": 1}}}})"}) {
+    EXPECT_EQ(verify_claims("a.b.c", claims), TokenVerdict{DenialCause::not_entitled}) << claims;
+  }
+}
+
+TEST(ViewerTokenTest, ClientIdIsTheAudienceOnlyOfATokenWithoutOne) {
+  const auto verify_token = create_viewer_token_verifier({.keys = {secret}, .audience = "app"});
+  EXPECT_EQ(verify_token(sign_token({{"client_id", "app"}}), now), TokenVerdict{"viewer"});
+  for (const json_t& claims :
+       {json_t{{"client_id", "other"}}, json_t{{"client_id", "app"}, {"aud", "other"}}}) {
+    EXPECT_EQ(verify_token(sign_token(claims), now), TokenVerdict{DenialCause::wrong_audience});
+  }
+}
+
+TEST(ViewerTokenTest, ReadsTheTimeAtWhichTheVerifierFirstRefusesTheToken) {
+  const std::string token = sign_token({});
+  const TokenClaims claims = read_token_claims(token);
+  const auto verify_token = create_viewer_token_verifier({.keys = {secret}});
+  EXPECT_EQ(verify_token(token, claims.expiry - 1ms), TokenVerdict{claims.subject});
+  EXPECT_EQ(verify_token(token, claims.expiry), TokenVerdict{DenialCause::expired});
+  EXPECT_GT(read_token_claims(sign_token({{"exp", 1e300}})).expiry, 2 * now);
+}
+
 TEST(ViewerTokenTest, KeyIdSelectsTheKeyOfASetAndAPublicSetHasNoSecrets) {
   const json_t key{{"kty", "oct"}, {"kid", "first"}, {"k", encode_base64url(to_byte_view(secret))}};
   const std::string text =
