@@ -51,9 +51,12 @@ def test_idle_box_and_stopped_box_outlast_a_rotation(start_cluster, stream_path)
     wait_for_states([idle_box, stopped_box], "idle")
     stop_process(stopped_box.process)
 
-    rotate_cluster_keys(cluster, operator)
-    wait_until(lambda: any(cluster.directory.rglob("updated_identity.toml")), "a new token", 60)
-    rotate_cluster_keys(cluster, operator, "--retire-fog-tokens")
+    # The test's overlap is shorter than a check-in, so the third step waits for the new token.
+    sync_command = f"""cd {cluster.directory} && echo >> steps
+        while [ $(wc -l < steps) = 3 ] && ! find . -name updated_identity.toml | grep -q .
+        do sleep 0.2; done"""
+    arguments = ["--retire-fog-tokens", "--sync-command", sync_command]
+    rotate_cluster_keys(cluster, operator, *arguments, timeout_s=90)
     operator.send_control("start-match")
     wait_for_states([idle_box, fleet.start_box(1)], "ready")
 

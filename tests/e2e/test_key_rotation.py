@@ -36,7 +36,8 @@ def test_rotation_causes_no_skip_and_ends_the_old_secrets(start_cluster, stream_
     players = [cluster.start_player(), cluster.start_player(edge_only=True)]
     wait_for_playback(players, 1)
 
-    assert "origin_public_key" in rotate_all_keys(cluster, operator).stdout
+    first_keys = rotate_all_keys(cluster, operator).stdout
+    assert "origin_public_key" in first_keys
     restart_fog_node(cluster, offline_node, "offline")
     players.append(cluster.start_player())  # Its cluster file has the first public keys.
     wait_for_playback(players, 2)
@@ -47,7 +48,10 @@ def test_rotation_causes_no_skip_and_ends_the_old_secrets(start_cluster, stream_
     named_operator.send_control("resume-joins")
     operator.send_control("resume-joins")
 
-    rotate_cluster_keys(cluster, operator, "--retire-fog-tokens")
+    second_keys = rotate_cluster_keys(cluster, operator, "--retire-fog-tokens").stdout
+    assert set(first_keys.splitlines()).isdisjoint(second_keys.splitlines())
+    entries = map(json.loads, operator.run_command("audit").stdout.splitlines())
+    assert [entry["server_count"] for entry in entries if entry["action"] == "rotate"] == [5] * 7
     restart_fog_node(cluster, online_node, "online")
     unused_node = cluster.start_fog_node(token=old_fog_token)
     wait_for_log(unused_node.process, "refuses the token")
@@ -55,14 +59,14 @@ def test_rotation_causes_no_skip_and_ends_the_old_secrets(start_cluster, stream_
         []
     ] * 3
 
-    # The log now has chunks of both generations.
+    # The log now has chunks of three generations.
     origin_config_path = cluster.directory / "origin-0.toml"
     run_fogrelay("fetch", "--config", origin_config_path, "--output", tmp_path / "log.ts")
     assert (tmp_path / "log.ts").read_bytes()[-188_000:] in stream_path.read_bytes()
     shutil.copy(old_keys / "cluster_secret", cluster.directory / "keys")
     edge = cluster.get_members("edge")[0]
     wait_until(lambda: edge.get_metrics()["key_files_invalid"], "the refusal of the old file")
-    assert edge.get_metrics()["key_generation"] == 1
+    assert edge.get_metrics()["key_generation"] == 2
 
 
 def test_browser_plays_through_a_rotation_of_three_origins(internet, start_servers):
@@ -89,7 +93,9 @@ def test_interrupted_rotation_continues_and_servers_restart_with_it(start_cluste
     assert "--skip-unreachable" in rotate_cluster_keys(cluster, operator, check=False).stderr
     arguments = [cluster, operator, "--skip-unreachable", "--sync-command"]
     assert "--sync-command failed" in rotate_cluster_keys(*arguments, "false", check=False).stderr
-    assert "generation 1: retired" in rotate_cluster_keys(*arguments, "true").stderr
+    # The interrupted rotation's keys were on disk before this command, so they may have leaked.
+    progress = rotate_cluster_keys(*arguments, "true").stderr
+    assert "generation 1: retired" in progress and "generation 2: retired" in progress
     cluster.restart_member(scheduler)
     for server in cluster.get_members("origin") + cluster.get_members("edge"):
         operator.restart_server(server)

@@ -33,28 +33,23 @@ class Rotation {
         directory_lock_(posix::lock_directory(options.key_directory)),
         ring_(launcher::read_key_ring(options.key_directory)) {}
 
-  // The files hold the progress, so a repeated command continues an interrupted rotation.
+  // The files may be the leaked ones, whatever their phase, so every run stages new keys.
   void run_steps() {
     const std::vector<admin::ServerReply> outdated = find_outdated_servers();
     const bool is_interrupted = ring_.get_phase().first_accepted < ring_.get_newest_generation();
-    if (!is_interrupted && !has_outdated_reply_) fail_unless_empty(outdated);
     if (is_interrupted || has_outdated_reply_) {
-      fmt::print(stderr, "continuing the rotation to generation {}\n",
+      fmt::print(stderr, "completing the earlier rotation to generation {}\n",
                  ring_.get_newest_generation());
       distribute_files();
-    } else if (!options_.retires_fog_tokens) {
-      run_step("staged the new keys",
-               ring_.stage_generation(generate_system_seed(), generate_system_seed()));
+      complete_rotation();
+    } else {
+      fail_unless_empty(outdated);
     }
-    if (ring_.get_phase().active < ring_.get_newest_generation()) {
-      std::this_thread::sleep_for(from_seconds(options_.overlap_seconds));
-      run_step("activated the new keys", ring_.activate_generation());
-    }
-    if (ring_.get_phase().first_accepted < ring_.get_phase().active) {
-      std::this_thread::sleep_for(from_seconds(options_.overlap_seconds));
-      run_step("retired the previous keys", ring_.retire_generations());
-    }
+    run_step("staged the new keys",
+             ring_.stage_generation(generate_system_seed(), generate_system_seed()));
+    complete_rotation();
     if (options_.retires_fog_tokens) {
+      wait_for_overlap();
       run_step("retired the earlier fog tokens", ring_.retire_fog_tokens());
     }
     fmt::print("{}",
@@ -62,6 +57,21 @@ class Rotation {
   }
 
  private:
+  void wait_for_overlap() const {
+    std::this_thread::sleep_for(from_seconds(options_.overlap_seconds));
+  }
+
+  void complete_rotation() {
+    if (ring_.get_phase().active < ring_.get_newest_generation()) {
+      wait_for_overlap();
+      run_step("activated the new keys", ring_.activate_generation());
+    }
+    if (ring_.get_phase().first_accepted < ring_.get_phase().active) {
+      wait_for_overlap();
+      run_step("retired the previous keys", ring_.retire_generations());
+    }
+  }
+
   void run_step(std::string_view description, KeyRing ring) {
     ring_ = std::move(ring);
     launcher::write_key_ring(options_.key_directory, ring_);
@@ -149,7 +159,7 @@ void add_rotate_command(CLI::App& app, int& /*exit_code*/) {
   command->add_flag("--skip-unreachable", options->skips_unreachable,
                     "Ignore stopped servers, which then need the files before they start");
   command->add_flag("--retire-fog-tokens", options->retires_fog_tokens,
-                    "Replace no key, but refuse the fog tokens of earlier cluster secrets");
+                    "After the rotation, also refuse the fog tokens of earlier cluster secrets");
   command->callback([options] { Rotation{*options}.run_steps(); });
 }
 
