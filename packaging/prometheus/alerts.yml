@@ -85,6 +85,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This server is running but not ready.
+      - alert: FogrelayControlsDiffer
+        expr: max by (role) (fogrelay_controls_digest) != min by (role) (fogrelay_controls_digest)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Servers of this role have different controls, such as revocations.
       - alert: FogrelayControlLeftOn
         expr: fogrelay_edge_joins_frozen == 1 or fogrelay_draining == 1
         for: 15m

@@ -74,6 +74,12 @@ std::optional<ClusterInfo> open_site_list(const ClusterInfo& cluster, ByteView s
   return result;
 }
 
+std::uint32_t read_site_list_version(ByteView signed_list) {
+  if (signed_list.size() <= sizeof(Signature)) return 0;
+  const auto list = decode_message<SiteListMessage>(signed_list.subspan(sizeof(Signature)));
+  return list ? std::get<SiteList>(*list).version : 0;
+}
+
 SiteListServer::SiteListServer(const ClusterInfo& cluster, Bitrate egress_cap)
     : configured_(cluster), page_limit_(make_page_limit(egress_cap)) {}
 

@@ -19,6 +19,9 @@ inline constexpr std::size_t max_site_list_size = 1 << 16;  // About 1,400 sites
                                                         ByteView signed_list,
                                                         std::span<const Key256> other_keys = {});
 
+// Does not verify `signed_list`. Returns 0 if it is malformed.
+[[nodiscard]] std::uint32_t read_site_list_version(ByteView signed_list);
+
 class SiteListServer {
  public:
   // Pages take a small share of `egress_cap`. `cluster` must outlive *this.

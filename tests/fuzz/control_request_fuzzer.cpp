@@ -1,6 +1,7 @@
-// Fuzzes the parsers of control requests and of the statuses that servers answer with.
+// Fuzzes the parsers of control requests, and of the statuses and controls that servers send.
 #include <cstdlib>
 
+#include "apps/admin/control_state.h"
 #include "apps/admin/json_parser.h"
 #include "apps/admin/server_status.h"
 #include "base/bytes.h"
@@ -25,5 +26,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string_view text = fogrelay::to_string_view({data, size});
   check_round_trip<fogrelay::admin::ControlRequest>(text);
   check_round_trip<fogrelay::admin::ServerStatus>(text);
+  check_round_trip<fogrelay::admin::ControlState>(text);
   return 0;
 }

@@ -14,6 +14,19 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: Several running boxes share a node id.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_controls_digest{role="edge",site="0"}', values: 7x10 8x13 9x23 }
+      - { series: 'fogrelay_controls_digest{role="edge",site="1"}', values: 7x11 8x36 }
+      - { series: 'fogrelay_controls_digest{role="origin"}', values: 3x48 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayControlsDiffer, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayControlsDiffer
+        exp_alerts:
+          - exp_labels: { severity: critical, role: edge }
+            exp_annotations:
+              summary: Servers of this role have different controls, such as revocations.
   - name: The end of the last match is no fault
     interval: 5s
     input_series:

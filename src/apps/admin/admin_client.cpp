@@ -12,6 +12,7 @@
 #include "apps/config/cluster_config.h"
 #include "base/printable_text.h"
 #include "base/random.h"
+#include "drivers/posix/clock.h"
 
 namespace fogrelay::admin {
 namespace {
@@ -134,9 +135,10 @@ std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoi
 }
 
 std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
-                                      const OperatorCredential& credential,
-                                      const ControlRequest& request, Duration timeout) {
+                                      const OperatorCredential& credential, ControlRequest request,
+                                      Duration timeout) {
   boost::asio::io_context context;
+  request.time = posix::get_wall_time();
   const ControlSender sender{context, credential, "/control", format_request(request), timeout};
   return run_exchanges(context, endpoints, [&](const auto& endpoint, const ResultHandler& finish) {
     sender.start_attempt(endpoint, finish, 1);

@@ -23,8 +23,7 @@ struct ServerReply {
 // A reply with a status confirms that the server has applied and stored `request`.
 [[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                                     const OperatorCredential& credential,
-                                                    const ControlRequest& request,
-                                                    Duration timeout);
+                                                    ControlRequest request, Duration timeout);
 
 using DocumentHandler =
     std::function<void(const AdminEndpoint& endpoint, const nlohmann::json& document)>;

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_authentication.h"
-#include "apps/admin/control_store.h"
+#include "apps/admin/control_replica.h"
 #include "apps/admin/json_parser.h"
 #include "base/printable_text.h"
 #include "drivers/http/http_server.h"
@@ -20,6 +22,8 @@ constexpr Duration role_call_timeout = 1s;
 constexpr Duration status_lifetime = 100ms;
 // Refused requests must not push the others out of the audit log.
 constexpr Duration refusal_audit_interval = 10s;
+constexpr Duration catch_up_timeout = 2500ms;  // Below the timeout of the commands.
+constexpr Duration max_operator_clock_error = 10s;
 constexpr std::size_t max_control_size = 1 << 18;  // Holds max_control_id_count ids or a site list.
 
 http::HttpResponse make_text_response(unsigned status_code, std::string_view text) {
@@ -50,8 +54,10 @@ AuditEntry describe_request(std::string_view body) {
     entry.request_id = make_printable(request.value("request_id", ""));
     const nlohmann::json defaults = ControlRequest{};
     for (const auto& [key, value] : request.items()) {
-      if (key == "action" || key == "request_id" || value == defaults.value(key, nlohmann::json{}))
+      if (key == "action" || key == "request_id" || key == "time_us" ||
+          value == defaults.value(key, nlohmann::json{})) {
         continue;
+      }
       entry.arguments[key] = value;
     }
   } catch (const std::exception&) {
@@ -83,7 +89,7 @@ class HttpAdminServer final : public AdminServer {
     for (const auto& [path, reader] : target_.documents) {
       server_.add_route("GET", path, std::bind_front(make_document_response, reader));
     }
-    if (name_.role != Role::fog && name_.role != Role::player) enable_controls();
+    if (config_.replica != nullptr) enable_controls();
     server_.start();
   }
 
@@ -91,8 +97,6 @@ class HttpAdminServer final : public AdminServer {
 
  private:
   void enable_controls() {
-    controls_ = read_controls(controls_path_);
-    if (controls_ != Controls{}) restore_controls();
     server_.add_route("GET", "/challenge", [this](const http::HttpRequest&) {
       return http::HttpResponse{.body = authenticator_.get_challenge()};
     });
@@ -105,56 +109,53 @@ class HttpAdminServer final : public AdminServer {
     }
   }
 
-  void restore_controls() {
-    spdlog::warn("operator controls from {} are in force", controls_path_.string());
-    try {
-      target_.apply_controls(controls_, config_);
-    } catch (const std::invalid_argument& error) {
-      spdlog::warn("the cluster file replaces the stored site list: {}", error.what());
-      controls_.site_list.clear();
-      target_.apply_controls(controls_, config_);
-    }
-  }
-
   void add_status_route(std::string path,
                         std::function<http::HttpResponse(const ServerStatus&)> format) {
     server_.add_route("GET", std::move(path), [this, format = std::move(format)](const auto&) {
-      if (posix::get_monotonic_time() >= status_time_ + status_lifetime)
-        update_status(std::nullopt);
+      if (posix::get_monotonic_time() >= status_time_ + status_lifetime) update_status();
       return status_ ? format(*status_) : make_text_response(503, "the role does not respond");
     });
   }
 
-  // Applies `new_controls`, if set, and collects the status. Returns false, with no effect on the
-  // role, if its thread does not respond.
-  bool update_status(const std::optional<Controls>& new_controls) {
+  void update_status() {
     ServerStatus status{.name = name_,
-                        .uptime_seconds = to_seconds(posix::get_monotonic_time() - start_time_),
-                        .controls = new_controls.value_or(controls_)};
+                        .uptime_seconds = to_seconds(posix::get_monotonic_time() - start_time_)};
+    if (config_.replica != nullptr) status.controls = get_controls()->role_controls;
     try {
-      loop_.call(
-          [&](TimePoint) {
-            if (new_controls) target_.apply_controls(*new_controls, config_);
-            collect_status(target_, loop_, status);
-          },
-          role_call_timeout);
-      controls_ = status.controls;
+      loop_.call([&](TimePoint) { collect_status(target_, loop_, status); }, role_call_timeout);
       status_ = std::move(status);
     } catch (const std::runtime_error&) {
       status_.reset();
     }
     status_time_ = posix::get_monotonic_time();
-    return status_.has_value();
+  }
+
+  [[nodiscard]] std::shared_ptr<const PreparedControls> get_controls() const {
+    return config_.replica->get_store().get_controls();
+  }
+
+  [[nodiscard]] bool wait_for_catch_up() const {
+    const TimePoint deadline = posix::get_monotonic_time() + catch_up_timeout;
+    while (config_.replica->is_catching_up() && posix::get_monotonic_time() < deadline) {
+      std::this_thread::sleep_for(gossip_tick_interval);
+    }
+    return !config_.replica->is_catching_up();
   }
 
   http::HttpResponse handle_signed_request(const http::HttpRequest& request) {
     const auto [result, operator_name] = authenticator_.authenticate_request(
-        *config_.get_keys(), controls_.revoked_operators,
+        *config_.get_keys(), get_controls()->role_controls.revoked_operators,
         request.get_header("authorization").value_or(""), request.body);
     if (result == AuthenticationResult::stale_challenge) {
       return make_text_response(409, "another request has used the challenge");
     }
-    if (result == AuthenticationResult::revoked) {
+    // A new server may not know yet that the operator is revoked, and would spread the control.
+    const bool is_named = result == AuthenticationResult::accepted && !operator_name.empty();
+    if (is_named && !wait_for_catch_up()) {
+      return make_text_response(503, "the server is still receiving the cluster's controls");
+    }
+    if (result == AuthenticationResult::revoked ||
+        (is_named && get_controls()->role_controls.revoked_operators.contains(operator_name))) {
       return refuse_request(operator_name, request,
                             fmt::format("the operator {} is revoked", operator_name));
     }
@@ -199,8 +200,12 @@ class HttpAdminServer final : public AdminServer {
     }
   }
 
-  // Applies the keys, which the operator does not have, to `request`.
+  // Applies the keys, which the operator does not have, and the server's clock to `request`.
   [[nodiscard]] ControlRequest resolve_request(ControlRequest request) const {
+    if (const Duration wall_time = posix::get_wall_time();
+        std::chrono::abs(request.time - wall_time) > max_operator_clock_error) {
+      request.time = wall_time;
+    }
     const std::shared_ptr<const KeyRing> keys = config_.get_keys();
     if (request.action == ControlAction::revoke_accounts ||
         request.action == ControlAction::restore_accounts) {
@@ -225,26 +230,22 @@ class HttpAdminServer final : public AdminServer {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }
-      // Applied before it is stored: a full disk must not stop an operator from freezing joins.
-      if (!update_status(apply_request(controls_, request))) {
-        return make_text_response(503, "the role does not respond");
-      }
+      config_.replica->get_store().execute_request(request);
       spdlog::info("applied the control {}", action_name);
+    } catch (const std::system_error& error) {
+      spdlog::error("{}", error.what());
+      return make_text_response(507, fmt::format("applied, but not stored: {}", error.what()));
+    } catch (const std::runtime_error&) {
+      return make_text_response(503, "the role does not respond");
     } catch (const std::exception& error) {
       return make_text_response(400, error.what());
     }
-    try {
-      write_controls(controls_path_, controls_);
-    } catch (const std::system_error& error) {
-      spdlog::error("{}", error.what());
-      return make_text_response(
-          507, fmt::format("applied, but a restart would undo it: {}", error.what()));
-    }
-    return make_status_response(status_.value_or(ServerStatus{}));
+    update_status();
+    return status_ ? make_status_response(*status_)
+                   : make_text_response(503, "applied, but the role no longer responds");
   }
 
   AdminConfig config_;
-  std::filesystem::path controls_path_ = get_controls_path(config_.state_directory);
   AdminTarget target_;
   posix::EventLoop& loop_;
   ServerName name_;
@@ -252,8 +253,7 @@ class HttpAdminServer final : public AdminServer {
   ControlAuthenticator authenticator_;
   AuditLog audit_log_{config_.state_directory, name_};
   std::map<std::string, TimePoint> refusal_audit_times_;  // By operator: the earliest next entry.
-  Controls controls_;
-  std::optional<ServerStatus> status_;  // Unset if the role did not respond.
+  std::optional<ServerStatus> status_;                    // Unset if the role did not respond.
   TimePoint status_time_ = infinite_past;
   http::HttpServer server_;  // Last, so that its thread ends before the other members do.
 };

@@ -10,14 +10,15 @@
 
 namespace fogrelay::admin {
 
+class ControlReplica;
+
 struct AdminConfig {
   Address listen_address;  // TCP.
   // The rest is for origins, edges and schedulers.
   std::uint32_t server_id = 0;  // The site id, or the index of an origin.
   std::function<std::shared_ptr<const KeyRing>()> get_keys;  // Called on the HTTP thread.
-  std::filesystem::path state_directory;                     // Stores the controls.
-  // The value that a reset restores on an edge.
-  double configured_fog_loss_reserve = 0;
+  std::filesystem::path state_directory;                     // Stores the audit log.
+  ControlReplica* replica = nullptr;                         // It must outlive the server.
   std::filesystem::path operators_path;  // Lists the named operators. It may be absent.
   // The queries that need an operator's signature, by action. They run on the HTTP thread.
   std::map<std::string, std::function<nlohmann::json(const nlohmann::json& query)>> queries;
@@ -29,9 +30,8 @@ class AdminServer {
   [[nodiscard]] virtual Address get_local_address() const = 0;
 };
 
-// Applies the stored controls to `target` and serves HTTP on another thread. Call it before
-// loop.run_node(); `target.node` and `loop` must outlive the result. Throws std::runtime_error if
-// the address is in use or the stored controls are unreadable.
+// Serves HTTP on another thread. Call it before loop.run_node(); `target.node` and `loop` must
+// outlive the result. Throws std::runtime_error if the address is in use.
 [[nodiscard]] std::unique_ptr<AdminServer> start_admin_server(AdminConfig config,
                                                               AdminTarget target,
                                                               posix::EventLoop& loop);

@@ -8,8 +8,6 @@
 
 namespace fogrelay::admin {
 
-struct AdminConfig;
-
 // Returns JSON for the query of a GET request. It runs on the HTTP thread. std::invalid_argument
 // becomes status 400, and any other exception 500.
 using DocumentReader = std::function<std::string(const std::map<std::string, std::string>& query)>;
@@ -18,10 +16,8 @@ using DocumentReader = std::function<std::string(const std::map<std::string, std
 struct AdminTarget {
   Role role;
   const Node& node;
-  // Passes on every control that the role has; `config` supplies the values that are not set.
-  // Throws std::invalid_argument, with no effect, if the role rejects a control.
-  std::function<void(const Controls& controls, const AdminConfig& config)> apply_controls =
-      [](const Controls&, const AdminConfig&) {};
+  // For ReplicaConfig::apply_controls.
+  std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
   std::function<void(ServerStatus& status)> collect_role_status = [](ServerStatus&) {};
   std::map<std::string, DocumentReader> documents;  // By path.
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <mutex>
 
 #include "drivers/posix/clock.h"
 #include "drivers/posix/time_text.h"
@@ -29,6 +30,8 @@ void AuditLog::add_entry(const AuditEntry& entry) const {
       {"result", entry.result},
       {"request_id",
        entry.request_id}}.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  static std::mutex mutex;  // A rotation renames the files.
+  const std::lock_guard lock{mutex};
   try {
     RotatingFile file{path_, max_file_size, rotated_file_count};
     using std::filesystem::perms;

@@ -21,7 +21,7 @@ class AuditLog {
   AuditLog(const std::filesystem::path& state_directory, ServerName server)
       : path_(state_directory / "audit.jsonl"), server_(server) {}
 
-  // A failure is logged with the entry, and does not stop the request.
+  // Thread-safe. A failure is logged with the entry, and does not stop the request.
   void add_entry(const AuditEntry& entry) const;
   // An array of the entries in the last 512 KiB.
   [[nodiscard]] nlohmann::json read_recent_entries() const;

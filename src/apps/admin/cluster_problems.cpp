@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "apps/admin/control_state.h"
 #include "apps/admin/match_summary.h"
 
 namespace fogrelay::admin {
@@ -19,6 +20,7 @@ constexpr double high_delay_seconds = 1.5;  // The threshold of the alert Fogrel
 // Of an edge's admitted players. A large audience always includes a few invalid tokens.
 constexpr double max_denied_fraction = 0.01;
 constexpr std::size_t max_listed_count = 6;
+constexpr double control_propagation_seconds = 10;
 
 // Such as "site 7", "sites 3, 10-24" or "sites 1, 3, 5, 7, 9, 11 and 20 more".
 std::string format_ids(std::string_view noun, const IdSet& ids) {
@@ -34,6 +36,24 @@ std::string format_ids(std::string_view noun, const IdSet& ids) {
   const auto omitted_count = std::distance(next, ids.end());
   return fmt::format("{}{} {}{}", noun, ids.size() == 1 ? "" : "s", fmt::join(ranges, ", "),
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
+
+// The servers of `role` whose controls are not the most common ones.
+IdSet find_servers_with_other_controls(const std::vector<ServerReply>& replies, Role role) {
+  std::map<std::uint32_t, IdSet> groups;
+  for (const ServerReply& reply : replies) {
+    if (!reply.status || reply.status->name.role != role) continue;
+    Controls controls = reply.status->controls;
+    controls.match_start_times.clear();  // An earlier release has none.
+    groups[hash_shared_controls(std::move(controls))].insert(reply.status->name.id);
+  }
+  const auto largest =
+      std::ranges::max_element(groups, {}, [](const auto& group) { return group.second.size(); });
+  IdSet ids;
+  for (auto group = groups.begin(); group != groups.end(); ++group) {
+    if (group != largest) ids.merge(group->second);
+  }
+  return ids;
 }
 
 class ProblemFinder {
@@ -54,6 +74,7 @@ class ProblemFinder {
     check_tracks();
     check_supply();
     check_access();
+    check_controls();
     check_fleet();
     std::ranges::stable_sort(problems_, {}, &Problem::severity);
     return std::move(problems_);
@@ -241,6 +262,25 @@ class ProblemFinder {
     add_site_problem({warning, "access", "Clients are refused",
                       "The metrics edge_denied_*_total count each cause.",
                       select_ids(Role::edge, has_many_denials)});
+  }
+
+  void check_controls() {
+    // Servers exchange a change within a few seconds.
+    if (std::ranges::any_of(replies_, [](const ServerReply& reply) {
+          const Figure age = find_metric(reply, "controls_age_seconds");
+          return age && *age < control_propagation_seconds &&
+                 *age < reply.status->uptime_seconds - 1;
+        })) {
+      return;
+    }
+    for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
+      const IdSet ids = find_servers_with_other_controls(replies_, role);
+      if (ids.empty()) continue;
+      problems_.push_back(
+          {critical, "access", "Controls differ at " + format_ids(get_role_name(role), ids),
+           "They cannot reach the other servers, or run an earlier release. Repeat the control.",
+           role == Role::origin ? IdSet{} : ids});
+    }
   }
 
   const std::vector<ServerReply>& replies_;

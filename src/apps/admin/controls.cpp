@@ -180,6 +180,17 @@ std::uint16_t read_track_id(const json& object) {
   return static_cast<std::uint16_t>(id);
 }
 
+Duration read_time(const json& value) {
+  constexpr std::uint64_t max_count = std::uint64_t{1} << 58;  // Sums of times cannot overflow.
+  return Duration{std::min(read_unsigned(value), max_count)};
+}
+
+std::size_t count_most_ids(const Controls& controls) {
+  return std::max({controls.excluded_site_ids.size(), controls.revoked_node_ids.size(),
+                   controls.revoked_viewer_ids.size(), controls.revoked_operators.size(),
+                   controls.ended_streams.size(), controls.preferred_encoders.size()});
+}
+
 }  // namespace
 
 std::string_view get_action_name(ControlAction action) {
@@ -255,6 +266,8 @@ std::set<std::uint64_t> parse_id_ranges(const std::vector<std::string>& texts) {
 }
 
 Controls apply_request(Controls controls, const ControlRequest& request) {
+  // A merge of several servers' controls can exceed the limit, and must remain reversible.
+  const std::size_t allowed_id_count = std::max(max_control_id_count, count_most_ids(controls));
   switch (request.action) {
     case ControlAction::freeze_joins:
     case ControlAction::resume_joins:
@@ -305,7 +318,9 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
       controls.expected_viewers.reset();
       break;
     case ControlAction::start_match:
-      controls.ended_streams.erase(request.stream_name);
+      if (controls.ended_streams.erase(request.stream_name) > 0) {
+        controls.match_start_times[request.stream_name] = request.time;
+      }
       break;
     case ControlAction::end_match:
       controls.ended_streams.insert(validate_stream_name(request.stream_name));
@@ -336,11 +351,7 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
       for (const std::string& name : request.names) controls.revoked_operators.erase(name);
       break;
   }
-  const std::size_t id_count =
-      std::max({controls.excluded_site_ids.size(), controls.revoked_node_ids.size(),
-                controls.revoked_viewer_ids.size(), controls.revoked_operators.size(),
-                controls.ended_streams.size(), controls.preferred_encoders.size()});
-  if (id_count > max_control_id_count) {
+  if (const std::size_t id_count = count_most_ids(controls); id_count > allowed_id_count) {
     throw std::invalid_argument(fmt::format("{} would leave {} ids; the limit is {}",
                                             get_action_name(request.action), id_count,
                                             max_control_id_count));
@@ -371,6 +382,9 @@ void to_json(json& json, const Controls& controls) {
   if (!controls.ended_streams.empty()) json["ended_streams"] = controls.ended_streams;
   if (controls.is_fleet_idle) json["fleet_idle"] = true;
   if (!controls.preferred_encoders.empty()) json["encoders"] = controls.preferred_encoders;
+  for (const auto& [name, time] : controls.match_start_times) {
+    json["match_start_times_us"][name] = static_cast<std::uint64_t>(time.count());
+  }
 }
 
 void from_json(const json& json, Controls& controls) {
@@ -389,6 +403,10 @@ void from_json(const json& json, Controls& controls) {
   }
   for (const auto& name : json.value("ended_streams", std::set<std::string>{})) {
     controls.ended_streams.insert(validate_stream_name(name));
+  }
+  const nlohmann::json start_times = json.value("match_start_times_us", nlohmann::json::object());
+  for (const auto& [name, time] : start_times.items()) {
+    controls.match_start_times[validate_stream_name(name)] = read_time(time);
   }
   controls.is_fleet_idle = json.value("fleet_idle", false);
   for (const auto& [name, encoder] : json.value("encoders", std::map<std::string, std::string>{})) {
@@ -419,7 +437,8 @@ void to_json(json& json, const ControlRequest& request) {
           {"url", request.url},
           {"viewer_count", request.viewer_count},
           {"stream", request.stream_name},
-          {"encoder", request.encoder}};
+          {"encoder", request.encoder},
+          {"time_us", static_cast<std::uint64_t>(request.time.count())}};
   write_site_list(json, request.site_list);
 }
 
@@ -440,6 +459,7 @@ void from_json(const json& json, ControlRequest& request) {
   if (json.contains("viewer_count")) request.viewer_count = read_unsigned(json.at("viewer_count"));
   request.stream_name = json.value("stream", "");
   request.encoder = json.value("encoder", "");
+  if (json.contains("time_us")) request.time = read_time(json.at("time_us"));
 }
 
 }  // namespace fogrelay::admin

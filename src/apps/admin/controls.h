@@ -34,6 +34,8 @@ struct Controls {
   std::map<std::string, std::string> preferred_encoders;  // By stream: "IP" or "IP:PORT".
   std::set<std::uint64_t> revoked_viewer_ids;
   std::set<std::string> revoked_operators;
+  // By stream: the wall time at which start-match last followed end-match.
+  std::map<std::string, Duration> match_start_times;
   bool operator==(const Controls&) const = default;
 };
 
@@ -80,6 +82,7 @@ struct ControlRequest {
   std::string stream_name;         // For the actions on a match or an encoder.
   std::string encoder;             // For switch_encoder.
   std::set<std::string> names;     // Operators, or accounts, which a server converts to `ids`.
+  Duration time{};                 // The operator's wall time.
   bool operator==(const ControlRequest&) const = default;
 };
 

@@ -43,12 +43,13 @@ std::string format_address_list(const std::vector<Item>& items, Address Item::*m
 // or an idle fleet would keep the cluster from getting ready. Other controls stay.
 void remove_obsolete_controls(const std::filesystem::path& state_directory) {
   const std::filesystem::path path = admin::get_controls_path(state_directory);
-  const admin::Controls stored_controls = admin::read_controls(path);
-  admin::Controls controls = stored_controls;
+  const admin::ControlState stored_state = admin::read_controls(path);
+  admin::ControlState state = stored_state;
+  admin::Controls& controls = state.controls;
   controls.is_draining = controls.is_fleet_idle = false;
   controls.site_list.clear();
   controls.ended_streams.clear();
-  if (controls != stored_controls) admin::write_controls(path, controls);
+  if (state != stored_state) admin::write_controls(path, state);
 }
 
 class ClusterWriter {

@@ -7,7 +7,7 @@ namespace fogrelay::server {
 
 admin::AdminTarget create_admin_target(origin::Origin& origin,
                                        const std::vector<origin::TrackConfig>& tracks) {
-  const auto apply_controls = [&](const admin::Controls& controls, const admin::AdminConfig&) {
+  const auto apply_controls = [&](const admin::Controls& controls) {
     for (const auto& [track_id, contract] : controls.contracts) origin::validate_contract(contract);
     for (const origin::TrackConfig& track : tracks) {
       const auto entry = controls.contracts.find(track.id.value);
@@ -26,13 +26,11 @@ admin::AdminTarget create_admin_target(origin::Origin& origin,
   return {Role::origin, origin, apply_controls, collect_role_status};
 }
 
-admin::AdminTarget create_admin_target(edge::Edge& edge) {
-  const auto apply_controls = [&edge](const admin::Controls& controls,
-                                      const admin::AdminConfig& config) {
+admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve) {
+  const auto apply_controls = [&edge, configured_reserve](const admin::Controls& controls) {
     if (!controls.site_list.empty()) edge.set_site_list(controls.site_list);
     edge.set_joins_frozen(controls.are_joins_frozen);
-    edge.set_fog_loss_reserve(
-        controls.fog_loss_reserve.value_or(config.configured_fog_loss_reserve));
+    edge.set_fog_loss_reserve(controls.fog_loss_reserve.value_or(configured_reserve));
     edge.set_revoked_nodes(controls.revoked_node_ids);
     edge.set_overflow_url(controls.overflow_url);
     edge.set_expected_viewers(controls.expected_viewers);
@@ -54,8 +52,7 @@ admin::AdminTarget create_admin_target(edge::Edge& edge) {
 }
 
 admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
-  const auto apply_controls = [&scheduler](const admin::Controls& controls,
-                                           const admin::AdminConfig&) {
+  const auto apply_controls = [&scheduler](const admin::Controls& controls) {
     if (!controls.site_list.empty()) scheduler.set_site_list(controls.site_list);
     scheduler.set_excluded_sites(controls.excluded_site_ids);
     scheduler.set_revoked_nodes(controls.revoked_node_ids);
@@ -77,9 +74,9 @@ admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
 void add_encoder_controls(admin::AdminTarget& target,
                           const std::vector<origin::TrackConfig>& tracks,
                           const std::unique_ptr<ingest::Ingest>& ingest) {
-  target.apply_controls = [&tracks, &ingest, apply_others = target.apply_controls](
-                              const admin::Controls& controls, const admin::AdminConfig& config) {
-    apply_others(controls, config);
+  target.apply_controls = [&tracks, &ingest,
+                           apply_others = target.apply_controls](const admin::Controls& controls) {
+    apply_others(controls);
     std::map<std::string, std::string> addresses = controls.preferred_encoders;
     for (std::size_t index = 0; ingest && index < tracks.size(); ++index) {
       ingest->set_preferred_encoder(index, addresses[tracks[index].stream_name]);

@@ -12,7 +12,8 @@ namespace fogrelay::server {
 // The arguments must outlive the result.
 [[nodiscard]] admin::AdminTarget create_admin_target(
     origin::Origin& origin, const std::vector<origin::TrackConfig>& tracks);
-[[nodiscard]] admin::AdminTarget create_admin_target(edge::Edge& edge);
+// reset-reserve restores `configured_reserve`.
+[[nodiscard]] admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve);
 [[nodiscard]] admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler);
 // Adds the encoders to an origin's `target`. `ingest` is null until the input has started.
 void add_encoder_controls(admin::AdminTarget& target,

@@ -6,9 +6,11 @@
 
 namespace fogrelay::server {
 
-KeyWatcher::KeyWatcher(KeySource source, posix::EventLoop& loop)
+KeyWatcher::KeyWatcher(KeySource source, posix::EventLoop& loop,
+                       std::optional<admin::AuditLog> audit_log)
     : source_(std::move(source)),
       loop_(loop),
+      audit_log_(std::move(audit_log)),
       latest_ring_(std::make_shared<KeyRing>(*source_.ring)),
       thread_(start_periodic_thread(1s, [this] { poll_files(); })) {
   loop.add_metric_source([this](MetricSink& sink) {
@@ -27,6 +29,19 @@ std::shared_ptr<const KeyRing> KeyWatcher::get_ring() const {
   return latest_ring_;
 }
 
+void KeyWatcher::audit_ring(const KeyRing& ring) const {
+  if (!audit_log_) return;
+  const KeyPhase& phase = ring.get_phase();
+  audit_log_->add_entry({.operator_name = "(key files)",
+                         .action = "rotate",
+                         .arguments = {{"newest_generation", ring.get_newest_generation()},
+                                       {"active_generation", phase.active},
+                                       {"first_accepted_generation", phase.first_accepted},
+                                       {"first_fog_generation", phase.first_fog}},
+                         .request_id = fmt::format("key-ring-{}", ring.get_version()),
+                         .result = "ok"});
+}
+
 void KeyWatcher::poll_files() {
   try {
     const auto ring = std::make_shared<const KeyRing>(source_.read_ring());
@@ -39,6 +54,7 @@ void KeyWatcher::poll_files() {
     if (ring->get_version() == latest_ring_->get_version()) return;
     spdlog::info("loaded key ring version {}: generation {} is active", ring->get_version(),
                  ring->get_phase().active);
+    audit_ring(*ring);
     const std::lock_guard lock{mutex_};
     latest_ring_ = ring;
     loop_.post([role_ring = source_.ring, ring](TimePoint) { *role_ring = *ring; });

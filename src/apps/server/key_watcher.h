@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "apps/admin/audit_log.h"
 #include "drivers/posix/event_loop.h"
 #include "wire/key_ring.h"
 
@@ -17,16 +18,19 @@ struct KeySource {
 class KeyWatcher {
  public:
   // Construct it before `loop` runs. `loop` must outlive *this.
-  KeyWatcher(KeySource source, posix::EventLoop& loop);
+  KeyWatcher(KeySource source, posix::EventLoop& loop,
+             std::optional<admin::AuditLog> audit_log = {});
 
   // Thread-safe.
   [[nodiscard]] std::shared_ptr<const KeyRing> get_ring() const;
 
  private:
   void poll_files();
+  void audit_ring(const KeyRing& ring) const;
 
   KeySource source_;
   posix::EventLoop& loop_;
+  std::optional<admin::AuditLog> audit_log_;
   mutable std::mutex mutex_;
   std::shared_ptr<const KeyRing> latest_ring_;
   std::string last_error_;

@@ -89,13 +89,10 @@ Duration get_backlog_tolerance(ByteView datagram) {
       has_packet_type(datagram, PacketType::site_probe)) {
     return 30ms;
   }
-  const bool is_viewer_connect =
-      has_packet_type(datagram, PacketType::connect) &&
-      datagram.size() > channel_packet::role_offset &&
-      static_cast<PeerRole>(datagram[channel_packet::role_offset]) == PeerRole::viewer;
   const bool is_browser_handshake =
       static_cast<webrtc::RecordType>(datagram[0]) == webrtc::RecordType::handshake;
-  return is_viewer_connect || is_browser_handshake ? 10ms : Duration::max();
+  return channel_packet::is_viewer_connect(datagram) || is_browser_handshake ? 10ms
+                                                                             : Duration::max();
 }
 
 std::vector<Address> read_origins(const config_file::ConfigTable& table) {
@@ -111,6 +108,7 @@ std::shared_ptr<LoginKeys> read_login_keys(const config_file::ConfigTable& table
                                            ServerConfig& config) {
   auto keys = std::make_shared<LoginKeys>(table.get_table("viewer_tokens"));
   config.verify_viewer_token = std::bind_front(&LoginKeys::verify_token, keys);
+  config.read_token_claims = tokens::read_token_claims;
   return keys;
 }
 
@@ -194,6 +192,7 @@ OriginFile read_origin_config(const config_file::ConfigTable& table,
   config.payload_alignment = containers::ts_packet_size;
 
   file.host = read_host_options(table, config.origins[config.origin_index]);
+  config.resolve_address = posix::create_address_resolver(file.host.loop_options.bind_address);
   file.host.loop_options.keeps_send_order = true;
   file.host.loop_options.send_thread_count =
       static_cast<std::size_t>(table.find_integer("fan_out_thread_count", 0, 64)

@@ -6,10 +6,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "apps/admin/control_replica.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/session_service.h"
+#include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/service.h"
 #include "drivers/storage/file_storage.h"
@@ -39,11 +41,12 @@ void run_logged_service(posix::EventLoop& loop, Node& node) {
 // The parts that the three roles share.
 class ServerHost {
  public:
-  ServerHost(const ServerHostOptions& options, const KeySource& keys)
+  ServerHost(const ServerHostOptions& options, const KeySource& keys, admin::ServerName name)
       : options_(options),
+        name_(name),
         directory_lock_(posix::lock_directory(options.state_directory)),
         loop_(options.loop_options),
-        key_watcher_(keys, loop_) {
+        key_watcher_(keys, loop_, admin::AuditLog{options.state_directory, name}) {
     raise_descriptor_limit();
     loop_.stop_on_signals();
   }
@@ -63,27 +66,42 @@ class ServerHost {
     return *endpoint_;
   }
 
-  void run_role(Node& role, admin::AdminTarget target, admin::AdminConfig admin_config) {
-    std::unique_ptr<admin::AdminServer> admin_server;
-    spdlog::info("{} {} listens on UDP {}", get_role_name(target.role), admin_config.server_id,
+  // For the loop's thread, while the role runs.
+  [[nodiscard]] const admin::Controls& get_controls() const { return replica_->get_controls(); }
+
+  void run_role(Node& role, const ServerConfig& config, std::vector<Address> other_origins,
+                admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
+    spdlog::info("{} listens on UDP {}", admin::format_server_name(name_),
                  format_address(loop_.get_local_address()));
+    admin::ControlReplica replica{{.server = config,
+                                   .name = name_,
+                                   .origins = std::move(other_origins),
+                                   .state_directory = options_.state_directory,
+                                   .apply_controls = target.apply_controls},
+                                  role,
+                                  loop_};
+    replica_ = admin_config.replica = &replica;
+    std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {
       admin_config.listen_address = *options_.admin_address;
+      admin_config.server_id = name_.id;
       admin_config.get_keys = [this] { return key_watcher_.get_ring(); };
       admin_config.operators_path = options_.operators_path;
       admin_config.state_directory = options_.state_directory;
       admin_server = admin::start_admin_server(std::move(admin_config), std::move(target), loop_);
     }
-    if (endpoint_) endpoint_->set_role(role);
-    run_logged_service(loop_, endpoint_ ? *endpoint_ : role);
+    if (endpoint_) endpoint_->set_role(replica);
+    run_logged_service(loop_, endpoint_ ? *endpoint_ : replica);
   }
 
  private:
   ServerHostOptions options_;
+  admin::ServerName name_;
   posix::FileDescriptor directory_lock_;
   posix::EventLoop loop_;
   KeyWatcher key_watcher_;
   std::unique_ptr<NodeProxy> endpoint_;
+  const admin::ControlReplica* replica_ = nullptr;
 };
 
 void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
@@ -143,7 +161,8 @@ void monitor_etcd(const etcd::EtcdOptions& options, posix::EventLoop& loop) {
 
 void run_origin(OriginFile file) {
   ingest::validate_ingest_options(file.inputs);
-  ServerHost host{file.host, file.keys};
+  ServerHost host{
+      file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
   posix::EventLoop& loop = host.get_loop();
   origin::Origin* running_origin = nullptr;
   const auto notify_completion = [&loop, &running_origin] {
@@ -177,30 +196,35 @@ void run_origin(OriginFile file) {
   });
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
   add_encoder_controls(target, file.config.tracks, ingest);
-  host.run_role(*origin, std::move(target),
-                {.server_id = static_cast<std::uint32_t>(file.config.origin_index)});
+  std::vector<Address> other_origins = file.config.origins;
+  std::erase(other_origins, file.config.origins[file.config.origin_index]);
+  host.run_role(*origin, file.config, std::move(other_origins), std::move(target));
 }
 
 void run_edge(EdgeFile file) {
-  ServerHost host{file.host, file.keys};
+  ServerHost host{file.host, file.keys, {Role::edge, file.config.site_id}};
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
+  file.config.find_match_start_time = [&host](const std::string& stream_name) {
+    const auto& times = host.get_controls().match_start_times;
+    const Duration* time = find_value(times, stream_name);
+    return time != nullptr ? std::optional{*time} : std::nullopt;
+  };
   const std::unique_ptr<edge::Edge> edge =
       edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());
-  admin::AdminTarget target = create_admin_target(*edge);
+  admin::AdminTarget target =
+      create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};
   target.documents = records.get_documents();
   host.run_role(
-      *edge, std::move(target),
-      {.server_id = file.config.site_id,
-       .configured_fog_loss_reserve = file.config.cluster->settings.fog_loss_reserve,
-       .queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}}});
+      *edge, file.config, file.config.origins, std::move(target),
+      {.queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}}});
 }
 
 void run_scheduler(SchedulerFile file) {
-  ServerHost host{file.host, file.keys};
+  ServerHost host{file.host, file.keys, {Role::scheduler, file.config.site_id}};
   file.config.receipt_key = load_receipt_key(file.host.state_directory);
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
@@ -212,7 +236,7 @@ void run_scheduler(SchedulerFile file) {
   admin::AdminTarget target = create_admin_target(*scheduler);
   FleetRecords records{*scheduler, file.host.state_directory, host.get_loop()};
   target.documents = records.get_documents();
-  host.run_role(*scheduler, std::move(target), {.server_id = file.config.site_id});
+  host.run_role(*scheduler, file.config, {}, std::move(target));
 }
 
 void run_packager(const PackagerFile& file) {

@@ -10,6 +10,7 @@
 
 #include "apps/admin/cluster_summary.h"
 #include "apps/admin/control_authentication.h"
+#include "apps/admin/control_replica.h"
 #include "apps/admin/http_call.h"
 #include "apps/server/admin_targets.h"
 #include "base/random.h"
@@ -56,14 +57,22 @@ OperatorCredential get_control_secret() { return {derive_control_secret(get_clus
 
 struct RunningEdge {
   explicit RunningEdge(const fs::path& state_directory, std::uint32_t site_id = 3)
-      : server(start_admin_server({.listen_address = Address::from_ipv4(0x7f000001, 0),
+      : replica({.server = {{.cluster = std::make_shared<ClusterInfo>()}},
+                 .name = {Role::edge, site_id},
+                 .state_directory = state_directory,
+                 .apply_controls = target.apply_controls},
+                edge, loop),
+        server(start_admin_server({.listen_address = Address::from_ipv4(0x7f000001, 0),
                                    .server_id = site_id,
                                    .get_keys = [] { return make_key_ring(get_cluster_secret()); },
                                    .state_directory = state_directory,
-                                   .configured_fog_loss_reserve = 0.05,
+                                   .replica = &replica,
                                    .operators_path = state_directory / operators_file_name},
-                                  server::create_admin_target(edge), loop)),
-        endpoint{{Role::edge, site_id}, server->get_local_address()} {}
+                                  target, loop)),
+        endpoint{{Role::edge, site_id}, server->get_local_address()} {
+    while (replica.is_catching_up()) std::this_thread::sleep_for(1ms);
+    loop.call([](TimePoint) {}, 9s);  // The role has its controls after this call.
+  }
   ~RunningEdge() { loop.request_stop(); }
 
   [[nodiscard]] HttpResult call_path(std::string path, std::string body = {},
@@ -86,9 +95,11 @@ struct RunningEdge {
 
   FakeEdge edge;
   posix::EventLoop loop{{}};
+  AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
+  ControlReplica replica;
   std::unique_ptr<AdminServer> server;
   AdminEndpoint endpoint;
-  std::jthread thread{[this] { loop.run_node(edge); }};
+  std::jthread thread{[this] { loop.run_node(replica); }};
 };
 
 class AdminServerTest : public ::testing::Test {
@@ -150,7 +161,7 @@ TEST_F(AdminServerTest, AppliesAControlThatItCannotStoreAndSaysSo) {
   const RunningEdge running{directory};
   fs::create_directories(directory / "controls.json");
   EXPECT_THAT(running.send_request({ControlAction::freeze_joins}),
-              HasSubstr("a restart would undo it"));
+              HasSubstr("applied, but not stored"));
   EXPECT_TRUE(running.edge.is_frozen);
 }
 

@@ -72,6 +72,18 @@ TEST_F(ClusterProblemsTest, EdgeThatAwaitsItsFirstReportIsNoProblem) {
   EXPECT_EQ(get_summary().playing_count, 640);
 }
 
+TEST_F(ClusterProblemsTest, ControlsThatDifferAreAProblemOnceTheyHaveHadTimeToSpread) {
+  for (std::uint32_t id = 0; id < site_count; ++id) {
+    ServerStatus& status = *get_reply(Role::edge, id).status;
+    status.controls.revoked_viewer_ids = {id == 3 || id == 4 ? 1U : 2U};
+    status.uptime_seconds = 100;
+  }
+  set_edge_metrics("controls_age_seconds", 2);
+  EXPECT_THAT(get_titles(), IsEmpty());
+  set_edge_metrics("controls_age_seconds", 12);
+  EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
+}
+
 TEST_F(ClusterProblemsTest, EveryFigureIsUnknownIfNoServerAnswers) {
   for (ServerReply& reply : replies) reply.status.reset();
   EXPECT_THAT(get_titles(), ElementsAre("No server answers"));

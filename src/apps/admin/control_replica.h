@@ -1,0 +1,61 @@
+// Keeps a server's controls equal to those of the other servers, and keeps viewers out until they
+// are. See journal/control-replication.md.
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "apps/admin/control_store.h"
+#include "base/node_proxy.h"
+#include "transport/gossip.h"
+#include "wire/cluster.h"
+
+namespace fogrelay::admin {
+
+struct ReplicaConfig {
+  ServerConfig server;
+  ServerName name;
+  std::vector<Address> origins;           // Without this server.
+  std::filesystem::path state_directory;  // Empty: nothing is stored.
+  // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
+  // rejects the site list.
+  std::function<void(const Controls& controls)> apply_controls;
+};
+
+// Stands between the event loop and the role. Unless noted, methods are for the loop's thread.
+class ControlReplica final : public NodeProxy {
+ public:
+  // Applies the stored controls, and throws like read_controls. Construct it before `loop` runs.
+  // The references must outlive *this.
+  ControlReplica(ReplicaConfig config, Node& role, posix::EventLoop& loop);
+
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
+  void handle_resume(TimePoint now, Duration pause_duration) override;
+
+  // The controls of all roles.
+  [[nodiscard]] const Controls& get_controls() const { return controls_->state.controls; }
+  // These two are thread-safe.
+  [[nodiscard]] ControlStore& get_store() { return store_; }
+  [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
+
+ private:
+  void adopt_controls(std::shared_ptr<const PreparedControls> controls, bool is_request);
+  void apply_controls(const PreparedControls& controls, bool is_request);
+  void update_peers();
+  void update_gate();
+  void send_packet(const Address& destination, ByteView packet);
+  void merge_snapshot(const std::string& snapshot);  // Runs on a thread of its own.
+  void collect_replica_metrics(MetricSink& sink) const;
+
+  ReplicaConfig config_;
+  posix::EventLoop& loop_;
+  TimePoint now_ = posix::get_monotonic_time();  // Of the latest packet or tick.
+  TimePoint change_time_ = now_;
+  ControlStore store_;
+  std::shared_ptr<const PreparedControls> controls_ = store_.get_controls();
+  Gossip gossip_;
+  std::atomic<bool> is_catching_up_ = true;
+  std::future<void> merge_;  // Last, so that its thread ends before the other members do.
+};
+
+}  // namespace fogrelay::admin

@@ -1,0 +1,190 @@
+#include "apps/admin/control_state.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "transport/site_list.h"
+
+namespace fogrelay::admin {
+namespace {
+
+using enum ControlAction;
+using Versions = std::map<std::string, std::uint64_t>;
+
+constexpr std::string_view site_list_key = "site_list";
+
+// Calls visit(name, member, action that sets it, action that undoes it) for each shared control.
+void visit_controls(const auto& visit) {
+  visit("joins_frozen", &Controls::are_joins_frozen, freeze_joins, resume_joins);
+  visit("fog_loss_reserve", &Controls::fog_loss_reserve, set_reserve, reset_reserve);
+  visit("declared_rates", &Controls::contracts, set_rate, reset_rate);
+  visit("excluded_sites", &Controls::excluded_site_ids, exclude_sites, include_sites);
+  visit("revoked_nodes", &Controls::revoked_node_ids, revoke_nodes, restore_nodes);
+  visit(site_list_key, &Controls::site_list, set_sites, set_sites);
+  visit("overflow_url", &Controls::overflow_url, set_overflow_url, reset_overflow_url);
+  visit("expected_viewers", &Controls::expected_viewers, set_expected_viewers,
+        reset_expected_viewers);
+  visit("ended_streams", &Controls::ended_streams, end_match, start_match);
+  visit("fleet_idle", &Controls::is_fleet_idle, idle_fleet, wake_fleet);
+  visit("encoders", &Controls::preferred_encoders, switch_encoder, reset_encoder);
+  visit("revoked_viewers", &Controls::revoked_viewer_ids, revoke_accounts, restore_accounts);
+  visit("revoked_operators", &Controls::revoked_operators, revoke_operator, restore_operator);
+  visit("match_start_times", &Controls::match_start_times, start_match, start_match);
+}
+
+// A set or a map has one key for each element.
+template <typename Value>
+concept Collection = requires {
+  typename Value::key_type;
+};
+
+template <Collection Value>
+std::string format_key(std::string_view name, const typename Value::value_type& element) {
+  if constexpr (requires { typename Value::mapped_type; }) {
+    return fmt::format("{}/{}", name, element.first);
+  } else {
+    return fmt::format("{}/{}", name, element);
+  }
+}
+
+// The keys that have a value other than the default.
+std::set<std::string> list_set_keys(const Controls& controls) {
+  std::set<std::string> keys;
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
+    if constexpr (Collection<Value>) {
+      for (const auto& element : controls.*member) keys.insert(format_key<Value>(name, element));
+    } else if (controls.*member != Value{}) {
+      keys.emplace(name);
+    }
+  });
+  return keys;
+}
+
+// The elements of a collection that `request` sets or undoes.
+std::vector<std::string> list_elements(const ControlRequest& request, ControlAction set_action) {
+  if (set_action == set_rate) return {fmt::to_string(request.track_id)};
+  if (set_action == revoke_operator) return {request.names.begin(), request.names.end()};
+  if (set_action >= start_match && set_action <= switch_encoder) return {request.stream_name};
+  std::vector<std::string> elements;
+  for (const std::uint64_t id : request.ids) elements.push_back(fmt::to_string(id));
+  return elements;
+}
+
+std::uint64_t get_version(const Versions& versions, const std::string& key) {
+  const auto entry = versions.find(key);
+  return entry == versions.end() ? 0 : entry->second;
+}
+
+// The result depends only on the arguments, so all servers derive the same one from a request. Two
+// requests that follow `version` at different times get different results.
+std::uint64_t advance_version(std::uint64_t version, Duration request_time) {
+  const auto time = static_cast<std::uint64_t>(request_time.count());
+  return time > version ? time : version + 1 + time % 1'000'000;
+}
+
+void forget_oldest_undone_controls(ControlState& state) {
+  if (state.versions.size() <= max_version_count) return;
+  const std::set<std::string> set_keys = list_set_keys(state.controls);
+  std::set<std::pair<std::uint64_t, std::string>> undone_keys;
+  for (const auto& [key, version] : state.versions) {
+    if (!set_keys.contains(key)) undone_keys.emplace(version, key);
+  }
+  for (const auto& [version, key] : undone_keys) {
+    if (state.versions.size() > max_version_count) state.versions.erase(key);
+  }
+}
+
+// The list has a version of its own, so a server that accepts an older one cannot spread that.
+void set_site_list_version(ControlState& state) {
+  const std::string key{site_list_key};
+  state.versions[key] = read_site_list_version(state.controls.site_list);
+  if (state.versions[key] == 0) state.versions.erase(key);
+}
+
+}  // namespace
+
+ControlState record_request(const ControlState& state, const ControlRequest& request) {
+  ControlState result{apply_request(state.controls, request), state.versions};
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member,
+                                     ControlAction set_action, ControlAction undo_action) {
+    if (request.action != set_action && request.action != undo_action) return;
+    const bool has_changed = result.controls.*member != state.controls.*member;
+    // A repeated start-match must not move the start.
+    if (set_action == start_match && !has_changed) return;
+    const auto update_version = [&](const std::string& key) {
+      std::uint64_t& version = result.versions[key];
+      // Another server may have passed on this very request already.
+      if (has_changed || std::cmp_not_equal(version, request.time.count())) {
+        version = advance_version(version, request.time);
+      }
+    };
+    if (!Collection<Value>) return update_version(std::string{name});
+    for (const std::string& element : list_elements(request, set_action)) {
+      update_version(fmt::format("{}/{}", name, element));
+    }
+  });
+  set_site_list_version(result);
+  forget_oldest_undone_controls(result);
+  return result;
+}
+
+ControlState merge_states(ControlState state, const ControlState& other) {
+  const auto is_newer = [&](const std::string& key) {
+    return get_version(other.versions, key) > get_version(state.versions, key);
+  };
+  std::set<std::string_view> known_names;
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
+    known_names.insert(name);
+    Value& value = state.controls.*member;
+    if constexpr (Collection<Value>) {
+      std::erase_if(
+          value, [&](const auto& element) { return is_newer(format_key<Value>(name, element)); });
+      for (const auto& element : other.controls.*member) {
+        if (is_newer(format_key<Value>(name, element))) value.insert(element);
+      }
+    } else if (is_newer(std::string{name})) {
+      value = other.controls.*member;
+    }
+  });
+  // The version of a later release's control, without its value, would pass for an undo.
+  for (const auto& [key, version] : other.versions) {
+    if (is_newer(key) && known_names.contains(std::string_view{key}.substr(0, key.find('/')))) {
+      state.versions[key] = version;
+    }
+  }
+  forget_oldest_undone_controls(state);
+  return state;
+}
+
+Controls select_role_controls(Controls controls, Role role) {
+  visit_controls([&](std::string_view, auto member, ControlAction set_action, auto) {
+    if (!is_action_for_role(set_action, role)) controls.*member = {};
+  });
+  return controls;
+}
+
+std::uint32_t hash_shared_controls(Controls controls) {
+  controls.is_draining = false;
+  const std::string text = nlohmann::json(controls).dump();
+  return static_cast<std::uint32_t>(compute_short_mac({}, to_byte_view(text)));
+}
+
+void to_json(nlohmann::json& json, const ControlState& state) {
+  json = state.controls;
+  json["versions"] = state.versions;
+}
+
+void from_json(const nlohmann::json& json, ControlState& state) {
+  state = {json.get<Controls>(), json.value("versions", Versions{})};
+  // A release without versions has written the file, and this server may have missed an undo. Only
+  // revocations are safe to spread: a stale end-match would end the running match everywhere.
+  if (!json.contains("versions")) {
+    for (const std::string& key : list_set_keys(state.controls)) {
+      if (key.starts_with("revoked_")) state.versions[key] = 1;
+    }
+  }
+  set_site_list_version(state);
+}
+
+}  // namespace fogrelay::admin

@@ -1,0 +1,101 @@
+// Spreads an opaque state among servers. Each polls its peers for the digest of their snapshot, and
+// downloads one that it has not merged yet. See journal/control-replication.md.
+//
+// Packet: type (1), nonce (24), sealed message. The key derives from the cluster secret.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/node.h"
+#include "base/random.h"
+#include "wire/key_ring.h"
+
+namespace fogrelay::inline transport {
+
+inline constexpr Duration gossip_tick_interval = 50ms;
+inline constexpr std::size_t max_snapshot_size = 8 << 20;
+
+// Returns the present addresses of one peer, or one unset address.
+using PeerLocator = std::function<std::vector<Address>()>;
+
+class Gossip {
+ public:
+  struct Output {
+    std::function<void(const Address& destination, ByteView packet)> send_packet;
+    // The owner merges the snapshot, calls set_snapshot with the result, and then finish_merge.
+    std::function<void(std::string snapshot)> start_merge;
+  };
+
+  // `keys` must outlive *this.
+  Gossip(const KeyRing& keys, const Key256& random_seed, Output output, TimePoint now);
+
+  void set_peers(std::vector<PeerLocator> peers);
+  // Equal states must have equal snapshots.
+  void set_snapshot(std::string snapshot);
+  // Unless `is_merged`, the snapshot is downloaded again.
+  void finish_merge(TimePoint now, bool is_merged);
+  void handle_packet(TimePoint now, const Address& source, ByteView packet);
+  // Call every gossip_tick_interval.
+  void run_tick(TimePoint now);
+  // Call after a pause of the process.
+  void handle_resume(TimePoint now, Duration pause_duration);
+
+  // True from a start, a long pause or the end of an isolation until the peers' states are merged.
+  // Without an answer from any peer, that takes 2 s.
+  [[nodiscard]] bool is_catching_up() const { return catch_up_.has_value(); }
+  // True if no peer has answered recently.
+  [[nodiscard]] bool is_isolated(TimePoint now) const;
+
+ private:
+  struct Message;
+  struct Snapshot {
+    std::uint64_t digest = 0;
+    std::string text;
+  };
+  struct Transfer {
+    Address source;
+    std::uint64_t digest = 0;
+    std::uint32_t page_count = 0;
+    TimePoint progress_time;
+    TimePoint request_time;
+    std::uint32_t next_page_index = 0;
+    std::map<std::uint32_t, Bytes> pages;
+    bool is_merging = false;
+  };
+  struct PeerState {
+    std::uint64_t digest = 0;
+    bool is_current = false;
+    TimePoint time;
+  };
+  struct CatchUp {
+    TimePoint start_time;
+    std::map<std::uint32_t, PeerState> answers;  // By peer index.
+  };
+
+  void answer_request(const Address& source, Message message, std::size_t request_size);
+  void handle_digest(TimePoint now, const Message& reply);
+  void handle_page(TimePoint now, Message reply);
+  void request_pages(TimePoint now, std::size_t count);
+  void poll_next_peer(TimePoint now);
+  void update_catch_up(TimePoint now);
+  [[nodiscard]] bool is_merged(std::uint64_t digest) const;
+  [[nodiscard]] Bytes seal_message(const Message& message);
+  [[nodiscard]] std::optional<Message> open_message(ByteView packet) const;
+
+  const KeyRing& keys_;
+  Random random_;
+  Output output_;
+  std::vector<PeerLocator> peers_;  // In random order.
+  std::uint64_t session_id_ = 0;    // Changes with peers_.
+  std::uint64_t poll_count_ = 0;
+  TimePoint poll_time_ = infinite_past;
+  TimePoint answer_time_ = infinite_past;
+  std::deque<Snapshot> snapshots_;  // The latest first. The others complete running transfers.
+  std::deque<std::uint64_t> merged_digests_;
+  std::optional<Transfer> transfer_;
+  std::optional<CatchUp> catch_up_;
+  bool is_current_ = false;
+};
+
+}  // namespace fogrelay::inline transport
