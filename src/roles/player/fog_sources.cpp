@@ -6,8 +6,6 @@
 namespace fogrelay::player {
 namespace {
 
-constexpr std::size_t max_source_count = 48;
-constexpr std::size_t max_exclusion_count = 48;
 constexpr double connect_grace_count = 2.2;  // For this many attempts, no edge needs to stand in.
 constexpr std::int64_t connect_attempt_count = 5;
 constexpr std::uint64_t suspect_chunk_count = 3;
@@ -15,22 +13,13 @@ constexpr std::int64_t shared_silence_count = 2;  // In chunk intervals.
 // A node whose feed has stalled comes back with its backlog, so a suspect is kept for a while.
 constexpr Duration suspect_timeout = 2500ms;
 constexpr Duration suspect_update_interval = 500ms;
-constexpr Duration failure_exclusion = 6s;
-constexpr Duration lossy_exclusion = 60s;
-constexpr Duration corrupt_exclusion = 10min;
-constexpr Duration min_backoff_duration = 500ms;
-constexpr Duration max_backoff_duration = 30s;
-constexpr Duration accusation_duration = 20s;
 constexpr Duration max_check_interval = 100ms;
 constexpr double max_excess_loss = 0.2;
 constexpr double max_tolerated_loss = 0.7;
 constexpr double max_tolerated_corruption = 0.3;  // Each corrupt stripe also costs an audit.
 constexpr double corrupt_gain = 0.05;
 constexpr std::uint32_t min_judged_count = 20;
-constexpr float max_retransmit_credit = 3;
-constexpr float retransmit_cost = 2;  // Refunded, with 1 added, if the stripe arrives.
 constexpr float retransmit_recovery = 0.002F;
-constexpr Duration retransmit_timeout = 300ms;  // Beyond the round trip.
 
 }  // namespace
 
@@ -39,6 +28,7 @@ FogSources::FogSources(const Settings& settings, Network& network, Random& rando
     : hold_duration_(get_hold_duration(settings)),
       network_(network),
       random_(random),
+      history_(settings, network),
       stream_(stream),
       assembler_(assembler) {}
 
@@ -47,26 +37,25 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
   if (grant.path_class >= path_class_count || grant.ticket.track_id != stream_.get_track_id())
     return;
   if (sources_.size() == max_source_count) {
-    const auto dormant = std::ranges::find(sources_, State::dormant, &Source::state);
+    const auto dormant = std::ranges::find(sources_, SourceState::dormant, &FogSource::state);
     if (dormant == sources_.end()) return;
     remove_source(static_cast<std::size_t>(dormant - sources_.begin()));
   }
-  // Session id 0 belongs to edges.
-  do {
-    ++last_session_id_;
-  } while (last_session_id_ == 0 || std::ranges::count(session_ids_, last_session_id_) > 0);
-  session_ids_.push_back(last_session_id_);
+  std::uint8_t session_id = history_.allocate_session_id();
+  while (std::ranges::count(session_ids_, session_id) > 0)
+    session_id = history_.allocate_session_id();
+  session_ids_.push_back(session_id);
   // A browser's handshake comes first.
   const TimePoint connect_time =
       network_.is_connected(grant.address) ? now : now + 3 * connect_interval_;
-  Source& source =
-      sources_.emplace_back(Source{.session_id = last_session_id_,
-                                   .is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
-                                   .state_time = connect_time,
-                                   .grant = grant,
-                                   .receiver = StripeReceiver{grant.ticket.track_id},
-                                   .ticket_address = own_address,
-                                   .scheduler_index = scheduler_index});
+  FogSource& source =
+      sources_.emplace_back(FogSource{.session_id = session_id,
+                                      .is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
+                                      .state_time = connect_time,
+                                      .grant = grant,
+                                      .receiver = StripeReceiver{grant.ticket.track_id},
+                                      .ticket_address = own_address,
+                                      .scheduler_index = scheduler_index});
   source.receiver.add_reference(stream_.get_latest_sequence());
   send_update(now, source);
   update_supply(now);
@@ -75,15 +64,16 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
 void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet) {
   const auto id = std::ranges::find(session_ids_, packet.header.session_id);
   if (id == session_ids_.end()) return;
-  Source& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
+  FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
   if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
-  if (source.state != State::live) source.receiver.add_reference(stream_.get_latest_sequence());
+  if (source.state != SourceState::live)
+    source.receiver.add_reference(stream_.get_latest_sequence());
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
 
   if (now - std::exchange(arrival_time_, now) >
       shared_silence_count * stream_.get_chunk_interval()) {
-    for (Source& other : sources_) {
+    for (FogSource& other : sources_) {
       other.tracker.restart_pace(now);
       other.first_miss_time.reset();
     }
@@ -104,13 +94,13 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   omitted_count_ += stripe->header.omits_next ? 1 : 0;
   source.tracker.add_arrival(now, stripe->header, reference_time, stream_.get_chunk_interval());
   if (source.grant.replaced_node_id) end_replaced_source(source);
-  if (source.state != State::live) set_state(now, source, State::live);
+  if (source.state != SourceState::live) set_state(now, source, SourceState::live);
 }
 
 void FogSources::handle_status_packet(TimePoint now, const Address& address, ByteView datagram) {
   const auto packet = parse_subscription_packet(datagram);
   if (!packet) return;
-  const auto source = std::ranges::find_if(sources_, [&](const Source& candidate) {
+  const auto source = std::ranges::find_if(sources_, [&](const FogSource& candidate) {
     return candidate.grant.address.ip == address.ip &&
            verify_subscription_packet(datagram, candidate.grant.key);
   });
@@ -123,11 +113,11 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
   switch (status->state) {
     case SubscriptionState::accepted:
       if (std::exchange(source->is_handed_over, false)) source->replacement = Replacement::none;
-      if (source->state != State::connecting) break;
+      if (source->state != SourceState::connecting) break;
       source->rtt = now - source->update_time;
       source->first_sequence = status->first_sequence;
       source->due_count = assembler_.get_due_count();
-      set_state(now, *source, State::live);
+      set_state(now, *source, SourceState::live);
       break;
     case SubscriptionState::challenged:
       if (std::exchange(source->challenge, status->challenge) != status->challenge) {
@@ -141,7 +131,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
       break;
     default:
       record_answer(*source);
-      failure_count_ += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
+      history_.failure_count += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
       remove_source(static_cast<std::size_t>(source - sources_.begin()));
       break;
   }
@@ -151,8 +141,8 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
 // The path to a node behind a NAT has just opened. A symmetric NAT gives it a new port.
 void FogSources::handle_punch(TimePoint now, const Address& address, ByteView datagram) {
   if (datagram.size() != punch_packet_size) return;
-  for (Source& source : sources_) {
-    if (source.state == State::connecting && source.grant.address.ip == address.ip &&
+  for (FogSource& source : sources_) {
+    if (source.state == SourceState::connecting && source.grant.address.ip == address.ip &&
         source.grant.node_id == read_big_endian<std::uint64_t>(&datagram[1])) {
       // A node punches once per stripe, and each update draws a reply from its uplink.
       const bool has_moved = std::exchange(source.grant.address, address) != address;
@@ -167,18 +157,21 @@ void FogSources::run_tick(TimePoint now, bool is_complete) {
   check_time_ = now + max_check_interval;
   for (std::size_t index = sources_.size(); index-- > 0;) {
     if (check_source(now, sources_[index], is_complete)) {
-      if (is_complete || !sources_[index].is_handed_over) leave_source(now, sources_[index]);
+      if (is_complete || !sources_[index].is_handed_over) {
+        sources_[index].send_update(now, network_, {.is_leaving = true});
+        if (sources_[index].is_silent()) history_.add_departure(sources_[index]);
+      }
       remove_source(index);
     }
   }
-  repeat_leaves(now);
+  history_.repeat_leaves(now);
   balance_redundancy(now);
   update_supply(now);
 }
 
-bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
+bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete) {
   const Duration chunk_interval = stream_.get_chunk_interval();
-  if (source.state == State::live) {
+  if (source.state == SourceState::live) {
     const std::uint64_t missed_count = checked_due_count_ - source.due_count;
     const TimePoint first_miss_time = source.first_miss_time.value_or(now);
     if (missed_count > 0) source.first_miss_time = first_miss_time;
@@ -186,22 +179,23 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
       const TimePoint suspect_time =
           first_miss_time + source.tracker.get_lag_bound(chunk_interval) + chunk_interval * 11 / 4;
       check_time_ = std::min(check_time_, suspect_time);
-      if (now >= suspect_time) set_state(now, source, State::suspect);
+      if (now >= suspect_time) set_state(now, source, SourceState::suspect);
     }
-  } else if (source.state == State::dormant) {
+  } else if (source.state == SourceState::dormant) {
     if (supply_.live.count() >= data_stripe_count || now - source.state_time > hold_duration_) {
       return true;
     }
-  } else if (source.state == State::connecting ? now - std::max(source.state_time, setup_time_) >
-                                                     connect_attempt_count * connect_interval_
-                                               : now - source.state_time > suspect_timeout) {
-    if (source.state == State::connecting) {
-      paths_.record_failure(source.grant.path_class);
-      failure_count_ += source.is_trial ? 0 : 1;
+  } else if (source.state == SourceState::connecting
+                 ? now - std::max(source.state_time, setup_time_) >
+                       connect_attempt_count * connect_interval_
+                 : now - source.state_time > suspect_timeout) {
+    if (source.state == SourceState::connecting) {
+      history_.paths.record_failure(source.grant.path_class);
+      history_.failure_count += source.is_trial ? 0 : 1;
     }
-    exclude_node({.node_id = source.grant.node_id, .end_time = now + failure_exclusion});
-    if (source.state == State::connecting || source.grant.is_revocable) return true;
-    set_state(now, source, State::dormant);
+    history_.exclude_node(now, source, NodeFault::silent);
+    if (source.state == SourceState::connecting || source.grant.is_revocable) return true;
+    set_state(now, source, SourceState::dormant);
   }
   if (source.is_ending() && is_complete) {
     // A slow node is behind its replacement, and nobody else would send the chunks between them.
@@ -211,9 +205,9 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
     source.handover_sequence =
         std::max(stream_.get_latest_sequence(), assembler_.get_chunks().rbegin()->first);
   }
-  if (source.state == State::suspect && !keeps_suspects_) return true;
+  if (source.state == SourceState::suspect && !keeps_suspects_) return true;
   if (now >= source.next_update_time) send_update(now, source);
-  if (source.state == State::connecting) check_time_ = std::min(check_time_, now + 30ms);
+  if (source.state == SourceState::connecting) check_time_ = std::min(check_time_, now + 30ms);
   return false;
 }
 
@@ -222,8 +216,9 @@ bool FogSources::check_source(TimePoint now, Source& source, bool is_complete) {
 void FogSources::balance_redundancy(TimePoint now) {
   StripeSet needed;
   for (std::size_t index = sources_.size(); index-- > 0;) {
-    Source& source = sources_[index];
-    if (source.state != State::live || source.is_ending() || source.grant.is_revocable) continue;
+    FogSource& source = sources_[index];
+    if (source.state != SourceState::live || source.is_ending() || source.grant.is_revocable)
+      continue;
     if (source.grant.replaced_node_id) continue;  // It displaces no other source than that one.
     const std::uint8_t stripe_index = source.grant.ticket.stripe_index;
     if (needed[stripe_index] || needed.count() == data_stripe_count) {
@@ -236,14 +231,14 @@ void FogSources::balance_redundancy(TimePoint now) {
       needed.set(stripe_index);
     }
   }
-  for (const Source& source : sources_) {
-    if (source.state == State::connecting && !source.is_trial && !source.grant.is_revocable) {
+  for (const FogSource& source : sources_) {
+    if (source.state == SourceState::connecting && !source.is_trial && !source.grant.is_revocable) {
       needed.set(source.grant.ticket.stripe_index);
     }
   }
-  for (Source& source : sources_) {
+  for (FogSource& source : sources_) {
     if (needed.count() >= data_stripe_count) return;
-    if (source.grant.is_revocable && source.state == State::live && !source.is_ending()) {
+    if (source.grant.is_revocable && source.state == SourceState::live && !source.is_ending()) {
       source.grant.is_revocable = false;
       needed.set(source.grant.ticket.stripe_index);
       send_update(now, source);
@@ -255,11 +250,11 @@ void FogSources::update_supply(TimePoint now) {
   supply_ = {};
   std::optional<std::uint64_t> first_node_id;
   bool has_second_node = false;
-  for (const Source& source : sources_) {
+  for (const FogSource& source : sources_) {
     const std::uint8_t index = source.grant.ticket.stripe_index;
-    const bool is_live = source.state == State::live;
+    const bool is_live = source.state == SourceState::live;
     // A node that is busy with retransmissions sends nothing new, but its player does not starve.
-    if (source.state == State::suspect && source.arrival_time > source.state_time &&
+    if (source.state == SourceState::suspect && source.arrival_time > source.state_time &&
         now - source.arrival_time < suspect_update_interval) {
       supply_.delivering.set(index);
     }
@@ -280,21 +275,21 @@ void FogSources::update_supply(TimePoint now) {
 }
 
 void FogSources::leave_all(TimePoint now) {
-  for (Source& source : sources_) {
+  for (FogSource& source : sources_) {
     if (source.is_handed_over) continue;
-    send_update(now, source, {.is_leaving = true});
+    source.send_update(now, network_, {.is_leaving = true});
     source.state_time = now;
-    add_departure(source);
+    history_.add_departure(source);
   }
-  ++failure_count_;
-  for (const Source& source : sources_) keep_unreported_bytes(source);
+  ++history_.failure_count;
+  for (const FogSource& source : sources_) history_.record_removal(source);
   sources_.clear();
   session_ids_.clear();
   update_supply({});
 }
 
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
-  for (Source& source : sources_) {
+  for (FogSource& source : sources_) {
     if (source.grant.node_id != node_id) continue;
     has_new_accusation_ |= source.corrupt_share == 0;
     const std::uint64_t due_count = assembler_.get_due_count();
@@ -302,132 +297,41 @@ void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
     source.corrupt_share =
         source.corrupt_share * std::pow(1 - corrupt_gain, chunk_count) + corrupt_gain;
     const bool is_tolerated = source.corrupt_share < max_tolerated_corruption;
-    if (!source.is_ending()) start_backoff(now);
+    if (!source.is_ending()) history_.start_backoff(now);
     source.is_handed_over = false;
     mark_ending(source, is_tolerated);
-    exclude_node({node_id, now + corrupt_exclusion, source.scheduler_index});
+    history_.exclude_node(now, source, NodeFault::corrupt);
   }
   update_supply(now);
 }
 
-void FogSources::add_expected(TimePoint now, SequenceNumber sequence, const PendingChunk& chunk,
-                              StripeSet& expected) const {
-  const Duration chunk_interval = stream_.get_chunk_interval();
-  for (const Source& source : sources_) {
+void FogSources::add_expected(TimePoint now, ChunkRepair& repair) const {
+  auto& [sequence, chunk, chunk_interval, is_urgent, expected] = repair;
+  for (const FogSource& source : sources_) {
     const bool is_expected =
-        source.state == State::live
+        source.state == SourceState::live
             ? sequence >= source.first_sequence && !chunk.was_corrupt() &&
                   source.tracker.get_state(now, sequence, chunk.reference_time, chunk_interval) ==
                       StripeState::expected
-            : source.state == State::connecting && !source.is_trial &&
+            : source.state == SourceState::connecting && !source.is_trial &&
                   chunk.max_origin_time > source.state_time &&
                   now - source.state_time < connect_interval_;
     if (is_expected) expected.set(source.grant.ticket.stripe_index);
   }
 }
 
-void FogSources::request_retransmissions(TimePoint now, SequenceNumber sequence,
-                                         PendingChunk& chunk, bool is_urgent, StripeSet& expected) {
-  const Duration chunk_interval = stream_.get_chunk_interval();
-  const StripeSet edge_stripes{chunk.get_requested_mask()};
-  StripeSet unrequested = expected;
-  for (const FogRequest& request : chunk.fog_requests) unrequested.reset(request.stripe_index);
-  const ChunkNeed need{
-      is_urgent, chunk.attempt_count > 0, chunk.was_refused,
-      unrequested.count() +
-          small_repair_count<data_stripe_count, chunk.stripes.get_count()> data_stripe_count / 2};
-  for (Source& source : sources_) {
-    const std::uint8_t index = source.grant.ticket.stripe_index;
-    // A suspect may be busy with the retransmissions for other players.
-    if (expected[index] || (source.state != State::live && source.state != State::suspect) ||
-        source.is_ending()) {
-      continue;
-    }
-    const auto request = std::ranges::find(chunk.fog_requests, index, &FogRequest::stripe_index);
-    const FogOption option{
-        .state = source.tracker.get_state(now, sequence, chunk.reference_time, chunk_interval),
-        .is_needed = !source.grant.is_revocable,
-        .is_reliable = source.retransmit_credit > 0,
-        .has_spare_upload = source.has_spare_capacity,
-        .is_new = sequence < source.first_sequence,
-        .request = request == chunk.fog_requests.end()
-                       ? RequestState::none
-                       : get_request_state(now, source, sequence, request->time)};
-    if (option.request == RequestState::queued && !is_urgent) expected.set(index);
-    const Retransmission choice = choose_retransmission(option, need);
-    if (choice == Retransmission::none) continue;
-    if (option.request == RequestState::lost) {
-      // The node has failed once, so its stripe is not expected, and an edge is asked too.
-      add_retransmit_request(source, sequence);
-      request->time = now;
-      continue;
-    }
-    const bool is_outage = choice == Retransmission::outage;
-    if ((is_outage ? expected : expected | edge_stripes).count() >= data_stripe_count) continue;
-
-    const int position = add_retransmit_request(source, sequence);
-    chunk.fog_requests.push_back({index, now});
-    // A silent node may be dead, and expecting its stripe would delay the request to an edge.
-    if (option.state == StripeState::late && source.arrival_time < chunk.known_time &&
-        (need.has_timed_out || need.was_refused)) {
-      continue;
-    }
-    // The node may first have to fetch the stripe, and then sends it to all its players.
-    const Duration queue_delay = is_outage ? (position + 2) * chunk_interval : 0us;
-    if (is_outage) {
-      source.tracker.extend_backlog(chunk_interval);
-    } else {
-      source.retransmit_credit =
-          std::max(-max_retransmit_credit, source.retransmit_credit - retransmit_cost);
-    }
-    chunk.repairs.push_back(
-        {.fog_stripe_index = index,
-         .expiry_time = now + source.rtt + source.rtt / 8 + 12ms + queue_delay});
-    expected.set(index);
-  }
-}
-
-// A node sends the oldest chunk first, so a later one that left after the request shows a loss.
-RequestState FogSources::get_request_state(TimePoint now, const Source& source,
-                                           SequenceNumber sequence, TimePoint request_time) const {
-  const StripeHeader& last = source.last_header;
-  if (last.is_repair && last.sequence < sequence &&
-      now - source.arrival_time < 2 * stream_.get_chunk_interval()) {
-    return RequestState::queued;
-  }
-  const bool is_overtaken =
-      last.sequence > sequence && source.arrival_time > request_time + source.rtt * 5 / 4 + 20ms;
-  return is_overtaken || now - request_time > source.rtt + retransmit_timeout
-             ? RequestState::lost
-             : RequestState::pending;
-}
-
-int FogSources::add_retransmit_request(Source& source, SequenceNumber sequence) {
-  int position = 0;
-  for (auto& [requested_source, update] : retransmit_requests_) {
-    if (requested_source != &source) continue;
-    position += 1 + std::popcount(update.retransmit_mask);
-    const std::uint64_t bit_index = sequence.value - update.retransmit_sequence.value - 1;
-    if (bit_index >= std::numeric_limits<std::uint32_t>::digits) continue;
-    update.retransmit_mask |= 1U << bit_index;
-    return position;
-  }
-  retransmit_requests_.push_back({&source, {.retransmit_sequence = sequence}});
-  return position;
-}
-
 void FogSources::send_retransmit_requests(TimePoint now) {
-  for (const auto& [source, update] : retransmit_requests_) send_update(now, *source, update);
-  retransmit_requests_.clear();
+  for (const auto& [source, update] : retransmit_batch_) send_update(now, *source, update);
+  retransmit_batch_.clear();
 }
 
 void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
   StripeSet held;
   PathHistory::Counts live_counts{};
   PathClassMask connecting_mask = 0;
-  for (const Source& source : sources_) {
-    if (source.state == State::live) ++live_counts.at(source.grant.path_class);
-    if (source.state == State::connecting) connecting_mask |= 1U << source.grant.path_class;
+  for (const FogSource& source : sources_) {
+    if (source.state == SourceState::live) ++live_counts.at(source.grant.path_class);
+    if (source.state == SourceState::connecting) connecting_mask |= 1U << source.grant.path_class;
     if (source.is_healthy()) {
       held.set(source.grant.ticket.stripe_index);
       request.held_stripe_indices.push_back(source.grant.ticket.stripe_index);
@@ -436,11 +340,8 @@ void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
       request.excluded_node_ids.push_back(source.grant.node_id);
     }
   }
-  std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
-  for (const Exclusion& exclusion : exclusions_) {
-    request.excluded_node_ids.push_back(exclusion.node_id);
-  }
-  request.unreachable_mask = unreachable_mask_ = paths_.get_unreachable_mask(live_counts);
+  history_.fill_request(now, request);
+  request.unreachable_mask = unreachable_mask_ = history_.paths.get_unreachable_mask(live_counts);
   request.track_id = stream_.get_track_id();
   request.slot_discount = slot_discount_;
   request.stream_index = stream_index_;
@@ -454,7 +355,7 @@ void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
 ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_mask) {
   ReceiverReport report;
   std::vector<double> losses;
-  for (Source& source : sources_) {
+  for (FogSource& source : sources_) {
     const auto [expected_count, lost_count] = source.tracker.take_counts();
     report.sources.push_back({.node_id = source.grant.node_id,
                               .expected_count = expected_count,
@@ -470,128 +371,65 @@ ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_m
   for (std::size_t index = 0; index < losses.size(); ++index) {
     if (losses[index] > 2 * sorted_losses[losses.size() / 2] + max_excess_loss) {
       mark_ending(sources_[index], losses[index] < max_tolerated_loss);
-      start_backoff(now);
-      exclude_node({.node_id = sources_[index].grant.node_id, .end_time = now + lossy_exclusion});
+      history_.start_backoff(now);
+      history_.exclude_node(now, sources_[index], NodeFault::lossy);
     }
   }
-  for (const Exclusion& exclusion : exclusions_) {
-    if (exclusion.accused_scheduler_index &&
-        now < exclusion.end_time - corrupt_exclusion + accusation_duration) {
-      report.sources.push_back({.node_id = exclusion.node_id, .is_corrupt = true});
-      scheduler_mask |= 1U << *exclusion.accused_scheduler_index;
-    }
-  }
-  for (; !unreported_bytes_.empty() && report.sources.size() < max_source_count;
-       unreported_bytes_.pop_back()) {
-    report.sources.push_back(unreported_bytes_.back().first);
-    scheduler_mask |= 1U << unreported_bytes_.back().second;
-  }
+  history_.fill_report(now, report, scheduler_mask);
   has_new_accusation_ = false;
   return report;
 }
 
-void FogSources::send_update(TimePoint now, Source& source, SubscriptionUpdate update) {
-  update.session_id = source.session_id;
-  update.is_revocable = source.grant.is_revocable;
+void FogSources::send_update(TimePoint now, FogSource& source, SubscriptionUpdate update) {
   // A suspect may have lost sight of the player behind a new NAT mapping, and then challenges it.
-  if (source.state != State::live && !update.is_leaving) {
+  if (source.state != SourceState::live) {
     update.ticket = source.grant.ticket;
     update.ticket_address = source.ticket_address;
     update.challenge = source.challenge;
     update.session_age = now - admission_time_.value_or(now);
   }
-  send_subscription_packet(network_, source.grant.address, PacketType::subscription_update,
-                           source.grant.key, ++source.counter, encode_control_message(update));
-  source.update_time = now;
+  source.send_update(now, network_, update);
   source.next_update_time =
-      now + (source.state == State::connecting ? connect_interval_
-             : source.is_silent()              ? suspect_update_interval
-                                               : random_.add_jitter(subscription_renewal_interval));
+      now + (source.state == SourceState::connecting ? connect_interval_
+             : source.is_silent()                    ? suspect_update_interval
+                                  : random_.add_jitter(subscription_renewal_interval));
 }
 
-void FogSources::set_state(TimePoint now, Source& source, State state) {
-  if (state == State::suspect && source.is_healthy()) ++failure_count_;
-  if (state == State::suspect) requires_delivery_ = !source.has_delivered;
-  if (state == State::live) record_answer(source);
+void FogSources::set_state(TimePoint now, FogSource& source, SourceState state) {
+  if (state == SourceState::suspect && source.is_healthy()) ++history_.failure_count;
+  if (state == SourceState::suspect) requires_delivery_ = !source.has_delivered;
+  if (state == SourceState::live) record_answer(source);
   // A browser opens its connections in turn, so on a slow device the others are not yet overdue.
-  if (source.state == State::connecting && network_.has_socket_per_peer()) setup_time_ = now;
+  if (source.state == SourceState::connecting && network_.has_socket_per_peer()) setup_time_ = now;
   source.state = state;
   source.state_time = now;
   source.next_update_time =
-      state == State::live ? now + random_.add_jitter(subscription_renewal_interval) : now;
+      state == SourceState::live ? now + random_.add_jitter(subscription_renewal_interval) : now;
   check_time_ = std::min(check_time_, now);
 }
 
-void FogSources::record_answer(Source& source) {
-  if (source.state != State::connecting) return;
-  paths_.record_answer(source.grant.path_class, source.is_trial);
+void FogSources::record_answer(FogSource& source) {
+  if (source.state != SourceState::connecting) return;
+  history_.paths.record_answer(source.grant.path_class, source.is_trial);
   has_path_recovered_ |= std::exchange(source.is_trial, false);
 }
 
-void FogSources::end_replaced_source(Source& replacement) {
+void FogSources::end_replaced_source(FogSource& replacement) {
   const auto node_id = std::exchange(replacement.grant.replaced_node_id, std::nullopt);
-  const auto replaced = std::ranges::find_if(sources_, [&](const Source& source) {
+  const auto replaced = std::ranges::find_if(sources_, [&](const FogSource& source) {
     return source.grant.node_id == node_id && !source.is_ending();
   });
   if (replaced != sources_.end()) mark_ending(*replaced, true);
 }
 
-void FogSources::mark_ending(Source& source, bool is_tolerated) {
-  failure_count_ += source.is_healthy() ? 1 : 0;
+void FogSources::mark_ending(FogSource& source, bool is_tolerated) {
+  history_.failure_count += source.is_healthy() ? 1 : 0;
   source.replacement =
       std::max(source.replacement, is_tolerated ? Replacement::optional : Replacement::required);
 }
 
-void FogSources::exclude_node(const Exclusion& exclusion) {
-  const auto existing = std::ranges::find(exclusions_, exclusion.node_id, &Exclusion::node_id);
-  if (existing != exclusions_.end()) {
-    if (exclusion.end_time > existing->end_time) *existing = exclusion;
-    return;
-  }
-  if (exclusions_.size() == max_exclusion_count) {
-    exclusions_.erase(std::ranges::min_element(exclusions_, {}, &Exclusion::end_time));
-  }
-  exclusions_.push_back(exclusion);
-}
-
-void FogSources::start_backoff(TimePoint now) {
-  if (now < backoff_end_time_) return;
-  const bool is_repeated = now - backoff_end_time_ < max_backoff_duration;
-  backoff_duration_ =
-      is_repeated ? std::min(4 * backoff_duration_, max_backoff_duration) : min_backoff_duration;
-  backoff_end_time_ = now + backoff_duration_;
-}
-
-void FogSources::leave_source(TimePoint now, Source& source) {
-  send_update(now, source, {.is_leaving = true});
-  if (source.is_silent()) add_departure(source);
-}
-
-void FogSources::add_departure(const Source& source) {
-  if (source.grant.is_revocable) return;
-  if (departures_.size() == max_source_count) departures_.pop_front();
-  departures_.push_back(source);
-}
-
-void FogSources::repeat_leaves(TimePoint now) {
-  std::erase_if(departures_,
-                [&](const Source& source) { return now - source.state_time > hold_duration_; });
-  for (Source& source : departures_) {
-    if (now - source.update_time >= subscription_renewal_interval)
-      send_update(now, source, {.is_leaving = true});
-  }
-}
-
-void FogSources::keep_unreported_bytes(const Source& source) {
-  if (source.byte_count == 0 || unreported_bytes_.size() == max_source_count) return;
-  unreported_bytes_.emplace_back(SourceReport{.node_id = source.grant.node_id,
-                                              .byte_count = source.byte_count,
-                                              .receipt = source.grant.receipt},
-                                 source.scheduler_index);
-}
-
 void FogSources::remove_source(std::size_t index) {
-  keep_unreported_bytes(sources_[index]);
+  history_.record_removal(sources_[index]);
   sources_.erase(sources_.begin() + static_cast<std::ptrdiff_t>(index));
   session_ids_.erase(session_ids_.begin() + static_cast<std::ptrdiff_t>(index));
 }

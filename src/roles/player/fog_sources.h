@@ -1,14 +1,11 @@
 // A player's subscriptions at fog nodes: starts and renews them, and notices those that fail.
 #pragma once
 
-#include <deque>
 #include <vector>
 
-#include "roles/player/arrival_tracker.h"
 #include "roles/player/chunk_assembler.h"
-#include "roles/player/path_history.h"
-#include "roles/player/repair_choice.h"
-#include "transport/subscription_packet.h"
+#include "roles/player/fog_history.h"
+#include "roles/player/fog_repair.h"
 
 namespace fogrelay::player {
 
@@ -49,12 +46,11 @@ class FogSources {
   }
   void mark_corrupt(TimePoint now, std::uint64_t node_id);
 
-  // Adds the stripes of `chunk` that are probably still on their way.
-  void add_expected(TimePoint now, SequenceNumber sequence, const PendingChunk& chunk,
-                    StripeSet& expected) const;
-  // Asks nodes to send their lost stripes again, until `expected` has 20.
-  void request_retransmissions(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
-                               bool is_urgent, StripeSet& expected);
+  // Adds the stripes that are probably still on their way to `repair.expected`.
+  void add_expected(TimePoint now, ChunkRepair& repair) const;
+  void request_retransmissions(TimePoint now, ChunkRepair& repair) {
+    plan_retransmissions(now, sources_, repair, retransmit_batch_);
+  }
   // Sends what request_retransmissions has collected.
   void send_retransmit_requests(TimePoint now);
   // The omissions that nodes have announced since the last call.
@@ -63,129 +59,48 @@ class FogSources {
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
   // Increases whenever a needed source fails.
-  [[nodiscard]] std::uint32_t get_failure_count() const { return failure_count_; }
+  [[nodiscard]] std::uint32_t get_failure_count() const { return history_.failure_count; }
   // True once after a node of an unreachable class has answered.
   [[nodiscard]] bool take_path_recovery() { return std::exchange(has_path_recovered_, false); }
   void fill_request(TimePoint now, AssignmentRequest& request);
   // Reports on the time since the last report, and replaces the sources that lost far more than
   // the others. `scheduler_mask` gets a bit for each scheduler that the report concerns.
   [[nodiscard]] ReceiverReport make_report(TimePoint now, std::uint32_t& scheduler_mask);
-  // After several corrupt or lossy nodes, the next are probably no better, and each trial costs
-  // chunks.
-  [[nodiscard]] bool is_in_backoff(TimePoint now) const { return now < backoff_end_time_; }
+  [[nodiscard]] bool is_in_backoff(TimePoint now) const { return history_.is_in_backoff(now); }
   [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
 
  private:
-  enum class State : std::uint8_t {
-    connecting,
-    live,
-    suspect,
-    dormant,  // Counts as failed. The node may only be unreachable, and then still holds the slot.
-  };
-  // A source that is to be replaced is kept until then. The value only increases.
-  enum class Replacement : std::uint8_t {
-    none,
-    optional,  // It is cheaper to repair than to replace from a reserve.
-    required,
-  };
-  struct Source {
-    State state = State::connecting;
-    std::uint8_t session_id = 0;
-    bool is_trial = false;  // Of an unreachable class, so not relied on before it answers.
-    bool is_punched = false;
-    bool has_delivered = false;
-    // Only the node asks for its replacement, and may withdraw that. It takes a leave message as
-    // proof of one, and then gives the slot to a new viewer.
-    bool is_handed_over = false;
-    Replacement replacement = Replacement::none;
-    std::uint64_t corrupt_due_count = 0;  // The assembler's, at the last corrupt stripe.
-    double corrupt_share = 0;
-    bool has_spare_capacity = false;
-    std::uint32_t byte_count = 0;  // Of stripe data, since the last report.
-    float retransmit_credit = 1;
-    SequenceNumber first_sequence;
-    SequenceNumber handover_sequence;  // Its replacement supplies only later chunks.
-    StripeHeader last_header;
-    TimePoint arrival_time = infinite_past;  // Of last_header.
-    std::uint64_t due_count = 0;             // The assembler's, at the last arrival.
-    std::optional<TimePoint> first_miss_time;
-    TimePoint next_update_time;
-    TimePoint state_time;
-    ArrivalTracker tracker;
-    FogGrant grant;
-    StripeReceiver receiver;
-    Address ticket_address;
-    std::size_t scheduler_index = 0;
-    std::uint32_t counter = 0;
-    std::uint64_t challenge = 0;
-    TimePoint update_time;
-    Duration rtt = 100ms;
-
-    [[nodiscard]] bool is_silent() const { return state >= State::suspect; }
-    [[nodiscard]] bool is_ending() const { return replacement != Replacement::none; }
-    [[nodiscard]] bool is_healthy() const { return !is_silent() && !is_ending() && !is_trial; }
-  };
-  struct RetransmitRequest {
-    Source* source = nullptr;
-    SubscriptionUpdate update;
-  };
-  struct Exclusion {
-    std::uint64_t node_id = 0;
-    TimePoint end_time;
-    std::optional<std::size_t> accused_scheduler_index;
-  };
-
-  void send_update(TimePoint now, Source& source, SubscriptionUpdate update = {});
-  [[nodiscard]] RequestState get_request_state(TimePoint now, const Source& source,
-                                               SequenceNumber sequence,
-                                               TimePoint request_time) const;
-  // Returns how many stripes the source is to send before this one.
-  int add_retransmit_request(Source& source, SequenceNumber sequence);
-  void set_state(TimePoint now, Source& source, State state);
-  void record_answer(Source& source);
-  void end_replaced_source(Source& replacement);
-  void mark_ending(Source& source, bool is_tolerated);
-  void exclude_node(const Exclusion& exclusion);
+  void send_update(TimePoint now, FogSource& source, SubscriptionUpdate update = {});
+  void set_state(TimePoint now, FogSource& source, SourceState state);
+  void record_answer(FogSource& source);
+  void end_replaced_source(FogSource& replacement);
+  void mark_ending(FogSource& source, bool is_tolerated);
   // Returns true if the source has ended.
-  [[nodiscard]] bool check_source(TimePoint now, Source& source, bool is_complete);
-  void start_backoff(TimePoint now);
-  void leave_source(TimePoint now, Source& source);
-  void add_departure(const Source& source);
-  void repeat_leaves(TimePoint now);
+  [[nodiscard]] bool check_source(TimePoint now, FogSource& source, bool is_complete);
   void remove_source(std::size_t index);
-  void keep_unreported_bytes(const Source& source);
   void balance_redundancy(TimePoint now);
   void update_supply(TimePoint now);
 
   Duration hold_duration_;
   Network& network_;
   Random& random_;
+  FogHistory history_;
   const StreamInfo& stream_;
   ChunkAssembler& assembler_;
-  std::vector<Source> sources_;
-  // Sources that were left while unreachable. A node that misses that would hold the slot.
-  std::deque<Source> departures_;
-  // Of removed sources, each with its scheduler's index.
-  std::vector<std::pair<SourceReport, std::size_t>> unreported_bytes_;
-  Bytes session_ids_;  // Parallel to sources_.
-  std::deque<Exclusion> exclusions_;
-  PathHistory paths_;
+  std::vector<FogSource> sources_;
+  Bytes session_ids_;                   // Parallel to sources_.
   PathClassMask unreachable_mask_ = 0;  // As in the last request.
   bool has_path_recovered_ = false;
   FogSupply supply_;
   std::uint32_t slot_discount_ = 0;
   std::uint32_t stream_index_ = 0;
-  std::uint8_t last_session_id_ = 0;
-  std::uint32_t failure_count_ = 0;
   std::uint32_t omitted_count_ = 0;
-  std::vector<RetransmitRequest> retransmit_requests_;
+  RetransmitBatch retransmit_batch_;
   std::uint64_t checked_due_count_ = 0;
   TimePoint check_time_;
   TimePoint arrival_time_ = infinite_past;  // Of the last stripe from any source.
   Duration connect_interval_ = 180ms;       // Between attempts.
   TimePoint setup_time_ = infinite_past;    // When a browser's connecting source last answered.
-  Duration backoff_duration_{};
-  TimePoint backoff_end_time_ = infinite_past;
   bool has_new_accusation_ = false;
   std::optional<TimePoint> admission_time_;
   // The last source that failed had accepted and sent nothing, so an acceptance is no reason to

@@ -21,7 +21,8 @@ struct FogOption {
   bool is_needed = true;    // The subscription is not revocable.
   bool is_reliable = true;  // Its recent retransmissions have arrived.
   bool has_spare_upload = false;
-  bool is_new = false;  // The subscription started after the chunk.
+  bool is_new = false;     // The subscription started after the chunk.
+  bool is_silent = false;  // Since the chunk became known.
   RequestState request = RequestState::none;
 };
 
@@ -33,13 +34,19 @@ enum class Retransmission : std::uint8_t {
 
 struct ChunkNeed {
   bool is_urgent = false;
-  bool has_timed_out = false;  // A request to an edge.
-  bool was_refused = false;    // By an edge.
+  bool has_edge_failed = false;  // A request to an edge has timed out or was refused.
   bool is_large = false;  // If all players lacked as many stripes, the edges could not supply them.
   bool has_most_stripes = false;  // Otherwise a late one is probably delayed with all the others.
 };
 
-[[nodiscard]] Retransmission choose_retransmission(const FogOption& node, const ChunkNeed& chunk);
+struct RetransmissionChoice {
+  Retransmission request = Retransmission::none;
+  bool is_expected = false;  // The node will send the stripe, so no edge is asked for it.
+  bool operator==(const RetransmissionChoice&) const = default;
+};
+
+[[nodiscard]] RetransmissionChoice choose_retransmission(const FogOption& node,
+                                                         const ChunkNeed& chunk);
 
 struct EdgeOption {
   bool is_usable = true;

@@ -64,16 +64,18 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   remove_timed_out(now, chunk);
   const bool is_refused = client_.is_refused(now);
   chunk.was_refused |= is_refused;
-  StripeSet expected = chunk.stripes.get_indices();
+  ChunkRepair chunk_repair{sequence, chunk, stream_.get_chunk_interval(), is_urgent,
+                           chunk.stripes.get_indices()};
+  StripeSet& expected = chunk_repair.expected;
   for (const OutstandingRepair& repair : chunk.repairs) {
     if (!repair.edge_index) expected.set(repair.fog_stripe_index);
   }
-  if (!is_urgent) fog_.add_expected(now, sequence, chunk, expected);
+  if (!is_urgent) fog_.add_expected(now, chunk_repair);
   for (std::size_t index = 0; index < edges_.size(); ++index)
     expected |= get_expected_mask(now, index, sequence, chunk, is_urgent);
   if (expected.count() < data_stripe_count && settings_.repair_from_fog && !window_size_ &&
       !chunk.was_corrupt()) {
-    fog_.request_retransmissions(now, sequence, chunk, is_urgent, expected);
+    fog_.request_retransmissions(now, chunk_repair);
   }
   const StripeSet requested{chunk.get_requested_mask()};
   // Repairs for a player that may end up starved would only delay those who can be completed.

@@ -6,28 +6,38 @@ namespace fogrelay::player {
 namespace {
 
 TEST(RepairChoiceTest, AsksAFogNodeIfThatIsCheapestOrNoEdgeCouldAnswer) {
-  using enum Retransmission;
+  constexpr RetransmissionChoice none;
+  constexpr RetransmissionChoice awaited{.is_expected = true};
+  constexpr RetransmissionChoice single{Retransmission::single, true};
+  constexpr RetransmissionChoice outage{Retransmission::outage, true};
+  constexpr RetransmissionChoice unexpected_single{Retransmission::single, false};
+  constexpr RetransmissionChoice unexpected_outage{Retransmission::outage, false};
   using enum StripeState;
   struct Row {
     FogOption node;
-    Retransmission expected;
+    RetransmissionChoice expected;
     ChunkNeed chunk{};
   };
   const std::vector<Row> rows{
       {{.state = lost}, none},
-      {{.state = lost}, single, {.was_refused = true}},
-      {{.state = lost}, single, {.has_timed_out = true}},
+      {{.state = lost}, single, {.has_edge_failed = true}},
       {{.state = late}, none, {.is_large = true}},
-      {{.state = late}, none, {.has_timed_out = true}},
-      {{.state = late}, single, {.has_timed_out = true, .has_most_stripes = true}},
+      {{.state = late}, none, {.has_edge_failed = true}},
+      {{.state = late}, single, {.has_edge_failed = true, .has_most_stripes = true}},
       {{.state = lost}, single, {.is_large = true}},
       {{.state = lost, .is_needed = false}, none, {.is_large = true}},
-      {{.state = lost, .request = RequestState::pending}, none, {.was_refused = true}},
-      {{.state = lost, .request = RequestState::lost}, single, {.was_refused = true}},
+      {{.state = lost, .request = RequestState::pending}, none, {.has_edge_failed = true}},
+      {{.state = lost, .request = RequestState::lost},
+       unexpected_single,
+       {.has_edge_failed = true}},
       {{.state = lost, .has_spare_upload = true, .request = RequestState::lost}, none},
-      {{.state = lost_in_outage, .request = RequestState::queued}, none},
-      {{.state = lost_in_outage, .request = RequestState::lost}, outage},
-      {{.state = lost, .is_reliable = false}, single, {.is_urgent = true, .has_timed_out = true}},
+      {{.state = lost_in_outage, .request = RequestState::queued}, awaited},
+      {{.state = lost_in_outage, .request = RequestState::queued}, none, {.is_urgent = true}},
+      {{.state = late, .is_silent = true},
+       unexpected_single,
+       {.has_edge_failed = true, .has_most_stripes = true}},
+      {{.state = lost_in_outage, .request = RequestState::lost}, unexpected_outage},
+      {{.state = lost, .is_reliable = false}, single, {.is_urgent = true, .has_edge_failed = true}},
       {{.state = lost, .has_spare_upload = true}, single},
       {{.state = late, .has_spare_upload = true}, single},
       {{.state = lost, .is_reliable = false, .has_spare_upload = true}, none},
@@ -37,7 +47,7 @@ TEST(RepairChoiceTest, AsksAFogNodeIfThatIsCheapestOrNoEdgeCouldAnswer) {
       {{.state = lost_in_outage}, outage, {.is_urgent = true}},
       {{.state = lost_in_outage, .is_needed = false}, none},
       {{.state = lost, .has_spare_upload = true, .is_new = true}, none},
-      {{.state = lost, .is_new = true}, outage, {.was_refused = true}}};
+      {{.state = lost, .is_new = true}, outage, {.has_edge_failed = true}}};
   for (const Row& row : rows) {
     EXPECT_EQ(choose_retransmission(row.node, row.chunk), row.expected)
         << "row " << &row - rows.data();
