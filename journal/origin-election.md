@@ -80,3 +80,15 @@ Timeouts decide only when to campaign. These rules keep the stream right:
 3. The two origins that start an epoch include one holder of every published chunk. The new leader
    publishes its predecessor's last chunks, if they can still be played, before its own.
 4. The log is a set of immutable chunks. No chunk is ever truncated or overwritten.
+
+## One input of the leader stops
+
+When only the leader lost a rendition's input, it removed that rendition from the catalog after 0.7 s, and a standby took
+over at about 1.05 s and listed it again. In between, every viewer of the rendition was moved down, and on a full system
+most needed 15 s to get back. The mirror case was found by reading: a standby whose input had resumed less than 2 s before
+it took over published a catalog without that rendition.
+
+Both came from judging a rendition by one origin's input. A leader now keeps a rendition listed for 1.5 s more while a
+standby reports more inputs, and a rendition with input that the published catalog lists is listed at once. With three real
+origins and 122 viewers on a full system, nobody switches or skips. A shorter preemption delay was not tried: it would only
+narrow the race, and would cause takeovers whenever an encoder's connections start at different times.

@@ -10,6 +10,8 @@ namespace {
 
 // The renditions of one encoder stop and resume within this time of each other.
 constexpr Duration removal_delay = 200ms;
+// A takeover fails if etcd is down.
+constexpr Duration takeover_timeout = 1500ms;
 constexpr Duration relisting_delay = 2s;
 // Two renditions are aligned if their recent keyframes include a common one. The others may be
 // scene cuts.
@@ -53,17 +55,24 @@ bool LadderMonitor::add_keyframe(TimePoint now, TrackId track_id, std::uint32_t 
   return ends_chunk;
 }
 
-void LadderMonitor::update_renditions(TimePoint now) {
+// A rendition is stopped only if no origin can publish it: a fault of one origin's input must not
+// move viewers, whether that origin is about to lose the leadership or about to gain it.
+void LadderMonitor::update_renditions(TimePoint now, const Catalog& catalog,
+                                      bool expects_takeover) {
   for (Rendition& rendition : renditions_) {
-    update_listing(now, rendition);
-    if (rendition.input->has_input(now)) continue;
+    if (rendition.input->has_input(now)) {
+      const bool is_published = find_track(catalog, get_track_id(rendition)) != nullptr;
+      update_listing(now, rendition, is_published ? 0us : relisting_delay);
+      continue;
+    }
+    update_listing(now, rendition, expects_takeover ? takeover_timeout : removal_delay);
     rendition.keyframes.clear();
     rendition.has_full_history = rendition.is_misaligned = false;
   }
 }
 
 // While no listed rendition has input, viewers have nowhere to move, so none is removed.
-void LadderMonitor::update_listing(TimePoint now, Rendition& rendition) {
+void LadderMonitor::update_listing(TimePoint now, Rendition& rendition, Duration change_delay) {
   const bool has_alternative = std::ranges::any_of(renditions_, [&](const Rendition& other) {
     return other.is_listed && other.input->has_input(now);
   });
@@ -72,10 +81,7 @@ void LadderMonitor::update_listing(TimePoint now, Rendition& rendition) {
     return rendition.change_time.reset();
   }
   rendition.change_time = rendition.change_time.value_or(now);
-  if (has_alternative &&
-      now - *rendition.change_time < (has_input ? relisting_delay : removal_delay)) {
-    return;
-  }
+  if (has_alternative && now - *rendition.change_time < change_delay) return;
   rendition.is_listed = has_input;
   rendition.change_time.reset();
   write_track_log(config_, rendition.input->get_track(),

@@ -16,8 +16,9 @@ class LadderMonitor {
   // Records a keyframe. Returns true if the chunk before it should end there, so that players can
   // switch renditions.
   [[nodiscard]] bool add_keyframe(TimePoint now, TrackId track_id, std::uint32_t switch_point);
-  // Call several times a second.
-  void update_renditions(TimePoint now);
+  // Call several times a second. `catalog` is the published one. `expects_takeover`: another origin
+  // has inputs that this one lacks, and is about to replace it.
+  void update_renditions(TimePoint now, const Catalog& catalog, bool expects_takeover);
 
   [[nodiscard]] CatalogStream get_catalog_entry() const;
   [[nodiscard]] InputFigures get_figures(TrackId track_id) const;
@@ -35,7 +36,7 @@ class LadderMonitor {
     bool has_full_history = false;
     bool is_misaligned = false;
   };
-  void update_listing(TimePoint now, Rendition& rendition);
+  void update_listing(TimePoint now, Rendition& rendition, Duration change_delay);
   void update_alignment(Rendition& rendition, const Rendition& reference) const;
 
   const OriginConfig& config_;

@@ -44,7 +44,7 @@ void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
   epoch_ = epoch;
   leader_link_index_.reset();
   leader_contact_time_ = now;
-  vacancy_time_.reset();
+  campaign_cause_time_.reset();
 }
 
 void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
@@ -61,7 +61,7 @@ void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
 
 void Leadership::handle_stall(TimePoint now) {
   if (leader_link_index_) leader_contact_time_ = now;
-  vacancy_time_.reset();
+  campaign_cause_time_.reset();
 }
 
 void Leadership::update_role(TimePoint now, const LocalHealth& health) {
@@ -109,6 +109,12 @@ OriginStatus Leadership::get_status(TimePoint now) const {
 
 bool Leadership::has_leader(TimePoint now) const {
   return holds_epoch() || (!peers_.empty() && now - leader_contact_time_ < leader_timeout);
+}
+
+bool Leadership::expects_takeover(TimePoint now) const {
+  return holds_epoch() && std::ranges::any_of(peers_, [&](const OriginLink& peer) {
+           return peer.is_serving(now) && peer.status.input_count > health_.input_count;
+         });
 }
 
 std::size_t Leadership::count_responsive_peers(TimePoint now) const {
@@ -172,13 +178,13 @@ std::size_t Leadership::count_preferred_peers(TimePoint now) const {
 void Leadership::consider_campaign(TimePoint now) {
   const std::optional<Duration> delay = get_campaign_delay(now);
   if (!delay) {
-    vacancy_time_.reset();
+    campaign_cause_time_.reset();
     return;
   }
-  if (!vacancy_time_) vacancy_time_ = now;
-  if (now - *vacancy_time_ < *delay) return;
+  if (!campaign_cause_time_) campaign_cause_time_ = now;
+  if (now - *campaign_cause_time_ < *delay) return;
   if (has_election_failed_ && now - failure_time_ < campaign_stagger) return;
-  vacancy_time_.reset();
+  campaign_cause_time_.reset();
   is_campaigning_ = true;
   // Following the wall clock keeps epochs rising when a cluster changes between one origin and
   // three, and when etcd loses its data.

@@ -36,6 +36,8 @@ class Leadership {
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
   // True if the peer has caught up, and has accepted this origin's epoch.
   [[nodiscard]] bool has_voted(const OriginStatus& peer) const;
+  // True if this origin leads, and another one has the input of more tracks.
+  [[nodiscard]] bool expects_takeover(TimePoint now) const;
   [[nodiscard]] std::size_t count_responsive_peers(TimePoint now) const;
   [[nodiscard]] TimePoint get_next_timeout() const;
   // Sets the fields that describe the role and the health.
@@ -45,7 +47,7 @@ class Leadership {
   [[nodiscard]] bool holds_epoch() const { return role_ >= OriginRole::candidate; }
   [[nodiscard]] bool has_leader(TimePoint now) const;
   void update_recovery(TimePoint now);
-  // How long a vacancy must last before this origin campaigns; nullopt if there is none.
+  // How long a cause to campaign must last before this origin does; nullopt if there is none.
   [[nodiscard]] std::optional<Duration> get_campaign_delay(TimePoint now) const;
   [[nodiscard]] std::size_t count_preferred_peers(TimePoint now) const;
   void consider_campaign(TimePoint now);
@@ -65,7 +67,7 @@ class Leadership {
   TimePoint leader_contact_time_ = infinite_past;
   TimePoint candidacy_time_;
   TimePoint failure_time_ = infinite_past;
-  std::optional<TimePoint> vacancy_time_;
+  std::optional<TimePoint> campaign_cause_time_;  // Since when get_campaign_delay has had a value.
 };
 
 }  // namespace fogrelay::origin

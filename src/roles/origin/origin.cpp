@@ -206,7 +206,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void run_tick(TimePoint now) {
     tick_time_ = now + tick_interval;
     for (auto& [track_id, publisher] : publishers_) publisher.get_input().update_rates(now);
-    for (LadderMonitor& ladder : ladders_) ladder.update_renditions(now);
+    for (LadderMonitor& ladder : ladders_) {
+      ladder.update_renditions(now, peers_.get_catalog_store().get_catalog(),
+                               leadership_.expects_takeover(now));
+    }
     for (std::size_t index = 0; index < peers_.get_links().size(); ++index) {
       for (const auto& [track_id, log] : log_.get_tracks()) {
         peers_.send_poll(now, index, {.kind = OriginClientKind::origin, .track_id = track_id});

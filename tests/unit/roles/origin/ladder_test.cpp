@@ -24,6 +24,12 @@ class OriginLadderTest : public testing::Test {
     }
     return ids;
   }
+  void expect_both_renditions_for(Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      cluster.run_for(10ms);
+      ASSERT_THAT(list_renditions("main"), ElementsAre(top_id, low_id));
+    }
+  }
   [[nodiscard]] TestHost& get_leader() { return cluster.get_host(cluster.get_leader_index()); }
   void stop_input(TrackId track_id) { cluster.tracks[track_id].origins_without_input = {0, 1, 2}; }
   void resume_input(TrackId track_id) { cluster.tracks[track_id].origins_without_input.clear(); }
@@ -103,6 +109,36 @@ TEST_F(OriginLadderTest, StandbyWithMoreInputsTakesOver) {
   EXPECT_LT(cluster.get_longest_gap(top_id), 300ms);
   cluster.expect_unbroken_chain();
   cluster.expect_complete_edge(0, {});
+}
+
+TEST_F(OriginLadderTest, RenditionThatOnlyTheLeaderLacksStaysInTheCatalog) {
+  for (const TrackId track_id : {top_id, low_id}) {
+    const std::size_t leader_index = cluster.get_leader_index();
+    cluster.tracks[track_id].origins_without_input = {leader_index};
+    expect_both_renditions_for(3s);
+    EXPECT_NE(cluster.get_leader_index(), leader_index);
+    EXPECT_LT(cluster.get_longest_gap(track_id), 1500ms);
+    resume_input(track_id);
+    expect_both_renditions_for(1s);
+  }
+}
+
+TEST_F(OriginLadderTest, NewLeaderKeepsARenditionWhoseInputItHasJustRegained) {
+  const std::size_t leader_index = cluster.get_leader_index();
+  cluster.tracks[top_id].origins_without_input = {(leader_index + 1) % 3, (leader_index + 2) % 3};
+  cluster.run_for(2s);
+  resume_input(top_id);
+  cluster.kill_origin(leader_index, fakes::DiskState::kept);
+  expect_both_renditions_for(3s);
+  EXPECT_NE(cluster.get_leader_index(), leader_index);
+}
+
+TEST_F(OriginLadderTest, RenditionLeavesTheCatalogIfTheTakeoverFails) {
+  for (std::size_t index = 0; index < 3; ++index)
+    cluster.get_host(index).election.set_reachable(false);
+  cluster.tracks[top_id].origins_without_input = {cluster.get_leader_index()};
+  cluster.run_for(2200ms);
+  EXPECT_THAT(list_renditions("main"), ElementsAre(low_id));
 }
 
 TEST_F(OriginLadderTest, OriginReplicatesATrackThatItsConfigurationLacks) {
