@@ -1,5 +1,5 @@
-// Checks that players play again: after the last fault, and after an absence within the grace
-// period.
+// Checks that players play again, at the rendition that they were admitted to: after each fault,
+// and after an absence within the grace period.
 #pragma once
 
 #include "testing/checker/chunk_catalog.h"
@@ -7,8 +7,8 @@
 namespace fogrelay::checker {
 
 struct LivenessResults {
-  RunTime start_time{};             // From this time on, players that fit must be playing.
-  std::uint64_t checked_count = 0;  // Sessions that fit at some time after it.
+  RunTime start_time{};             // The recovery timeout after the last fault.
+  std::uint64_t checked_count = 0;  // Sessions that fit in some checked window.
   ViolationLog violations;
 };
 

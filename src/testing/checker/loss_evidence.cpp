@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <span>
 #include <utility>
 
@@ -42,6 +43,7 @@ bool is_lost_to_fault(const RunDescription& description, NodeIndex player,
 struct RequestBalance {
   bool is_explained = false;  // The player kept asking, and no edge ignored a packet.
   bool has_loss = false;
+  bool is_ignored = false;
 };
 
 // With `allows_replies`, a reply settles all earlier requests to its edge, which answers only the
@@ -99,10 +101,10 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
       --unexplained_counts[{loss.edge, loss.is_handshake}];
     }
   }
-  const bool is_explained =
-      send_time > period.start && period.end - send_time <= max_retry_interval &&
-      std::ranges::all_of(unexplained_counts, [](const auto& entry) { return entry.second <= 0; });
-  return {is_explained, has_loss};
+  const bool is_ignored =
+      std::ranges::any_of(unexplained_counts, [](const auto& entry) { return entry.second > 0; });
+  const bool has_asked = send_time > period.start && period.end - send_time <= max_retry_interval;
+  return {has_asked && !is_ignored, has_loss, is_ignored};
 }
 
 }  // namespace
@@ -150,14 +152,25 @@ bool is_handshake_lost(const RunDescription& description, const Record& record,
                [&](const PacketLoss& loss) { return loss.edge == edge && loss.is_handshake; });
   };
   // A request shares the hello of one that precedes it by less than a retry timeout.
-  const Period hello_period{period.start - rtt - max_queueing_delay, period.end - rtt + 1us};
+  Period hello_period{period.start - rtt - max_queueing_delay, period.end - rtt + 1us};
+  // A browser repeats a lost step of its handshake on its own timer, whatever the player does.
+  if (description.nodes[session.node].is_browser) {
+    for (const ControlPacket& packet :
+         find_packets(session, {period.start - max_retry_interval, period.start}) |
+             std::views::reverse) {
+      if (!packet.is_sent || packet.edge != edge) continue;
+      if (!packet.is_handshake) break;
+      hello_period.start = std::min(hello_period.start, packet.time);
+    }
+  }
   return std::ranges::any_of(find_packets(session, hello_period), is_lost_hello);
 }
 
 Duration measure_forced_absence(const RunDescription& description, const Record& record,
                                 const SessionRecord& session, Period absence) {
   Period forced{never, -never};
-  for (const Period& impairment : find_impairments(description, session.node, absence)) {
+  std::vector<Period> impairments = find_impairments(description, session.node, absence);
+  for (const Period& impairment : impairments) {
     forced = {std::min(forced.start, impairment.start), impairment.end};
   }
   const RunTime fault_end_time = forced.end;
@@ -171,7 +184,21 @@ Duration measure_forced_absence(const RunDescription& description, const Record&
   for (const ControlPacket& packet : find_packets(session, absence)) {
     if (is_lost_to_fault(description, session.node, packet)) add_loss(packet.time);
   }
-  return std::max(forced.end - forced.start, 0us);
+  if (forced.start >= forced.end) return 0us;
+
+  impairments.push_back({forced.end, forced.end});
+  Duration longest_duration{};
+  RunTime start = forced.start;  // Of the current run without contact.
+  RunTime part_start = forced.start;
+  for (const Period& impairment : impairments) {
+    const Period part{std::exchange(part_start, impairment.end), impairment.start};
+    const RequestBalance balance = balance_requests(description, record, session, part, true);
+    if (part.end - part.start <= max_retry_interval ? balance.is_ignored : !balance.is_explained) {
+      start = impairment.start;
+    }
+    longest_duration = std::max(longest_duration, impairment.end - start);
+  }
+  return longest_duration;
 }
 
 }  // namespace fogrelay::checker

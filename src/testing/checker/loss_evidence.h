@@ -22,7 +22,8 @@ namespace fogrelay::checker {
 // within `period`.
 [[nodiscard]] bool is_handshake_lost(const RunDescription& description, const Record& record,
                                      const SessionRecord& session, NodeIndex edge, Period period);
-// The part of `absence` from its first fault or lost packet to its last.
+// The longest part of `absence` that runs from a fault or a lost packet to another, and between
+// whose faults the player kept asking and no edge ignored it.
 [[nodiscard]] Duration measure_forced_absence(const RunDescription& description,
                                               const Record& record, const SessionRecord& session,
                                               Period absence);

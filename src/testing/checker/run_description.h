@@ -62,13 +62,16 @@ struct NodeDescription {
   bool is_fog_compatible = true;
   std::uint32_t isp_index = 0;  // Fog nodes and players.
   std::vector<DelaySpike> delay_spikes;
+  bool is_browser = false;
+  RunTime corruption_time = never;  // When the first fog_corrupt begins.
 };
 
-// A scenario event, for the plots.
+// A scenario event.
 struct FaultLabel {
   RunTime start{};
   RunTime end{};  // Equal to `start` for a permanent fault.
   std::string text;
+  Duration spread{};  // Each target's fault is later than `start` and `end` by up to this much.
 };
 
 struct RunDescription {
@@ -97,8 +100,7 @@ struct RunDescription {
   double peak_ratio = 1;  // The declared peak rate / stream_rate.
   std::vector<RateChange> stream_rate_changes;
   std::vector<Outage> encoder_stalls;
-  RunTime last_fault_time{};  // When the last scenario event has ended or, if permanent, begun.
-  RunTime last_join_end{};    // The end of the last join window.
+  RunTime last_join_end{};  // The end of the last join window.
   RunTime first_leave_event = never;
   std::uint32_t group_count = 0;
   std::size_t isp_count = 1;

@@ -82,7 +82,10 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
                                     (1 - faults.packet_drop_probability));
   // A node that has corrupted data need not be trusted again.
   const double intact_share = (1 - faults.flip_probability) * (1 - faults.replay_probability);
-  if (intact_share < 1) node.degradations.push_back({action.time, checker::never, intact_share});
+  if (intact_share < 1) {
+    node.degradations.push_back({action.time, checker::never, intact_share});
+    node.corruption_time = std::min(node.corruption_time, action.time);
+  }
 }
 
 std::vector<checker::NodeDescription> describe_nodes(const RunPlan& plan) {
@@ -101,6 +104,7 @@ std::vector<checker::NodeDescription> describe_nodes(const RunPlan& plan) {
       const scenario::PlayerGroup& group = plan.get_scenario().players[spec.group];
       node.is_fog_compatible &= !group.udp_blocked && !group.edge_only;
       if (group.udp_blocked) node.retransmission_loss = 1 - 1 / world.get_access(index).loss_burst;
+      node.is_browser = group.client == scenario::ClientKind::browser;
       node.group_index = spec.group;
       node.viewer_index = world.get_role_index(index);
     } else {
@@ -128,7 +132,9 @@ checker::FaultLabel describe_event(const scenario::Event& event) {
   } else if (!scenario::is_encoder_event(event.kind)) {
     text += fmt::format(" {:g}%", event.fraction * 100);
   }
-  return {from_seconds(event.at_s), from_seconds(event.at_s + event.duration_s), text};
+  // The extra millisecond covers the rounding of each target's onset and duration.
+  return {from_seconds(event.at_s), from_seconds(event.at_s + event.duration_s), text,
+          from_seconds(event.spread_s) + 1ms};
 }
 
 checker::RunTime get_tick_time(const RunPlan& plan, std::size_t tick) {
@@ -164,10 +170,6 @@ checker::RunDescription describe_run(const RunPlan& plan) {
   }
   for (const scenario::Event& event : scenario.events) {
     description.faults.push_back(describe_event(event));
-    // The extra millisecond covers the rounding of each target's onset and duration.
-    description.last_fault_time =
-        std::max(description.last_fault_time,
-                 from_seconds(event.at_s + event.spread_s + event.duration_s) + 1ms);
     const checker::RunTime start = from_seconds(event.at_s);
     const checker::RunTime end =
         event.duration_s > 0 ? from_seconds(event.at_s + event.duration_s) : checker::never;

@@ -85,7 +85,7 @@ class GracePeriodTest : public ScriptedRun {
   }
   void freeze_player(RunTime end_time) {
     description.grace_period = 5s;
-    description.last_fault_time = end_time;
+    description.faults = {{5s, end_time}};
     description.nodes[player].outages = {{5s, end_time, OutageKind::pause}};
     description.nodes[player].true_cap = {1'000'000};
     publish_chunks();
@@ -128,6 +128,31 @@ TEST_F(GracePeriodTest, ASessionMayEndOnlyAfterALongerFault) {
   EXPECT_EQ(json["excused"]["sessions_expired"], 1);
   EXPECT_EQ(json["chunks"]["skipped"], 33);
   EXPECT_EQ(json["timeline"][12]["waiting"], 1);
+}
+
+TEST_F(GracePeriodTest, LossesAreOneAbsenceOnlyIfNoRequestBetweenThemWasIgnoredOrOmitted) {
+  const auto lose_contact = [&](Duration request_interval, Duration loss_interval) {
+    freeze_player(5s);
+    for (RunTime now = 5s; now <= 11s; now += request_interval) {
+      send_packet(player, now, edge, PacketType::connect);
+      if ((now - 5s) % loss_interval == 0s) lose_packet(player, now, edge, PacketType::connect);
+    }
+    rejoin(12s);
+    return find_violations("admission");
+  };
+  EXPECT_THAT(lose_contact(1s, 1s), IsEmpty());
+  EXPECT_EQ(lose_contact(1s, 6s), (RuleCounts{{"session_ended", 1}}));
+  EXPECT_EQ(lose_contact(6s, 6s), (RuleCounts{{"session_ended", 1}}));
+}
+
+TEST_F(GracePeriodTest, TwoFaultsAreOneAbsenceOnlyIfNoEdgeIgnoredARequestBetweenThem) {
+  for (const bool is_ignored : {false, true}) {
+    freeze_player(8s);
+    description.nodes[player].outages.push_back({9s, 12s, OutageKind::pause});
+    if (is_ignored) send_packet(player, 8100ms, edge, PacketType::connect);
+    rejoin(12s);
+    EXPECT_EQ(find_violations("admission")["session_ended"], is_ignored ? 1 : 0);
+  }
 }
 
 TEST_F(GracePeriodTest, AReturningPlayerMustLogTheGap) {
@@ -285,7 +310,7 @@ TEST_F(GracePeriodTest, ExcusesUnloggedChunksOnlyIfThePlayerCouldNotHearOfThem) 
 class LivenessTest : public ScriptedRun {
  protected:
   LivenessTest() {
-    description.last_fault_time = 2s;
+    description.faults = {{0s, 2s}};
     description.nodes[player].true_cap = {1'000'000};
   }
   int count_violations(std::uint32_t first_played_index = end_index) {
@@ -303,6 +328,12 @@ TEST_F(LivenessTest, APlayerThatFitsMustPlayTenSecondsAfterTheLastFault) {
   EXPECT_EQ(count_violations(135), 1);
   EXPECT_EQ(json["liveness"]["violation_details"][0]["rule"], "player_not_playing");
   EXPECT_EQ(json["violations"].size(), 9);
+}
+
+TEST_F(LivenessTest, APlayerThatFitsMustPlayBeforeTheFirstFault) {
+  description.faults = {{12s, 19s}};
+  EXPECT_EQ(count_violations(40), 0);
+  EXPECT_EQ(count_violations(80), 1);
 }
 
 TEST_F(LivenessTest, APlayerOnALossyOrSlowLinkDoesNotFit) {

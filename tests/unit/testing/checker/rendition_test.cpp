@@ -67,12 +67,22 @@ class RenditionTest : public ScriptedRun {
     }
   }
   void refuse_chunk(TrackId track, SequenceNumber sequence, RunTime now) {
-    trace_message(player, now, Direction::received, edge,
-                  RepairRefusal{.retry_after = 3s, .sequences = {sequence}, .track_id = track});
+    for (const NodeIndex peer : {edge, second_edge}) {
+      trace_message(player, now, Direction::received, peer,
+                    RepairRefusal{.retry_after = 3s, .sequences = {sequence}, .track_id = track});
+    }
+  }
+  RuleCounts find_liveness_rules() {
+    json = finish_run();
+    RuleCounts counts;
+    for (const auto& rule : json["liveness"]["violation_details"])
+      counts[rule["rule"]] = rule["count"];
+    return counts;
   }
   // The fog node is down from 9 s to 20 s, and the player moves down at 10 s.
   void lower_in_a_cut() {
     description.nodes[fog].outages = {{9s, 20s}};
+    description.faults = {{9s, 20s}};
     start_run();
     play_track(high, 0s, 10s);
     refuse_chunk(high, get_sequence(100), 10200ms);
@@ -229,6 +239,39 @@ TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped)
   play_track(low, 14s, end_time, second_player);
   EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(json["excused"]["lowered_for_stopped_rendition"], 1);
+}
+
+TEST_F(RenditionTest, APlayerMustLeaveARenditionThatHasStoppedForGood) {
+  description.faults = {{10s, 10s}};
+  for (const bool switches : {false, true}) {
+    start_run({10s, never});
+    play_track(high, 0s, 10s);
+    if (switches) play_track(low, 10s, end_time);
+    EXPECT_EQ(find_liveness_rules(),
+              (switches ? RuleCounts{} : RuleCounts{{"player_not_playing", 1}}));
+  }
+}
+
+TEST_F(RenditionTest, APlayerMustBeBackAtItsRenditionTenSecondsAfterACut) {
+  for (const RunTime return_time : {29s, 30s}) {
+    lower_in_a_cut();
+    play_track(low, 10s, return_time);
+    play_track(high, return_time, end_time);
+    EXPECT_EQ(find_liveness_rules(),
+              (return_time < 30s ? RuleCounts{} : RuleCounts{{"below_entitlement", 1}}));
+  }
+}
+
+TEST_F(RenditionTest, APlayerMustBeBackAtItsRenditionOnlyIfItsLinkCarriesIt) {
+  for (const RunTime end : {RunTime{20s}, never}) {
+    description.nodes[player].slowdowns = {{9s, end, 0.07}};
+    description.faults = {{9s, end == never ? 9s : end}};
+    start_run();
+    play_track(high, 0s, 10s);
+    play_track(low, 10s, end_time);
+    EXPECT_EQ(find_liveness_rules(),
+              (end == never ? RuleCounts{} : RuleCounts{{"below_entitlement", 1}}));
+  }
 }
 
 TEST_F(RenditionTest, DetectsLoweringForAnInputOutageThatLeftNoGap) {
