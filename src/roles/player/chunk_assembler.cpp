@@ -123,12 +123,6 @@ void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence
   add_known_sequence(now, known_sequence);
 }
 
-void ChunkAssembler::take_over(ChunkAssembler& other) {
-  chunks_.swap(other.chunks_);
-  log_.copy_position(other.log_);
-  played_origin_time_ = other.played_origin_time_;
-}
-
 void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
   end_sequence_ = end_sequence;
   chunks_.erase(chunks_.lower_bound(end_sequence), chunks_.end());
@@ -136,14 +130,24 @@ void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence
 }
 
 void ChunkAssembler::release_chunks(TimePoint now) {
+  if (is_paused_) return;
   log_.log_crossed_chunks(now, stream_);
-  while (is_started() && !is_finished() && release_next(now)) {
+  while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
   }
+}
+
+std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
+  if (chunks_.empty() || (!is_paused_ && get_next_sequence() < hold_sequence_)) return std::nullopt;
+  const auto& [sequence, chunk] = *chunks_.begin();
+  if (sequence != get_next_sequence() || !chunk.header || !chunk.header->random_access_offset)
+    return std::nullopt;
+  return std::min(stream_.get_origin_time(*chunk.header).value_or(infinite_future),
+                  chunk.known_time);
 }
 
 void ChunkAssembler::run_tick(TimePoint now) {
   release_chunks(now);
-  if (const auto next = chunks_.find(get_next_sequence()); next != chunks_.end()) {
+  if (const auto next = chunks_.find(get_next_sequence()); next != chunks_.end() && !is_paused_) {
     // The skip waits until the deadline is certain, which takes longer while statuses are delayed.
     const TimePoint deadline = stream_.get_deadlines().get_min_origin_time(get_next_sequence()) +
                                cluster_.settings.playout_deadline;

@@ -33,12 +33,14 @@ class ChunkAssembler {
   // Returns the fog nodes that sent corrupt stripes.
   [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
   void start_playback(TimePoint now, SequenceNumber start_sequence);
-  // Starts where `other` is, with its pending chunks.
-  void take_over(ChunkAssembler& other);
   // Waits for another start. Requires !has_released().
   void cancel_start() { log_.set_start({}); }
   // Makes the chunks before `end_sequence` known. Later ones are neither kept nor released.
   void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
+  // The release stops before a verified keyframe from `first_sequence` on.
+  void hold_keyframes(SequenceNumber first_sequence) { hold_sequence_ = first_sequence; }
+  // While it is paused, the assembler releases and logs nothing.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
   // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
   void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
   // Only such a round trip bounds that of the path. Those over TCP may all include retransmissions.
@@ -58,6 +60,8 @@ class ChunkAssembler {
   [[nodiscard]] bool has_released() const { return log_.has_released(); }
   [[nodiscard]] SequenceNumber get_next_sequence() const { return log_.get_next_sequence(); }
   [[nodiscard]] const ReleaseLog& get_log() const { return log_; }
+  // When the next chunk reached the origin, if it is verified, and held or paused.
+  [[nodiscard]] std::optional<TimePoint> find_held_origin_time() const;
   [[nodiscard]] bool has_pending_work() const {
     return !chunks_.empty() || !cancellations_.empty();
   }
@@ -132,6 +136,8 @@ class ChunkAssembler {
   std::array<ReleasedChunk, 32> released_chunks_{};
   std::vector<RepairCancellation> cancellations_;
   SequenceNumber end_sequence_{UINT64_MAX};
+  SequenceNumber hold_sequence_{UINT64_MAX};
+  bool is_paused_ = false;
   std::optional<TimePoint> epoch_wait_time_;
   TimePoint played_origin_time_ = infinite_past;
   bool has_fog_ = false;

@@ -23,20 +23,18 @@ constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
 }  // namespace
 
 EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& random,
-                       PlayerLease& lease, EdgeSet& edges, Subscription& subscription,
-                       const PlaybackCounters& counters)
+                       PlayerLease& lease, EdgeSet& edges, Timeline& timeline)
     : config_(config),
       sites_(sites),
       random_(random),
       lease_(lease),
       edges_(edges),
-      subscription_(subscription),
-      counters_(counters),
+      timeline_(timeline),
       player_id_(random.generate_integer()) {}
 
 void EdgeClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
   const bool is_fallback = edges_.have_all_timed_out(now) ||
-                           (lease_.is_active() && subscription_.is_position_stale(now));
+                           (lease_.is_active() && timeline_.get_current().is_position_stale(now));
   // A removed site would otherwise hold the session for the grace period.
   for (EdgeConnection& edge : edges_) {
     const bool is_listed = std::ranges::count(sites_.get_cluster().sites, edge.site.id, &Site::id);
@@ -75,7 +73,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     // It has not read the updates on the closed channel, so the next one repeats their counts.
     if (edge.is_home) reported_counters_ = acknowledged_counters_;
   } else if (reception.event == ChannelEvent::new_keys) {
-    if (edge.is_home && counters_.skipped_count > reported_counters_.skipped_count)
+    if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
       edge.next_request_time = now;
   } else if (reception.event == ChannelEvent::denied) {
     edge.is_lease_confirmed = edge.is_awaiting_status = false;
@@ -87,11 +85,11 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
-    const bool is_own_track = status->track_id == stream_.get_track_id();
+    const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
     if (is_first_join && status->is_admitted && !is_own_track) {
       // The player could not name the rendition that it plays. The next reply has the catalog.
       if (find_track(get_catalog(), status->track_id) == nullptr) return reception;
-      select_track(now, status->track_id);
+      timeline_.select_track(now, status->track_id);
     }
     if (is_first_join || is_own_track) handle_status(now, edge, *status);
   } else if (const auto* page = reception.find_message<SiteListPage>()) {
@@ -114,11 +112,12 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_reply) edge.add_rtt_sample(rtt);
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
   if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
-  if (is_reply && !edge.get_path().is_reliable()) assembler_.set_datagram_rtt(rtt);
+  if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
   if (is_reply && send_time < edge.change_time) {
     // It answers an earlier request, so only its news of the stream holds.
-    if (lease_.is_active() && status.is_admitted) subscription_.handle_status(now, status, rtt);
+    if (lease_.is_active() && status.is_admitted)
+      timeline_.get_current().handle_status(now, status, rtt);
     return;
   }
   edge.is_awaiting_status &= !is_reply;
@@ -129,9 +128,9 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   edge.queue_delay = status.queue_delay;
   edge.free_stripe_count = std::min(status.free_stripe_count, data_stripe_count);
   // On a long path, refusals end before the player has heard all edges, so it is never starved.
-  const bool is_refused =
-      planner_.is_refused(now) && edges_.back().granted_mask == 0 &&
-      now - assembler_.get_played_origin_time() > 2 * config_.cluster->settings.playout_deadline;
+  const bool is_refused = planner_.is_refused(now) && edges_.back().granted_mask == 0 &&
+                          now - timeline_.get_assembler().get_played_origin_time() >
+                              2 * config_.cluster->settings.playout_deadline;
   // Urgent requests go to the edges in their order, so all usable ones have now declined.
   const bool is_last_refusal =
       is_reply && edge.is_urgent &&
@@ -143,7 +142,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     sites_.follow_referral(now, *status.referral_site_id);
   }
   // The log of skips goes on while the player waits.
-  if (lease_.has_ended()) subscription_.handle_status(now, status, rtt);
+  if (lease_.has_ended()) timeline_.get_current().handle_status(now, status, rtt);
   if ((lease_.has_ended() || !status.is_admitted) && status.stream_error == StreamError::none)
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
@@ -157,9 +156,10 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_admission && status.lease.empty()) return;
 
   if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
-  if (is_admission) subscription_.get_start().record_admission(now, status.latest_sequence);
-  subscription_.handle_status(now, status, rtt);
-  planner_.handle_grant(now, edge, status, stream_.get_chunk_interval());
+  if (is_admission)
+    timeline_.get_current().get_start().record_admission(now, status.latest_sequence);
+  timeline_.get_current().handle_status(now, status, rtt);
+  planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
   if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
   if (!is_admission) return;
   // The edge holds an announced admission only once the player has confirmed it.
@@ -201,16 +201,18 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
   fog_stripe_count_ = static_cast<std::uint32_t>(supply.tolerated.count());
   const std::size_t usable_index = edges_.select_current(now);
   for (EdgeConnection& edge : edges_) {
-    if (edge.is_silent(now) && now - edge.data_time > 3 * stream_.get_chunk_interval()) {
+    if (edge.is_silent(now) &&
+        now - edge.data_time > 3 * timeline_.get_stream().get_chunk_interval()) {
       edge.held_mask |= edge.granted_mask;
       edge.granted_mask = edge.previous_mask = 0;
     }
   }
   // Stripes arrive, but no edge names a start, so the player looks for a keyframe itself.
-  if (stream_.is_status_stale(now) &&
+  if (timeline_.get_stream().is_status_stale(now) &&
       (supply.live.count() >= data_stripe_count ||
-       stream_.get_confirmed_sequence() > stream_.get_latest_sequence())) {
-    subscription_.get_start().search_keyframe(now);
+       timeline_.get_stream().get_confirmed_sequence() >
+           timeline_.get_stream().get_latest_sequence())) {
+    timeline_.get_current().get_start().search_keyframe(now);
   }
   const DirectPlanner::Masks masks = plan_stripes(now, supply, stream_edges);
   for (std::size_t index = 0; index < edges_.size(); ++index) {
@@ -222,9 +224,12 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
 DirectPlanner::Masks EdgeClient::plan_stripes(TimePoint now, const FogSupply& supply,
                                               EdgeSelection stream_edges) {
   // Direct stripes bridge a search for fog nodes that would leave too much to catch up on.
+  // On a narrow line they would add to the stripes that replace them, so repairs bridge it.
   const bool is_search_slow =
-      now - get_discovery_start_time() + fog_search_round_trip_count * stream_.get_min_rtt() >
-      scale_duration(config_.cluster->settings.playout_deadline, max_fog_search_ratio);
+      downlink_rate_ == Bitrate{} &&
+      now - get_discovery_start_time() +
+              fog_search_round_trip_count * timeline_.get_stream().get_min_rtt() >
+          scale_duration(config_.cluster->settings.playout_deadline, max_fog_search_ratio);
   DirectPlanner::Masks masks =
       is_discovery_complete_ || is_search_slow
           ? planner_.plan_stripes(now, edges_, supply,
@@ -275,8 +280,12 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
   while (!batch.empty()) {
     const QueuedRepair first = batch.front();
     EdgeConnection& edge = edges_[first.edge_index];
-    RepairRequest message{.is_catch_up = first.is_catch_up,
-                          .omitted_count = subscription_.get_fog().take_omitted_count()};
+    RepairRequest message{
+        .is_catch_up = first.is_catch_up,
+        .omitted_count = timeline_.get_fog().take_omitted_count(),
+        // Edges refuse every request of a line that is below the lowest rendition.
+        .downlink_delay =
+            is_downlink_slow_ ? config_.cluster->settings.playout_deadline : downlink_delay_};
     std::erase_if(batch, [&](const QueuedRepair& queued) {
       if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
           message.requests.size() == edge.get_path().get_message_limit() / max_request_size) {
@@ -290,13 +299,7 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
   }
 }
 
-void EdgeClient::select_track(TimePoint now, TrackId track_id) {
-  subscription_.change_track(now, track_id);
-  for (EdgeConnection& edge : edges_) edge.receiver = StripeReceiver{track_id};
-}
-
-void EdgeClient::change_track(TimePoint now, TrackId track_id) {
-  select_track(now, track_id);
+void EdgeClient::restart_sessions(TimePoint now) {
   track_time_ = now;
   restart_discovery();
   for (EdgeConnection& edge : edges_) {
@@ -336,13 +339,14 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
   if (planner_.is_urgent() && !planner_.is_starved() && !edge.is_usable(now)) {
     return now - edge.get_request_time() > std::max(stalled_probe_interval / 2, edge.get_rtt());
   }
-  const Duration stall_timeout = 3 * stream_.get_chunk_interval() + 60ms;
+  const Duration stall_timeout = 3 * timeline_.get_stream().get_chunk_interval() + 60ms;
   // While the stream itself is paused, every player probes.
-  const Duration progress_age = now - assembler_.get_progress_time();
+  const Duration progress_age = now - timeline_.get_assembler().get_progress_time();
   const bool is_stalled =
       (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
-      (is_home && (progress_age > stall_timeout || assembler_.is_near_deadline() ||
-                   !assembler_.is_started() || stream_.get_missing_key_id()));
+      (is_home &&
+       (progress_age > stall_timeout || timeline_.get_assembler().is_near_deadline() ||
+        !timeline_.get_assembler().is_started() || timeline_.get_stream().get_missing_key_id()));
   return is_stalled && (is_home || edge.is_usable(now)) &&
          now - edge.get_request_time() >
              std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
@@ -368,7 +372,7 @@ void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) const {
     edge.send_notification(now, PlayerUpdate{.send_time = now.time_since_epoch(),
                                              .player_id = player_id_,
                                              .is_leaving = true,
-                                             .track_id = stream_.get_track_id()});
+                                             .track_id = timeline_.get_stream().get_track_id()});
   }
   // The edge closes the channel. A close packet could overtake the update.
   edge.discard_channel();
@@ -377,8 +381,9 @@ void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) const {
 bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time) {
   // Fog nodes send only while they receive renewals. Stripes since previous_tick_time may have
   // waited in the socket of a suspended player.
-  lease_.record_contact(std::min(assembler_.get_played_origin_time(), previous_tick_time) -
-                        subscription_timeout);
+  lease_.record_contact(
+      std::min(timeline_.get_assembler().get_played_origin_time(), previous_tick_time) -
+      subscription_timeout);
   if (!lease_.end_if_expired(now)) return false;
   restart_discovery();
   return true;
@@ -393,9 +398,9 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
                       .direct_mask = edge.requested_mask,
                       .is_urgent = edge.is_urgent,
                       .is_edge_only = config_.is_edge_only,
-                      .needs_start = !assembler_.is_started(),
-                      .missing_key_id = stream_.get_missing_key_id(),
-                      .newest_key_id = stream_.get_newest_key_id(),
+                      .needs_start = !timeline_.get_assembler().is_started(),
+                      .missing_key_id = timeline_.get_stream().get_missing_key_id(),
+                      .newest_key_id = timeline_.get_stream().get_newest_key_id(),
                       .site_list = sites_.get_site_list().get_progress()};
   for (const EdgeConnection& other : edges_) {
     if (&other != &edge) update.other_direct_count += count_stripes(other.granted_mask);
@@ -403,36 +408,37 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
         !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
   }
   if (edge.is_home) {
+    const PlaybackCounters counters = timeline_.get_counters();
     // A handshake keeps only its latest updates, so the counts wait for its end.
     const PlaybackCounters reported =
-        edge.has_keys() ? std::exchange(reported_counters_, counters_) : counters_;
-    update.played_count =
-        static_cast<std::uint32_t>(counters_.played_count - reported.played_count);
+        edge.has_keys() ? std::exchange(reported_counters_, counters) : counters;
+    update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
     update.skipped_count =
-        static_cast<std::uint32_t>(counters_.skipped_count - reported.skipped_count);
+        static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
     update.refused_count =
-        static_cast<std::uint32_t>(counters_.refused_skip_count - reported.refused_skip_count);
+        static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
     update.corrupt_count =
-        static_cast<std::uint32_t>(counters_.corrupt_skip_count - reported.corrupt_skip_count);
-    update.is_downlink_slow = is_downlink_slow_;
-    update.switch_reason = static_cast<std::uint32_t>(counters_.switch_reason);
-    update.max_delay = assembler_.take_max_delay();
+        static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
+    update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
+    update.max_delay = timeline_.get_assembler().take_max_delay();
   }
   // An edge that has restarted must grant again what the player relies on.
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
   update.is_rejoining = lease_.has_ended();
-  update.playback_epoch = assembler_.get_log().get_open_epoch().value_or(
-      subscription_.get_start().get_playback_position().get_epoch());
+  update.playback_epoch = timeline_.get_assembler().get_log().get_open_epoch().value_or(
+      timeline_.get_current().get_start().get_playback_position().get_epoch());
   update.player_id = player_id_;
-  update.track_id = stream_.get_track_id();
+  update.track_id = timeline_.get_stream().get_track_id();
   update.catalog_version = catalog_.get_catalog().version;
   update.nat_type = nat_type_;
   update.stream_name = config_.stream_name;
   update.max_rate = max_rate_;
+  update.downlink_rate = downlink_rate_;
+  update.is_downlink_slow = is_downlink_slow_;
   update.playback_sequence = playback_sequence_;
   if (update.needs_start)
-    update.admission_sequence = subscription_.get_start().get_searched_sequence();
+    update.admission_sequence = timeline_.get_current().get_start().get_searched_sequence();
   edge.send_request(now, update);
   edge.sent_mask = edge.requested_mask;
   edge.is_awaiting_status = true;

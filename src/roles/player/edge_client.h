@@ -4,7 +4,7 @@
 #include "policy/site_selector.h"
 #include "roles/player/direct_planner.h"
 #include "roles/player/edge_set.h"
-#include "roles/player/subscription.h"
+#include "roles/player/timeline.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::player {
@@ -20,7 +20,7 @@ class EdgeClient {
  public:
   // The references must outlive *this.
   EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& random, PlayerLease& lease,
-             EdgeSet& edges, Subscription& subscription, const PlaybackCounters& counters);
+             EdgeSet& edges, Timeline& timeline);
 
   // Changes the indices of the edges.
   void set_sites(TimePoint now, const std::vector<Site>& sites);
@@ -46,12 +46,7 @@ class EdgeClient {
   void send_with_lease(TimePoint now, EdgeConnection& edge, auto request,
                        std::optional<TrackId> track_id = std::nullopt) const {
     if (!edge.is_lease_confirmed) request.lease = lease_.get_bytes();
-    request.track_id = track_id.value_or(stream_.get_track_id());
-    if constexpr (std::same_as<decltype(request), RepairRequest>) {
-      // An answer that misses its deadline would only delay the next chunks on a narrow link.
-      if (downlink_delay_ > 0us)
-        request.downlink_delay = downlink_delay_ + stream_.get_min_rtt() / 2;
-    }
+    request.track_id = track_id.value_or(timeline_.get_stream().get_track_id());
     edge.use_time = now;
     edge.send_notification(now, request);
   }
@@ -62,16 +57,19 @@ class EdgeClient {
   // Returns true if the grace period has just ended. The player must then connect and join again.
   [[nodiscard]] bool end_expired_session(TimePoint now, TimePoint previous_tick_time);
   void set_nat_type(std::optional<NatType> nat_type) { nat_type_ = nat_type; }
-  void set_downlink_slow(bool is_slow) { is_downlink_slow_ = is_slow; }
-  // As in RepairRequest.
-  void set_downlink_delay(Duration delay) { downlink_delay_ = delay; }
+  // Sets these fields of the next updates and repair requests.
+  void describe_downlink(Bitrate rate, bool is_slow, Duration delay) {
+    downlink_rate_ = rate;
+    is_downlink_slow_ = is_slow;
+    downlink_delay_ = delay;
+  }
   // Sets these fields of the next updates. Returns true if `max_rate` has changed.
   bool set_rendition_request(Bitrate max_rate, SequenceNumber playback_sequence) {
     playback_sequence_ = playback_sequence;
     return std::exchange(max_rate_, max_rate) != max_rate;
   }
-  // Moves the subscription and the sessions to another track, which ends all direct stripes.
-  void change_track(TimePoint now, TrackId track_id);
+  // Moves the sessions to the track of a new subscription, which ends all direct stripes.
+  void restart_sessions(TimePoint now);
 
   // True if a refusal of needed direct stripes is in force until the next tick: by any edge, or by
   // `edge`.
@@ -82,7 +80,7 @@ class EdgeClient {
     return is_refused(now) && now + get_refusal_margin() < edge.shortage_end_time;
   }
   // The track of the sessions and of the direct stripes.
-  [[nodiscard]] TrackId get_track_id() const { return stream_.get_track_id(); }
+  [[nodiscard]] TrackId get_track_id() const { return timeline_.get_stream().get_track_id(); }
   [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
   [[nodiscard]] bool is_discovery_complete() const { return is_discovery_complete_; }
   [[nodiscard]] const PlayerLease& get_lease() const { return lease_; }
@@ -90,15 +88,15 @@ class EdgeClient {
     return std::max(lease_.get_admission_time(), track_time_);
   }
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_.get_catalog(); }
+  [[nodiscard]] Timeline& get_timeline() const { return timeline_; }
   [[nodiscard]] EdgeSet& get_edges() const { return edges_; }
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
 
  private:
   void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
-  void select_track(TimePoint now, TrackId track_id);
   void restart_discovery();
   [[nodiscard]] Duration get_refusal_margin() const {
-    return std::max<Duration>(15ms, stream_.get_chunk_interval() / 4);
+    return std::max<Duration>(15ms, timeline_.get_stream().get_chunk_interval() / 4);
   }
   [[nodiscard]] DirectPlanner::Masks plan_stripes(TimePoint now, const FogSupply& supply,
                                                   EdgeSelection stream_edges);
@@ -117,10 +115,7 @@ class EdgeClient {
   Random& random_;
   PlayerLease& lease_;
   EdgeSet& edges_;
-  Subscription& subscription_;
-  const StreamInfo& stream_ = subscription_.get_stream();
-  ChunkAssembler& assembler_ = subscription_.get_assembler();
-  const PlaybackCounters& counters_;
+  Timeline& timeline_;
   DirectPlanner planner_;
   CatalogStore catalog_;
   std::uint64_t player_id_;
@@ -128,9 +123,10 @@ class EdgeClient {
   std::uint64_t requested_count_ = 0;  // Stripes in repair requests.
   std::optional<NatType> nat_type_;
   bool is_discovery_complete_ = false;
+  Bitrate downlink_rate_;
   bool is_downlink_slow_ = false;
   Duration downlink_delay_{};
-  TimePoint track_time_ = infinite_past;  // Of the last change_track.
+  TimePoint track_time_ = infinite_past;  // Of the last restart_sessions.
   Bitrate max_rate_ = config_.max_rate;
   SequenceNumber playback_sequence_;
   PlaybackCounters reported_counters_;

@@ -18,7 +18,6 @@ struct SupplyCounts {
 };
 
 struct EdgeConnection : SiteConnection {
-  StripeReceiver receiver;
   ArrivalTracker tracker;  // Of direct stripes.
 
   TimePoint receive_time = infinite_past;    // Of the latest authentic packet.

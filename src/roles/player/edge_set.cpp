@@ -12,8 +12,8 @@ constexpr Duration retirement_duration = 15s;  // A lossy TCP connection can lag
 }  // namespace
 
 EdgeSet::EdgeSet(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
-                 const PlayerLease& lease, const StreamInfo& stream)
-    : ServerSet(SiteService::edge, identity, network), lease_(lease), stream_(stream) {
+                 const PlayerLease& lease, const Timeline& timeline)
+    : ServerSet(SiteService::edge, identity, network), lease_(lease), timeline_(timeline) {
   connect_sites({}, sites);
 }
 
@@ -22,8 +22,7 @@ void EdgeSet::reconnect_edges(TimePoint now, Transport transport) {
   for (EdgeConnection& edge : *this) {
     retire_edge(now, edge);
     const StripeMask held_mask = lease_.is_active() ? edge.held_mask | edge.granted_mask : 0;
-    edge = {{make_connection({edge.site.edge.ip, edge.site.edge.port, transport}), edge.site},
-            StripeReceiver{stream_.get_track_id()}};
+    edge = {{make_connection({edge.site.edge.ip, edge.site.edge.port, transport}), edge.site}};
     edge.held_mask = held_mask;
   }
   connect_sites(now, list_sites());
@@ -73,9 +72,10 @@ void EdgeSet::connect_sites(TimePoint now, const std::vector<Site>& sites) {
     if (lease_.is_active() && edge.is_awaiting_status) edge.discard_channel();
   }
   // A player that waits for admission has measured only its connections.
-  const Duration rtt = lease_.is_active() || empty() || !front().has_rtt() ? stream_.get_min_rtt()
-                                                                           : front().get_rtt();
-  set_sites(sites, transport_, StripeReceiver{stream_.get_track_id()});
+  const Duration rtt = lease_.is_active() || empty() || !front().has_rtt()
+                           ? timeline_.get_stream().get_min_rtt()
+                           : front().get_rtt();
+  set_sites(sites, transport_);
   for (EdgeConnection& edge : *this) edge.raise_initial_rtt(rtt);
 }
 
@@ -94,11 +94,10 @@ void EdgeSet::promote_edge(EdgeConnection& edge) {
   edge.refusal_end_time = infinite_past;
   std::rotate(begin(), begin() + (&edge - &front()), end());
   for (auto other = begin() + 1; other != end(); ++other) {
-    *other = {{static_cast<const Connection&>(*other), other->site},
-              StripeReceiver{stream_.get_track_id()}};
+    *other = {{static_cast<const Connection&>(*other), other->site}};
     other->forget_requests();  // No update would follow to end its silence.
   }
-  for (EdgeConnection& other : *this) other.raise_initial_rtt(stream_.get_min_rtt());
+  for (EdgeConnection& other : *this) other.raise_initial_rtt(timeline_.get_stream().get_min_rtt());
 }
 
 bool EdgeSet::is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const {
@@ -142,7 +141,7 @@ EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
 
 // A TCP handshake and the cookie take a round trip each.
 TimePoint EdgeSet::get_reconnect_horizon(TimePoint now) const {
-  return now + 2 * stream_.get_min_rtt() + max_rtt_excess;
+  return now + 2 * timeline_.get_stream().get_min_rtt() + max_rtt_excess;
 }
 
 TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
@@ -152,11 +151,11 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
   const Duration excess =
       (*this)[find_alternative(now, get_current_index())].get_rtt() - home.get_rtt();
   const Duration rtt = std::min(home.get_rtt(), home.min_rtt) + std::max(0us, excess);
-  return now + std::clamp(rtt - stream_.get_min_rtt(), 0us, max_rtt_excess);
+  return now + std::clamp(rtt - timeline_.get_stream().get_min_rtt(), 0us, max_rtt_excess);
 }
 
 TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
-  return now + stream_.get_min_rtt() + max_rtt_excess;
+  return now + timeline_.get_stream().get_min_rtt() + max_rtt_excess;
 }
 
 }  // namespace fogrelay::player

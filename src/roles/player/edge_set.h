@@ -7,7 +7,7 @@
 #include "roles/player/edge_connection.h"
 #include "roles/player/pending_chunk.h"
 #include "roles/player/player_lease.h"
-#include "roles/player/stream_info.h"
+#include "roles/player/timeline.h"
 
 namespace fogrelay::player {
 
@@ -17,7 +17,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
  public:
   // The references must outlive *this.
   EdgeSet(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
-          const PlayerLease& lease, const StreamInfo& stream);
+          const PlayerLease& lease, const Timeline& timeline);
 
   // Opens new channels, to which the edges move the sessions.
   void reconnect_edges(TimePoint now, Transport transport);
@@ -57,7 +57,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   [[nodiscard]] bool has_timed_out(TimePoint now, const EdgeConnection& edge) const;
 
   const PlayerLease& lease_;
-  const StreamInfo& stream_;
+  const Timeline& timeline_;
   Transport transport_ = Transport::udp;
   std::vector<EdgeConnection> retired_edges_;
 };

@@ -59,6 +59,12 @@ void FogHistory::repeat_leaves(TimePoint now) {
   }
 }
 
+void FogHistory::handle_stray_stripe(TimePoint now, std::uint8_t session_id) {
+  const auto source = std::ranges::find(departures_, session_id, &FogSource::session_id);
+  if (source != departures_.end() && now - source->update_time > 2 * source->rtt)
+    source->send_update(now, network_, {.is_leaving = true});
+}
+
 void FogHistory::fill_request(TimePoint now, AssignmentRequest& request) {
   std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
   for (const Exclusion& exclusion : exclusions_)

@@ -31,6 +31,8 @@ class FogHistory {
   // A node that misses a leave message would hold the slot, so repeat_leaves repeats it.
   void add_departure(const FogSource& source);
   void repeat_leaves(TimePoint now);
+  // Call for a stripe of no source. Its leave message was lost, or overtook the subscription.
+  void handle_stray_stripe(TimePoint now, std::uint8_t session_id);
   void fill_request(TimePoint now, AssignmentRequest& request);
   // Adds accusations and removed sources, and the bits of their schedulers to `scheduler_mask`.
   void fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask);

@@ -29,12 +29,12 @@ FogSources::FogSources(const Settings& settings, Network& network, Random& rando
       network_(network),
       random_(random),
       history_(settings, network),
-      stream_(stream),
-      assembler_(assembler) {}
+      stream_(&stream),
+      assembler_(&assembler) {}
 
 void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
                             const Address& own_address) {
-  if (grant.path_class >= path_class_count || grant.ticket.track_id != stream_.get_track_id())
+  if (grant.path_class >= path_class_count || grant.ticket.track_id != stream_->get_track_id())
     return;
   if (sources_.size() == max_source_count) {
     const auto dormant = std::ranges::find(sources_, SourceState::dormant, &FogSource::state);
@@ -56,35 +56,35 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
                                       .receiver = StripeReceiver{grant.ticket.track_id},
                                       .ticket_address = own_address,
                                       .scheduler_index = scheduler_index});
-  source.receiver.add_reference(stream_.get_latest_sequence());
+  source.receiver.add_reference(stream_->get_latest_sequence());
   send_update(now, source);
   update_supply(now);
 }
 
 void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet) {
   const auto id = std::ranges::find(session_ids_, packet.header.session_id);
-  if (id == session_ids_.end()) return;
+  if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
   if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
   if (source.state != SourceState::live)
-    source.receiver.add_reference(stream_.get_latest_sequence());
+    source.receiver.add_reference(stream_->get_latest_sequence());
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
 
   if (now - std::exchange(arrival_time_, now) >
-      shared_silence_count * stream_.get_chunk_interval()) {
+      shared_silence_count * stream_->get_chunk_interval()) {
     for (FogSource& other : sources_) {
       other.tracker.restart_pace(now);
       other.first_miss_time.reset();
     }
   }
-  const auto reference_time = assembler_.add_stripe(now, *stripe, source.grant.node_id);
+  const auto reference_time = assembler_->add_stripe(now, *stripe, source.grant.node_id);
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
   source.retransmit_credit =
       std::min(max_retransmit_credit,
                source.retransmit_credit +
                    (stripe->header.is_repair ? retransmit_cost + 1 : retransmit_recovery));
-  source.due_count = assembler_.get_due_count();
+  source.due_count = assembler_->get_due_count();
   source.first_miss_time.reset();
   source.last_header = stripe->header;
   source.arrival_time = now;
@@ -92,7 +92,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   source.has_delivered = true;
   source.has_spare_capacity = stripe->header.has_spare_capacity;
   omitted_count_ += stripe->header.omits_next ? 1 : 0;
-  source.tracker.add_arrival(now, stripe->header, reference_time, stream_.get_chunk_interval());
+  source.tracker.add_arrival(now, stripe->header, reference_time, stream_->get_chunk_interval());
   if (source.grant.replaced_node_id) end_replaced_source(source);
   if (source.state != SourceState::live) set_state(now, source, SourceState::live);
 }
@@ -116,7 +116,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
       if (source->state != SourceState::connecting) break;
       source->rtt = now - source->update_time;
       source->first_sequence = status->first_sequence;
-      source->due_count = assembler_.get_due_count();
+      source->due_count = assembler_->get_due_count();
       set_state(now, *source, SourceState::live);
       break;
     case SubscriptionState::challenged:
@@ -152,8 +152,8 @@ void FogSources::handle_punch(TimePoint now, const Address& address, ByteView da
 }
 
 void FogSources::run_tick(TimePoint now, bool is_complete) {
-  if (now < check_time_ && checked_due_count_ == assembler_.get_due_count()) return;
-  checked_due_count_ = assembler_.get_due_count();
+  if (now < check_time_ && checked_due_count_ == assembler_->get_due_count()) return;
+  checked_due_count_ = assembler_->get_due_count();
   check_time_ = now + max_check_interval;
   for (std::size_t index = sources_.size(); index-- > 0;) {
     if (check_source(now, sources_[index], is_complete)) {
@@ -170,7 +170,7 @@ void FogSources::run_tick(TimePoint now, bool is_complete) {
 }
 
 bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete) {
-  const Duration chunk_interval = stream_.get_chunk_interval();
+  const Duration chunk_interval = stream_->get_chunk_interval();
   if (source.state == SourceState::live) {
     const std::uint64_t missed_count = checked_due_count_ - source.due_count;
     const TimePoint first_miss_time = source.first_miss_time.value_or(now);
@@ -199,13 +199,12 @@ bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete
   }
   if (source.is_ending() && is_complete) {
     // A slow node is behind its replacement, and nobody else would send the chunks between them.
-    if (!source.is_handed_over || assembler_.get_next_sequence() > source.handover_sequence)
+    if (!source.is_handed_over || assembler_->get_next_sequence() > source.handover_sequence)
       return true;
-  } else if (!assembler_.get_chunks().empty()) {
+  } else if (!assembler_->get_chunks().empty()) {
     source.handover_sequence =
-        std::max(stream_.get_latest_sequence(), assembler_.get_chunks().rbegin()->first);
+        std::max(stream_->get_latest_sequence(), assembler_->get_chunks().rbegin()->first);
   }
-  if (source.state == SourceState::suspect && !keeps_suspects_) return true;
   if (now >= source.next_update_time) send_update(now, source);
   if (source.state == SourceState::connecting) check_time_ = std::min(check_time_, now + 30ms);
   return false;
@@ -271,7 +270,7 @@ void FogSources::update_supply(TimePoint now) {
     has_second_node |= first_node_id.value_or(source.grant.node_id) != source.grant.node_id;
     first_node_id = source.grant.node_id;
   }
-  assembler_.set_has_fog(has_second_node);
+  assembler_->set_has_fog(has_second_node);
 }
 
 void FogSources::leave_all(TimePoint now) {
@@ -288,11 +287,17 @@ void FogSources::leave_all(TimePoint now) {
   update_supply({});
 }
 
+void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler) {
+  if (has_sources()) leave_all(now);
+  stream_ = &stream;
+  assembler_ = &assembler;
+}
+
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
   for (FogSource& source : sources_) {
     if (source.grant.node_id != node_id) continue;
     has_new_accusation_ |= source.corrupt_share == 0;
-    const std::uint64_t due_count = assembler_.get_due_count();
+    const std::uint64_t due_count = assembler_->get_due_count();
     const auto chunk_count = due_count - std::exchange(source.corrupt_due_count, due_count);
     source.corrupt_share =
         source.corrupt_share * std::pow(1 - corrupt_gain, chunk_count) + corrupt_gain;
@@ -342,7 +347,7 @@ void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
   }
   history_.fill_request(now, request);
   request.unreachable_mask = unreachable_mask_ = history_.paths.get_unreachable_mask(live_counts);
-  request.track_id = stream_.get_track_id();
+  request.track_id = stream_->get_track_id();
   request.slot_discount = slot_discount_;
   request.stream_index = stream_index_;
   request.trial_mask = unreachable_mask_ & ~connecting_mask;

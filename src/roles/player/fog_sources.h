@@ -32,8 +32,8 @@ class FogSources {
   void run_tick(TimePoint now, bool is_complete);
   // UDP may be blocked, so run_tick repeats these leave messages.
   void leave_all(TimePoint now);
-  // On a slow downlink a silent source is probably still sending, so it is left at once.
-  void set_keeps_suspects(bool keeps_suspects) { keeps_suspects_ = keeps_suspects; }
+  // Leaves all fog nodes. What the player has learned about them is kept.
+  void change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler);
   // A narrow downlink has no room for revocable stripes.
   void set_takes_extras(bool takes_extras) { takes_extras_ = takes_extras; }
   // Connection timeouts grow with the round-trip time to the home edge.
@@ -85,8 +85,8 @@ class FogSources {
   Network& network_;
   Random& random_;
   FogHistory history_;
-  const StreamInfo& stream_;
-  ChunkAssembler& assembler_;
+  const StreamInfo* stream_;
+  ChunkAssembler* assembler_;
   std::vector<FogSource> sources_;
   Bytes session_ids_;                   // Parallel to sources_.
   PathClassMask unreachable_mask_ = 0;  // As in the last request.
@@ -107,7 +107,6 @@ class FogSources {
   // release a direct stripe.
   bool requires_delivery_ = false;
   bool takes_extras_ = true;
-  bool keeps_suspects_ = true;
 };
 
 }  // namespace fogrelay::player

@@ -3,51 +3,43 @@
 namespace fogrelay::player {
 namespace {
 
-constexpr std::uint32_t min_received_count = 16;  // Allows for random loss.
-constexpr int max_request_count = 2;
-// Feeds precede the train for up to a chunk interval, and the link has jitter.
-constexpr Duration timeout_margin = 60ms;
+// An edge ignores a request for stripes that it still has queued, so the chunks rotate.
+constexpr std::uint32_t rotated_chunk_count = 3;
 
 }  // namespace
 
-PacketTrain::PacketTrain(TimePoint now, const Settings& settings, Subscription& subscription,
-                         EdgeClient& client)
-    : client_(client),
-      timeout_(client.get_edges().get_current().get_rtt() +
-               subscription.get_stream().get_chunk_interval() + timeout_margin) {
-  // An edge sends older chunks first, and keeps none beyond its deadline.
-  const ChunkAssembler& assembler = subscription.get_assembler();
-  const SequenceNumber next_sequence = assembler.get_next_sequence();
-  const bool is_played_chunk_stored =
-      now + timeout_ - assembler.get_played_origin_time() < settings.playout_deadline &&
-      next_sequence.get_index() > 0;
-  sequence_ = is_played_chunk_stored ? SequenceNumber{next_sequence.value - 1}
-                                     : subscription.get_stream().get_confirmed_sequence();
-  send_request(now);
+StripeRequest PacketTrains::add_train(SequenceNumber newest_sequence, std::uint32_t stripe_count,
+                                      TimePoint deadline) {
+  const std::uint32_t age =
+      std::min(train_count_++ % rotated_chunk_count, newest_sequence.get_index());
+  const StripeRequest request{{newest_sequence.value - age},
+                              take_stripes(all_data_stripes_mask, stripe_count)};
+  counts_.requested_count += count_stripes(request.mask);
+  trains_.push_back({request, deadline});
+  return request;
 }
 
-void PacketTrain::add_packet(const StripePacket& packet) {
+void PacketTrains::add_packet(const StripePacket& packet, std::size_t size) {
   const StripeHeader& header = packet.header;
-  // A short header has only the low bits of the sequence number.
-  if (header.stripe_index < data_stripe_count && !packet.is_first_half() &&
-      static_cast<std::uint16_t>(header.sequence.value - sequence_.value) == 0) {
-    received_mask_ |= StripeMask{1} << header.stripe_index;
+  if (header.stripe_index >= data_stripe_count) return;
+  const StripeMask mask = StripeMask{1} << header.stripe_index;
+  for (auto& [missing, deadline] : trains_) {
+    // A short header has only the low bits of the sequence number.
+    if (static_cast<std::uint16_t>(header.sequence.value - missing.sequence.value) != 0 ||
+        (missing.mask & mask) == 0) {
+      continue;
+    }
+    counts_.received_size += size;
+    if (packet.is_first_half()) return;
+    missing.mask &= ~mask;
+    ++counts_.received_count;
+    return;
   }
 }
 
-std::optional<bool> PacketTrain::run_tick(TimePoint now) {
-  if (count_stripes(received_mask_) >= min_received_count) return true;
-  if (now - request_time_ < timeout_) return std::nullopt;
-  if (received_mask_ != 0 || request_count_ == max_request_count) return false;
-  send_request(now);  // The first request may have been lost.
-  return std::nullopt;
-}
-
-void PacketTrain::send_request(TimePoint now) {
-  request_time_ = now;
-  ++request_count_;
-  client_.send_with_lease(now, client_.get_edges().get_current(),
-                          RepairRequest{.requests = {{sequence_, all_data_stripes_mask}}});
+void PacketTrains::remove_expired(TimePoint now) {
+  for (; !trains_.empty() && now >= trains_.front().deadline; trains_.pop_front())
+    counts_.lost_count += count_stripes(trains_.front().missing.mask);
 }
 
 }  // namespace fogrelay::player

@@ -1,31 +1,42 @@
-// Tells a slow link from slow or lossy sources. See journal/downlink-adaptation.md.
+// Counts what arrives of the stripes that a player requests in order to test its line.
 #pragma once
 
-#include "roles/player/edge_client.h"
+#include <deque>
+
+#include "wire/messages.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 
-// The home edge sends the 20 stripes of one chunk back to back. A link with spare capacity delivers
-// them at its own rate, whereas a saturated one drops or delays them.
-class PacketTrain {
- public:
-  // Sends the request. `client` must outlive *this.
-  PacketTrain(TimePoint now, const Settings& settings, Subscription& subscription,
-              EdgeClient& client);
+struct TrainCounts {
+  std::uint32_t requested_count = 0;  // These three are in stripes.
+  std::uint32_t received_count = 0;
+  std::uint32_t lost_count = 0;
+  std::size_t received_size = 0;  // In wire bytes.
+};
 
-  void add_packet(const StripePacket& packet);
-  // Returns true once nearly all stripes have arrived, and false after the timeout.
-  [[nodiscard]] std::optional<bool> run_tick(TimePoint now);
+// An edge sends the stripes of one request back to back. A line with spare capacity delivers them
+// at its own rate, whereas a saturated one drops or delays them.
+class PacketTrains {
+ public:
+  // Returns the request for `stripe_count` stripes of `newest_sequence` or a chunk just before it.
+  // Those that have not arrived at `deadline` are lost.
+  [[nodiscard]] StripeRequest add_train(SequenceNumber newest_sequence, std::uint32_t stripe_count,
+                                        TimePoint deadline);
+  void add_packet(const StripePacket& packet, std::size_t size);
+  void remove_expired(TimePoint now);
+
+  [[nodiscard]] const TrainCounts& get_counts() const { return counts_; }
 
  private:
-  void send_request(TimePoint now);
+  struct Train {
+    StripeRequest missing;
+    TimePoint deadline;
+  };
 
-  EdgeClient& client_;
-  SequenceNumber sequence_;
-  Duration timeout_;
-  TimePoint request_time_;
-  int request_count_ = 0;
-  StripeMask received_mask_ = 0;
+  std::deque<Train> trains_;
+  std::uint32_t train_count_ = 0;
+  TrainCounts counts_;
 };
 
 }  // namespace fogrelay::player

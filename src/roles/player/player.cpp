@@ -4,7 +4,6 @@
 
 #include "base/input_deferral.h"
 #include "roles/player/deadline_guard.h"
-#include "roles/player/downlink_monitor.h"
 #include "roles/player/edge_client.h"
 #include "roles/player/match_follower.h"
 #include "roles/player/rendition_switcher.h"
@@ -21,6 +20,9 @@ constexpr Duration max_tick_deferral = 100ms;
 constexpr Duration max_discovery_duration = 1200ms;
 constexpr Duration max_join_tick_interval = 150ms;
 constexpr Duration pause_threshold = 700ms;
+constexpr Duration max_edge_backlog = 100ms;  // A longer one delays a train beyond its timeout.
+constexpr Duration fetch_poll_interval = 100ms;
+constexpr Duration idle_poll_interval = 250ms;
 constexpr Duration min_accusation_interval = 200ms;
 
 // With this supply, the player requests no direct stripe.
@@ -42,11 +44,10 @@ class PlayerImpl final : public Player {
                config_.location, config_.resolve_address),
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_,
                   config_.cluster->origin_public_key),
-        subscription_(config_.cluster->initial_track_id, *config_.cluster, hooks_, network, random_,
-                      gate_),
-        edges_(sites_.get_sites(SiteService::edge), identity_, network, lease_, stream_),
+        timeline_(*config_.cluster, hooks_, network, random_, output),
+        edges_(sites_.get_sites(SiteService::edge), identity_, network, lease_, timeline_),
         schedulers_(config_, sites_, identity_, network, random_, fog_),
-        transport_(settings_, network, random_, client_, subscription_, downlink_, now),
+        transport_(settings_, network, random_, client_, now),
         next_timeout_(now),
         tick_time_(now) {
     hooks_.trusted_keys = &identity_.keys;
@@ -54,13 +55,12 @@ class PlayerImpl final : public Player {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     if (is_stopped_ || transport_.handle_datagram(now, source, datagram)) return;
-    gate_.advance_time(now);
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
-    if (packet) switcher_.count_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
-    if (packet && packet->header.session_id == get_session_id(stream_.get_track_id())) {
+    if (packet) {
+      link_.add_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
       for (EdgeConnection& retired : edges_.get_retired_edges(now)) {
         if (retired.get_server_address() == source)
-          subscription_.handle_edge_stripe(now, retired, *packet);
+          timeline_.handle_edge_stripe(now, retired, *packet);
       }
     }
     EdgeConnection* edge = edges_.find_server(source);
@@ -70,14 +70,10 @@ class PlayerImpl final : public Player {
       fog_.handle_status_packet(now, source, datagram);
     } else if (has_packet_type(datagram, PacketType::punch)) {
       fog_.handle_punch(now, source, datagram);
+    } else if (packet) {
+      timeline_.handle_edge_stripe(now, *edge, *packet);
     } else if (edge != nullptr) {
-      if (packet && packet->header.session_id != get_session_id(stream_.get_track_id())) {
-        switcher_.handle_other_stripe(now, *edge, *packet);
-      } else if (packet) {
-        subscription_.handle_edge_stripe(now, *edge, *packet);
-      } else {
-        handle_edge_control(now, *edge, datagram);
-      }
+      handle_edge_control(now, *edge, datagram);
     } else if (schedulers_.handle_datagram(now, source, datagram)) {
       if (transport_.handle_answer(now, source.transport)) reconnect_edges(now);
       next_timeout_ = now;
@@ -89,13 +85,11 @@ class PlayerImpl final : public Player {
 
   void handle_timeout(TimePoint now) override {
     if (now < next_timeout_ || stop_if_denied(now)) return;
-    gate_.advance_time(now);
     if (client_.end_expired_session(now, std::exchange(tick_time_, now))) restart_join(now);
     can_defer_tick_ = false;
-    const bool has_switched = transport_.check_transport(now);
-    if (has_switched && lease_.is_active()) guard_.prepare_reconnect(now);
-    if (has_switched) reconnect_edges(now);
-    if (uses_fog()) schedulers_.locate_site(now);
+    const bool has_switched = transport_.check_transport(now, link_.is_policed());
+    if (has_switched) change_transport(now);
+    if (can_use_fog()) schedulers_.locate_site(now);
     update_sites(now, has_switched && !transport_.has_reached_server());
     if (std::exchange(needs_hello_, false) && !lease_.is_active()) schedulers_.send_hello();
     report_network_state(now);
@@ -105,18 +99,20 @@ class PlayerImpl final : public Player {
     }
     if (!client_.is_discovery_complete())
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
-    assembler_.run_tick(now);
-    subscription_.report_gap(now);
-    if (const std::optional<SwitchReason> reason = switcher_.run_tick(now))
-      start_track(now, *reason);
+    timeline_.run_tick(now);
+    if (lease_.is_active()) estimate_link(now);
+    if (const std::optional<SwitchReason> reason = switcher_.run_tick(now)) start_track(*reason);
     if (!lease_.is_active()) {
       next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
       return;
     }
     next_timeout_ =
-        now + std::max(min_tick_interval,
-                       switcher_.is_busy() ? 0us : stream_.get_chunk_interval() / ticks_per_chunk);
-    if (uses_fog()) {
+        now +
+        std::max(min_tick_interval,
+                 is_busy() ? 0us : timeline_.get_stream().get_chunk_interval() / ticks_per_chunk);
+    must_avoid_sources_ =
+        link_.is_insufficient() || switcher_.is_link_overloaded() || has_backlog(now);
+    if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {
       fog_.run_tick(now, false);
@@ -125,22 +121,19 @@ class PlayerImpl final : public Player {
     }
     const FogSupply& supply = fog_.get_supply();
     const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
-    if (!client_.is_discovery_complete() &&
-        (!uses_fog() || has_connected ||
-         now - client_.get_discovery_start_time() >
-             std::max(max_discovery_duration, 5 * edges_.get_current().get_rtt()))) {
-      client_.complete_discovery(now);
-      repairs_.set_catch_up_end_time(now + 2 * stream_.get_chunk_interval());
+    if (!client_.is_discovery_complete()) check_discovery(now, has_connected);
+    const bool is_in_discovery = !client_.is_discovery_complete();
+    planned_supply_ = must_avoid_sources_ && !is_in_discovery ? make_complete_supply() : supply;
+    // Without sources, only statuses name the new chunks.
+    if (link_.get_rate() && (must_avoid_sources_ || is_in_discovery)) {
+      edges_.get_current().expedite_request(
+          now, link_.is_insufficient() ? idle_poll_interval : fetch_poll_interval);
     }
-    planned_supply_ = switcher_.is_pulling() ? make_complete_supply() : supply;
-    client_.run_tick(now, planned_supply_, guard_.select_stream_edges(now));
+    client_.run_tick(now, planned_supply_,
+                     DeadlineGuard{timeline_.get_current(), client_}.select_stream_edges(now));
     report_starvation(now);
-    downlink_.observe_sources(now, edges_.get_current(), is_starved_);
-    repairs_.set_window_size(switcher_.get_window_size());
-    client_.set_downlink_slow(downlink_.is_slow());
-    if (!switcher_.is_link_reserved(now)) repairs_.run_tick(now);
-    guard_.run_tick(now);
-    can_defer_tick_ = client_.is_discovery_complete() && has_connected && !switcher_.is_busy();
+    request_repairs(now);
+    can_defer_tick_ = client_.is_discovery_complete() && has_connected && !is_busy();
     if (!report_time_ || now >= *report_time_ + report_interval_ ||
         (fog_.has_new_accusation() && now >= *report_time_ + min_accusation_interval)) {
       send_report(now);
@@ -148,9 +141,7 @@ class PlayerImpl final : public Player {
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
-    if (pause_duration <= pause_threshold) return;
-    transport_.restart_silence(now);
-    downlink_.discard_sample(now);
+    if (pause_duration > pause_threshold) transport_.restart_silence(now);
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
@@ -158,17 +149,18 @@ class PlayerImpl final : public Player {
     // With no chunk to repair, the next chunk's first stripe starts the next tick. A repair that
     // waits for the chunk's earliest release still starts before that of its slowest stripe would.
     const TimePoint latest_time =
-        next_timeout_ + std::min(stream_.get_chunk_interval(), max_tick_deferral);
-    return assembler_.has_pending_work()
-               ? std::clamp(assembler_.get_earliest_release_time(), next_timeout_, latest_time)
+        next_timeout_ + std::min(timeline_.get_stream().get_chunk_interval(), max_tick_deferral);
+    return timeline_.get_assembler().has_pending_work()
+               ? std::clamp(timeline_.get_assembler().get_earliest_release_time(), next_timeout_,
+                            latest_time)
                : latest_time;
   }
 
   // Only ticks start repairs, so between them only the stripe that completes a chunk is urgent.
   [[nodiscard]] bool can_defer_input() const override {
-    return can_defer_tick_ && assembler_.is_far_from_release() &&
+    return can_defer_tick_ && timeline_.get_assembler().is_far_from_release() &&
            (next_timeout_ - tick_time_ <= max_input_delay ||
-            next_timeout_ <= assembler_.get_earliest_release_time());
+            next_timeout_ <= timeline_.get_assembler().get_earliest_release_time());
   }
 
   void shut_down(TimePoint now) override {
@@ -178,14 +170,14 @@ class PlayerImpl final : public Player {
     schedulers_.close_channels();
   }
 
-  [[nodiscard]] bool is_ready() const override { return gate_.get_counters().played_count > 0; }
+  [[nodiscard]] bool is_ready() const override { return timeline_.get_counters().played_count > 0; }
 
   void set_token(std::string token) override { identity_.token = std::move(token); }
   void set_max_rate(Bitrate max_rate) override { config_.max_rate = max_rate; }
   [[nodiscard]] const Catalog& get_catalog() const override { return client_.get_catalog(); }
 
   void collect_metrics(MetricSink& sink) const override {
-    const PlaybackCounters& counters = gate_.get_counters();
+    const PlaybackCounters counters = timeline_.get_counters();
     switcher_.collect_metrics(sink);
     sink.add_count("player_played_chunks_total", "Chunks played.", counters.played_count);
     sink.add_count("player_skipped_chunks_total", "Chunks skipped.", counters.skipped_count);
@@ -193,15 +185,13 @@ class PlayerImpl final : public Player {
       sink.add_labeled_metric("player_skip_evidence_total",
                               "Skipped chunks, by what the player had requested from edges.",
                               {{"evidence", std::string{skip_evidence_names.at(index)}}},
-                              static_cast<double>(subscription_.get_evidence_count(index)));
+                              static_cast<double>(counters.evidence_counts.at(index)));
     }
-    sink.add_count("player_corrupt_chunks_total", "Failed verifications.",
-                   subscription_.get_corrupt_count());
+    sink.add_count("player_corrupt_chunks_total", "Failed verifications.", counters.corrupt_count);
     sink.add_count("player_fog_bytes_total", "Played bytes from fog nodes.",
                    counters.fog_byte_count);
     sink.add_count("player_edge_bytes_total", "Played bytes from edges.", counters.edge_byte_count);
-    sink.add_count("player_received_stripes_total", "Stripes received.",
-                   subscription_.get_stripe_count());
+    sink.add_count("player_received_stripes_total", "Stripes received.", counters.stripe_count);
     sink.add_count("player_requested_stripes_total", "Stripes requested from edges as repairs.",
                    client_.get_requested_count());
     sink.add_count("player_source_failures_total", "Fog subscriptions that failed or were refused.",
@@ -214,29 +204,82 @@ class PlayerImpl final : public Player {
   }
 
  private:
-  [[nodiscard]] bool uses_fog() const {
-    return !config_.is_edge_only && !switcher_.is_pulling() &&
-           edges_.get_current().get_path().can_reach_fog_nodes();
+  // True while ticks must not be deferred.
+  [[nodiscard]] bool is_busy() const {
+    return switcher_.get_state() != SwitchState::steady || link_.is_testing();
+  }
+  [[nodiscard]] bool can_use_fog() const {
+    return !config_.is_edge_only && edges_.get_current().get_path().can_reach_fog_nodes();
+  }
+  [[nodiscard]] std::size_t count_supplied_stripes() const {
+    std::size_t count = fog_.get_supply().live.count();
+    for (const EdgeConnection& edge : edges_) count += count_stripes(edge.granted_mask);
+    return count;
+  }
+  // True if live stripes would take the share of the line that the older chunks need.
+  [[nodiscard]] bool has_backlog(TimePoint now) const {
+    const std::optional<std::uint32_t> window_size = link_.get_window_size();
+    return window_size && !client_.is_discovery_complete() && !fog_.has_sources() &&
+           now - client_.get_discovery_start_time() < 2 * settings_.playout_deadline &&
+           timeline_.count_missing_stripes() > std::max(*window_size, data_stripe_count);
+  }
+
+  void check_discovery(TimePoint now, bool has_connected) {
+    if (must_avoid_sources_) avoidance_time_ = now;
+    const Duration timeout = std::max(max_discovery_duration * (link_.get_rate() ? 2 : 1),
+                                      5 * edges_.get_current().get_rtt());
+    if (link_.is_insufficient() ||
+        (!must_avoid_sources_ &&
+         (!can_use_fog() || has_connected ||
+          now - std::max(client_.get_discovery_start_time(), avoidance_time_) > timeout))) {
+      client_.complete_discovery(now);
+      catch_up_end_time_ = now + 2 * timeline_.get_stream().get_chunk_interval();
+    }
   }
 
   void handle_edge_control(TimePoint now, EdgeConnection& edge, ByteView datagram) {
     next_timeout_ = now;
     can_defer_tick_ = false;
     const Reception reception = client_.handle_control_packet(now, edge, datagram);
-    if (const auto* status = reception.find_message<EdgeStatus>();
-        status != nullptr && status->stream_error == StreamError::ended) {
-      edge.match_end_time = now;
-      has_end_report_ = true;
-      return;
-    }
+    if (const auto* status = reception.find_message<EdgeStatus>())
+      handle_status(now, edge, *status);
     if (reception.message) switcher_.handle_message(now, edge, *reception.message);
     if (const auto* refusal = reception.find_message<RepairRefusal>()) {
-      repairs_.handle_refusal(now, edges_.get_index(edge), *refusal);
+      for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
+        if (subscription == nullptr) continue;
+        RepairScheduler{settings_, *subscription, client_}.handle_refusal(
+            now, edges_.get_index(edge), *refusal);
+      }
     } else if (const auto* reply = reception.find_message<AuditReply>()) {
-      for (const std::uint64_t node_id : assembler_.handle_audit_reply(*reply)) {
+      for (const std::uint64_t node_id : timeline_.get_assembler().handle_audit_reply(*reply)) {
         fog_.mark_corrupt(now, node_id);
       }
     }
+  }
+
+  void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
+    if (status.stream_error == StreamError::ended) {
+      edge.match_end_time = now;
+      has_end_report_ = true;
+    } else if (!lease_.is_active()) {
+      report_stream_error(status.stream_error);
+    } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
+      link_.add_rtt_sample(now, edge.site.id,
+                           now - edge.get_departure_time(TimePoint{status.echoed_send_time}),
+                           timeline_.get_stream().get_min_rtt(), status.is_delayed);
+    }
+  }
+
+  void report_stream_error(StreamError error) {
+    if (error == StreamError::none || std::exchange(stream_error_, error) == error) return;
+    if (error == StreamError::forbidden) {
+      return output_.report_notice(PlayerNotice::access_denied,
+                                   "the viewer token does not list this stream");
+    }
+    std::string detail = "the streams are";
+    for (const CatalogStream& stream : get_catalog().streams)
+      detail.append(" ").append(stream.name).append(",");
+    output_.report_notice(PlayerNotice::unknown_stream, detail + " and not " + config_.stream_name);
   }
 
   // On a long path, the fallback to other sites or to TCP can precede an edge's first answer.
@@ -245,9 +288,66 @@ class PlayerImpl final : public Player {
     if (!site) return;
     if (transport_.handle_answer(now, source.transport)) reconnect_edges(now);
     if (source.transport != transport_.get_transport()) return;
-    assembler_.forget_repairs();
+    timeline_.forget_repairs();
     edges_.resume_handshake(now, *site, cookie);
     client_.probe_all_edges(now);
+  }
+
+  // An edge sends the oldest chunk first, and keeps none beyond its deadline.
+  [[nodiscard]] SequenceNumber choose_train_sequence(TimePoint now) const {
+    const ChunkAssembler& assembler = timeline_.get_assembler();
+    const SequenceNumber next = assembler.get_next_sequence();
+    if (assembler.is_started() && !timeline_.has_released() && !link_.is_measured()) return next;
+    return next.get_index() > 0 &&
+                   now - assembler.get_played_origin_time() < settings_.playout_deadline / 2
+               ? SequenceNumber{next.value - 1}
+               : timeline_.get_stream().get_confirmed_sequence();
+  }
+
+  void estimate_link(TimePoint now) {
+    const StreamInfo& stream = timeline_.get_stream();
+    const CatalogStream* ladder = find_stream_of_track(get_catalog(), stream.get_track_id());
+    if (ladder == nullptr || !stream.get_confirmed_sequence().is_set()) return;
+    const Bitrate rate = find_track(get_catalog(), stream.get_track_id())->mean_rate;
+    EdgeConnection& edge = edges_.get_current();
+    const LinkRequests requests = link_.run_tick(
+        now, {.renditions = ladder->renditions,
+              .current_rate = rate,
+              .chunk_interval = stream.get_chunk_interval(),
+              .train_sequence = choose_train_sequence(now),
+              .playback_delay = timeline_.get_playback_delay(now),
+              .edge_rtt = edge.get_rtt(),
+              .is_edge_ready = edge.is_usable(now) && edge.queue_delay <= max_edge_backlog &&
+                               !client_.get_planner().is_refused(now),
+              .supplied_count = count_supplied_stripes(),
+              .has_released = timeline_.has_released(),
+              .is_switching = switcher_.is_lowering()});
+    if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
+    if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
+    if (!timeline_.has_switched())
+      timeline_.get_current().get_start().limit_backlog(now, link_.get_load(rate));
+    fog_.set_takes_extras(!link_.get_rate());
+    client_.describe_downlink(link_.get_rate().value_or(Bitrate{}), link_.is_insufficient(),
+                              link_.get_queue_delay(now));
+  }
+
+  void request_repairs(TimePoint now) {
+    RepairLimits limits{.catch_up_end_time = catch_up_end_time_,
+                        .window_size = link_.get_window_size()};
+    if (Subscription* previous = timeline_.find_previous()) {
+      // In a shortage, the chunks that the player has given up must delay nobody.
+      RepairScheduler{settings_,
+                      *previous,
+                      client_,
+                      {infinite_past, switch_reason_ == SwitchReason::shortage, limits.window_size}}
+          .run_tick(now);
+      DeadlineGuard{*previous, client_}.run_tick(now);
+      if (limits.window_size)
+        *limits.window_size -= std::min(*limits.window_size, previous->count_missing_stripes());
+    }
+    if (!link_.is_insufficient())
+      RepairScheduler{settings_, timeline_.get_current(), client_, limits}.run_tick(now);
+    DeadlineGuard{timeline_.get_current(), client_}.run_tick(now);
   }
 
   void run_fog_tick(TimePoint now) {
@@ -256,31 +356,40 @@ class PlayerImpl final : public Player {
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, client_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
-    // A slow downlink loses stripes from any source, so new sources would only add load.
-    if (downlink_.is_slow()) return;
+    // A line that proves too slow could not shed new sources in time.
+    if (!link_.is_measured() && !timeline_.has_released()) return;
     schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner());
   }
 
-  void start_track(TimePoint now, SwitchReason reason) {
+  void start_track(SwitchReason reason) {
     schedulers_.restart_search();
-    downlink_.clear_state(now);
     // A full edge sends no catch-up.
-    repairs_.set_catch_up_end_time(reason == SwitchReason::shortage ? std::optional{infinite_past}
-                                                                    : std::nullopt);
+    catch_up_end_time_ =
+        reason == SwitchReason::shortage ? std::optional{infinite_past} : std::nullopt;
+    switch_reason_ = reason;
     notice_skipped_count_ = 0;
   }
 
   void restart_join(TimePoint now) {
-    subscription_.report_gap(now);
+    timeline_.run_tick(now);
     fog_.leave_all(now);
     schedulers_.restart_search();
     is_starved_ = false;
-    repairs_.set_catch_up_end_time(std::nullopt);
+    catch_up_end_time_.reset();
     reconnect_edges(now);
   }
 
+  void change_transport(TimePoint now) {
+    for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
+      if (subscription != nullptr && lease_.is_active())
+        DeadlineGuard{*subscription, client_}.prepare_reconnect(now);
+    }
+    reconnect_edges(now);
+    link_ = LinkEstimator{settings_};
+  }
+
   void reconnect_edges(TimePoint now) {
-    assembler_.forget_repairs();
+    timeline_.forget_repairs();
     edges_.reconnect_edges(now, transport_.get_transport());
     needs_hello_ = true;
   }
@@ -292,7 +401,7 @@ class PlayerImpl final : public Player {
         now, lacks_edges,
         (lacks_edges && !lease_.is_active()) || schedulers_.have_schedulers_failed(now));
     if (edge_sites) {
-      assembler_.forget_repairs();
+      timeline_.forget_repairs();
       client_.set_sites(now, *edge_sites);
     }
     if (scheduler_sites) schedulers_.set_sites(*scheduler_sites);
@@ -344,7 +453,7 @@ class PlayerImpl final : public Player {
     if (const auto reason = transport_.take_fallback_reason()) {
       output_.report_notice(PlayerNotice::tcp_fallback, *reason);
     }
-    if (!std::exchange(is_downlink_slow_, downlink_.is_slow()) && is_downlink_slow_) {
+    if (!std::exchange(is_downlink_slow_, link_.is_insufficient()) && is_downlink_slow_) {
       output_.report_notice(PlayerNotice::downlink_too_slow,
                             "the connection delivers less than the stream's rate");
     }
@@ -354,9 +463,9 @@ class PlayerImpl final : public Player {
     if (is_starved_ == client_.get_planner().is_starved()) return;
     is_starved_ = !is_starved_;
     // A player that is restored before its first skip repairs its gap at full priority.
-    const std::uint64_t skipped_count = assembler_.get_counters().skipped_count;
+    const std::uint64_t skipped_count = timeline_.get_assembler().get_counters().skipped_count;
     if (std::exchange(notice_skipped_count_, skipped_count) != skipped_count && !is_starved_) {
-      repairs_.set_catch_up_end_time(now);
+      catch_up_end_time_ = now;
     }
     output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
@@ -364,20 +473,12 @@ class PlayerImpl final : public Player {
   void send_report(TimePoint now) {
     std::uint32_t scheduler_mask = 0;
     ReceiverReport report = fog_.make_report(now, scheduler_mask);
-    check_downlink(now, report);
     if (report_time_) {
       if (hooks_.edit_report) hooks_.edit_report(report);
       schedulers_.send_report(now, report, scheduler_mask);
     }
     report_time_ = now;
     report_interval_ = random_.add_jitter(settings_.report_interval);
-  }
-
-  void check_downlink(TimePoint now, const ReceiverReport& report) {
-    const bool relies_on_edges = client_.get_planner().is_complete() &&
-                                 fog_.get_supply().live.count() < data_stripe_count / 2;
-    downlink_.add_interval(now, report, relies_on_edges, is_starved_);
-    fog_.set_keeps_suspects(!downlink_.is_slow());
   }
 
   PlayerConfig config_;
@@ -388,25 +489,26 @@ class PlayerImpl final : public Player {
   SiteSelector sites_;
   ClientIdentity identity_;
   PlayerLease lease_{settings_, identity_, output_};
-  PlaybackGate gate_{output_};
-  Subscription subscription_;
-  const StreamInfo& stream_ = subscription_.get_stream();
-  ChunkAssembler& assembler_ = subscription_.get_assembler();
-  FogSources& fog_ = subscription_.get_fog();
+  Timeline timeline_;
+  FogSources& fog_ = timeline_.get_fog();
   EdgeSet edges_;
-  EdgeClient client_{config_, sites_, random_, lease_, edges_, subscription_, gate_.get_counters()};
-  RenditionSwitcher switcher_{config_, hooks_, subscription_, client_, gate_};
+  EdgeClient client_{config_, sites_, random_, lease_, edges_, timeline_};
+  LinkEstimator link_{settings_};
+  RenditionSwitcher switcher_{config_, timeline_, client_, link_};
   SchedulerClient schedulers_;
-  RepairScheduler repairs_{settings_, subscription_, client_};
-  DeadlineGuard guard_{subscription_, client_};
   FogSupply planned_supply_;
-  DownlinkMonitor downlink_{stream_, assembler_};
+  // The player has no fog or direct stripes, and requests chunks at the rate of its line.
+  bool must_avoid_sources_ = false;
+  TimePoint avoidance_time_ = infinite_past;
+  std::optional<TimePoint> catch_up_end_time_;  // As in RepairLimits.
+  SwitchReason switch_reason_{};
   TransportSelector transport_;
   bool needs_hello_ = true;               // To a scheduler, whose answer reveals the NAT type.
-  bool are_servers_unreachable_ = false;  // These four are as last reported.
+  bool are_servers_unreachable_ = false;  // These five are as last reported.
   bool is_downlink_slow_ = false;
   std::optional<DenialCause> denial_cause_;
   bool is_starved_ = false;
+  StreamError stream_error_{};
   std::uint64_t notice_skipped_count_ = 0;  // When is_starved_ last changed.
   Duration report_interval_{};
   TimePoint next_timeout_;

@@ -18,11 +18,6 @@ void ReleaseLog::set_start(SequenceNumber sequence) {
   next_sequence_ = sequence;
 }
 
-void ReleaseLog::copy_position(const ReleaseLog& other) {
-  next_sequence_ = other.next_sequence_;
-  counters_ = other.counters_;
-}
-
 void ReleaseLog::play_next(const PlayedChunk& chunk) {
   check_invariant(chunk.sequence == next_sequence_, "chunks play in sequence order");
   output_.play_chunk(chunk);

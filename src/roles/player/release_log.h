@@ -18,7 +18,7 @@ struct PlaybackCounters {
   std::uint64_t corrupt_count = 0;  // Failed verifications.
   std::uint64_t refused_skip_count = 0;
   std::uint64_t corrupt_skip_count = 0;
-  SwitchReason switch_reason{};  // Only PlaybackGate sets it.
+  SwitchReason switch_reason{};  // Only Timeline sets it.
   std::array<std::uint64_t, skip_evidence_names.size()> evidence_counts{};  // By SkipEvidence.
 };
 
@@ -32,8 +32,6 @@ class ReleaseLog {
 
   // Requires !has_released(). With an unset `sequence`, the log waits for another start.
   void set_start(SequenceNumber sequence);
-  // Continues where `other` is.
-  void copy_position(const ReleaseLog& other);
   // `chunk` must be the next one.
   void play_next(const PlayedChunk& chunk);
   void skip_next(SkipReason reason, SkipEvidence evidence);

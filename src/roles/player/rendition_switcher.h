@@ -1,8 +1,9 @@
-// Changes a player's track at a keyframe. See journal/rendition-switch.md.
+// Decides when a player changes its track. See journal/rendition-switch.md.
 #pragma once
 
-#include "roles/player/downlink_controller.h"
-#include "roles/player/track_tail.h"
+#include "roles/player/edge_client.h"
+#include "roles/player/link_estimator.h"
+#include "roles/player/rendition_policy.h"
 
 namespace fogrelay::player {
 
@@ -14,88 +15,60 @@ namespace fogrelay::player {
 class RenditionSwitcher {
  public:
   // The references must outlive *this.
-  RenditionSwitcher(const PlayerConfig& config, const PlayerHooks& hooks,
-                    Subscription& subscription, EdgeClient& client, PlaybackGate& gate)
-      : config_(config), hooks_(hooks), subscription_(subscription), client_(client), gate_(gate) {}
+  RenditionSwitcher(const PlayerConfig& config, Timeline& timeline, EdgeClient& client,
+                    const LinkEstimator& link)
+      : config_(config), timeline_(timeline), client_(client), link_(link) {}
 
-  // Call for every stripe packet. `size` is in wire bytes.
-  void count_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
-    if (downlink_) downlink_->add_packet(now, packet, size);
-  }
-  // Call for an edge's stripe that is not of the subscription's track.
-  void handle_other_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
   // Call for each message from an edge, after EdgeClient has handled it.
   void handle_message(TimePoint now, const EdgeConnection& edge, const ControlMessage& message);
   // Returns the reason if the track has changed. The player must then search for fog nodes.
   [[nodiscard]] std::optional<SwitchReason> run_tick(TimePoint now);
 
-  // True while ticks must not be deferred.
-  [[nodiscard]] bool is_busy() const {
-    return tail_ || accepted_switch_ || is_pulling_ || gate_.is_holding() ||
-           (downlink_ && downlink_->is_probing());
+  [[nodiscard]] SwitchState get_state() const { return state_; }
+  // True from the moment that a lower rendition is needed until the previous track has ended.
+  [[nodiscard]] bool is_lowering() const {
+    return state_ == SwitchState::finishing || needs_lower_rendition();
   }
-  // True while a congested link waits for the keyframe of its switch, or catches up from its first
-  // keyframe. The player then has no sources, and requests the oldest chunks at the link's rate.
-  [[nodiscard]] bool is_pulling() const { return is_pulling_; }
-  // True while the previous track needs the whole link, and no request for this one is due.
-  [[nodiscard]] bool is_link_reserved(TimePoint now) const;
-  // As in DownlinkController.
-  [[nodiscard]] std::optional<std::uint32_t> get_window_size() const {
-    return downlink_ ? downlink_->get_window_size() : std::nullopt;
-  }
+  // True while the player must leave its sources, which would overload its line.
+  [[nodiscard]] bool is_link_overloaded() const;
   void collect_metrics(MetricSink& sink) const;
 
  private:
-  struct AcceptedSwitch {
+  struct Offer {
     TrackSwitch message;
     TimePoint receive_time;
     Duration rtt{};
   };
 
-  void handle_status(TimePoint now, const EdgeConnection& edge, const EdgeStatus& status);
-  void report_stream_error(StreamError error);
-  void begin_rendition(const CatalogTrack& track, SwitchReason reason);
-  void update_playback_delay(TimePoint now);
-  void update_state(TimePoint now);
-  void run_tail(TimePoint now);
-  // Returns the reason for the accepted switch if it is time for it, and drops one that has failed.
-  [[nodiscard]] std::optional<SwitchReason> check_switch(TimePoint now,
-                                                         const AcceptedSwitch& accepted);
-  // True if the player could not safely catch up from that keyframe.
-  [[nodiscard]] bool is_start_too_old(TimePoint now, const AcceptedSwitch& accepted,
-                                      bool is_upward) const;
-  void change_track(TimePoint now, const AcceptedSwitch& accepted, SwitchReason reason);
+  void handle_status(const EdgeConnection& edge, const EdgeStatus& status);
+  void set_rendition(const CatalogTrack& track, SwitchReason reason);
+  void update_limit(TimePoint now);
+  // Takes, keeps or declines offer_. Returns the reason if it has taken it.
+  [[nodiscard]] std::optional<SwitchReason> answer_offer(TimePoint now, const Offer& offer);
+  [[nodiscard]] OfferState describe_offer(TimePoint now, const Offer& offer) const;
   // Holds a keyframe while a switch may replace it, and for no longer than the deadline allows.
-  void control_gate(TimePoint now);
+  void hold_keyframe(TimePoint now);
   void request_switch(TimePoint now);
-  // The first chunk that has not passed the gate.
-  [[nodiscard]] SequenceNumber get_position() const;
   [[nodiscard]] bool needs_lower_rendition() const {
-    return limit_.excludes_rate(state_.current_rate) && has_lower_rendition_;
+    return limit_.excludes_rate(rendition_.current_rate) && has_lower_rendition_;
   }
 
   const PlayerConfig& config_;
   const Settings& settings_ = config_.cluster->settings;
-  const PlayerHooks& hooks_;
-  Subscription& subscription_;
+  Timeline& timeline_;
   EdgeClient& client_;
-  PlaybackGate& gate_;
-  std::unique_ptr<DownlinkController> downlink_;  // Set once the stream has had a ladder.
-  std::unique_ptr<TrackTail> tail_;
-  std::unique_ptr<AcceptedSwitch> accepted_switch_;
-  Duration playback_delay_{};             // The age of the last played chunk.
-  std::array<Duration, 2> min_delays_{};  // Of this second and of the previous one.
-  TimePoint min_delay_time_;
-  RenditionState state_;
+  const LinkEstimator& link_;
+  SwitchState state_ = SwitchState::steady;
+  std::unique_ptr<Offer> offer_;
+  RenditionState rendition_;
   RateLimit limit_;
+  std::array<Duration, 2> min_delays_{};  // Of playback, in this second and in the previous one.
+  TimePoint min_delay_time_;
+  bool has_ladder_ = false;  // The stream has had several renditions.
   bool has_lower_rendition_ = false;
-  SequenceNumber first_switch_sequence_;  // The player has declined the keyframes before it.
-  TimePoint catch_up_end_time_ = infinite_past;
-  TimePoint drain_end_time_ = infinite_past;
-  bool is_pulling_ = false;
-  int declined_count_ = 0;  // Keyframes, since the last switch.
-  bool is_switch_offered_ = false;
-  StreamError stream_error_{};  // As last reported.
+  bool is_switch_announced_ = false;
+  SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
+  std::optional<TimePoint> hold_time_;
   TimePoint switch_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;
 };

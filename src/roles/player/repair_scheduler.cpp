@@ -70,11 +70,11 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   for (const OutstandingRepair& repair : chunk.repairs) {
     if (!repair.edge_index) expected.set(repair.fog_stripe_index);
   }
-  if (!is_urgent) fog_.add_expected(now, chunk_repair);
+  if (!is_urgent && has_sources_) fog_.add_expected(now, chunk_repair);
   for (std::size_t index = 0; index < edges_.size(); ++index)
     expected |= get_expected_mask(now, index, sequence, chunk, is_urgent);
-  if (expected.count() < data_stripe_count && settings_.repair_from_fog && !window_size_ &&
-      !chunk.was_corrupt()) {
+  if (expected.count() < data_stripe_count && has_sources_ && settings_.repair_from_fog &&
+      !limits_.window_size && !chunk.was_corrupt()) {
     fog_.request_retransmissions(now, chunk_repair);
   }
   const StripeSet requested{chunk.get_requested_mask()};
@@ -91,10 +91,10 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   const Duration remaining = chunk.max_origin_time + settings_.playout_deadline - now;
   // An edge that is slow to serve catch-up must not hold the requests below the stream's rate.
   if (has_low_priority && remaining > settings_.playout_deadline / 2 && is_window_full()) return;
-  if (window_size_) {
+  if (limits_.window_size) {
     // The link would drop the excess, and with it stripes that earlier chunks need.
-    if (outstanding_count_ >= *window_size_) return;
-    const std::size_t count = expected.count() + *window_size_ - outstanding_count_;
+    if (outstanding_count_ >= *limits_.window_size) return;
+    const std::size_t count = expected.count() + *limits_.window_size - outstanding_count_;
     expected |= StripeSet{take_stripes(all_data_stripes_mask & ~get_data_mask(expected),
                                        count_missing_stripes(count))};
   }
@@ -111,8 +111,9 @@ bool RepairScheduler::is_catch_up(TimePoint now, SequenceNumber sequence,
   const bool has_live_priority = !client_.get_planner().has_starved() &&
                                  sequence > subscription_.get_start().get_admission_sequence() &&
                                  now - chunk.known_time > settings_.playout_deadline / 4;
-  const bool is_initial = !catch_up_end_time_ || chunk.known_time < *catch_up_end_time_;
-  return chunk.is_backlog || (is_initial && !has_live_priority);
+  const bool is_initial =
+      !limits_.catch_up_end_time || chunk.known_time < *limits_.catch_up_end_time;
+  return limits_.is_expendable || chunk.is_backlog || (is_initial && !has_live_priority);
 }
 
 std::uint32_t RepairScheduler::count_outstanding_stripes(TimePoint now) const {
@@ -150,7 +151,8 @@ void RepairScheduler::request_stripes(TimePoint now, SequenceNumber sequence, Pe
   const Duration slack = stream_.get_deadlines().estimate_slack(now, chunk.get_timing(sequence));
   const Duration queue_wait = std::max(0us, std::min(edge.queue_delay, slack / 3));
   // Catch-up waits at the edge, but on a narrow link a missing answer has more likely been dropped.
-  const Duration catch_up_wait = is_catch_up && !window_size_ ? stream_.get_chunk_interval() : 0us;
+  const Duration catch_up_wait =
+      is_catch_up && !limits_.window_size ? stream_.get_chunk_interval() : 0us;
   const Duration timeout =
       queue_wait + std::min(edge.get_retry_timeout() + catch_up_wait,
                             std::max(slack / 4, stream_.get_min_rtt() * 5 / 4 + min_retry_margin));
@@ -175,11 +177,10 @@ StripeMask RepairScheduler::get_expected_mask(TimePoint now, std::size_t edge_in
                                               SequenceNumber sequence, const PendingChunk& chunk,
                                               bool is_urgent) const {
   const EdgeConnection& edge = edges_[edge_index];
-  const StripeMask direct_mask =
-      stream_.get_track_id() == client_.get_track_id() ? edge.get_direct_mask(sequence) : 0;
+  const StripeMask direct_mask = has_sources_ ? edge.get_direct_mask(sequence) : 0;
   // A reliable connection loses nothing, so on a narrow link a request only lengthens its queue.
-  if (window_size_ && edge.get_path().is_reliable() && edge.receive_time >= chunk.known_time &&
-      !chunk.was_corrupt()) {
+  if (limits_.window_size && edge.get_path().is_reliable() &&
+      edge.receive_time >= chunk.known_time && !chunk.was_corrupt()) {
     return direct_mask | (chunk.was_refused ? 0 : chunk.edge_requests.at(edge_index).mask);
   }
   if (direct_mask == 0) return 0;

@@ -5,19 +5,24 @@
 
 namespace fogrelay::player {
 
+struct RepairLimits {
+  // Chunks that were known before this time have a lower priority at the edge; with nullopt, all.
+  std::optional<TimePoint> catch_up_end_time;
+  bool is_expendable = false;  // No request ever gets the higher priority.
+  // On a narrow downlink, at most this many requested stripes may be outstanding.
+  std::optional<std::uint32_t> window_size;
+};
+
 // It asks the cheapest source that can answer in time: the stripe's fog node, then the home edge,
 // then each other edge in turn. This is an optimization: DeadlineGuard keeps the promise.
 class RepairScheduler {
  public:
   // The references must outlive *this.
-  RepairScheduler(const Settings& settings, Subscription& subscription, EdgeClient& client)
-      : settings_(settings), subscription_(subscription), client_(client) {}
+  RepairScheduler(const Settings& settings, Subscription& subscription, EdgeClient& client,
+                  const RepairLimits& limits = {})
+      : settings_(settings), subscription_(subscription), client_(client), limits_(limits) {}
 
   void run_tick(TimePoint now);
-  // Chunks that were known before `time` have a lower priority at the edge; with nullopt, all.
-  void set_catch_up_end_time(std::optional<TimePoint> time) { catch_up_end_time_ = time; }
-  // On a narrow downlink, at most `stripe_count` requested stripes may be outstanding.
-  void set_window_size(std::optional<std::uint32_t> stripe_count) { window_size_ = stripe_count; }
   void handle_refusal(TimePoint now, std::size_t edge_index, const RepairRefusal& refusal);
 
  private:
@@ -44,12 +49,13 @@ class RepairScheduler {
   Subscription& subscription_;
   StreamInfo& stream_ = subscription_.get_stream();
   ChunkAssembler& assembler_ = subscription_.get_assembler();
-  FogSources& fog_ = subscription_.get_fog();
   EdgeClient& client_;
+  FogSources& fog_ = client_.get_timeline().get_fog();
+  // Only the current subscription has fog stripes and direct stripes.
+  bool has_sources_ = stream_.get_track_id() == client_.get_track_id();
   EdgeSet& edges_ = client_.get_edges();
   RepairBatch batch_;
-  std::optional<TimePoint> catch_up_end_time_;
-  std::optional<std::uint32_t> window_size_;
+  RepairLimits limits_;
   std::uint32_t outstanding_count_ = 0;  // Stripes that edges have yet to send.
 };
 

@@ -6,9 +6,7 @@ namespace {
 // The status, the request and two repairs take this many round trips.
 constexpr std::int64_t catch_up_round_trip_count = 4;
 constexpr double max_catch_up_ratio = 0.75;  // Of the playout deadline.
-// Fewer stripes than complete a chunk, so that the measurement precedes the first play.
-constexpr std::uint32_t burst_sample_count = data_stripe_count - 2;
-constexpr double max_drain_ratio = 0.5;  // Of the playout deadline.
+constexpr double max_drain_ratio = 0.5;      // Of the playout deadline.
 
 }  // namespace
 
@@ -42,36 +40,18 @@ void StartSelector::search_keyframe(TimePoint now) {
   assembler_.start_playback(now, searched_sequence_.get_next());
 }
 
-// The first catch-up stripes leave the edge together, so the downlink sets their spacing. Only what
-// the live stream leaves of that link can fetch the backlog.
-void StartSelector::measure_downlink(TimePoint now) {
-  if (burst_count_ == burst_sample_count) return;
-  if (++burst_count_ == 1) burst_start_time_ = burst_end_time_ = now;
-  max_burst_gap_ = std::max(max_burst_gap_, now - std::exchange(burst_end_time_, now));
-  const SequenceNumber start = assembler_.get_next_sequence();
-  if (burst_count_ < burst_sample_count || !assembler_.is_started() || assembler_.has_released() ||
-      start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
-    return;
-  }
-  // The longest gap may be a retransmission or a pause of the sender.
-  const double link_share = to_seconds(now - burst_start_time_ - max_burst_gap_) /
-                            (burst_sample_count - 2) * data_stripe_count /
-                            to_seconds(stream_.get_chunk_interval());
-  const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value - start.value + 1) *
-                           stream_.get_chunk_interval();
-  is_downlink_narrow_ =
-      scale_duration(backlog, link_share) >
-      scale_duration(settings_.playout_deadline, max_drain_ratio * (1 - link_share));
-  if (!is_downlink_narrow_) return;
-  assembler_.cancel_start();
-  start_request_time_ = now;
-}
-
-void StartSelector::defer_start(TimePoint now) {
+void StartSelector::limit_backlog(TimePoint now, double link_load) {
   const SequenceNumber start = assembler_.get_next_sequence();
   // The origin was already receiving the chunk after the edge's latest one.
   if (is_downlink_narrow_ || !assembler_.is_started() || assembler_.has_released() ||
-      start > admission_sequence_.get_next()) {
+      start > admission_sequence_.get_next() ||
+      start.get_epoch() != admission_sequence_.get_epoch()) {
+    return;
+  }
+  const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value + 1 - start.value) *
+                           stream_.get_chunk_interval();
+  if (scale_duration(backlog, link_load) <=
+      scale_duration(settings_.playout_deadline, max_drain_ratio * (1 - link_load))) {
     return;
   }
   is_downlink_narrow_ = true;

@@ -19,10 +19,9 @@ class StartSelector {
   void handle_status(TimePoint now, const EdgeStatus& status);
   // Starts, unless playback has, at the first keyframe that follows what edges have searched.
   void search_keyframe(TimePoint now);
-  // Call for each repair stripe. Cancels a start whose backlog the downlink cannot fetch in time.
-  void measure_downlink(TimePoint now);
-  // Waits for the next keyframe instead, if the start preceded the admission and has not played.
-  void defer_start(TimePoint now);
+  // Waits for the next keyframe instead, if the start preceded the admission and the line could not
+  // fetch that backlog in time. `link_load` is the share of the line that the live stream takes.
+  void limit_backlog(TimePoint now, double link_load);
 
   // The first chunk that the player must play or skip. It is not set before the first admission.
   [[nodiscard]] SequenceNumber get_playback_position() const;
@@ -42,10 +41,6 @@ class StartSelector {
   TimePoint start_request_time_;  // Later updates ask for the first start after admission.
   bool has_search_gap_ = false;
   bool is_downlink_narrow_ = false;
-  std::uint32_t burst_count_ = 0;  // The first repair stripes.
-  TimePoint burst_start_time_;
-  TimePoint burst_end_time_;
-  Duration max_burst_gap_{};
 };
 
 }  // namespace fogrelay::player

@@ -1,37 +1,26 @@
 #include "roles/player/subscription.h"
 
 namespace fogrelay::player {
-namespace {
-
-// For a class that has references, and so cannot be assigned.
-template <typename Object, typename... Arguments>
-void reconstruct_object(Object& object, Arguments&&... arguments) noexcept {
-  std::destroy_at(&object);
-  std::construct_at(&object, std::forward<Arguments>(arguments)...);
-}
-
-}  // namespace
 
 Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
-                           Network& network, Random& random, PlayerOutput& output)
-    : cluster_(cluster),
-      hooks_(hooks),
-      output_(output),
+                           PlayerOutput& output)
+    : settings_(cluster.settings),
       stream_(settings_, track_id),
       assembler_(cluster, hooks, stream_, output),
-      fog_(settings_, network, random, stream_, assembler_) {}
+      receiver_(track_id) {}
 
-void Subscription::change_track(TimePoint now, TrackId track_id) {
-  if (fog_.has_sources()) fog_.leave_all(now);
-  earlier_stripe_count_ = get_stripe_count();
-  earlier_corrupt_count_ = get_corrupt_count();
-  for (std::size_t index = 0; index < earlier_evidence_counts_.size(); ++index)
-    earlier_evidence_counts_.at(index) = get_evidence_count(index);
-  const StreamInfo previous_stream = stream_;
-  reconstruct_object(stream_, settings_, track_id);
-  stream_.copy_clock(previous_stream);
-  reconstruct_object(assembler_, cluster_, hooks_, stream_, output_);
-  reconstruct_object(start_, settings_, stream_, assembler_);
+void Subscription::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
+  end_sequence_ = end_sequence;
+  // The chunk before the first one of an epoch is known only from that one.
+  if (end_sequence.get_index() > 0) stream_.add_edge_sequence({end_sequence.value - 1});
+  assembler_.set_end_sequence(now, end_sequence);
+}
+
+void Subscription::expire_chunks(TimePoint now) {
+  const SequenceNumber end = end_sequence_.value_or(SequenceNumber{});
+  stream_.add_expired_sequence({end.value - (end.get_index() > 0 ? 1 : 0)});
+  assembler_.release_chunks(now);
+  if (!assembler_.is_finished()) assembler_.report_gap(assembler_.get_next_sequence());
 }
 
 void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
@@ -46,20 +35,30 @@ void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Durati
 
 void Subscription::handle_edge_stripe(TimePoint now, EdgeConnection& edge,
                                       const StripePacket& packet) {
-  if (!edge.has_keys()) return;
-  edge.receiver.add_reference(assembler_.get_next_sequence());
-  edge.receiver.add_reference(stream_.get_latest_sequence());
-  const auto stripe = edge.receiver.receive_packet(packet, edge.get_keys().tag_key);
+  if (!edge.has_keys() || packet.header.session_id != get_session_id(stream_.get_track_id()))
+    return;
+  receiver_.add_reference(assembler_.get_next_sequence());
+  receiver_.add_reference(stream_.get_latest_sequence());
+  const auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
   if (!stripe) return;
   edge.receive_time = now;
-  if (stripe->header.is_repair) start_.measure_downlink(now);
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.record_response();
     return;
   }
+  if (end_sequence_) return;  // The grants are of the next track.
   edge.data_time = now;
   edge.tracker.add_arrival(now, stripe->header, reference_time, stream_.get_chunk_interval());
+}
+
+std::uint32_t Subscription::count_missing_stripes() {
+  std::uint32_t count = 0;
+  for (const auto& [sequence, chunk] : assembler_.get_chunks()) {
+    if (chunk.is_known() && !chunk.header)
+      count += fogrelay::count_missing_stripes(chunk.stripes.get_count());
+  }
+  return count;
 }
 
 bool Subscription::lacks_stream(TimePoint now) const {

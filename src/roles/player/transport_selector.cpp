@@ -35,14 +35,10 @@ constexpr Duration max_test_backoff = 4min;
 }  // namespace
 
 TransportSelector::TransportSelector(const Settings& settings, Network& network, Random& random,
-                                     const EdgeClient& client, Subscription& subscription,
-                                     DownlinkMonitor& downlink, TimePoint now)
+                                     const EdgeClient& client, TimePoint now)
     : network_(network),
       random_(random),
       client_(client),
-      stream_(subscription.get_stream()),
-      assembler_(subscription.get_assembler()),
-      downlink_(downlink),
       prober_(settings, network, random, edges_),
       min_full_stripe_size_(get_full_datagram_size(settings) - full_stripe_tolerance),
       backlog_budget_(get_backlog_budget(settings)),
@@ -84,7 +80,7 @@ void TransportSelector::restart_silence(TimePoint now) {
   prober_.cancel_measurement();
 }
 
-bool TransportSelector::check_transport(TimePoint now) {
+bool TransportSelector::check_transport(TimePoint now, bool is_link_policed) {
   track_playback(now);
   if (has_first_contact_failed(now) || (transport_ == Transport::tcp && should_leave_tcp(now))) {
     switch_transport(now);
@@ -92,7 +88,7 @@ bool TransportSelector::check_transport(TimePoint now) {
   }
   if (transport_ == Transport::tcp || !has_reached_server_) return false;
   std::optional<UdpFault> fault = probe_udp(now);
-  if (!fault && start_tcp_test(now)) fault = UdpFault::throttled;
+  if (!fault && start_tcp_test(now, is_link_policed)) fault = UdpFault::throttled;
   if (fault) switch_transport(now, fault);
   return fault.has_value();
 }
@@ -119,7 +115,7 @@ std::optional<std::string_view> TransportSelector::take_fallback_reason() {
 }
 
 void TransportSelector::track_playback(TimePoint now) {
-  const PlaybackCounters& counters = assembler_.get_counters();
+  const PlaybackCounters& counters = timeline_.get_assembler().get_counters();
   if (std::exchange(played_count_, counters.played_count) != counters.played_count)
     play_time_ = now;
   if (std::exchange(skipped_count_, counters.skipped_count) != counters.skipped_count) {
@@ -158,17 +154,18 @@ bool TransportSelector::is_udp_silent(TimePoint now) const {
 // A pause of the stream itself leaves no chunk pending.
 bool TransportSelector::is_playback_impaired(TimePoint now) const {
   return now - skip_time_ < skip_impairment_duration ||
-         (now - play_time_ > get_stall_timeout() && assembler_.has_pending_work());
+         (now - play_time_ > get_stall_timeout() && timeline_.get_assembler().has_pending_work());
 }
 
 Duration TransportSelector::get_stall_timeout() const {
-  return 3 * stream_.get_chunk_interval() + 100ms;
+  return 3 * timeline_.get_stream().get_chunk_interval() + 100ms;
 }
 
 std::optional<TransportSelector::UdpFault> TransportSelector::probe_udp(TimePoint now) {
   const bool is_silent = is_udp_silent(now);
   const bool lacks_full_stripes =
-      now >= next_probe_time_ && is_playback_impaired(now) && assembler_.is_started() &&
+      now >= next_probe_time_ && is_playback_impaired(now) &&
+      timeline_.get_assembler().is_started() &&
       now - std::max(full_stripe_time_, client_.get_lease().get_admission_time()) >
           get_stall_timeout();
   // On TCP the player needs a whole stream from an edge. Unless one may have room, it first gives
@@ -176,7 +173,7 @@ std::optional<TransportSelector::UdpFault> TransportSelector::probe_udp(TimePoin
   const bool awaits_fog = !are_edges_silent(now) &&
                           (is_silent || client_.get_planner().is_refused(now)) &&
                           now - std::max(full_stripe_time_, play_time_) <
-                              backlog_budget_ + stream_.get_chunk_interval();
+                              backlog_budget_ + timeline_.get_stream().get_chunk_interval();
   const std::optional<PathState> result = awaits_fog ? std::nullopt : prober_.take_result();
   if (result == PathState::tcp_only && is_silent) return UdpFault::blocked;
   if (result == PathState::small_udp && lacks_full_stripes) return UdpFault::path_mtu;
@@ -190,8 +187,8 @@ std::optional<TransportSelector::UdpFault> TransportSelector::probe_udp(TimePoin
   return std::nullopt;
 }
 
-bool TransportSelector::is_only_udp_lossy(TimePoint now) {
-  if (!downlink_.is_slow() || now < next_test_time_) {
+bool TransportSelector::is_only_udp_lossy(TimePoint now, bool is_link_policed) {
+  if (!is_link_policed || now < next_test_time_) {
     loss_probe_.reset();
     return false;
   }
@@ -205,13 +202,14 @@ bool TransportSelector::is_only_udp_lossy(TimePoint now) {
 }
 
 // Probes pass a rate limit on UDP, so only the stream itself can show that TCP is faster.
-bool TransportSelector::start_tcp_test(TimePoint now) {
+bool TransportSelector::start_tcp_test(TimePoint now, bool is_link_policed) {
   const bool has_retest_failed =
       now < retest_end_time_ && !client_.get_planner().is_starved() &&
       (skip_time_ > switch_time_ ||
-       (assembler_.has_pending_work() && now - assembler_.get_played_origin_time() >
-                                             3 * (get_stall_timeout() + stream_.get_min_rtt())));
-  if (!has_retest_failed && !is_only_udp_lossy(now)) return false;
+       (timeline_.get_assembler().has_pending_work() &&
+        now - timeline_.get_assembler().get_played_origin_time() >
+            3 * (get_stall_timeout() + timeline_.get_stream().get_min_rtt())));
+  if (!has_retest_failed && !is_only_udp_lossy(now, is_link_policed)) return false;
   const bool is_repeated = now - next_test_time_ < max_test_backoff;
   test_backoff_ = is_repeated ? std::clamp(2 * test_backoff_, min_test_backoff, max_test_backoff)
                               : min_test_backoff;
@@ -232,7 +230,6 @@ bool TransportSelector::should_leave_tcp(TimePoint now) {
         return true;
       }
       test_end_time_.reset();
-      downlink_.clear_state(now);
     }
     if (now < next_test_time_ && !is_tcp_silent) return false;
   }
@@ -271,7 +268,6 @@ void TransportSelector::switch_transport(TimePoint now, std::optional<UdpFault> 
   next_probe_time_ = fault ? now + probe_interval : now;
   // The measurement that caused the change has reached an edge.
   if (has_reached_server_) edge_answer_time_ = now;
-  downlink_.discard_sample(now);
 }
 
 }  // namespace fogrelay::player

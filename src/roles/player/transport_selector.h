@@ -1,7 +1,6 @@
 // Chooses between UDP and TCP for a player's sessions at edges.
 #pragma once
 
-#include "roles/player/downlink_monitor.h"
 #include "roles/player/edge_client.h"
 #include "roles/player/path_prober.h"
 #include "roles/player/tcp_loss_probe.h"
@@ -15,8 +14,7 @@ class TransportSelector {
  public:
   // The references must outlive *this.
   TransportSelector(const Settings& settings, Network& network, Random& random,
-                    const EdgeClient& client, Subscription& subscription, DownlinkMonitor& downlink,
-                    TimePoint now);
+                    const EdgeClient& client, TimePoint now);
 
   // Call for every datagram. Returns true if it is the reply to a probe.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
@@ -25,8 +23,9 @@ class TransportSelector {
   [[nodiscard]] bool handle_answer(TimePoint now, Transport transport);
   // After the player's own pause, the network gets time to answer before it is judged.
   void restart_silence(TimePoint now);
-  // Returns true if the transport has changed.
-  [[nodiscard]] bool check_transport(TimePoint now);
+  // Returns true if the transport has changed. `is_link_policed`: the line drops so many packets
+  // that no rendition fits.
+  [[nodiscard]] bool check_transport(TimePoint now, bool is_link_policed);
 
   [[nodiscard]] Transport get_transport() const { return transport_; }
   [[nodiscard]] bool has_reached_server() const { return has_reached_server_; }
@@ -49,8 +48,8 @@ class TransportSelector {
   [[nodiscard]] bool is_playback_impaired(TimePoint now) const;
   [[nodiscard]] Duration get_stall_timeout() const;
   [[nodiscard]] std::optional<UdpFault> probe_udp(TimePoint now);
-  [[nodiscard]] bool is_only_udp_lossy(TimePoint now);
-  [[nodiscard]] bool start_tcp_test(TimePoint now);
+  [[nodiscard]] bool is_only_udp_lossy(TimePoint now, bool is_link_policed);
+  [[nodiscard]] bool start_tcp_test(TimePoint now, bool is_link_policed);
   [[nodiscard]] bool should_leave_tcp(TimePoint now);
   void switch_transport(TimePoint now, std::optional<UdpFault> fault = std::nullopt);
 
@@ -58,9 +57,7 @@ class TransportSelector {
   Random& random_;
   const EdgeClient& client_;
   EdgeSet& edges_ = client_.get_edges();
-  const StreamInfo& stream_;
-  const ChunkAssembler& assembler_;
-  DownlinkMonitor& downlink_;
+  const Timeline& timeline_ = client_.get_timeline();
   PathProber prober_;
   std::optional<TcpLossProbe> loss_probe_;
   std::size_t min_full_stripe_size_;

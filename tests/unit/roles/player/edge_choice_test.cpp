@@ -37,8 +37,10 @@ TEST(EdgeChoiceTest, HedgesAtEdgesWithAnOpenChannelIfThePreferredOnesHaveNone) {
   ClientIdentity identity{PeerRole::viewer, "viewer",
                           derive_server_public_key(cluster.get_keys().get_secret()), random};
   const PlayerLease lease{settings, identity, node};
-  const StreamInfo stream{settings, SmallCluster::track_id};
-  EdgeSet edges{sites, identity, node, lease, stream};
+  const ClusterInfo info;
+  const PlayerHooks hooks;
+  const Timeline timeline{info, hooks, node, random, node};
+  EdgeSet edges{sites, identity, node, lease, timeline};
   node.filter_datagram = [&](const Address& source, Bytes& datagram) {
     std::ignore = edges.find_server(source)->receive_datagram(cluster.get_time(), datagram);
     return false;
@@ -107,7 +109,7 @@ TEST(EdgeChoiceTest, RequestBecomesUrgentAfterOneRoundOfRefusalsOnALongPath) {
   const ClientIdentity identity{PeerRole::viewer, "viewer",
                                 derive_server_public_key(expand_test_seed(2)), random};
   const Duration rtt = 500ms;
-  std::vector<EdgeConnection> edges(4, {{{identity, node, Address{}}}, StripeReceiver{TrackId{}}});
+  std::vector<EdgeConnection> edges(4, {{{identity, node, Address{}}}});
   DirectPlanner planner;
   TimePoint now{10s};
   for (std::size_t index = 0; index < edges.size(); ++index) {

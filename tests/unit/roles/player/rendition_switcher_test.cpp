@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/recording_network.h"
-
 namespace fogrelay::player {
 namespace {
 
@@ -25,9 +23,7 @@ class SwitchOfferTest : public testing::Test, public PlayerOutput {
 
   ClusterInfo cluster;
   PlayerHooks hooks;
-  RecordingNetwork network;
-  Random random{expand_test_seed(1)};
-  Subscription subscription{{}, cluster, hooks, network, random, *this};
+  Subscription subscription{{}, cluster, hooks, *this};
   SequenceNumber first_keyframe = SequenceNumber::from_parts(1, 10);
 };
 

@@ -180,14 +180,8 @@ TEST(RenditionTest, EdgeThatNeverKnewAStoppedRenditionMovesItsViewers) {
     cluster.run_for(3s);
     origin.is_frozen = false;
     cluster.run_for(10s);
-    if (is_origin_late) {
-      EXPECT_THAT(
-          player.renditions,
-          ElementsAre(Pair(2400, admission), Pair(500, rendition_stopped), Pair(1200, restored)));
-    } else {
-      EXPECT_THAT(player.renditions,
-                  ElementsAre(Pair(2400, admission), Pair(1200, rendition_stopped)));
-    }
+    EXPECT_THAT(player.renditions,
+                ElementsAre(Pair(2400, admission), Pair(1200, rendition_stopped)));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "roles/player/fog_sources.h"
 #include "support/recording_network.h"
 
 namespace fogrelay::player {
@@ -18,10 +19,11 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
   // Both subscriptions get the same session ids and tag keys, so only the track tells them apart.
   void start_subscription(Subscription& subscription) {
     const TrackId track_id = subscription.get_stream().get_track_id();
+    FogSources& fog = &subscription == &first ? first_fog : second_fog;
     subscription.handle_status(now, {.start_sequence = sequence, .keys = {{.track_id = track_id}}},
                                10ms);
     for (std::uint8_t index = 0; index < std::uint8_t{data_stripe_count}; ++index) {
-      subscription.get_fog().add_source(
+      fog.add_source(
           now, {.node_id = index, .ticket = {.stripe_index = index, .track_id = track_id}}, 0, {});
     }
   }
@@ -43,8 +45,8 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
     });
     for (const SentDatagram& datagram : fog_network.datagrams) {
       const StripePacket packet = parse_stripe_packet(datagram.bytes).value_or(StripePacket{});
-      first.get_fog().handle_stripe_packet(now, packet);
-      second.get_fog().handle_stripe_packet(now, packet);
+      first_fog.handle_stripe_packet(now, packet);
+      second_fog.handle_stripe_packet(now, packet);
     }
   }
 
@@ -54,8 +56,12 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
   PlayerHooks hooks;
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
-  Subscription first{{1}, cluster, hooks, network, random, *this};
-  Subscription second{{2}, cluster, hooks, network, random, *this};
+  Subscription first{{1}, cluster, hooks, *this};
+  Subscription second{{2}, cluster, hooks, *this};
+  FogSources first_fog{cluster.settings, network, random, first.get_stream(),
+                       first.get_assembler()};
+  FogSources second_fog{cluster.settings, network, random, second.get_stream(),
+                        second.get_assembler()};
   std::vector<int> played_tracks;
 };
 
