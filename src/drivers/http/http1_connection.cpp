@@ -261,7 +261,7 @@ void Connection::handle_request(ErrorCode error) {
     send_response({.status = 400, .body = fmt::format("invalid request: {}\n", error.message())});
   } else {
     keep_alive_ = parser_->keep_alive();
-    socket_->close_after(config.request_timeout);
+    socket_->close_after(config.request_timeout, /*awaits_client=*/false);
     is_head_request_ = message.method() == beast_http::verb::head;
     context_.dispatch_request(convert_request(message), message.target(),
                               std::make_shared<Responder>(shared_from_this()));

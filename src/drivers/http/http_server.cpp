@@ -68,9 +68,9 @@ struct HttpServer::State {
         retry_timer.async_wait([this](ErrorCode /*error*/) { accept_connection(); });
         return;
       }
-      if (context.connection_count < context.config.max_connection_count) {
-        start_connection(
-            std::make_shared<ServerSocket>(std::move(socket), context.connection_count));
+      if (sockets.get_size() < context.config.max_connection_count ||
+          sockets.evict_waiting_socket()) {
+        start_connection(std::make_shared<ServerSocket>(std::move(socket), sockets));
       } else {
         const HttpResponse refusal{.status = 503, .body = "too many connections\n"};
         socket.send(asio::buffer(format_http1_response(refusal)), 0, error);
@@ -106,6 +106,7 @@ struct HttpServer::State {
                      });
   }
 
+  SocketTable sockets;
   ServerContext context;
   asio::io_context io_context{1};
   tcp::acceptor acceptor{io_context};

@@ -60,6 +60,7 @@ class HttpResponder {
 
 struct HttpServerConfig {
   Address address;  // With port 0, the kernel chooses the port.
+  // A further connection evicts one that waits for its client, or else gets status 503.
   std::size_t max_connection_count = 256;
   std::size_t max_header_size = 16384;  // At most BoundedReadBuffer::max_unparsed_size.
   std::size_t max_body_size = 65536;

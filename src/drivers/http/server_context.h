@@ -23,7 +23,6 @@ struct ServerContext {
 
   HttpServerConfig config;
   std::vector<Route> routes;
-  std::size_t connection_count = 0;
   std::size_t reserved_body_size = 0;
 };
 

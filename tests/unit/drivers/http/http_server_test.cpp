@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include <future>
+#include <semaphore>
 #include <thread>
 
 #include "drivers/http/web_assets.h"
@@ -33,6 +34,10 @@ class HttpServerTest : public testing::Test {
     server.add_async_route("GET", "/stream", [this](const auto&, const auto& responder) {
       stream = responder->start_stream({}, {.max_size = 1000});
       stream_started.set_value();
+    });
+    server.add_async_route("GET", "/hold", [this](const auto&, const auto& responder) {
+      responders.push_back(responder);
+      held_count.release();
     });
     server.start();
   }
@@ -69,6 +74,8 @@ class HttpServerTest : public testing::Test {
                      .accepts_http2 = accepts_http2}};
   std::shared_ptr<HttpStream> stream;
   std::promise<void> stream_started;
+  std::vector<std::shared_ptr<HttpResponder>> responders;
+  std::counting_semaphore<> held_count{0};
 };
 
 class Http2Test : public HttpServerTest {
@@ -179,12 +186,20 @@ TEST_F(HttpServerTest, ServesEmbeddedAssetsOnAPersistentConnection) {
   EXPECT_THAT(responses, EndsWith("</html>\n"));
 }
 
-TEST_F(HttpServerTest, RefusesExcessConnectionsAndClosesIdleOnes) {
-  std::array<posix::FileDescriptor, max_connection_count> idle_clients;
+TEST_F(HttpServerTest, IdleConnectionsMakeRoomForARequestAndAreClosed) {
+  std::array<posix::FileDescriptor, 2 * max_connection_count> idle_clients;
   for (posix::FileDescriptor& client : idle_clients) client = send_request("");
-  EXPECT_THAT(read_until_closed(send_request("")), StartsWith("HTTP/1.1 503"));
-  for (const posix::FileDescriptor& client : idle_clients) EXPECT_EQ(read_until_closed(client), "");
   EXPECT_THAT(get_response("GET /"), StartsWith("HTTP/1.1 200"));
+  for (const posix::FileDescriptor& client : idle_clients) EXPECT_EQ(read_until_closed(client), "");
+}
+
+TEST_F(HttpServerTest, RefusesAConnectionWhileAllOthersWaitForTheServer) {
+  std::array<posix::FileDescriptor, max_connection_count> clients;
+  for (posix::FileDescriptor& client : clients) {
+    client = send_request("GET /hold HTTP/1.1\r\n\r\n");
+    held_count.acquire();
+  }
+  EXPECT_THAT(read_until_closed(send_request("")), StartsWith("HTTP/1.1 503"));
 }
 
 TEST_F(HttpServerTest, AStreamDiscardsWholeBlocksOnOverflowAndContinues) {
