@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numeric>
+#include <utility>
 
 namespace fogrelay::scheduler {
 namespace {
@@ -49,9 +50,17 @@ bool BoxRegistry::record_check_in(const CheckIn& check_in) {
   return now_ < entry.duplicate_end_time;
 }
 
-void BoxRegistry::remove_expired(TimePoint now) {
+void BoxRegistry::remove_expired(
+    TimePoint now, const std::function<bool(std::uint64_t node_id)>& is_first_scheduler) {
+  const TimePoint previous_time = std::exchange(sweep_time_, now);
   now_ = now;
-  std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.time > retention; });
+  std::erase_if(entries_, [&](const auto& entry) {
+    // Ranking the sites is too slow to repeat for every offline box.
+    const TimePoint offline_time = entry.second.time + offline_timeout;
+    const bool has_gone_offline = previous_time <= offline_time && offline_time < now;
+    return now - entry.second.time > retention ||
+           (has_gone_offline && !is_first_scheduler(entry.first));
+  });
 }
 
 std::vector<BoxRecord> BoxRegistry::list_boxes() const {

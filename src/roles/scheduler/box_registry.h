@@ -35,9 +35,12 @@ class BoxRegistry {
 
   void handle_check_in(TimePoint now, const Address& source, ByteView packet,
                        std::uint32_t site_list_version);
-  // Call about every second.
-  void remove_expired(TimePoint now);
+  // Call about every second. A silent box is offline only at its first scheduler; any other was its
+  // fallback, and forgets it.
+  void remove_expired(TimePoint now,
+                      const std::function<bool(std::uint64_t node_id)>& is_first_scheduler);
   void set_fleet_idle(bool is_idle) { is_fleet_idle_ = is_idle; }
+  [[nodiscard]] bool is_fleet_idle() const { return is_fleet_idle_; }
 
   [[nodiscard]] std::vector<BoxRecord> list_boxes() const;
   void collect_metrics(MetricSink& sink) const;
@@ -57,6 +60,7 @@ class BoxRegistry {
   std::unordered_map<std::uint64_t, Entry> entries_;
   bool is_fleet_idle_ = false;
   TimePoint now_;
+  TimePoint sweep_time_;
 };
 
 }  // namespace fogrelay::scheduler

@@ -77,7 +77,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     pool_.withdraw_silent_nodes(now);
     reputation_.remove_expired(now);
     streams_.remove_expired(now);
-    registry_.remove_expired(now);
+    registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this));
+    if (is_draining_ && !registry_.is_fleet_idle()) ledger_.repeat_used_slots(now);
     ledger_.remove_expired(now);
   }
 
@@ -182,7 +183,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
       if (viewer_limits_[peer].reports.try_consume_tokens(now, 1)) {
         reputation_.handle_report(now, sender.id, *report);
-        ledger_.handle_report(now, sender.id, *report);
+        ledger_.handle_report(now, config_.get_wall_time(now), sender.id, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
         traffic_.handle_report(
             locate_home(sender.address, listed, {.site_id = report->site_id}).location, *report,
@@ -222,6 +223,11 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                                          excluded_sites_.contains(*home.location.site_id),
                          .echoed_send_time = heartbeat.send_time,
                          .site_id = listed.site_id};
+    const bool can_deliver =
+        heartbeat.has_feed && !registry_.is_fleet_idle() && !revoked_nodes_.contains(node_id);
+    const std::uint64_t used_count =
+        std::uint64_t{heartbeat.needed_count} + heartbeat.revocable_count;
+    ledger_.record_used_slots(now, node_id, can_deliver ? used_count : 0);
     if (is_draining_) {
       pool_.remove_node(node_id, peer);
     } else {
@@ -269,6 +275,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       tokens.push_back(issue_fog_token(generation.secret, node_id));
     }
     return tokens;
+  }
+
+  // As CheckInClient ranks them.
+  [[nodiscard]] bool is_first_scheduler(std::uint64_t node_id) const {
+    const std::vector<Site> sites =
+        rank_sites(site_list_.get_cluster(), SiteService::scheduler, node_id, std::nullopt, 1);
+    return sites.front().id == config_.site_id;
   }
 
   [[nodiscard]] std::optional<std::string_view> find_isp(std::uint64_t node_id) {
@@ -360,7 +373,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
            .path_class = match.path_class,
            .introduction_token = std::move(introduction_token),
            .replaced_node_id = match.replaced_node_id,
-           .receipt = ledger_.issue_receipt(player.id, node.id)});
+           .receipt = ledger_.issue_receipt(config_.get_wall_time(now), player.id, node.id)});
     }
     assignment.is_last = true;
     assignment.lender_site_ids = std::move(lender_site_ids);

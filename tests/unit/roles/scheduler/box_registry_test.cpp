@@ -7,6 +7,8 @@
 namespace fogrelay::scheduler {
 namespace {
 
+bool is_first_scheduler(std::uint64_t node_id) { return node_id != 8; }
+
 class BoxRegistryTest : public testing::Test {
  protected:
   std::optional<CheckInReply> check_in(Duration time, const CheckIn& message,
@@ -44,13 +46,21 @@ TEST_F(BoxRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
   EXPECT_FALSE(is_reported_as_duplicate(210s, 2, 109500ms));
 }
 
+TEST_F(BoxRegistryTest, FallbackSchedulerListsABoxOnlyWhileThatChecksInThere) {
+  check_in(0s, {.node_id = 8, .state = BoxState::ready, .version = "1.0"});
+  registry.remove_expired(TimePoint{60s}, is_first_scheduler);
+  EXPECT_EQ(registry.list_boxes().size(), 1);
+  registry.remove_expired(TimePoint{61s}, is_first_scheduler);
+  EXPECT_TRUE(registry.list_boxes().empty());
+}
+
 TEST_F(BoxRegistryTest, SilentBoxIsOfflineAndLaterForgotten) {
   check_in(0s, {.node_id = 7, .state = BoxState::ready, .version = "1.0"});
-  registry.remove_expired(TimePoint{60s});
+  registry.remove_expired(TimePoint{60s}, is_first_scheduler);
   EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::ready);
-  registry.remove_expired(TimePoint{61s});
+  registry.remove_expired(TimePoint{61s}, is_first_scheduler);
   EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::offline);
-  registry.remove_expired(TimePoint{8 * 24h});
+  registry.remove_expired(TimePoint{8 * 24h}, is_first_scheduler);
   EXPECT_TRUE(registry.list_boxes().empty());
 }
 
