@@ -73,7 +73,7 @@ def test_reference_covers_every_key_and_setting():
         ("edge", "site_id", 'settings.overflow_url = "https://"\nsite_id', "https:// URL"),
         ("edge", "site_id", 'viewer_tokens.jwks_url = "http://a.example"\nsite_id', "https://"),
         ("edge", "site_id", 'viewer_tokens.required_claim = "a"\nsite_id', "required_value"),
-        ("edge", "127.0.0.1:7002", "origin.example:7002", 'origins[0] = "origin.example:7002"'),
+        ("edge", "127.0.0.1:7002", "origin.example", 'not "origin.example"'),
         ("edge", "keys/cluster_secret", "keys/signing_seed", "does not belong to the cluster"),
         ("edge", "site_id = 0", "site_id = 0\nsite = 1", "unknown key site = 1"),
         ("scheduler", "site_id = 0", "site_id = 3", "site_id = 3 is invalid"),

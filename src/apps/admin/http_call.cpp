@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
@@ -33,6 +34,11 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
     request_.keep_alive(false);
     request_.prepare_payload();
     parser_.body_limit(max_response_size);
+    if (call.address == Address{}) {
+      return asio::post(stream_.get_executor(), [self = shared_from_this()] {
+        self->handle_result_({.body = "its host name has no address"});
+      });
+    }
     timeout_ = call.timeout;
     stream_.expires_after(timeout_);
     const asio::ip::address ip =

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <limits>
 #include <map>
 #include <set>
+
+#include "apps/config/server_addresses.h"
 
 namespace fogrelay::admin {
 
@@ -30,19 +33,31 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
       !config.video_url.starts_with("https://")) {
     table.reject_value("video_url", "expected an http:// or https:// URL");
   }
+  std::vector<std::future<std::optional<Address>>> lookups;
+  const auto add_endpoint = [&](ServerName name, const config_file::ConfigTable& parent,
+                                std::string_view key, const std::string& text) {
+    config.endpoints.push_back({name});
+    lookups.push_back(std::async(parse_address(text) ? std::launch::deferred : std::launch::async,
+                                 config::resolve_host_port,
+                                 config::validate_host_port(parent, key, text)));
+  };
   std::uint32_t origin_index = 0;
-  for (const Address& address : table.get_addresses("origin_admins")) {
-    config.endpoints.push_back({{Role::origin, origin_index++}, address});
+  for (const std::string& text : table.get_strings("origin_admins")) {
+    add_endpoint({Role::origin, origin_index++}, table, "origin_admins", text);
   }
   std::set<std::uint32_t> site_ids;
   for (const config_file::ConfigTable& site : table.get_tables("sites")) {
     const auto id = static_cast<std::uint32_t>(
         site.get_integer("id", 0, std::numeric_limits<std::uint32_t>::max()));
     if (!site_ids.insert(id).second) site.reject_value("id", "another site has the same id");
-    config.endpoints.push_back({{Role::edge, id}, site.get_address("edge_admin")});
-    config.endpoints.push_back({{Role::scheduler, id}, site.get_address("scheduler_admin")});
+    add_endpoint({Role::edge, id}, site, "edge_admin", site.get_string("edge_admin"));
+    add_endpoint({Role::scheduler, id}, site, "scheduler_admin",
+                 site.get_string("scheduler_admin"));
   }
   table.reject_unknown_keys();
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    config.endpoints[index].address = lookups[index].get().value_or(Address{});
+  }
   if (config.endpoints.empty()) {
     throw config_file::ConfigError(
         "the operator file lists no server: expected origin_admins and [[sites]]");

@@ -13,7 +13,7 @@ namespace fogrelay::admin {
 
 struct AdminEndpoint {
   ServerName name;
-  Address address;
+  Address address;  // Unset if the host name has no address.
 };
 
 // For example "edge 3 (192.0.2.1:7102)".

@@ -8,6 +8,7 @@
 
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
+#include "apps/config/server_addresses.h"
 #include "base/random.h"
 #include "drivers/posix/event_loop.h"
 #include "roles/origin/log_reader.h"
@@ -82,7 +83,7 @@ int run_fetch(const FetchOptions& options) {
   config.track_id = options.track_id;
   config.accepts_incomplete_log = options.accepts_incomplete_log;
   config.includes_abandoned_chunks = options.includes_abandoned_chunks;
-  std::vector<Address> origins = table.get_addresses("origins");
+  std::vector<Address> origins = config::read_server_addresses(table, "origins");
   if (options.origin_index.value_or(0) >= origins.size()) {
     throw std::invalid_argument{fmt::format("{} lists {} origins, so it has none with index {}",
                                             options.config_path.string(), origins.size(),

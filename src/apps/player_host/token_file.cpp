@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/warning_log.h"
@@ -15,6 +16,10 @@ std::optional<std::string> TokenFile::poll_token() {
   try {
     std::string token = posix::read_secret_file(path_);
     check_token_size(token);
+    // A script that fetches tokens may have stored the sign-in form of an expired login session.
+    if (std::ranges::count(token, '.') != 2 || token.find_first_of("<{ \n") != std::string::npos) {
+      throw std::invalid_argument("it holds no JSON Web Token");
+    }
     failure_count_ = 0;
     if (std::exchange(token_, token) != token) return token;
   } catch (const std::exception& error) {

@@ -9,6 +9,7 @@
 #include "apps/admin/operator_credential.h"
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
+#include "apps/config/server_addresses.h"
 #include "apps/server/channel_logging.h"
 #include "apps/server/track_config.h"
 #include "base/address_scope.h"
@@ -96,7 +97,7 @@ Duration get_backlog_tolerance(ByteView datagram) {
 }
 
 std::vector<Address> read_origins(const config_file::ConfigTable& table) {
-  std::vector<Address> origins = table.get_addresses("origins");
+  std::vector<Address> origins = config::read_server_addresses(table, "origins");
   const std::size_t distinct_count = std::set<Address>{origins.begin(), origins.end()}.size();
   if ((origins.size() != 1 && origins.size() != 3) || distinct_count != origins.size()) {
     table.reject_value("origins", "expected one address or three different ones");
@@ -191,7 +192,10 @@ OriginFile read_origin_config(const config_file::ConfigTable& table,
   read_tracks(table, file);
   config.payload_alignment = containers::ts_packet_size;
 
-  file.host = read_host_options(table, config.origins[config.origin_index]);
+  // A machine often resolves its own name to a loopback address.
+  const Address& own_address = config.origins[config.origin_index];
+  const bool has_name = !parse_address(table.get_strings("origins")[config.origin_index]);
+  file.host = read_host_options(table, has_name ? Address{.port = own_address.port} : own_address);
   config.resolve_address = posix::create_address_resolver(file.host.loop_options.bind_address);
   file.host.loop_options.keeps_send_order = true;
   file.host.loop_options.send_thread_count =

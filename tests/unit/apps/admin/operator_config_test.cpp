@@ -24,6 +24,13 @@ TEST(OperatorConfigTest, ListsOriginsThenSitesAndNeedsNoSecret) {
   EXPECT_THROW(config.read_control_secret(), config_file::ConfigError);
 }
 
+TEST(OperatorConfigTest, ResolvesHostNames) {
+  const auto config = parse_config("origin_admins = ['localhost:1']\n");
+  EXPECT_EQ(format_endpoint(config.endpoints.at(0)), "origin 0 (127.0.0.1:1)");
+  EXPECT_THAT([] { parse_config("origin_admins = ['localhost']\n"); },
+              ThrowsMessage<config_file::ConfigError>(HasSubstr("expected a host and a port")));
+}
+
 TEST(OperatorConfigTest, RejectsAmbiguousOrEmptyFiles) {
   const std::string site{site_text};
   EXPECT_THAT([&] { parse_config(site + site); },

@@ -15,23 +15,24 @@ class TokenFileTest : public testing::Test {
 };
 
 TEST_F(TokenFileTest, ReturnsEachNewTokenOnceAndIgnoresAnUnusableFile) {
-  posix::write_text_file(path, "first\n", posix::FileAccess::owner_only);
-  TokenFile file{path, "first"};
+  posix::write_text_file(path, "the.first.token\n", posix::FileAccess::owner_only);
+  TokenFile file{path, "the.first.token"};
   EXPECT_EQ(file.poll_token(), std::nullopt);
   std::filesystem::remove(path);
   EXPECT_EQ(file.poll_token(), std::nullopt);
-  for (const std::string& text : {std::string{}, std::string(4097, 't')}) {
+  for (const std::string& text :
+       {std::string{}, std::string(4097, 't'), std::string{"<html>a.b.c</html>"}}) {
     posix::write_text_file(path, text, posix::FileAccess::owner_only);
     EXPECT_EQ(file.poll_token(), std::nullopt);
   }
-  posix::write_text_file(path, "second\r\n", posix::FileAccess::owner_only);
-  EXPECT_EQ(file.poll_token(), "second");
+  posix::write_text_file(path, "the.second.token\r\n", posix::FileAccess::owner_only);
+  EXPECT_EQ(file.poll_token(), "the.second.token");
   EXPECT_EQ(file.poll_token(), std::nullopt);
 }
 
 TEST_F(TokenFileTest, DoesNotBlockOnAPipe) {
   ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
-  EXPECT_EQ(TokenFile(path, "first").poll_token(), std::nullopt);
+  EXPECT_EQ(TokenFile(path, "the.first.token").poll_token(), std::nullopt);
 }
 
 }  // namespace
