@@ -1,7 +1,7 @@
-"""The export of delivered bytes across a scheduler's crash."""
+"""The export of delivered bytes across a scheduler's crash, and by match."""
 
 from cluster import wait_for_playback
-from fleet import export_bytes
+from fleet import export_bytes, parse_csv
 from operator_commands import Operator
 from processes import wait_until
 
@@ -45,3 +45,26 @@ def test_crash_of_a_scheduler_loses_a_bounded_amount(start_cluster, stream_path)
     )
     assert credited_count < sum(box.get_metric("fog_sent_bytes_total") for box in boxes)
     print(f"lost {(played_count - credited_count) / fog_rate:.1f} s")
+
+
+def test_export_separates_the_matches(start_cluster) -> None:
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 1)
+    operator = Operator(cluster)
+    player = cluster.start_player()
+    wait_for_playback([player], 0.1)
+    operator.send_control("end-match")
+    operator.send_control("start-match")
+
+    def export_rows(*arguments: str) -> list[dict[str, str]]:
+        return parse_csv(operator.run_command("fleet", "export", *arguments))
+
+    def find_credited_match() -> dict[str, str] | None:
+        row = export_rows("--by", "match")[-1]
+        return row if row["match"].startswith("main@") and "0" not in row.values() else None
+
+    row = wait_until(find_credited_match, "a credit in the second match", interval_s=0.5)
+    assert export_rows("--by", "match")[0]["match"] == "(unknown)"
+    box_rows = export_rows("--by", "box", "--match", row["match"])
+    assert sum(int(box_row["bytes"]) for box_row in box_rows) >= int(row["fog_bytes"])
+    result = operator.run_command("fleet", "export", "--match", "main@1999", check=False)
+    assert result.returncode == 1 and "has no deliveries" in result.stderr

@@ -9,6 +9,7 @@ from pathlib import Path
 from cluster import wait_for_log, wait_for_playback
 from operator_commands import Operator
 from processes import stop_process, wait_until
+from viewer_tokens import read_token_key, sign_token
 
 
 def start_viewer(cluster, account):
@@ -35,6 +36,12 @@ def test_revocation_and_the_stream_limit_stop_only_their_player(start_cluster, s
     wait_for_log(revoked_player.process, "revoked account")
     assert revoked_player.process.wait(timeout=30) == 1
     assert operator.get_summary()["controls"] == ["1 revoked account"]
+    assert "denied the account: revoked account" in operator.run_command("sessions", "unpaid").stdout
+    # Only a token with a valid signature names an account.
+    for key, cause in [(bytes(32), "wrong key"), (read_token_key(cluster), "expired")]:
+        wait_for_log(cluster.start_player(token=sign_token(key, sub="late", exp=1)).process, cause)
+    causes = {cause for record in read_records(operator, "late") for cause in record["causes"]}
+    assert causes == {"the edge denied the account: expired"}
     operator.send_control("restore-accounts", "unpaid")
     wait_for_playback([start_viewer(cluster, "unpaid")], 1)
 

@@ -1,5 +1,6 @@
 // `fogrelay fleet`: the boxes by version and state, and the bytes that they have delivered.
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "apps/cli/csv_output.h"
 #include "apps/cli/operator_options.h"
@@ -19,6 +20,7 @@ struct FleetOptions {
   std::string id_range = fmt::format("0-{}", UINT64_MAX);
   std::string period = fleet::format_day(posix::get_wall_time()).substr(0, sizeof("YYYY-MM") - 1);
   std::string grouping = "source";
+  std::optional<std::string> match;
   bool allows_partial = false;
 };
 
@@ -119,6 +121,15 @@ fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
     writer.add_row({"isp", "bytes"});
     for (const auto& [name, byte_count] : byte_counts)
       writer.add_row({name, fmt::to_string(byte_count)});
+  } else if (options.grouping == "match") {
+    std::map<std::string, std::array<std::uint64_t, 2>> byte_counts;
+    for (const auto& [key, byte_count] : fog_totals) byte_counts[key.second][0] = byte_count;
+    for (const auto& [key, byte_count] : edge_totals) byte_counts[key.second][1] = byte_count;
+    writer.add_row({"match", "fog_bytes", "edge_bytes"});
+    for (const auto& [name, counts] : byte_counts) {
+      writer.add_row({name.empty() ? "(unknown)" : name, fmt::to_string(counts[0]),
+                      fmt::to_string(counts[1])});
+    }
   } else if (options.grouping == "edge") {
     writer.add_row({"site_id", "bytes"});
     for (const auto& [sender, byte_count] : edge_totals)
@@ -131,25 +142,45 @@ fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
   return writer;
 }
 
+std::string format_deliveries_path(const FleetOptions& options) {
+  if (!options.match) {
+    return fmt::format("/{}deliveries?period={}", options.grouping == "match" ? "match_" : "",
+                       options.period);
+  }
+  if (options.grouping == "match") throw std::invalid_argument("--match excludes --by match");
+  if (!std::regex_match(*options.match, std::regex{R"([\w.@:,-]{1,200})"})) {
+    throw std::invalid_argument(
+        fmt::format("--match \"{}\" is invalid: expected a name from --by match",
+                    make_printable(*options.match)));
+  }
+  return fmt::format("/match_deliveries?period={}&match={}", options.period, *options.match);
+}
+
 int export_deliveries(const FleetOptions& options) {
   fleet::validate_period(options.period);
   if (options.grouping != "box" && options.id_range != FleetOptions{}.id_range) {
     throw std::invalid_argument("--node-ids needs --by box");
   }
+  const std::string path = format_deliveries_path(options);
   std::size_t failure_count = 0;
   const auto read_totals = [&](Role role, bool is_needed) {
     fleet::DeliveryTotals totals;
     if (!is_needed) return totals;
-    failure_count += read_documents(options, role, "/deliveries?period=" + options.period,
-                                    std::bind_front(fleet::add_totals, std::ref(totals)));
+    failure_count +=
+        read_documents(options, role, path, std::bind_front(fleet::add_totals, std::ref(totals)));
     return totals;
   };
   const fleet::DeliveryTotals fog_totals = read_totals(Role::scheduler, options.grouping != "edge");
   const fleet::DeliveryTotals edge_totals =
-      read_totals(Role::edge, options.grouping == "edge" || options.grouping == "source");
+      read_totals(Role::edge, options.grouping != "box" && options.grouping != "isp");
   if (failure_count > 0 && !options.allows_partial) {
     throw std::runtime_error(
         "the totals would lack those servers; --allow-partial writes them anyway");
+  }
+  if (options.match && fog_totals.empty() && edge_totals.empty()) {
+    throw std::runtime_error(
+        fmt::format("--match {} has no deliveries in --period {}; --by match lists the matches",
+                    *options.match, options.period));
   }
   write_csv_output(options.output_path, tabulate_deliveries(options, fog_totals, edge_totals));
   return failure_count == 0 ? 0 : 1;
@@ -180,11 +211,13 @@ void add_fleet_command(CLI::App& app, int& exit_code) {
         ->type_name("RANGE");
   }
   deliveries->add_option("--by", options->grouping, "One row for each")
-      ->check(CLI::IsMember({"source", "isp", "box", "edge"}))
+      ->check(CLI::IsMember({"source", "isp", "box", "edge", "match"}))
       ->capture_default_str();
   deliveries
       ->add_option("--period", options->period, "A month or a day in UTC; default: this month")
       ->type_name("YYYY-MM[-DD]");
+  deliveries->add_option("--match", options->match, "Only this match, as `--by match` names it")
+      ->type_name("NAME");
   deliveries->add_flag("--allow-partial", options->allows_partial,
                        "Write the totals although a server does not answer");
 }

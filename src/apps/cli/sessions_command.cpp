@@ -15,6 +15,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::time_t min_silence_seconds = 8;
+constexpr std::string_view denied_player_name = "00000000";
 constexpr std::string_view row_format =
     "{:<17}  {:<8}  {:>4}  {:<15}  {:>8}  {:>6}  {:>7}  {:>5}  {}\n";
 
@@ -98,7 +99,7 @@ void print_table(const std::vector<Row>& rows) {
   std::map<std::string, std::time_t> end_times;
   for (const Row& row : rows) {
     std::time_t& end_time = end_times.try_emplace(row.player, row.start_time).first->second;
-    if (row.start_time - end_time >= min_silence_seconds) {
+    if (row.player != denied_player_name && row.start_time - end_time >= min_silence_seconds) {
       fmt::print(row_format, format_interval(end_time, row.start_time), row.player, "-", "-", "-",
                  "-", "-", "-", "no record: the player was out of contact, or its edge failed");
     }

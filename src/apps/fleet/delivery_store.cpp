@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t month_text_size = 7;
 constexpr std::size_t day_text_size = 10;
+constexpr std::size_t max_match_name_size = 200;  // It is part of a file name.
 constexpr std::size_t max_file_size = 64 << 20;
 
 }  // namespace
@@ -37,6 +38,15 @@ std::string format_day(Duration wall_time) {
   return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(wall_time / 1s)));
 }
 
+std::string name_running_matches(const admin::Controls& controls) {
+  std::vector<std::string> names;
+  for (const auto& [stream_name, time] : controls.match_start_times) {
+    if (controls.ended_streams.contains(stream_name)) continue;
+    names.push_back(fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{time / 1s})));
+  }
+  return fmt::to_string(fmt::join(names, ",")).substr(0, max_match_name_size);
+}
+
 void validate_period(const std::string& period) {
   const std::string day = period.size() == month_text_size ? period + "-01" : period;
   std::tm date{};
@@ -53,28 +63,48 @@ DeliveryStore::DeliveryStore(std::filesystem::path directory)
       thread_(std::bind_front(&DeliveryStore::run_writer, this)) {}
 
 void DeliveryStore::add_bytes(const std::string& day, std::uint64_t id, const std::string& isp_name,
-                              std::uint64_t byte_count) {
+                              std::uint64_t byte_count, const std::string& match) {
   if (byte_count == 0) return;
   const std::scoped_lock lock{pending_mutex_};
-  pending_totals_[day][{id, isp_name}] += byte_count;
+  pending_totals_[match.empty() ? day : day + '.' + match][{id, isp_name}] += byte_count;
 }
 
-DeliveryTotals DeliveryStore::read_period(const std::string& period) {
+DeliveryTotals DeliveryStore::read_period(const std::string& period,
+                                          const std::optional<std::string>& match) {
+  DeliveryTotals totals;
+  read_files(period, [&](const std::string& file_match, const nlohmann::json& rows) {
+    if (!match || match == file_match) add_totals(totals, rows);
+  });
+  return totals;
+}
+
+DeliveryTotals DeliveryStore::sum_matches(const std::string& period) {
+  DeliveryTotals sums;
+  read_files(period, [&](const std::string& match, const nlohmann::json& rows) {
+    DeliveryTotals totals;
+    add_totals(totals, rows);
+    for (const auto& [sender, byte_count] : totals) sums[{0, match}] += byte_count;
+  });
+  return sums;
+}
+
+// A file is named "DAY.PROCESS.json" or "DAY.MATCH.PROCESS.json".
+void DeliveryStore::read_files(const std::string& period, const FileVisitor& visit_file) {
   validate_period(period);
   const std::scoped_lock lock{file_mutex_};
   write_files();
-  DeliveryTotals totals;
-  if (!std::filesystem::exists(directory_)) return totals;
+  if (!std::filesystem::exists(directory_)) return;
   for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
     const std::filesystem::path& path = entry.path();
     if (!path.filename().string().starts_with(period) || path.extension() != ".json") continue;
+    const std::string key = path.stem().stem();
     try {
-      add_totals(totals, admin::parse_json(posix::read_text_file(path, max_file_size)));
+      visit_file(key.substr(std::min(key.size(), day_text_size + 1)),
+                 admin::parse_json(posix::read_text_file(path, max_file_size)));
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format("{} is damaged: {}", path.string(), error.what()));
     }
   }
-  return totals;
 }
 
 void DeliveryStore::run_writer(const std::stop_token& stop_token) {
@@ -98,19 +128,19 @@ void DeliveryStore::write_files() {
   const std::map<std::string, DeliveryTotals> pending_totals = std::exchange(pending_totals_, {});
   pending_lock.unlock();
   bool has_new_file = false;
-  for (const auto& [day, totals] : pending_totals) {
-    if (!files_.contains(day)) {
+  for (const auto& [key, totals] : pending_totals) {
+    if (!files_.contains(key)) {
       has_new_file = true;
       std::erase_if(files_, [](const auto& entry) { return entry.second.is_stored; });
-      files_[day].path =
+      files_[key].path =
           directory_ /
-          fmt::format("{}.{:016x}.json", day, Random{generate_system_seed()}.generate_integer());
+          fmt::format("{}.{:016x}.json", key, Random{generate_system_seed()}.generate_integer());
     }
-    DayFile& file = files_[day];
+    DayFile& file = files_[key];
     file.is_stored = false;
     for (const auto& [sender, byte_count] : totals) file.totals[sender] += byte_count;
   }
-  for (auto& [day, file] : files_) {
+  for (auto& [key, file] : files_) {
     if (file.is_stored) continue;
     std::filesystem::create_directories(directory_);
     posix::write_text_file(file.path, format_totals(file.totals), posix::FileAccess::owner_only);

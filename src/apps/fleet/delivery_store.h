@@ -2,12 +2,14 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <thread>
 
-#include "base/units.h"
+#include "apps/admin/controls.h"
 
 namespace fogrelay::fleet {
 
@@ -21,6 +23,9 @@ void add_totals(DeliveryTotals& totals, const nlohmann::json& rows);
 
 // Such as "2027-01-08". `wall_time` is the time since the Unix epoch.
 [[nodiscard]] std::string format_day(Duration wall_time);
+// Such as "main@2027-01-08T20:00:00Z". The names of matches that run together are joined with
+// commas. Empty if start-match has started none of them.
+[[nodiscard]] std::string name_running_matches(const admin::Controls& controls);
 // Throws std::invalid_argument unless `period` is a month or a day.
 void validate_period(const std::string& period);
 
@@ -33,12 +38,15 @@ class DeliveryStore {
 
   explicit DeliveryStore(std::filesystem::path directory);
 
-  // Never waits for the disk.
+  // Never waits for the disk. `match` is empty, or the result of name_running_matches.
   void add_bytes(const std::string& day, std::uint64_t id, const std::string& isp_name,
-                 std::uint64_t byte_count);
+                 std::uint64_t byte_count, const std::string& match = {});
   // Throws like validate_period, or std::runtime_error, naming the file, if one cannot be written
-  // or read.
-  [[nodiscard]] DeliveryTotals read_period(const std::string& period);
+  // or read. With `match`, only the bytes of that match count.
+  [[nodiscard]] DeliveryTotals read_period(const std::string& period,
+                                           const std::optional<std::string>& match = {});
+  // Throws the same. In the result, the name of each match takes the place of the ISP.
+  [[nodiscard]] DeliveryTotals sum_matches(const std::string& period);
 
  private:
   struct DayFile {
@@ -46,6 +54,8 @@ class DeliveryStore {
     DeliveryTotals totals;
     bool is_stored = false;
   };
+  using FileVisitor = std::function<void(const std::string& match, const nlohmann::json& rows)>;
+  void read_files(const std::string& period, const FileVisitor& visit_file);
   void run_writer(const std::stop_token& stop_token);
   // These two need file_mutex_.
   void write_files();
@@ -53,9 +63,9 @@ class DeliveryStore {
 
   std::filesystem::path directory_;
   std::mutex pending_mutex_;
-  std::map<std::string, DeliveryTotals> pending_totals_;  // By day.
+  std::map<std::string, DeliveryTotals> pending_totals_;  // By "DAY" or "DAY.MATCH".
   std::mutex file_mutex_;
-  std::map<std::string, DayFile> files_;  // By day.
+  std::map<std::string, DayFile> files_;  // By the same key.
   std::jthread thread_;                   // Last, so that it ends before the other members do.
 };
 

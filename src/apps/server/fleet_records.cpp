@@ -49,6 +49,25 @@ FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::
     loop.call([this](TimePoint) { collect_deliveries_(); });
     return fleet::format_totals(store_.read_period(query["period"]));
   };
+  // An earlier release would ignore a further parameter of /deliveries, and answer for all matches.
+  documents_["/match_deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
+    loop.call([this](TimePoint) { collect_deliveries_(); });
+    return fleet::format_totals(query.contains("match")
+                                    ? store_.read_period(query["period"], query["match"])
+                                    : store_.sum_matches(query["period"]));
+  };
+}
+
+void FleetRecords::extend_target(admin::AdminTarget& target) {
+  target.documents = documents_;
+  target.apply_controls = [this,
+                           apply_others = target.apply_controls](const admin::Controls& controls) {
+    apply_others(controls);
+    collect_deliveries_();
+    // The last reports of a match follow its end.
+    std::string name = fleet::name_running_matches(controls);
+    if (!name.empty()) match_name_ = std::move(name);
+  };
 }
 
 FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
@@ -57,7 +76,7 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
   collect_deliveries_ = [this, &scheduler] {
     const std::string day = fleet::format_day(posix::get_wall_time());
     for (const auto& [node_id, isp_name, byte_count] : scheduler.get_ledger().take_deliveries()) {
-      store_.add_bytes(day, node_id, isp_name, byte_count);
+      store_.add_bytes(day, node_id, isp_name, byte_count, match_name_);
     }
   };
   documents_["/boxes"] = [&scheduler, &loop](const auto& /*query*/) {
@@ -72,7 +91,7 @@ FleetRecords::FleetRecords(const edge::Edge& edge, std::uint32_t site_id,
   collect_deliveries_ = [this, &edge, site_id, collected_count = std::uint64_t{}]() mutable {
     const std::uint64_t byte_count = edge.get_player_byte_count();
     store_.add_bytes(fleet::format_day(posix::get_wall_time()), site_id, "",
-                     byte_count - std::exchange(collected_count, byte_count));
+                     byte_count - std::exchange(collected_count, byte_count), match_name_);
   };
 }
 

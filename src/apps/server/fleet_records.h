@@ -21,14 +21,14 @@ class FleetRecords {
                const std::filesystem::path& state_directory, posix::EventLoop& loop);
   ~FleetRecords() { collect_deliveries_(); }
 
-  [[nodiscard]] const std::map<std::string, admin::DocumentReader>& get_documents() const {
-    return documents_;
-  }
+  // Makes `target` serve the records, and pass its controls on.
+  void extend_target(admin::AdminTarget& target);
 
  private:
   FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop);
 
   fleet::DeliveryStore store_;
+  std::string match_name_;
   std::function<void()> collect_deliveries_;  // Runs on the role's thread.
   std::map<std::string, admin::DocumentReader> documents_;
 };

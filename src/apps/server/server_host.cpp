@@ -217,7 +217,7 @@ void run_edge(EdgeFile file) {
   admin::AdminTarget target =
       create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};
-  target.documents = records.get_documents();
+  records.extend_target(target);
   host.run_role(
       *edge, file.config, file.config.origins, std::move(target),
       {.queries = {{"sessions", std::bind_front(&SessionService::answer_query, &sessions)}}});
@@ -235,7 +235,7 @@ void run_scheduler(SchedulerFile file) {
                                                  host.get_loop(), *scheduler);
   admin::AdminTarget target = create_admin_target(*scheduler);
   FleetRecords records{*scheduler, file.host.state_directory, host.get_loop()};
-  target.documents = records.get_documents();
+  records.extend_target(target);
   host.run_role(*scheduler, file.config, {}, std::move(target));
 }
 

@@ -17,6 +17,12 @@ SessionService::SessionService(const std::filesystem::path& state_directory,
   config.observe_player = [this](TimePoint, const edge::PlayerSample& sample) {
     store_.record_sample(posix::get_wall_time(), sample);
   };
+  config.report_denial = [this, report_to_log = config.report_denial](
+                             TimePoint now, const Address& source, const Denial& denial) {
+    report_to_log(now, source, denial);
+    if (denial.viewer_id)
+      store_.record_denial(posix::get_wall_time(), *denial.viewer_id, denial.cause);
+  };
   loop.add_metric_source([this](MetricSink& sink) {
     sink.add_count("edge_unrecorded_updates_total",
                    "Players' updates that exceeded the limits of the session records.",

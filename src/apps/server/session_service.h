@@ -10,7 +10,7 @@ namespace fogrelay::server {
 
 class SessionService {
  public:
-  // Sets config.observe_player. Construct it before `loop` runs.
+  // Sets config.observe_player, and extends config.report_denial. Construct it before `loop` runs.
   SessionService(const std::filesystem::path& state_directory, sessions::StoreLimits limits,
                  edge::EdgeConfig& config, posix::EventLoop& loop);
   ~SessionService();  // Writes the current minute.

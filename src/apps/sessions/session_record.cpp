@@ -22,6 +22,10 @@ constexpr std::array condition_texts{
     "the edge's send queue was long",
 };
 
+// The highest four bits of condition_mask are 0, or a DenialCause plus 1.
+constexpr int denial_shift = 12;
+static_assert(condition_texts.size() <= denial_shift && denial_cause_names.size() < 16);
+
 // By SwitchReason. Empty if the rendition was not lowered.
 constexpr std::array<std::string_view, 8> switch_texts{
     "",
@@ -42,8 +46,12 @@ Integer saturate_integer(std::int64_t value) {
 
 bool has_skips(const SessionRecord& record) { return std::ranges::max(record.skip_counts) > 0; }
 
-std::vector<std::string_view> list_causes(const SessionRecord& record) {
-  std::vector<std::string_view> causes;
+std::vector<std::string> list_causes(const SessionRecord& record) {
+  if (const int code = record.condition_mask >> denial_shift; code > 0) {
+    return {fmt::format("the edge denied the account: {}",
+                        get_denial_cause_name(static_cast<DenialCause>(code - 1)))};
+  }
+  std::vector<std::string> causes;
   for (std::size_t index = 0; index < condition_texts.size(); ++index) {
     if ((record.condition_mask >> index & 1) != 0) causes.emplace_back(condition_texts[index]);
   }
@@ -55,7 +63,7 @@ std::vector<std::string_view> list_causes(const SessionRecord& record) {
   }
   const auto reason_index = static_cast<std::size_t>(record.switch_reason);
   if (reason_index < switch_texts.size() && !switch_texts[reason_index].empty()) {
-    causes.push_back(switch_texts[reason_index]);
+    causes.emplace_back(switch_texts[reason_index]);
   }
   return causes;
 }
@@ -72,9 +80,18 @@ SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second
           .last_second = second};
 }
 
+SessionRecord start_denial_record(std::uint64_t viewer_id, DenialCause cause, std::uint8_t second) {
+  return {
+      .viewer_id = viewer_id,
+      .condition_mask = static_cast<std::uint16_t>((static_cast<int>(cause) + 1) << denial_shift),
+      .first_second = second,
+      .last_second = second};
+}
+
 bool is_same_session(const SessionRecord& left, const SessionRecord& right) {
   return left.player_id == right.player_id && left.track_id == right.track_id &&
-         left.rate_kbps == right.rate_kbps;
+         left.rate_kbps == right.rate_kbps &&
+         left.condition_mask >> denial_shift == right.condition_mask >> denial_shift;
 }
 
 void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::uint8_t second) {

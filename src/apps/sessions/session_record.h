@@ -36,6 +36,9 @@ static_assert(sizeof(SessionRecord) == 40);
 [[nodiscard]] SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second);
 [[nodiscard]] bool is_same_session(const SessionRecord& left, const SessionRecord& right);
 void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::uint8_t second);
+// The record of an account's denials for `cause`. It names no player.
+[[nodiscard]] SessionRecord start_denial_record(std::uint64_t viewer_id, DenialCause cause,
+                                                std::uint8_t second);
 // With the causes of a bad picture, in words.
 [[nodiscard]] nlohmann::json describe_record(Minute minute, const SessionRecord& record);
 

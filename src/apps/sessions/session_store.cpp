@@ -51,27 +51,39 @@ void SessionStore::record_sample(Duration wall_time, const edge::PlayerSample& s
     return;
   }
   const auto second = static_cast<std::uint8_t>(wall_time % 1min / 1s);
-  const SessionRecord initial = start_record(sample, second);
   const std::lock_guard lock{table_mutex_};
+  if (SessionRecord* record = find_or_add_record(wall_time / 1min, start_record(sample, second))) {
+    add_sample(*record, sample, second);
+  }
+}
+
+void SessionStore::record_denial(Duration wall_time, std::uint64_t viewer_id, DenialCause cause) {
+  if (limits_.retention == 0us) return;
+  const auto second = static_cast<std::uint8_t>(wall_time % 1min / 1s);
+  const SessionRecord initial = start_denial_record(viewer_id, cause, second);
+  const std::lock_guard lock{table_mutex_};
+  if (SessionRecord* record = find_or_add_record(wall_time / 1min, initial)) {
+    record->last_second = second;
+  }
+}
+
+SessionRecord* SessionStore::find_or_add_record(Minute minute, const SessionRecord& initial) {
   if (tables_.size() > max_table_count) tables_.erase(tables_.begin());
-  MinuteTable& table = tables_[wall_time / 1min];
+  MinuteTable& table = tables_[minute];
   const bool is_full = table.record_count >= max_record_count_per_minute;
-  if (is_full && !table.records.contains(sample.viewer_id)) {
-    ++dropped_count_;
-    return;
+  if (!is_full || table.records.contains(initial.viewer_id)) {
+    std::vector<SessionRecord>& records = table.records[initial.viewer_id];
+    const auto latest = std::find_if(
+        records.rbegin(), records.rend(),
+        [&](const SessionRecord& record) { return record.player_id == initial.player_id; });
+    if (latest != records.rend() && is_same_session(*latest, initial)) return &*latest;
+    if (!is_full && records.size() < max_record_count_per_viewer) {
+      ++table.record_count;
+      return &records.emplace_back(initial);
+    }
   }
-  std::vector<SessionRecord>& records = table.records[sample.viewer_id];
-  const auto latest = std::find_if(
-      records.rbegin(), records.rend(),
-      [&](const SessionRecord& record) { return record.player_id == initial.player_id; });
-  if (latest != records.rend() && is_same_session(*latest, initial)) {
-    add_sample(*latest, sample, second);
-  } else if (is_full || records.size() >= max_record_count_per_viewer) {
-    ++dropped_count_;
-  } else {
-    add_sample(records.emplace_back(initial), sample, second);
-    ++table.record_count;
-  }
+  ++dropped_count_;
+  return nullptr;
 }
 
 void SessionStore::write_records(Duration wall_time) {

@@ -25,8 +25,9 @@ class SessionStore {
   SessionStore(std::filesystem::path directory, StoreLimits limits)
       : directory_(std::move(directory)), limits_(limits) {}
 
-  // Never waits for the disk.
+  // These two never wait for the disk.
   void record_sample(Duration wall_time, const edge::PlayerSample& sample);
+  void record_denial(Duration wall_time, std::uint64_t viewer_id, DenialCause cause);
   // Writes the minutes that have ended, and deletes the oldest files beyond the limits. Throws
   // std::exception, and the records are then lost.
   void write_records(Duration wall_time);
@@ -41,6 +42,8 @@ class SessionStore {
     std::unordered_map<std::uint64_t, std::vector<SessionRecord>> records;  // By viewer.
     std::size_t record_count = 0;
   };
+  // Returns the record that continues `initial`, or null beyond the limits. It needs table_mutex_.
+  [[nodiscard]] SessionRecord* find_or_add_record(Minute minute, const SessionRecord& initial);
   [[nodiscard]] std::filesystem::path get_path(Minute minute) const;
   void write_table(Minute minute, const MinuteTable& table) const;
   void remove_old_files(Minute minute, std::uintmax_t reserved_size) const;

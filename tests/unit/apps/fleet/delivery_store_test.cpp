@@ -27,6 +27,24 @@ TEST_F(DeliveryStoreTest, SumsTheDaysAndProcessesOfAPeriod) {
   EXPECT_EQ(store.read_period("2027-01-31"), (DeliveryTotals{{{1, "North"}, 1103}}));
 }
 
+TEST_F(DeliveryStoreTest, SeparatesMatchesAlsoAcrossMidnight) {
+  admin::Controls controls{.ended_streams = {"derby"},
+                           .match_start_times = {{"derby", 0s}, {"v1.main", 23h}}};
+  const std::string match = name_running_matches(controls);
+  EXPECT_EQ(match, "v1.main@1970-01-01T23:00:00Z");
+  controls.ended_streams.clear();
+  const std::string both_matches = name_running_matches(controls);
+  DeliveryStore store{directory};
+  store.add_bytes("1970-01-01", 1, "North", 1);
+  store.add_bytes("1970-01-01", 1, "North", 20, match);
+  store.add_bytes("1970-01-02", 1, "North", 300, match);
+  store.add_bytes("1970-01-02", 2, "North", 4000, both_matches);
+  EXPECT_EQ(store.read_period("1970-01", match), (DeliveryTotals{{{1, "North"}, 320}}));
+  EXPECT_EQ(store.read_period("1970-01-01"), (DeliveryTotals{{{1, "North"}, 21}}));
+  EXPECT_EQ(store.sum_matches("1970-01"),
+            (DeliveryTotals{{{0, ""}, 1}, {{0, match}, 320}, {{0, both_matches}, 4000}}));
+}
+
 TEST_F(DeliveryStoreTest, KeepsBytesUntilTheDirectoryIsWritable) {
   std::ofstream{directory} << "a file";
   DeliveryStore store{directory};
