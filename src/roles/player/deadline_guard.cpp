@@ -57,6 +57,12 @@ EdgeSelection DeadlineGuard::select_stream_edges(TimePoint now) const {
 void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
   const StreamInfo& stream = subscription_.get_stream();
   const DeadlineEstimator& deadlines = stream.get_deadlines();
+  // Any chunk that no edge has searched for a keyframe may be the start.
+  const SequenceNumber position = subscription_.get_start().get_playback_position();
+  if (!subscription_.get_assembler().is_started() && position <= stream.get_confirmed_sequence() &&
+      deadlines.get_min_origin_time(position) <= deadlines.get_due_origin_time(horizon)) {
+    subscription_.get_start().search_keyframe(now);
+  }
   bool needs_second_edge = subscription_.is_position_stale(edges_.get_connect_horizon(now));
   for (auto& [sequence, chunk] : subscription_.get_assembler().get_chunks()) {
     if (!subscription_.get_assembler().is_started()) break;
@@ -84,7 +90,8 @@ void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingC
     // A request that precedes the channel's keys may have been lost with the handshake.
     EdgeRequest& request = chunk.edge_requests.at(index);
     if (request.time < edge.get_cookie_time()) request = {};
-    const bool is_granted = counts_grants && !chunk.was_corrupt() && sequence > edge.grant_sequence;
+    const bool is_granted = counts_grants && !chunk.was_corrupt() &&
+                            sequence > edge.grant_sequence && edge.growth_time <= chunk.known_time;
     evidence[index] = {
         .is_selected = selection[index],
         .is_refusing = client_.is_refused_by(now, edge),

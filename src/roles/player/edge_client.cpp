@@ -64,6 +64,10 @@ void EdgeClient::probe_all_edges(TimePoint now) {
 
 Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
                                             ByteView datagram) {
+  // An announced admission sets the clock, and may have waited as long as the unanswered requests.
+  const bool may_have_waited = !lease_.is_active() && edge.is_awaiting_response();
+  const Duration rtt_estimate =
+      std::max(edge.get_rtt(), may_have_waited ? edge.get_silence(now) : 0us);
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;
   if (reception.event == ChannelEvent::reset) {
@@ -91,7 +95,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
       if (find_track(get_catalog(), status->track_id) == nullptr) return reception;
       timeline_.select_track(now, status->track_id);
     }
-    if (is_first_join || is_own_track) handle_status(now, edge, *status);
+    if (is_first_join || is_own_track) handle_status(now, edge, *status, rtt_estimate);
   } else if (const auto* page = reception.find_message<SiteListPage>()) {
     sites_.get_site_list().handle_page(now, *page, edge.get_trusted_keys().get_origin_keys());
   } else if (reception.message) {
@@ -100,7 +104,8 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   return reception;
 }
 
-void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
+void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status,
+                               Duration rtt_estimate) {
   const TimePoint send_time{status.echoed_send_time};
   const bool is_reply = status.echoed_send_time != 0us;
   // An edge does not hold an admission that a frozen player has failed to confirm.
@@ -108,7 +113,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
       now - (is_reply ? edge.get_departure_time(send_time) : edge.get_request_time()) >
           channel_idle_timeout)
     return;
-  const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : edge.get_rtt();
+  const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : rtt_estimate;
   if (is_reply) edge.add_rtt_sample(rtt);
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
   if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
@@ -208,12 +213,8 @@ void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection 
     }
   }
   // Stripes arrive, but no edge names a start, so the player looks for a keyframe itself.
-  if (timeline_.get_stream().is_status_stale(now) &&
-      (supply.live.count() >= data_stripe_count ||
-       timeline_.get_stream().get_confirmed_sequence() >
-           timeline_.get_stream().get_latest_sequence())) {
+  if (timeline_.get_stream().is_status_stale(now) && supply.live.count() >= data_stripe_count)
     timeline_.get_current().get_start().search_keyframe(now);
-  }
   const DirectPlanner::Masks masks = plan_stripes(now, supply, stream_edges);
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     if (planner_.is_complete()) edges_[index].held_mask = 0;
@@ -440,6 +441,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   if (update.needs_start)
     update.admission_sequence = timeline_.get_current().get_start().get_searched_sequence();
   edge.send_request(now, update);
+  if ((edge.requested_mask & ~edge.sent_mask) != 0) edge.growth_time = now;
   edge.sent_mask = edge.requested_mask;
   edge.is_awaiting_status = true;
   edge.next_request_time =

@@ -93,7 +93,9 @@ class EdgeClient {
   [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
 
  private:
-  void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
+  // `rtt_estimate` applies if `status` is an announcement.
+  void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status,
+                     Duration rtt_estimate);
   void restart_discovery();
   [[nodiscard]] Duration get_refusal_margin() const {
     return std::max<Duration>(15ms, timeline_.get_stream().get_chunk_interval() / 4);

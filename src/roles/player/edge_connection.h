@@ -30,6 +30,7 @@ struct EdgeConnection : SiteConnection {
   // What the player last told the edge.
   bool is_home = false;
   StripeMask sent_mask = 0;
+  TimePoint growth_time;          // When sent_mask last gained a stripe.
   StripeMask requested_mask = 0;  // For the next update. A refusal lowers it.
   bool is_urgent = false;
   bool is_optional = false;

@@ -141,7 +141,10 @@ EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
 
 // A TCP handshake and the cookie take a round trip each.
 TimePoint EdgeSet::get_reconnect_horizon(TimePoint now) const {
-  return now + 2 * timeline_.get_stream().get_min_rtt() + max_rtt_excess;
+  const bool is_browser = front().get_network().has_socket_per_peer();
+  return now +
+         (is_browser ? setup_round_trip_count + 1 : 2) * timeline_.get_stream().get_min_rtt() +
+         max_rtt_excess;
 }
 
 TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
@@ -155,6 +158,8 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
 }
 
 TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
+  if (transport_ == Transport::tcp || front().get_network().has_socket_per_peer())
+    return get_reconnect_horizon(now);
   return now + timeline_.get_stream().get_min_rtt() + max_rtt_excess;
 }
 
