@@ -10,6 +10,8 @@ set(fog_services fog)
 set(fog_configs fog)
 install(TARGETS fogrelay COMPONENT server)
 install(TARGETS fogrelay-fog COMPONENT fog)
+install(FILES ../examples/deployment/deployment.toml
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay COMPONENT server)
 install(FILES prometheus/alerts.yml prometheus/prometheus.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay/prometheus COMPONENT server)
 install(FILES nginx-cache.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay COMPONENT server)
@@ -64,6 +66,7 @@ set(CPACK_DEBIAN_SERVER_DESCRIPTION "Every role, the player, the operator's comm
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS
     "adduser, libavcodec59, libavformat59, libavutil57, libsrt1.5-openssl, libswscale6")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS "etcd-server, prometheus")
+set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS rsync)
 set(CPACK_DEBIAN_FOG_DESCRIPTION "The fog node alone, as a small static program for homes.")
 set(CPACK_DEBIAN_FOG_PACKAGE_DEPENDS adduser)
 set(CPACK_DEBIAN_FOG_PACKAGE_SHLIBDEPS OFF)

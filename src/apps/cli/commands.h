@@ -15,6 +15,7 @@ void add_edge_command(CLI::App& app, int& exit_code);
 void add_scheduler_command(CLI::App& app, int& exit_code);
 void add_packager_command(CLI::App& app, int& exit_code);
 void add_fog_command(CLI::App& app, int& exit_code);
+void add_configure_command(CLI::App& app, int& exit_code);
 void add_keygen_command(CLI::App& app, int& exit_code);
 void add_token_command(CLI::App& app, int& exit_code);
 void add_rotate_command(CLI::App& app, int& exit_code);

@@ -14,6 +14,7 @@ void add_commands(CLI::App& app, int& exit_code) {
   add_scheduler_command(app, exit_code);
   add_packager_command(app, exit_code);
   add_fog_command(app, exit_code);
+  add_configure_command(app, exit_code);
   add_keygen_command(app, exit_code);
   add_token_command(app, exit_code);
   add_rotate_command(app, exit_code);

@@ -36,6 +36,7 @@ struct Document {
   std::filesystem::path path;
   toml::table root;
   std::unordered_set<const toml::node*> read_nodes;
+  std::unordered_set<const toml::table*> copied_tables;
   std::map<const toml::table*, std::set<std::string>> absent_keys;  // That a reader asked for.
   std::mutex mutex;  // Guards those two during reads.
 };
@@ -130,6 +131,33 @@ std::optional<std::string> convert_string(const toml::node& node) {
 
 std::optional<Address> convert_address(const toml::node& node) {
   return parse_address(convert_string(node).value_or(""));
+}
+
+std::string format_table(const toml::table& table, std::string_view separator);
+
+// The formatters of toml++ are compiled out, because the fog node must stay small.
+std::string format_node(const toml::node& node) {
+  if (const toml::table* table = node.as_table()) return "{" + format_table(*table, ", ") + "}";
+  if (const toml::array* array = node.as_array()) {
+    std::vector<std::string> texts;
+    for (const toml::node& element : *array) texts.push_back(format_node(element));
+    return fmt::format("[{}]", fmt::join(texts, ", "));
+  }
+  if (const auto* number = node.as_integer()) return fmt::to_string(number->get());
+  if (const auto* number = node.as_floating_point()) return fmt::to_string(number->get());
+  if (const auto* flag = node.as_boolean()) return fmt::to_string(flag->get());
+  return fmt::format("{:?}", node.value_or(std::string_view{"(a date)"}));
+}
+
+std::string format_table(const toml::table& table, std::string_view separator) {
+  std::vector<std::string> entries;
+  for (const auto& [key, node] : table) {
+    const std::string name = to_lowercase(key.str());
+    const bool is_bare = name.find_first_not_of("abcdefghijklmnopqrstuvwxyz_") == std::string::npos;
+    entries.push_back(
+        fmt::format("{} = {}", is_bare ? name : fmt::format("{:?}", name), format_node(node)));
+  }
+  return fmt::to_string(fmt::join(entries, separator));
 }
 
 constexpr std::string_view address_description =
@@ -448,8 +476,15 @@ std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
       });
 }
 
+std::string ConfigTable::format_entries() const {
+  const std::lock_guard lock{implementation_->document->mutex};
+  implementation_->document->copied_tables.insert(implementation_->table);
+  return format_table(*implementation_->table, "\n") + '\n';
+}
+
 void ConfigTable::reject_unknown_keys() const {
   const Implementation& self = *implementation_;
+  if (self.document->copied_tables.contains(self.table)) return;
   const auto check_child = [&self](const toml::node& node, std::string_view name) {
     if (const auto child = self.convert_table(node, name)) child->reject_unknown_keys();
   };

@@ -78,6 +78,9 @@ class ConfigTable {
   [[nodiscard]] ConfigTable get_table(std::string_view key) const;
   [[nodiscard]] std::vector<ConfigTable> get_tables(std::string_view key) const;  // [[key]]
 
+  // Returns the table as the text of a TOML file, and counts all its keys as read.
+  [[nodiscard]] std::string format_entries() const;
+
   // Throws for the first key, in this table or below, that no find_* or get_* call has read.
   void reject_unknown_keys() const;
   // Throws "<file>:<line>: <key> = <value> is invalid: <reason>".

@@ -1,0 +1,317 @@
+#include "apps/launcher/deployment_files.h"
+
+#include <fmt/format.h>
+
+#include "apps/admin/operator_config.h"
+#include "apps/config/cluster_config.h"
+#include "apps/fleet/enrolment_server.h"
+#include "apps/launcher/etcd_certificates.h"
+#include "apps/launcher/key_directory.h"
+#include "apps/server/server_config.h"
+#include "drivers/posix/text_file.h"
+
+namespace fogrelay::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using config_file::ConfigTable;
+
+constexpr std::uint16_t origin_port = 7000;
+constexpr std::uint16_t edge_port = 7001;
+constexpr std::uint16_t scheduler_port = 7002;
+constexpr std::uint16_t first_admin_port = 7100;  // Origin, edge and scheduler, in that order.
+constexpr std::uint16_t enrolment_port = 8070;
+constexpr std::uint16_t input_port = 9000;
+constexpr std::uint16_t etcd_client_port = 2379;
+constexpr std::uint16_t etcd_peer_port = 2380;
+
+constexpr std::string_view header =
+    "# Written by `fogrelay configure`. Edit deployment.toml instead of this file.\n";
+
+constexpr std::string_view etcd_environment = R"(ETCD_NAME={name}
+ETCD_DATA_DIR=/var/lib/etcd/fogrelay
+ETCD_INITIAL_CLUSTER={members}
+ETCD_LISTEN_CLIENT_URLS=https://{client}
+ETCD_ADVERTISE_CLIENT_URLS=https://{client}
+ETCD_LISTEN_PEER_URLS=https://{peer}
+ETCD_INITIAL_ADVERTISE_PEER_URLS=https://{peer}
+ETCD_HEARTBEAT_INTERVAL=50
+ETCD_ELECTION_TIMEOUT=500
+ETCD_PRE_VOTE=true
+ETCD_CLIENT_CERT_AUTH=true
+ETCD_TRUSTED_CA_FILE=/etc/etcd/etcd-ca.crt
+ETCD_CERT_FILE=/etc/etcd/etcd.crt
+ETCD_KEY_FILE=/etc/etcd/etcd.key
+ETCD_PEER_CLIENT_CERT_AUTH=true
+ETCD_PEER_TRUSTED_CA_FILE=/etc/etcd/etcd-ca.crt
+ETCD_PEER_CERT_FILE=/etc/etcd/etcd.crt
+ETCD_PEER_KEY_FILE=/etc/etcd/etcd.key
+)";
+
+constexpr std::string_view start_script = R"(cd /etc/fogrelay
+# Servers ask for socket buffers of 4 MiB.
+printf 'net.core.rmem_max = 4194304\nnet.core.wmem_max = 4194304\n' > /etc/sysctl.d/60-fogrelay.conf
+sysctl -q -p /etc/sysctl.d/60-fogrelay.conf
+if [ -f etcd.env ] && ! cmp -s etcd.env /etc/default/etcd; then
+  install -D -m 0600 -o etcd -t /etc/etcd keys/etcd-ca.crt keys/etcd.crt keys/etcd.key
+  install -m 0644 etcd.env /etc/default/etcd
+  systemctl restart --no-block etcd
+fi
+systemctl enable --now {}
+)";
+
+constexpr std::string_view copy_keys_script = R"sh(cd "$(dirname "$0")/machines"
+xargs -P 50 -I IP rsync -rLp --chown=fogrelay:fogrelay ./IP/keys/ 'root@[IP]:/etc/fogrelay/keys/' \
+  < ../machines.txt
+)sh";
+
+constexpr std::string_view deploy_script = R"sh(cd "$(dirname "$0")"
+./copy-keys
+xargs -P 50 -I IP rsync -rLp --exclude /keys ./machines/IP/ 'root@[IP]:/etc/fogrelay/' < machines.txt
+xargs -P 50 -I IP ssh root@IP /etc/fogrelay/start-services < machines.txt
+)sh";
+
+std::string format_admin_address(const Machine& machine, std::uint16_t port) {
+  return format_address({.ip = machine.admin_ip.ip, .port = port});
+}
+
+std::string format_admin_ip(const Machine& machine) {
+  std::string text = format_admin_address(machine, 0);
+  text.erase(text.rfind(':'));
+  std::erase_if(text, [](char character) { return character == '[' || character == ']'; });
+  return text;
+}
+
+// A machine with a name listens on all its addresses.
+std::string format_listen_address(const Machine& machine, std::uint16_t port) {
+  const std::string text = fmt::format("{}:{}", machine.host, port);
+  return parse_address(text) ? text : fmt::format("[::]:{}", port);
+}
+
+std::string format_list(const auto& items, const auto& format_item) {
+  std::vector<std::string> texts;
+  texts.reserve(items.size());
+  for (const auto& item : items) texts.push_back(config::quote_string(format_item(item)));
+  return fmt::format("[{}]", fmt::join(texts, ", "));
+}
+
+void write_file(const fs::path& path, std::string_view text) {
+  posix::write_text_file(path, std::string{header}.append(text), posix::FileAccess::everyone);
+}
+
+void write_script(const fs::path& path, std::string_view text) {
+  posix::write_text_file(path, fmt::format("#!/bin/sh -e\n{}{}", header, text),
+                         posix::FileAccess::everyone);
+  fs::permissions(path, fs::perms::owner_exec, fs::perm_options::add);
+}
+
+class DeploymentWriter {
+ public:
+  DeploymentWriter(const Deployment& deployment, fs::path directory)
+      : deployment_(deployment), directory_(std::move(directory)) {}
+
+  bool write_files() {
+    if (fs::create_directories(directory_)) fs::permissions(directory_, fs::perms::owner_all);
+    write_keys();
+    const bool has_new_sites = write_cluster_file();
+    for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
+    for (const DeployedSite& site : deployment_.sites) add_site(site);
+    if (deployment_.enrolment) add_enrolment(*deployment_.enrolment);
+    write_operator_files();
+    return has_new_sites;
+  }
+
+ private:
+  void write_keys() const {
+    generate_missing_keys(key_directory_);
+    const auto add_missing_file = [&](std::string_view name, const std::string& text) {
+      if (fs::exists(key_directory_ / name)) return;
+      posix::write_text_file(key_directory_ / name, text, posix::FileAccess::owner_only);
+    };
+    const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
+    add_missing_file(control_secret_file_name,
+                     config::format_key(admin::derive_control_secret(secret)) + '\n');
+    add_missing_file(admin::operators_file_name, "");
+  }
+
+  [[nodiscard]] bool write_cluster_file() const {
+    std::string text = config::format_public_keys(derive_public_keys(key_directory_));
+    for (const auto& [id, machine, egress_mbps] : deployment_.sites) {
+      text += fmt::format("[[sites]]\nid = {0}\nedge = \"{1}:{2}\"\nscheduler = \"{1}:{3}\"\n", id,
+                          machine.host, edge_port, scheduler_port);
+    }
+    const fs::path path = directory_ / "cluster.toml";
+    ClusterInfo cluster = *config::read_cluster_info(ConfigTable::parse_text(text, path));
+    cluster.settings = deployment_.settings;
+    const ClusterInfo previous =
+        fs::exists(path) ? *config::read_cluster_info(ConfigTable::read_file(path)) : cluster;
+    const bool has_new_sites = previous.sites != cluster.sites;
+    cluster.site_list_version = previous.site_list_version + (has_new_sites ? 1 : 0);
+    write_file(path, config::format_cluster_info(cluster));
+    return has_new_sites;
+  }
+
+  [[nodiscard]] fs::path get_machine_directory(const Machine& machine) const {
+    return directory_ / "machines" / format_admin_ip(machine);
+  }
+
+  // A link follows `fogrelay rotate`, and each secret has only one copy.
+  void link_file(const Machine& machine, const fs::path& name, const fs::path& target) const {
+    const fs::path path = get_machine_directory(machine) / name;
+    fs::remove(path);
+    fs::create_symlink((directory_ / target).lexically_relative(path.parent_path()), path);
+  }
+
+  void link_key(const Machine& machine, std::string_view name) const {
+    link_file(machine, fs::path{"keys"} / name, fs::path{"keys"} / name);
+  }
+
+  // Returns the file as its role reads it.
+  ConfigTable add_service(const Machine& machine, std::string_view name, const std::string& text) {
+    const fs::path directory = get_machine_directory(machine);
+    if (fs::create_directories(directory / "keys")) {
+      using enum fs::perms;
+      fs::permissions(directory, owner_all | group_read | group_exec | others_read | others_exec);
+      fs::permissions(directory / "keys", owner_all);
+    }
+    link_file(machine, "cluster.toml", "cluster.toml");
+    link_key(machine, cluster_secret_file_name);
+    std::vector<std::string>& units = units_by_ip_[format_admin_ip(machine)];
+    units.push_back(fmt::format("fogrelay-{}", name));
+    write_script(directory / "start-services", fmt::format(start_script, fmt::join(units, " ")));
+    const fs::path path = directory / fmt::format("{}.toml", name);
+    write_file(
+        path,
+        "cluster_file = \"cluster.toml\"\ncluster_secret_file = \"keys/cluster_secret\"\n" + text);
+    return ConfigTable::read_file(path);
+  }
+
+  ConfigTable add_server(const Machine& machine, admin::ServerName name, const std::string& text) {
+    const auto port = static_cast<std::uint16_t>(first_admin_port + static_cast<int>(name.role));
+    const std::string_view role_name = get_role_name(name.role);
+    admin_endpoints_.push_back({name, {.ip = machine.admin_ip.ip, .port = port}});
+    ConfigTable table = add_service(
+        machine, role_name,
+        fmt::format("state_directory = \"/var/lib/fogrelay/{}\"\nadmin_listen = \"{}\"\n{}",
+                    role_name, format_admin_address(machine, port), text));
+    link_key(machine, admin::operators_file_name);
+    return table;
+  }
+
+  [[nodiscard]] std::string format_origins_line() const {
+    return fmt::format("origins = {}\n",
+                       format_list(deployment_.origins, [](const Machine& origin) {
+                         return fmt::format("{}:{}", origin.host, origin_port);
+                       }));
+  }
+
+  void add_origin(std::uint32_t index) {
+    const Machine& machine = deployment_.origins[index];
+    const bool has_etcd = deployment_.origins.size() > 1;
+    std::string text = fmt::format(
+        "{}origin_index = {}\nsigning_seed_file = \"keys/signing_seed\"\n"
+        "input_passphrase_file = \"keys/input_passphrase\"\n",
+        format_origins_line(), index);
+    if (!deployment_.has_input) {
+      text += fmt::format("input = \"srt://{}\"\n", format_listen_address(machine, input_port));
+    }
+    if (has_etcd) {
+      text += fmt::format(
+          "etcd_endpoints = {}\netcd_tls.ca_file = \"keys/etcd-ca.crt\"\n"
+          "etcd_tls.certificate_file = \"keys/etcd.crt\"\netcd_tls.key_file = \"keys/etcd.key\"\n",
+          format_list(deployment_.origins, [](const Machine& origin) {
+            return format_admin_address(origin, etcd_client_port);
+          }));
+    }
+    const ConfigTable table =
+        add_server(machine, {Role::origin, index}, text + deployment_.origin_text);
+    link_key(machine, signing_seed_file_name);
+    link_key(machine, input_passphrase_file_name);
+    if (has_etcd) add_etcd_member(machine);
+    ingest::validate_ingest_options(server::read_origin_config(table, {}).inputs);
+  }
+
+  void add_etcd_member(const Machine& machine) const {
+    const std::string ip = format_admin_ip(machine);
+    generate_etcd_certificate(key_directory_, ip);
+    link_key(machine, "etcd-ca.crt");
+    link_file(machine, "keys/etcd.crt", fmt::format("keys/etcd-{}.crt", ip));
+    link_file(machine, "keys/etcd.key", fmt::format("keys/etcd-{}.key", ip));
+    std::vector<std::string> members;
+    members.reserve(deployment_.origins.size());
+    for (const Machine& origin : deployment_.origins) {
+      members.push_back(fmt::format("{}=https://{}", format_admin_ip(origin),
+                                    format_admin_address(origin, etcd_peer_port)));
+    }
+    write_file(get_machine_directory(machine) / "etcd.env",
+               fmt::format(etcd_environment, fmt::arg("name", ip),
+                           fmt::arg("members", fmt::to_string(fmt::join(members, ","))),
+                           fmt::arg("client", format_admin_address(machine, etcd_client_port)),
+                           fmt::arg("peer", format_admin_address(machine, etcd_peer_port))));
+  }
+
+  void add_site(const DeployedSite& site) {
+    const std::string tokens_text =
+        fmt::format("\n[viewer_tokens]\n{}{}",
+                    deployment_.has_login_keys ? "" : "key_file = \"keys/viewer_token_secret\"\n",
+                    deployment_.viewer_tokens_text);
+    const ConfigTable edge = add_server(
+        site.machine, {Role::edge, site.id},
+        fmt::format("site_id = {}\n{}egress_mbps = {}\n{}{}", site.id, format_origins_line(),
+                    site.egress_mbps, deployment_.edge_text, tokens_text));
+    const ConfigTable scheduler = add_server(
+        site.machine, {Role::scheduler, site.id},
+        fmt::format("site_id = {}\n{}{}", site.id, deployment_.scheduler_text, tokens_text));
+    if (!deployment_.has_login_keys) link_key(site.machine, viewer_token_secret_file_name);
+    std::ignore = server::read_edge_config(edge, {});
+    std::ignore = server::read_scheduler_config(scheduler, {});
+  }
+
+  void add_enrolment(const Machine& machine) {
+    const ConfigTable table = add_service(
+        machine, "enrolment",
+        fmt::format("enrolment_secret_file = \"keys/enrolment_secret\"\nlisten = \"{}\"\n",
+                    format_listen_address(machine, enrolment_port)));
+    link_key(machine, enrolment_secret_file_name);
+    std::ignore = fleet::read_enrolment_config(table, {});
+    write_file(directory_ / "fog.toml",
+               fmt::format("enrolment_url = \"http://{}:{}\"\nenrolment_code = \"REPLACE\"\n"
+                           "state_directory = \"/var/lib/fogrelay-fog\"\nupload_mbps = 10\n",
+                           machine.host, enrolment_port));
+  }
+
+  void write_operator_files() const {
+    write_file(directory_ / "operator.toml",
+               admin::format_operator_config(admin_endpoints_, "keys/control_secret"));
+    write_file(directory_ / "player.toml",
+               "cluster_file = \"cluster.toml\"\ntoken_file = \"keys/viewer_token\"\n");
+    write_file(directory_ / "prometheus.yml",
+               fmt::format("global: {{ scrape_interval: 5s, evaluation_interval: 5s }}\n"
+                           "rule_files: [/usr/share/fogrelay/prometheus/alerts.yml]\n"
+                           "scrape_configs:\n  - job_name: fogrelay\n"
+                           "    static_configs:\n      - targets: {}\n",
+                           format_list(admin_endpoints_, [](const admin::AdminEndpoint& endpoint) {
+                             return format_address(endpoint.address);
+                           })));
+    std::string ips;
+    for (const auto& [ip, units] : units_by_ip_) ips += ip + '\n';
+    posix::write_text_file(directory_ / "machines.txt", ips, posix::FileAccess::everyone);
+    write_script(directory_ / "copy-keys", copy_keys_script);
+    write_script(directory_ / "deploy", deploy_script);
+  }
+
+  const Deployment& deployment_;
+  fs::path directory_;
+  fs::path key_directory_ = directory_ / "keys";
+  std::vector<admin::AdminEndpoint> admin_endpoints_;
+  std::map<std::string, std::vector<std::string>> units_by_ip_;
+};
+
+}  // namespace
+
+bool write_deployment_files(const Deployment& deployment, const fs::path& output_directory) {
+  return DeploymentWriter{deployment, fs::absolute(output_directory).lexically_normal()}
+      .write_files();
+}
+
+}  // namespace fogrelay::launcher
