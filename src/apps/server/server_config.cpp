@@ -166,10 +166,11 @@ playback::PullServerConfig read_pull_server_config(const config_file::ConfigTabl
 
 etcd::EtcdOptions read_etcd_options(const config_file::ConfigTable& table,
                                     const origin::OriginConfig& config) {
+  // The cluster file's key changes after a rotation, and all origins must use one election.
+  const Key256& first_key = config.keys->get_generations().front().certificate.origin_public_key;
   etcd::EtcdOptions options{
       .endpoints = table.get_addresses("etcd_endpoints"),
-      .key =
-          fmt::format("/fogrelay/{}/epoch", config::format_key(config.cluster->origin_public_key))};
+      .key = fmt::format("/fogrelay/{}/epoch", config::format_key(first_key))};
   if (options.endpoints.empty() == (config.origins.size() > 1)) {
     table.reject_value("etcd_endpoints", "three origins need etcd, and a lone origin uses none");
   }
