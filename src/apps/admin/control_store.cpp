@@ -29,7 +29,9 @@ ControlState read_controls(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 8 << 20;
   if (!std::filesystem::exists(path)) return {};
   try {
-    return parse_json(posix::read_text_file(path, max_file_size)).get<ControlState>();
+    nlohmann::json json = parse_json(posix::read_text_file(path, max_file_size));
+    json.update(json.value("other_roles", nlohmann::json::object()));
+    return json.get<ControlState>();
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format(
         "cannot read the stored controls in {}: {}. Delete the file to get the controls "
@@ -38,9 +40,15 @@ ControlState read_controls(const std::filesystem::path& path) {
   }
 }
 
-void write_controls(const std::filesystem::path& path, const ControlState& state) {
+// After a rollback, an earlier release would report other roles' controls, and never undo them.
+void write_controls(const std::filesystem::path& path, const ControlState& state, Role role) {
+  const nlohmann::json all_controls = state.controls;
+  nlohmann::json json = ControlState{select_role_controls(state.controls, role), state.versions};
+  for (const auto& [key, value] : all_controls.items()) {
+    if (value != json.value(key, nlohmann::json{})) json["other_roles"][key] = value;
+  }
   std::filesystem::create_directories(path.parent_path());
-  posix::write_text_file(path, nlohmann::json(state).dump() + "\n", posix::FileAccess::owner_only);
+  posix::write_text_file(path, json.dump() + "\n", posix::FileAccess::owner_only);
 }
 
 ControlStore::ControlStore(const std::filesystem::path& state_directory, Role role,
@@ -79,7 +87,7 @@ void ControlStore::commit_state(ControlState state, bool is_request) {
     const std::lock_guard lock{mutex_};
     controls_ = controls;
   }
-  if (!path_.empty()) write_controls(path_, controls->state);
+  if (!path_.empty()) write_controls(path_, controls->state, role_);
 }
 
 }  // namespace fogrelay::admin

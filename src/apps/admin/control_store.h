@@ -16,7 +16,7 @@ namespace fogrelay::admin {
 // unreadable or damaged: starting without an operator's controls would silently undo them.
 [[nodiscard]] ControlState read_controls(const std::filesystem::path& path);
 // Replaces the file atomically and syncs it. Throws std::system_error.
-void write_controls(const std::filesystem::path& path, const ControlState& state);
+void write_controls(const std::filesystem::path& path, const ControlState& state, Role role);
 
 // A ControlState, with what derives from it, so that the role's thread has little to compute.
 struct PreparedControls {

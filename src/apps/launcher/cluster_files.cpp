@@ -41,7 +41,7 @@ std::string format_address_list(const std::vector<Item>& items, Address Item::*m
 
 // A drain and a site list concern the processes and ports of an earlier run. An ended match
 // or an idle fleet would keep the cluster from getting ready. Other controls stay.
-void remove_obsolete_controls(const std::filesystem::path& state_directory) {
+void remove_obsolete_controls(const std::filesystem::path& state_directory, Role role) {
   const std::filesystem::path path = admin::get_controls_path(state_directory);
   const admin::ControlState stored_state = admin::read_controls(path);
   admin::ControlState state = stored_state;
@@ -49,7 +49,7 @@ void remove_obsolete_controls(const std::filesystem::path& state_directory) {
   controls.is_draining = controls.is_fleet_idle = false;
   controls.site_list.clear();
   controls.ended_streams.clear();
-  if (state != stored_state) admin::write_controls(path, state);
+  if (state != stored_state) admin::write_controls(path, state, role);
 }
 
 class ClusterWriter {
@@ -104,7 +104,7 @@ class ClusterWriter {
   ProcessSpecification& add_node(const std::string& role, std::size_t index,
                                  const std::string& role_text) {
     const std::string name = fmt::format("{}-{}", role, index);
-    remove_obsolete_controls(options_.state_directory / "data" / name);
+    remove_obsolete_controls(options_.state_directory / "data" / name, parse_role(role).value());
     return add_process(
         role, name, role,
         fmt::format("cluster_file = \"cluster.toml\"\nstate_directory = \"data/{}\"\n{}", name,

@@ -150,6 +150,16 @@ TEST_F(AdminServerTest, ControlsOutlastARestartUntilTheyAreReset) {
   EXPECT_TRUE(restarted.edge.is_frozen);
 }
 
+TEST_F(AdminServerTest, StoresOtherRolesControlsWhereAnEarlierReleaseIgnoresThem) {
+  const ControlState state{{.are_joins_frozen = true, .excluded_site_ids = {4}},
+                           {{"joins_frozen", 5}, {"excluded_sites/4", 6}}};
+  const fs::path path = get_controls_path(directory);
+  write_controls(path, state, Role::edge);
+  EXPECT_EQ(read_controls(path), state);
+  EXPECT_EQ(nlohmann::json::parse(std::ifstream{path}).get<Controls>(),
+            Controls{.are_joins_frozen = true});
+}
+
 TEST_F(AdminServerTest, RefusesToStartWithDamagedControls) {
   fs::create_directories(directory);
   std::ofstream{directory / "controls.json"} << "{\"joins_fro";
