@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/buffers_suffix.hpp>
+#include <utility>
 
 #include "drivers/http/connections.h"
 
@@ -11,6 +12,9 @@ namespace fogrelay::http {
 namespace {
 
 constexpr std::uint32_t max_stream_count = 128;
+constexpr std::size_t max_queued_count = 4 * max_stream_count;  // Frames other than DATA.
+// A handler keeps a request that the client has reset, so the stream limit does not bound them.
+constexpr std::size_t max_responder_count = 8 * max_stream_count;
 constexpr std::size_t min_write_size = 65536;  // Unless nothing else is queued.
 
 struct Http2Stream {
@@ -44,11 +48,8 @@ class Http2Connection final : public std::enable_shared_from_this<Http2Connectio
     if (nghttp2_session_mem_recv(session_.get(), input.data(), input.size()) < 0) {
       return socket_->close();
     }
+    is_reading_ = false;
     write_frames();
-    socket_->async_read_some(
-        asio::buffer(input_), [self = shared_from_this()](ErrorCode error, std::size_t size) {
-          error ? self->socket_->close() : self->handle_input(ByteView{self->input_}.first(size));
-        });
   }
 
   // No effect if the client has reset the stream, or if it has a response.
@@ -137,8 +138,23 @@ class Http2Connection final : public std::enable_shared_from_this<Http2Connectio
 
   void handle_request(std::int32_t stream_id, bool has_body);
 
+  // A refused stream costs a queued frame, so a client that reads nothing must not be read either.
+  void read_input() {
+    if (is_reading_ || nghttp2_session_get_outbound_queue_size(session_.get()) > max_queued_count)
+      return;
+    is_reading_ = true;
+    socket_->async_read_some(
+        asio::buffer(input_), [self = shared_from_this()](ErrorCode error, std::size_t size) {
+          error ? self->socket_->close() : self->handle_input(ByteView{self->input_}.first(size));
+        });
+  }
+
   void write_frames() {
-    if (!output_.empty()) return;  // A write is in progress.
+    if (output_.empty()) start_write();
+    read_input();
+  }
+
+  void start_write() {
     while (output_.size() < min_write_size) {
       const std::uint8_t* bytes = nullptr;
       const ssize_t size = nghttp2_session_mem_send(session_.get(), &bytes);
@@ -163,13 +179,17 @@ class Http2Connection final : public std::enable_shared_from_this<Http2Connectio
   std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr,
                                                                             nghttp2_session_del};
   std::array<std::uint8_t, 4096> input_{};
-  Bytes output_;
+  // Each responder has a copy, and can release it on any thread.
+  std::shared_ptr<void> responder_token_ = std::make_shared<char>();
+  bool is_reading_ = false;
+  Bytes output_;  // Not empty while a write is in progress.
 };
 
 class Http2Responder final : public HttpResponder {
  public:
-  Http2Responder(std::shared_ptr<Http2Connection> connection, std::int32_t stream_id)
-      : connection_(std::move(connection)), stream_id_(stream_id) {}
+  Http2Responder(std::shared_ptr<Http2Connection> connection, std::int32_t stream_id,
+                 std::shared_ptr<void> token)
+      : connection_(std::move(connection)), stream_id_(stream_id), token_(std::move(token)) {}
 
   void send(HttpResponse response) override {
     asio::post(connection_->get_executor(), [connection = connection_, stream_id = stream_id_,
@@ -185,13 +205,17 @@ class Http2Responder final : public HttpResponder {
  private:
   std::shared_ptr<Http2Connection> connection_;
   std::int32_t stream_id_;
+  std::shared_ptr<void> token_;
 };
 
 void Http2Connection::handle_request(std::int32_t stream_id, bool has_body) {
   socket_->close_after(context_.config.request_timeout);
   const Http2Stream& stream = streams_[stream_id];
-  const auto responder = std::make_shared<Http2Responder>(shared_from_this(), stream_id);
-  if (exceeds_header_limit(stream)) {
+  const auto responder =
+      std::make_shared<Http2Responder>(shared_from_this(), stream_id, responder_token_);
+  if (std::cmp_greater(responder_token_.use_count() - 1, max_responder_count)) {
+    responder->send({.status = 429, .body = "the connection has too many unanswered requests\n"});
+  } else if (exceeds_header_limit(stream)) {
     responder->send(context_.get_header_limit_response());
   } else if (has_body) {
     responder->send({.status = 413, .body = "a request over HTTP/2 must have no body\n"});

@@ -82,13 +82,14 @@ class Http2Test : public HttpServerTest {
  protected:
   Http2Test() : HttpServerTest(/*enables_http2=*/true) {}
 
-  static std::string build_frame(char type, char flags, char stream_id,
+  static std::string build_frame(char type, char flags, std::uint32_t stream_id,
                                  const std::string& payload) {
-    return std::string{0, 0, static_cast<char>(payload.size()), type, flags, 0, 0, 0, stream_id} +
+    return std::string{0, 0, static_cast<char>(payload.size()), type, flags}.append(
+               to_string_view(to_big_endian(stream_id))) +
            payload;
   }
   // A HEADERS frame with :method GET, :scheme http, :authority and :path, which ends the stream.
-  static std::string build_request(char stream_id, const std::string& path) {
+  static std::string build_request(std::uint32_t stream_id, const std::string& path) {
     return build_frame(1, 5, stream_id,
                        "\x82\x86\x01\x01x\x04" + (static_cast<char>(path.size()) + path));
   }
@@ -105,6 +106,30 @@ TEST_F(Http2Test, AnswersEachStreamThatTheClientHasNotReset) {
   EXPECT_THAT(output, testing::Not(HasSubstr("handler failed")));
   EXPECT_THAT(output, HasSubstr("no such path"));
   EXPECT_THAT(output, HasSubstr("needs HTTP/1.1"));
+}
+
+TEST_F(Http2Test, StopsReadingFromAClientThatReadsNoResponse) {
+  const posix::FileDescriptor client = send_request(preface);
+  constexpr std::size_t max_size = 64 << 20;  // Far above the kernel's socket buffers.
+  std::size_t sent_size = 0;
+  for (std::uint32_t stream_id = 1; sent_size < max_size;) {
+    std::string requests;
+    for (; requests.size() < 65536; stream_id += 2) requests += build_request(stream_id, "/");
+    // It blocks until the server's request timeout closes the connection.
+    if (send(client.get_value(), requests.data(), requests.size(), MSG_NOSIGNAL) < 0) break;
+    sent_size += requests.size();
+  }
+  EXPECT_LT(sent_size, max_size);
+}
+
+TEST_F(Http2Test, LimitsTheResetRequestsThatAHandlerKeeps) {
+  std::string input = preface;
+  for (std::uint32_t stream_id = 1; stream_id < 4000; stream_id += 2) {
+    input += build_request(stream_id, "/hold") + build_frame(3, 0, stream_id, std::string(4, 0));
+  }
+  read_until_closed(send_request(input + goaway));
+  server.stop();
+  EXPECT_THAT(responders.size(), testing::AllOf(testing::Gt(128), testing::Le(1024)));
 }
 
 TEST_F(Http2Test, ClosesInvalidAndIdleConnectionsAndStillSpeaksHttp1) {
