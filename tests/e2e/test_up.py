@@ -1,6 +1,7 @@
 """`fogrelay up`, keys and the command line."""
 
 import os
+import re
 import signal
 import socket
 import stat
@@ -147,6 +148,6 @@ def test_keygen_never_replaces_a_key(tmp_path):
 
 
 def test_version_and_help():
-    assert run_fogrelay("--version").stdout.startswith("fogrelay ")
+    assert re.fullmatch(r"fogrelay [\d.]+ \(commit \S+\)\n", run_fogrelay("--version").stdout)
     for command in ("up", "origin", "edge", "scheduler", "fog", "play", "keygen", "token"):
         assert "Usage" in run_fogrelay(command, "--help").stdout

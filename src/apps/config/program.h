@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "apps/config/commit.h"
 #include "apps/config/logging.h"
 
 namespace fogrelay::config {
@@ -19,7 +20,8 @@ int run_program(const char* name, const char* description, int argument_count, c
   try {
     configure_logging(name);
     CLI::App app{description, name};
-    app.set_version_flag("--version", fmt::format("{} {}", name, FOGRELAY_VERSION));
+    app.set_version_flag("--version",
+                         fmt::format("{} {} (commit {})", name, FOGRELAY_VERSION, get_commit()));
     int exit_code = 0;
     configure(app, exit_code);
     try {

@@ -19,6 +19,8 @@ file(GLOB other_sources CONFIGURE_DEPENDS ../../base/*.cpp ../../wire/*.cpp ../.
      ../../drivers/config_file/*.cpp ../config/*.cpp ../fog_service/*.cpp main.cpp)
 list(REMOVE_ITEM other_sources ${forwarding_sources})
 add_executable(fogrelay-fog ${forwarding_sources} ${other_sources})
+include(../config/commit.cmake)
+add_commit_source(fogrelay-fog)
 set_source_files_properties(${other_sources} PROPERTIES COMPILE_OPTIONS -Os)
 set_target_properties(fogrelay-fog PROPERTIES POSITION_INDEPENDENT_CODE OFF
                                               EXPORT_COMPILE_COMMANDS OFF)
