@@ -1,11 +1,12 @@
 // Low-Latency HLS, through hls.js or the browser itself.
 /* global Hls */
+import { CdnCredentials } from "./cdn_source.js";
 import { UnderrunGuard } from "./live_position.js";
 import { createPlaylistLoader } from "./playlist_loader.js";
 
 /**
  * @import {Engine, EngineOptions} from "./engine.js"
- * @typedef {{fatal: boolean, type: string, details: string}} HlsError
+ * @typedef {{fatal: boolean, type: string, details: string, response?: {code: number}}} HlsError
  */
 
 const MULTIVARIANT_PLAYLIST_URL = "hls/index.m3u8";
@@ -56,8 +57,9 @@ export class HlsEngine {
    */
   constructor(video, options, overflowUrl) {
     this.#underrunGuard = new UnderrunGuard(video);
+    const credentials = new CdnCredentials();
     const player = (this.#player = new Hls({
-      ...(overflowUrl ? {} : { fLoader: createSegmentLoader() }),
+      ...(overflowUrl ? { xhrSetup: credentials.prepareRequest } : { fLoader: createSegmentLoader() }),
       pLoader: createPlaylistLoader(
         Hls.DefaultConfig.loader,
         () => this.#player,
@@ -71,8 +73,9 @@ export class HlsEngine {
       enableCEA708Captions: false, // See caption_display.js.
     }));
     /** @type {(event: string, error: HlsError) => void} */
-    const handleError = (_event, { fatal, type, details }) => {
-      if (!fatal) return;
+    const handleError = (_event, error) => {
+      const { fatal, type, details } = error;
+      if (credentials.retryAfterRefusal(player, error) || !fatal) return;
       const { BUFFER_ADD_CODEC_ERROR, MANIFEST_INCOMPATIBLE_CODECS_ERROR } = Hls.ErrorDetails;
       if ([BUFFER_ADD_CODEC_ERROR, MANIFEST_INCOMPATIBLE_CODECS_ERROR].includes(details)) {
         options.handleFailure({ kind: "unsupported", detail: "it has no decoder for the codec" });

@@ -1,5 +1,6 @@
 // Starts, pauses and restarts the engine. It restarts only while fogrelay play receives new media,
 // so an interruption leaves a still picture and repeats nothing.
+import { isSameStreamUrl } from "./cdn_source.js";
 import { FragmentEngine, MediaSourceClass } from "./fragment_engine.js";
 import { HlsEngine, startNativeHls } from "./hls_engine.js";
 import { copyPictureToPoster } from "./poster.js";
@@ -112,12 +113,12 @@ export class PlaybackController {
       const kind = hasNoPicture ? "undecodable" : "interrupted";
       this.#handleFailure({ kind, detail: "its decoder produced no picture" });
     }
-    if (status.overflow_url !== this.#overflowUrl) {
+    if (!isSameStreamUrl(status.overflow_url, this.#overflowUrl)) {
       // After an admission, the engine keeps playing until fogrelay play has media.
       if (status.interruption) this.#engine?.stopLoading();
-      this.#overflowUrl = status.overflow_url;
       this.#needsRestart = true;
     }
+    this.#overflowUrl = status.overflow_url;
     if (status.needs_transcoding) {
       this.#needsRestart ||= !this.transcodingCause;
       this.transcodingCause = "browsers cannot decode its format";

@@ -1,4 +1,5 @@
 // Feeds the video element from the player's segments or from the overflow URL, and restarts it.
+import { isSameStreamUrl } from "../../player/cdn_source.js";
 import { copyPictureToPoster } from "../../player/poster.js";
 import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
@@ -95,9 +96,10 @@ export class MediaElement {
 
   /** @param {string} url Plays until the next segment, unless it is empty. */
   setOverflowUrl(url) {
-    if (url === this.#overflowUrl) return;
-    if (this.#overflow) this.#removeSource();
+    const isRenewal = isSameStreamUrl(url, this.#overflowUrl);
     this.#overflowUrl = url;
+    if (isRenewal) return;
+    if (this.#overflow) this.#removeSource();
     this.#overflowStartTime = -Infinity;
   }
 

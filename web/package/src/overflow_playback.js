@@ -1,8 +1,9 @@
 // Plays the operator's overflow URL, a Low-Latency HLS playlist, while the viewer waits.
+import { CdnCredentials } from "../../player/cdn_source.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
 
 export class OverflowPlayback {
-  #isDestroyed = false;
+  #listeners = new AbortController();
   /** @type {{destroy(): void} | undefined} */
   #player;
 
@@ -12,11 +13,12 @@ export class OverflowPlayback {
    * @param {() => void} handleFailure
    */
   constructor(video, url, handleFailure) {
-    this.#loadPlaylist(video, url, handleFailure).catch(() => this.#isDestroyed || handleFailure());
+    const { signal } = this.#listeners;
+    this.#loadPlaylist(video, url, handleFailure).catch(() => signal.aborted || handleFailure());
   }
 
   destroy() {
-    this.#isDestroyed = true;
+    this.#listeners.abort();
     this.#player?.destroy();
   }
 
@@ -27,19 +29,26 @@ export class OverflowPlayback {
    */
   async #loadPlaylist(video, url, handleFailure) {
     const { default: Hls } = await import("hls.js");
-    if (this.#isDestroyed) return;
+    const { signal } = this.#listeners;
+    if (signal.aborted) return;
+    const credentials = new CdnCredentials();
     /** @type {any} */
     const player = new Hls({
       pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player),
+      xhrSetup: credentials.prepareRequest,
       maxLiveSyncPlaybackRate: 1.2,
       backBufferLength: 30,
     });
     this.#player = player;
-    /** @type {(event: string, error: {fatal: boolean}) => void} */
-    const handleError = (_event, { fatal }) => {
-      if (fatal) queueMicrotask(handleFailure);
+    /** @type {(event: string, error: {fatal: boolean, response?: {code: number}}) => void} */
+    const handleError = (_event, error) => {
+      if (!credentials.retryAfterRefusal(player, error) && error.fatal) queueMicrotask(handleFailure);
     };
     player.on(Hls.Events.ERROR, handleError);
+    const returnToLive = () => {
+      if (player.liveSyncPosition > video.currentTime) video.currentTime = player.liveSyncPosition;
+    };
+    video.addEventListener("play", returnToLive, { signal });
     player.loadSource(url);
     player.attachMedia(video);
   }

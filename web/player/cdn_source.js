@@ -1,0 +1,38 @@
+// How both pages load the operator's overflow URL with hls.js.
+
+const SIGNATURE_PATTERN = /\/signed\/\d+-[0-9a-f]{32}\//;
+
+/**
+ * True if the URLs differ at most in their signatures. The earlier one stays valid for hours, so
+ * playback needs the later one only when it restarts.
+ * @param {string} url
+ * @param {string} otherUrl
+ */
+export function isSameStreamUrl(url, otherUrl) {
+  return url.replace(SIGNATURE_PATTERN, "/") === otherUrl.replace(SIGNATURE_PATTERN, "/");
+}
+
+/**
+ * A browser rejects the response of a CDN that allows every origin if the request had cookies, so
+ * they are sent only once the CDN has refused a request.
+ */
+export class CdnCredentials {
+  #isRequired = false;
+
+  /** @param {XMLHttpRequest} request For the option `xhrSetup`. */
+  prepareRequest = (request) => {
+    request.withCredentials = this.#isRequired;
+  };
+
+  /**
+   * Returns true if `player` loads its source again because of `error`.
+   * @param {{url: string, loadSource(url: string): void}} player
+   * @param {{response?: {code: number}}} error
+   */
+  retryAfterRefusal(player, { response }) {
+    if (this.#isRequired || (response?.code !== 401 && response?.code !== 403)) return false;
+    this.#isRequired = true;
+    queueMicrotask(() => player.loadSource(player.url));
+    return true;
+  }
+}
