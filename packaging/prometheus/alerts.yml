@@ -85,6 +85,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This server is running but not ready.
+      - alert: FogrelayNoPackager
+        expr: >-
+          absent(fogrelay_packager_stalled == 0)
+          and on () max(max_over_time(fogrelay_packager_stalled[1d])) >= 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: Every packager is down or stalled, so the CDN has no stream.
       - alert: FogrelayControlsDiffer
         expr: max by (role) (fogrelay_controls_digest) != min by (role) (fogrelay_controls_digest)
         for: 30s

@@ -1,5 +1,5 @@
-# A Prometheus configuration for one cluster. List the admin_listen address of every origin, edge
-# and scheduler. Do not scrape fog nodes or players: the servers export their totals.
+# A Prometheus configuration for one cluster. List the admin_listen address of every origin, edge,
+# scheduler and packager. Do not scrape fog nodes or players: the servers export their totals.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <numeric>
 
 namespace fogrelay::inline transport {
@@ -14,14 +15,15 @@ constexpr std::size_t max_denied_client_count = 65'536;
 
 void DenialCounters::record_denial(TimePoint now, const Address& source, DenialCause cause) {
   ++counts_.at(static_cast<std::size_t>(cause));
-  if (cause != DenialCause::invalid_lease && denial_times_.size() < max_denied_client_count) {
-    denial_times_[source] = now;
+  if (cause != DenialCause::invalid_lease && denials_.size() < max_denied_client_count) {
+    denials_[source] = {now, cause};
   }
 }
 
 void DenialCounters::remove_expired(TimePoint now) {
-  std::erase_if(denial_times_,
-                [&](const auto& entry) { return now - entry.second > denied_client_timeout; });
+  std::erase_if(denials_, [&](const auto& entry) {
+    return now - entry.second.first > denied_client_timeout;
+  });
 }
 
 void DenialCounters::collect_metrics(std::string_view role_name, MetricSink& sink) const {
@@ -30,7 +32,10 @@ void DenialCounters::collect_metrics(std::string_view role_name, MetricSink& sin
     sink.add_count(fmt::format("{}_{}", role_name, name), help, count);
   };
   add_count("clients_denied", "Clients refused in the last 15 s, and not accepted since.",
-            denial_times_.size());
+            denials_.size());
+  add_count("clients_incompatible", "Those of them that speak an incompatible protocol.",
+            std::ranges::count(denials_, DenialCause::old_protocol,
+                               [](const auto& entry) { return entry.second.second; }));
   add_count("denied_connections_total", "Connections refused, for any cause.",
             std::reduce(counts_.begin(), counts_.end()));
   for (std::size_t index = 0; index < counts_.size(); ++index) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "wire/messages.h"
+#include "wire/stream_timeline.h"
 
 namespace fogrelay::inline wire {
 
@@ -39,6 +40,7 @@ struct OriginPoll {
   SequenceNumber catalog_version;  // A CatalogUpdate precedes the reply if this one is outdated.
   std::optional<OverloadAges> overload;
   TrackId track_id;
+  std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
 };
 
 struct SequenceRange {
@@ -83,8 +85,9 @@ struct OriginStatus {
   // The origin is alone by configuration, or has the chunks of another that answers it.
   bool is_current = false;
   TrackId track_id;
-  std::optional<OverloadAges> overload;  // From the polls of all edges.
-  std::vector<TrackId> track_ids;        // All that the origin logs. Not sent to edges.
+  std::optional<OverloadAges> overload;    // From the polls of all edges.
+  std::vector<TrackId> track_ids;          // All that the origin logs. Not sent to edges.
+  std::optional<TimelineStatus> timeline;  // For a poll with a timeline_cursor.
 };
 
 // Client to origin: asks for data stripes of one chunk.

@@ -7,7 +7,7 @@ import subprocess
 
 from cluster import wait_for_log
 from operator_commands import find_free_port
-from processes import FOGRELAY, REPOSITORY, wait_until
+from processes import FOGRELAY, REPOSITORY, run_command, wait_for_value, wait_until
 
 Response = collections.namedtuple("Response", "version status headers body")
 
@@ -22,14 +22,15 @@ def fetch_url(url, *curl_options):
     return Response(version, int(status), {name.lower(): value for name, value in fields}, body)
 
 
-def start_packager(cluster, address="127.0.0.1:0", curl_options=()):
-    """Returns the process, with the further attribute `url`, once it has a playlist."""
-    options = ["--config", cluster.directory / "packager.toml", "--listen", address]
+def start_packager(cluster, address="127.0.0.1:0", curl_options=(), arguments=()):
+    """Returns the process, with the attributes `url` and `address`, once it has a playlist."""
+    options = ["--config", cluster.directory / "packager.toml", "--listen", address, *arguments]
     process = cluster.pool.start_process(
         f"packager-{next(cluster.node_ids)}", [FOGRELAY, "packager", *options]
     )
     wait_for_log(process, "index.m3u8")
     process.url = re.search(r"(\S+)index.m3u8", process.log_path.read_text())[1]
+    process.address = process.url.split("/")[2]
     wait_until(lambda: fetch_url(process.url + "readyz", *curl_options).status == 200, "readiness")
     return process
 
@@ -38,14 +39,38 @@ def read_pull_secret(cluster):
     return (cluster.directory / "keys/pull_secret").read_text().strip()
 
 
-def start_cache(cluster, packager):
-    """Runs nginx with the packaged configuration, and returns its URL."""
+def enable_tls(cluster):
+    """Gives later packagers a certificate, and returns the options with which curl trusts it."""
+    certificate_path, key_path = (cluster.directory / f"packager.{kind}" for kind in ("crt", "key"))
+    options = """req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=packager
+        -addext subjectAltName=IP:127.0.0.1,DNS:packager.example.com"""
+    run_command("openssl", *options.split(), "-out", certificate_path, "-keyout", key_path)
+    with (cluster.directory / "packager.toml").open("a") as file:
+        file.write(f'tls.certificate_file = "{certificate_path}"\ntls.key_file = "{key_path}"\n')
+    return ["--cacert", certificate_path]
+
+
+def wait_for_overflow_url(player):
+    """Returns the URL to which a waiting player redirects HLS clients."""
+    url = player.url + "stream.m3u8"
+    wait_for_value(lambda: fetch_url(url).status, lambda status: status == 307, "a redirect")
+    return fetch_url(url).headers["location"]
+
+
+def start_cache(cluster, packager, backup=None):
+    """Runs nginx with the packaged configuration, edited as it says, and returns its URL."""
     directory = cluster.directory / "nginx"
     directory.mkdir()
     port = find_free_port()
     text = (REPOSITORY / "packaging/nginx-cache.conf").read_text()
     text = text.replace("127.0.0.1:8101", "CACHE_ADDRESS")
-    text = text.replace("127.0.0.1:8100", packager.url.split("/")[2])
+    text = text.replace("127.0.0.1:8100", packager.address)
+    if backup:
+        text = text.replace("# server packager-2.example.com:8100", f"server {backup.address}")
+    if packager.url.startswith("https"):
+        text = text.replace("default http;", "default https;")
+        trust_path = cluster.directory / "packager.crt"
+        text = text.replace("/etc/ssl/certs/ca-certificates.crt", str(trust_path))
     text = text.replace("CACHE_ADDRESS", f"127.0.0.1:{port}")
     text = text.replace("PULL_SECRET", read_pull_secret(cluster))
     text = text.replace("/var/cache/nginx-fogrelay", "cache")

@@ -2,12 +2,21 @@
 
 import concurrent.futures
 import gzip
+import itertools
 import re
+import signal
 import time
 
 import pytest
-from cdn import fetch_url, read_pull_secret, start_cache, start_packager
-from media_streams import FFMPEG, start_http_player
+from cdn import (
+    enable_tls,
+    fetch_url,
+    read_pull_secret,
+    start_cache,
+    start_packager,
+    wait_for_overflow_url,
+)
+from media_streams import FFMPEG, encode_stream, start_http_player
 from operator_commands import Operator, find_free_address
 from processes import run_command, run_fogrelay, stop_process, wait_until
 from test_configuration import write_config
@@ -20,9 +29,16 @@ def list_variants(url):
     return re.findall(r"RESOLUTION=(\w+)\n(\S+)", fetch_url(url + "index.m3u8").body.decode())
 
 
+def send_viewers_to_cache(cluster, cache_url):
+    operator = Operator(cluster)
+    operator.send_control("freeze-joins")
+    operator.send_control("set-overflow-url", cache_url + "index.m3u8")
+
+
 def test_nginx_caches_the_ladder_and_ffmpeg_plays_each_rendition(start_cluster):
     cluster = start_cluster(*LADDER)
-    url = start_cache(cluster, start_packager(cluster))
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
+    url = wait_for_overflow_url(start_http_player(cluster)).removesuffix("index.m3u8")
     wait_until(lambda: len(dict(list_variants(url))) == 2, "two resolutions")
 
     playlist_url = url + list_variants(url)[0][1]
@@ -55,16 +71,11 @@ def test_nginx_caches_the_ladder_and_ffmpeg_plays_each_rendition(start_cluster):
     assert all(result.stdout.count(f"\n{index},") >= 30 for index in range(4))
 
 
-def test_packager_needs_the_secret_and_speaks_both_http_versions_over_tls(start_cluster, tmp_path):
+def test_packager_needs_the_secret_and_speaks_both_http_versions_over_tls(start_cluster):
     cluster = start_cluster(*LADDER)
-    certificate_path, key_path = tmp_path / "packager.crt", tmp_path / "packager.key"
-    options = """req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=packager
-        -addext subjectAltName=IP:127.0.0.1"""
-    run_command("openssl", *options.split(), "-out", certificate_path, "-keyout", key_path)
+    trust = enable_tls(cluster)
     with (cluster.directory / "packager.toml").open("a") as file:
-        file.write(f"""allowed_origin = "https://www.example.com"
-            tls = {{ certificate_file = "{certificate_path}", key_file = "{key_path}" }}""")
-    trust = ["--cacert", certificate_path]
+        file.write('allowed_origin = "https://www.example.com"\n')
     url = start_packager(cluster, curl_options=trust).url
     assert url.startswith("https://")
 
@@ -77,8 +88,9 @@ def test_packager_needs_the_secret_and_speaks_both_http_versions_over_tls(start_
         response = fetch_url(url + "index.m3u8", *options)
         assert (response.version, response.status) == (f"HTTP/{version}", 200)
         assert response.headers["access-control-allow-origin"] == "https://www.example.com"
+        assert response.headers["access-control-allow-credentials"] == "true"
         playlist_url = url + response.body.decode().split()[-1]
-        segment_uri = re.findall(r"\S+segment/\S+", fetch_url(playlist_url, *options).body.decode())
+        segment_uri = re.findall(r"segment/\S+", fetch_url(playlist_url, *options).body.decode())
         segment_url = playlist_url.replace("media.m3u8", segment_uri[-1])
         segment = fetch_url(segment_url, *options).body
         assert segment[4:8] == b"moof" and len(segment) > 20_000
@@ -129,9 +141,7 @@ def test_waiting_viewer_plays_from_the_cdn_until_admitted(start_cluster, browser
     operator.send_control("set-overflow-url", overflow_url)
     wait_for_new_match_clock_frames(browser)
     assert overflow_url in operator.run_command("status").stdout
-    assert overflow_url in get_text(browser, "notice")
-    response = fetch_url(player.url + "stream.m3u8")
-    assert (response.status, response.headers["location"]) == (307, overflow_url)
+    assert wait_for_overflow_url(player) in get_text(browser, "notice")
     stop_process(packager)
     start_packager(cluster, packager_address)
     wait_for_new_match_clock_frames(browser)
@@ -146,3 +156,99 @@ def test_waiting_viewer_plays_from_the_cdn_until_admitted(start_cluster, browser
     wait_until(lambda: player.read_events("play") and is_cdn_idle(), "the return from the CDN")
     wait_for_new_match_clock_frames(browser)
     assert b"#EXTINF" in fetch_url(player.url + "stream.m3u8").body
+
+
+def test_cache_serves_only_the_signed_stream_of_a_waiting_viewer(start_cluster, tmp_path):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    derby_path = encode_stream(tmp_path / "derby.ts", width=256, options="-t 60")
+    with (cluster.directory / "origin-0.toml").open("a") as file:
+        file.write(f'[[tracks]]\nstream = "derby"\nmean_rate_kbps = 1200\ninput = "{derby_path}"\n')
+    operator = Operator(cluster)
+    operator.restart_server(*cluster.get_members("origin"))
+    cache_url = start_cache(cluster, start_packager(cluster))
+    send_viewers_to_cache(cluster, cache_url)
+    token = cluster.issue_token("viewer", "--subject", "fan", "--stream", "derby")
+    url = wait_for_overflow_url(start_http_player(cluster, token=token, stream="derby"))
+    main_url = wait_for_overflow_url(start_http_player(cluster))
+    wait_until(lambda: b"RESOLUTION=256x" in fetch_url(url).body, "the playlist of derby")
+    wait_until(lambda: fetch_url(main_url).status == 200, "the cached playlist of main")
+
+    expiry = re.search(r"/signed/(\d+)", url)[1]
+    for forbidden_url in [
+        cache_url + "index.m3u8",
+        cache_url + "main/index.m3u8",
+        url.replace("/derby/", "/main/"),
+        url.replace("/derby/", "/derby/../main/"),
+        url.replace("/derby/", "/derby/%2e%2e/main/"),
+        url.replace("/derby/", "/"),
+        url.replace(expiry, str(int(expiry) + 3600)),
+    ]:
+        response = fetch_url(forbidden_url, "--path-as-is")
+        assert (response.status, response.headers["access-control-allow-origin"]) == (403, "*")
+
+    options = ["--key-dir", cluster.directory / "keys", "--overlap-s", 3, "--sync-command", "true"]
+    operator.run_command("rotate", *options)
+    wait_until(lambda: fetch_url(url).status == 403, "the refusal of a retired signature")
+    assert fetch_url(wait_for_overflow_url(start_http_player(cluster))).status == 200
+
+
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_clients_play_on_through_a_failover_and_stop_at_the_end(start_cluster, browser, tmp_path):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    operator = Operator(cluster)
+    trust = enable_tls(cluster)
+    admin_address = find_free_address()
+    text = operator.config_path.read_text()
+    operator.config_path.write_text(f'packager_admins = ["{admin_address}"]\n{text}')
+    backup = start_packager(cluster, curl_options=trust)
+    options = (find_free_address(), trust, ["--admin-listen", admin_address])
+    primary = start_packager(cluster, *options)
+    send_viewers_to_cache(cluster, start_cache(cluster, primary, backup))
+    player = start_http_player(cluster)
+    frames_path = tmp_path / "frames.txt"
+    frames_path.touch()
+    arguments = [wait_for_overflow_url(player), *"-map 0:v -c copy -flush_packets 1".split()]
+    ffmpeg = cluster.pool.start_process(
+        "ffmpeg", [*FFMPEG, "-i", *arguments, "-f", "framecrc", frames_path]
+    )
+    browser.open_player_page(player.url)
+
+    def read_timestamps():
+        return list(map(int, re.findall(r"^0, +(-?\d+),", frames_path.read_text(), re.MULTILINE)))
+
+    def wait_for_both_clients():
+        frame_count = len(read_timestamps())
+        wait_until(lambda: len(read_timestamps()) > frame_count + 75, "two segments in FFmpeg")
+        wait_for_new_match_clock_frames(browser)
+
+    wait_for_both_clients()
+    restart_count = browser.count_restarts()
+    stop_process(primary, signal.SIGKILL)
+    assert "not ready: packager 0" in operator.run_command("status", check=False).stdout
+    wait_for_both_clients()
+    start_packager(cluster, *options)
+    stop_process(backup, signal.SIGKILL)
+    wait_for_both_clients()
+    assert browser.count_restarts() == restart_count
+
+    operator.send_control("end-match")
+    assert ffmpeg.wait(30) == 0
+    assert len({later - earlier for earlier, later in itertools.pairwise(read_timestamps())}) == 1
+
+
+def test_packager_without_an_origin_refuses_requests_until_it_returns(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    url = start_packager(cluster).url
+    secret = ["-H", f"X-Pull-Secret: {read_pull_secret(cluster)}"]
+
+    def get_playlist():
+        return fetch_url(url + "main/0/media.m3u8", *secret)
+
+    first_uri = re.search(rb"segment/\S+", get_playlist().body)[0]
+    (origin,) = cluster.get_members("origin")
+    cluster.kill_member(origin)
+    wait_until(lambda: fetch_url(url + "readyz").status == 503, "the end of readiness")
+    assert get_playlist().status == 502
+    cluster.restart_member(origin)
+    wait_until(lambda: b"DISCONTINUITY\n" in get_playlist().body, "the next period")
+    assert first_uri in get_playlist().body and fetch_url(url + "readyz").status == 200

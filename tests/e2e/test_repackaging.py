@@ -1,6 +1,7 @@
 """What ffmpeg decodes from the input, it also decodes from the player's MPEG-TS and HLS."""
 
 import array
+import datetime
 import re
 import subprocess
 from random import Random
@@ -489,6 +490,7 @@ def test_a_splice_cue_becomes_a_date_range_at_its_frame(tmp_path):
     playlists = RelayOutput(tmp_path, multiplex.serialize_stream()).read_playlist("media.m3u8")
     date = re.search(r"DATE-TIME:(.*)\n(#.*\n)*segment/3.m4s", playlists)[1]
     section = multiplex.tables[0x200][5:].rstrip(b"\xff").hex().upper()
+    date_ms = round(datetime.datetime.fromisoformat(date).timestamp() * 1000)
     assert set(re.findall("#EXT-X-DATERANGE:(.*)", playlists)) == {
-        f'ID="42-0",START-DATE="{date}",PLANNED-DURATION=30.000,SCTE35-OUT=0x{section}'
+        f'ID="42-{date_ms}",START-DATE="{date}",PLANNED-DURATION=30.000,SCTE35-OUT=0x{section}'
     }

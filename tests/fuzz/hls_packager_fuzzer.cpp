@@ -37,7 +37,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (playlist.has_rendition(playback::main_rendition)) {
     std::ignore = playlist.format_playlist(playback::main_rendition, "");
     std::ignore = playback::format_multivariant_playlist(
-        {{&packager.get_presentation(), playlist.get_peak_bits_per_second(), ""}});
+        {{playlist.get_statistics(), &packager.get_presentation(), ""}});
   }
   // In a stream, a checksum protects these sections.
   std::ignore = containers::parse_splice_cue({data, size});

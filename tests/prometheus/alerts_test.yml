@@ -5,6 +5,18 @@ evaluation_interval: 5s
 tests:
   - interval: 5s
     input_series:
+      - { series: 'fogrelay_packager_stalled{instance="a"}', values: 0x10 1x37 }
+      - { series: 'fogrelay_packager_stalled{instance="b"}', values: 0x24 stale }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayNoPackager, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayNoPackager
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: Every packager is down or stalled, so the CDN has no stream.
+  - interval: 5s
+    input_series:
       - { series: 'fogrelay_scheduler_duplicate_boxes{job="fogrelay"}', values: 0x24 1x23 }
     alert_rule_test:
       - { eval_time: 2m, alertname: FogrelayDuplicateBoxes, exp_alerts: [] }

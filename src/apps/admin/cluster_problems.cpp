@@ -171,6 +171,9 @@ class ProblemFinder {
     std::vector<std::string> names;
     if (!origin_ids.empty()) names.push_back(format_ids("origin", origin_ids));
     if (!site_ids.empty()) names.push_back(format_ids("site", site_ids));
+    if (const IdSet ids = select_ids(Role::packager, is_unready); !ids.empty()) {
+      names.push_back(format_ids("packager", ids));
+    }
     if (names.empty()) return;
     problems_.push_back(
         {warning, "servers",
@@ -255,6 +258,16 @@ class ProblemFinder {
   }
 
   void check_access() {
+    IdSet site_ids;
+    for (const Role role : {Role::edge, Role::scheduler}) {
+      site_ids.merge(select_ids(role, [&](const ServerReply& reply) {
+        return find_metric(reply, fmt::format("{}_clients_incompatible", get_role_name(role))) > 0;
+      }));
+    }
+    add_site_problem({warning, "access", "Incompatible peers",
+                      "Boxes or players speak protocol version 1, and need an upgrade. The "
+                      "servers' logs have their addresses.",
+                      std::move(site_ids)});
     const auto has_many_denials = [](const ServerReply& reply) {
       return find_metric(reply, "edge_clients_denied") >
              scale_figure(find_metric(reply, "edge_players_admitted"), max_denied_fraction);

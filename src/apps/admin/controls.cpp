@@ -230,7 +230,7 @@ bool is_action_for_role(ControlAction action, Role role) {
       return role == Role::edge || role == Role::scheduler;
     case ControlAction::revoke_operator:
     case ControlAction::restore_operator:
-      return true;
+      return role != Role::packager;
   }
   return false;
 }

@@ -54,6 +54,10 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
     add_endpoint({Role::scheduler, id}, site, "scheduler_admin",
                  site.get_string("scheduler_admin"));
   }
+  std::uint32_t packager_index = 0;
+  for (const Address& address : table.get_addresses("packager_admins")) {
+    config.endpoints.push_back({{Role::packager, packager_index++}, address});
+  }
   table.reject_unknown_keys();
   for (std::size_t index = 0; index < lookups.size(); ++index) {
     config.endpoints[index].address = lookups[index].get().value_or(Address{});

@@ -20,7 +20,7 @@ struct AdminEndpoint {
 [[nodiscard]] std::string format_endpoint(const AdminEndpoint& endpoint);
 
 struct OperatorConfig {
-  std::vector<AdminEndpoint> endpoints;  // The origins, then each site's edge and scheduler.
+  std::vector<AdminEndpoint> endpoints;  // Origins, each site's two servers, and packagers.
   // Throws ConfigError. Only signed requests call it, so other commands need no access to the
   // secret.
   std::function<OperatorCredential()> read_control_secret;

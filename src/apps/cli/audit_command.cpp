@@ -28,8 +28,11 @@ int run_audit(const std::filesystem::path& config_path) {
       occurrence = {std::min(time, occurrence.first_time), occurrence.server_count + 1};
     }
   };
+  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
+  std::erase_if(endpoints,
+                [](const auto& endpoint) { return endpoint.name.role == Role::packager; });
   const auto failures =
-      admin::send_query(config.endpoints, config.read_control_secret(), {{"action", "audit"}},
+      admin::send_query(endpoints, config.read_control_secret(), {{"action", "audit"}},
                         admin_request_timeout, add_entries);
   std::multimap<std::string, std::string> lines;
   for (const auto& [entry, occurrence] : requests) {

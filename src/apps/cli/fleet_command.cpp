@@ -57,6 +57,17 @@ std::size_t read_boxes(const FleetOptions& options, std::map<std::uint64_t, Box>
   });
 }
 
+// Such a peer cannot check in, and tries several schedulers. The result is thus a lower bound.
+double count_incompatible_peers(const FleetOptions& options) {
+  double count = 0;
+  std::ignore =
+      read_documents(options, Role::scheduler, "/status", [&](const nlohmann::json& document) {
+        count = std::max(count, document.get<admin::ServerStatus>().get_metric(
+                                    "scheduler_clients_incompatible"));
+      });
+  return count;
+}
+
 int print_summary(const FleetOptions& options) {
   std::map<std::uint64_t, Box> boxes;
   const std::size_t failure_count = read_boxes(options, boxes);
@@ -71,6 +82,10 @@ int print_summary(const FleetOptions& options) {
   for (const auto& [group, count] : counts)
     fmt::print(row_format, group.first, group.second, count);
   fmt::print(row_format, "all", "all", boxes.size());
+  if (const double count = failure_count == 0 ? count_incompatible_peers(options) : 0; count > 0) {
+    fmt::print("\nIncompatible peers (protocol version 1), which are not listed: {} or more\n",
+               count);
+  }
   if (const std::size_t count = duplicate_ids.size(); count > 0) {
     duplicate_ids.resize(std::min(count, max_listed_duplicate_count));
     fmt::print("\nNode ids that several boxes use ({}): {}{}\n", count,

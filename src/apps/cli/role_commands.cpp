@@ -65,6 +65,8 @@ void add_packager_command(CLI::App& app, int& /*exit_code*/) {
       app.add_subcommand("packager", "Serve every rendition to a CDN as Low-Latency HLS");
   const auto flags = std::make_shared<config::ConfigFlags>(*command);
   flags->add_string_flag("listen", "HOST:PORT", "TCP address from which the CDN pulls");
+  flags->add_string_flag("admin_listen", "HOST:PORT", "TCP address for metrics and health");
+  flags->add_number_flag("packager_index", "Index of this packager in the operator's list");
   command->callback([flags, check = config::add_check_flag(*command)] {
     const server::PackagerFile file =
         server::read_packager_config(flags->read_config(), flags->get_setting_assignments());

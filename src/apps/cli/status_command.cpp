@@ -35,6 +35,9 @@ std::string describe_load(const admin::ServerReply& reply) {
         status.get_metric("edge_egress_cap_bytes_per_second") * admin::mbps_per_byte_rate,
         format_figure(admin::find_delay_p99(reply), 1000));
   }
+  if (status.name.role == Role::packager) {
+    return status.get_metric("packager_has_playlist") > 0 ? "serving" : "no current playlist";
+  }
   if (status.name.role == Role::scheduler) {
     return fmt::format(
         "{:.0f} fog nodes, {:.0f} of {:.0f} slots needed", status.get_metric("scheduler_fog_nodes"),

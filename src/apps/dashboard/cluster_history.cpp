@@ -112,7 +112,7 @@ json ClusterHistory::add_replies(TimePoint now, const std::vector<admin::ServerR
     if (history.are_reports_overdue()) overdue_site_ids.insert(id);
     if (role == Role::origin) {
       origins.push_back(describe_server(reply, history));
-    } else {
+    } else if (role != Role::packager) {
       sites[id][std::string{get_role_name(role)}] = describe_server(reply, history);
     }
   }

@@ -11,7 +11,7 @@ struct SequencedChunk {
   ChunkHeader header;
   Bytes sealed_chunk;
   TimePoint origin_time;
-  TimePoint deadline;  // Until then it waits for its predecessor.
+  TimePoint deadline;  // Until then it waits for its predecessor and its period.
   bool follows_skip = false;
 };
 
@@ -23,10 +23,22 @@ class ChunkSequencer {
     if (sequence > released_sequence_) chunks_.emplace(sequence, std::move(chunk));
   }
 
+  // The timeline's periods are known up to `sequence`. A later keyframe could start a new one.
+  void confirm_periods(SequenceNumber sequence) {
+    confirmed_sequence_ = std::max(confirmed_sequence_, sequence);
+  }
+  // True while the first chunk waits for its predecessors.
+  [[nodiscard]] bool is_starting() const {
+    return !released_sequence_.is_set() && !chunks_.empty();
+  }
+
   [[nodiscard]] std::optional<SequencedChunk> release_chunk(TimePoint now) {
     if (chunks_.empty()) return std::nullopt;
     SequencedChunk& chunk = chunks_.begin()->second;
-    if (chunk.header.predecessor > released_sequence_ && now < chunk.deadline) return std::nullopt;
+    const bool must_wait =
+        chunk.header.predecessor > released_sequence_ ||
+        (chunk.header.random_access_offset && chunk.header.sequence > confirmed_sequence_);
+    if (must_wait && now < chunk.deadline) return std::nullopt;
     chunk.follows_skip = chunk.header.predecessor != released_sequence_;
     released_sequence_ = chunk.header.sequence;
     return std::move(chunks_.extract(chunks_.begin()).mapped());
@@ -35,6 +47,7 @@ class ChunkSequencer {
  private:
   std::map<SequenceNumber, SequencedChunk> chunks_;
   SequenceNumber released_sequence_;
+  SequenceNumber confirmed_sequence_;
 };
 
 }  // namespace fogrelay::packager

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/packager/chunk_sequencer.h"
+#include "base/map_lookup.h"
 #include "media/playback/cdn/pull_server.h"
 #include "roles/edge/origin_follower.h"
 #include "wire/credentials.h"
@@ -10,19 +11,29 @@
 namespace fogrelay::packager {
 namespace {
 
+using playback::PullState;
+
 constexpr Duration tick_interval = 100ms;
 // Catch-up chunks are old when they arrive, while their predecessors are still in flight.
 constexpr Duration min_reordering_delay = 300ms;
+// A start fetches this much from the origin's log, and so has the playlists of any other packager.
+constexpr Duration history_duration = 20s;
+// Exceeds an origin's failover.
+constexpr Duration stall_timeout = 3s;
+constexpr Duration leader_timeout = 500ms;
 
-class Packager final : public Node, private edge::ChunkListener {
+class PackagerNode final : public Packager, private edge::ChunkListener {
  public:
-  Packager(PackagerConfig config, Network& network, TimePoint now)
+  PackagerNode(PackagerConfig config, Network& network, TimePoint now)
       : config_(std::move(config)),
         random_(config_.random_seed),
         identity_(config_.keys, random_),
         follower_(*config_.cluster, config_.origins, identity_, network, *this, now),
-        server_(config_.server),
-        tick_time_(now) {
+        server_(config_.server, *config_.keys),
+        key_version_(config_.keys->get_version()),
+        tick_time_(now),
+        healthy_time_(now) {
+    follower_.set_history_duration(history_duration);
     spdlog::info("a CDN can pull {}://{}/index.m3u8", config_.server.tls_context ? "https" : "http",
                  format_address(server_.get_address()));
   }
@@ -39,16 +50,34 @@ class Packager final : public Node, private edge::ChunkListener {
     follower_.handle_timeout(now);
     if (now < tick_time_) return;
     tick_time_ = now + tick_interval;
+    if (std::exchange(key_version_, config_.keys->get_version()) != config_.keys->get_version()) {
+      server_.set_keys(*config_.keys);
+    }
     for (auto& [track_id, sequencer] : sequencers_) package_chunks(now, sequencer);
-    server_.expire_requests();
+    update_state(now);
+    report_ = server_.get_report();
+  }
+
+  void set_ended_streams(std::set<std::string> stream_names) override {
+    if (ended_stream_names_ == stream_names) return;
+    ended_stream_names_ = stream_names;
+    server_.set_ended_streams(std::move(stream_names));
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min(tick_time_, follower_.get_next_timeout());
   }
   void shut_down(TimePoint /*now*/) override {}
-  [[nodiscard]] bool is_ready() const override { return follower_.is_current(tick_time_); }
-  void collect_metrics(MetricSink& /*sink*/) const override {}
+  [[nodiscard]] bool is_ready() const override { return state_ == PullState::serving; }
+  void collect_metrics(MetricSink& sink) const override {
+    sink.add_count("packager_stalled", "1 while the packager refuses requests as outdated.",
+                   state_ == PullState::stalled);
+    sink.add_count("packager_has_playlist", "1 while /readyz of the CDN's port answers 200.",
+                   report_.is_ready);
+    sink.add_count("packager_chunks_total", "Chunks that were packaged.", chunk_count_);
+    sink.add_count("packager_gaps_total", "Times that chunks were missing at their deadline.",
+                   gap_count_);
+  }
 
  private:
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
@@ -63,7 +92,33 @@ class Packager final : public Node, private edge::ChunkListener {
     package_chunks(now, sequencer);
   }
 
+  void prepare_poll(OriginPoll& poll) override {
+    const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
+    poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
+  }
+
+  void handle_status(TimePoint now, const OriginStatus& status) override {
+    const bool is_leader = status.role == OriginRole::leader;
+    if (is_leader) {
+      leader_time_ = now;
+      lacks_timeline_ = !status.timeline;
+    }
+    if (is_leader && status.timeline) {
+      // The midpoint of a long round trip says little about the origin's clock.
+      const Duration round_trip = now.time_since_epoch() - status.echoed_send_time.value_or(0us);
+      if (round_trip < leader_timeout) {
+        origin_clock_offset_ = status.timeline->wall_time + round_trip / 2 - now.time_since_epoch();
+      }
+      server_.add_periods(status.track_id, status.timeline->periods);
+    }
+    if (!is_leader && now - leader_time_ < leader_timeout) return;
+    ChunkSequencer& sequencer = sequencers_[status.track_id];
+    sequencer.confirm_periods(status.published_sequence);
+    package_chunks(now, sequencer);
+  }
+
   void package_chunks(TimePoint now, ChunkSequencer& sequencer) {
+    if (!ended_stream_names_) return;
     while (const std::optional<SequencedChunk> chunk = sequencer.release_chunk(now)) {
       const ChunkHeader& header = chunk->header;
       const ContentKey key = config_.keys->derive_content_key(header.track_id, header.key_id);
@@ -73,7 +128,10 @@ class Packager final : public Node, private edge::ChunkListener {
                       header.track_id.value);
         continue;
       }
-      server_.add_chunk({.sequence = header.sequence,
+      ++chunk_count_;
+      gap_count_ += chunk->follows_skip && state_ != PullState::starting ? 1 : 0;
+      server_.add_chunk(now.time_since_epoch() + origin_clock_offset_,
+                        {.sequence = header.sequence,
                          .payload = content->payload,
                          .random_access_offset = header.random_access_offset,
                          .preamble = content->preamble,
@@ -84,21 +142,49 @@ class Packager final : public Node, private edge::ChunkListener {
     }
   }
 
+  void update_state(TimePoint now) {
+    const bool is_healthy = follower_.is_current(now) && ended_stream_names_ && !lacks_timeline_ &&
+                            std::ranges::none_of(sequencers_, [](const auto& entry) {
+                              return entry.second.is_starting();
+                            });
+    if (is_healthy) {
+      healthy_time_ = now;
+      state_ = PullState::serving;
+    } else if (now - healthy_time_ > stall_timeout && state_ != PullState::stalled) {
+      state_ = PullState::stalled;
+      spdlog::error("the packager refuses requests: {}",
+                    lacks_timeline_ ? "the origin is an incompatible peer; upgrade it to 0.2.0"
+                                    : "no origin answers, or its chunks fail verification; check "
+                                      "`origins` and the cluster secret");
+    }
+    server_.update_state(state_);
+  }
+
   PackagerConfig config_;
   Random random_;
   ClientIdentity identity_;
   edge::OriginFollower follower_;
   playback::PullServer server_;
+  playback::PullReport report_;
+  PullState state_ = PullState::starting;
+  std::uint32_t key_version_;
   TimePoint tick_time_;
+  TimePoint healthy_time_;
+  TimePoint leader_time_ = infinite_past;  // Of its latest status.
+  std::optional<std::set<std::string>> ended_stream_names_;
+  bool lacks_timeline_ = false;
+  Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;
   std::map<TrackId, ChunkSequencer> sequencers_;
   Bytes buffer_;
+  std::uint64_t chunk_count_ = 0;
+  std::uint64_t gap_count_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Node> create_packager(PackagerConfig config, Network& network, TimePoint now) {
-  return std::make_unique<Packager>(std::move(config), network, now);
+std::unique_ptr<Packager> create_packager(PackagerConfig config, Network& network, TimePoint now) {
+  return std::make_unique<PackagerNode>(std::move(config), network, now);
 }
 
 }  // namespace fogrelay::packager

@@ -1,6 +1,8 @@
 // The packager: follows the origins as an edge does, and serves every track to a CDN.
 #pragma once
 
+#include <set>
+
 #include "base/node.h"
 #include "media/playback/cdn/pull_server_config.h"
 #include "wire/cluster.h"
@@ -12,9 +14,16 @@ struct PackagerConfig : ServerConfig {
   playback::PullServerConfig server;
 };
 
-// is_ready(): it is current with an origin. `network` must outlive the result. Throws
-// std::runtime_error if it cannot listen.
-[[nodiscard]] std::unique_ptr<Node> create_packager(PackagerConfig config, Network& network,
-                                                    TimePoint now);
+// is_ready(): it is current with an origin.
+class Packager : public Node {
+ public:
+  // The playlists of these streams end, and get no further video. Until the first call, the
+  // packager serves nothing.
+  virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
+};
+
+// `network` must outlive the result. Throws std::runtime_error if it cannot listen.
+[[nodiscard]] std::unique_ptr<Packager> create_packager(PackagerConfig config, Network& network,
+                                                        TimePoint now);
 
 }  // namespace fogrelay::packager

@@ -279,6 +279,8 @@ PackagerFile read_packager_config(const config_file::ConfigTable& table,
   }
   bind_address.port = 0;
   file.bind_address = table.find_address("bind").value_or(bind_address);
+  file.admin_address = table.find_address("admin_listen");
+  file.index = static_cast<std::uint32_t>(table.find_integer("packager_index", 0, 255).value_or(0));
   table.reject_unknown_keys();
   return file;
 }

@@ -51,7 +51,9 @@ struct SchedulerFile {
 struct PackagerFile {
   packager::PackagerConfig config;
   KeySource keys;
-  Address bind_address;  // For UDP to the origins.
+  Address bind_address;  // For UDP to the other servers.
+  std::optional<Address> admin_address;
+  std::uint32_t index = 0;  // In the operator's list of packagers.
 };
 
 // `assignments` are the values of --set. These throw ConfigError, also for an unknown key.

@@ -244,9 +244,24 @@ void run_packager(const PackagerFile& file) {
   posix::EventLoop loop{{.bind_address = file.bind_address}};
   loop.stop_on_signals();
   KeyWatcher key_watcher{file.keys, loop};
-  const std::unique_ptr<Node> packager =
+  const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
-  run_logged_service(loop, *packager);
+  admin::ControlReplica replica{{.server = file.config,
+                                 .name = {Role::packager, file.index},
+                                 .origins = file.config.origins,
+                                 .apply_controls = [](const admin::Controls&) {}},
+                                *packager,
+                                loop};
+  loop.add_periodic_task(gossip_tick_interval, [&](TimePoint) {
+    if (!replica.is_catching_up())
+      packager->set_ended_streams(replica.get_controls().ended_streams);
+  });
+  const std::unique_ptr<admin::AdminServer> admin_server =
+      file.admin_address ? admin::start_admin_server(
+                               {.listen_address = *file.admin_address, .server_id = file.index},
+                               {Role::packager, *packager}, loop)
+                         : nullptr;
+  run_logged_service(loop, replica);
 }
 
 }  // namespace fogrelay::server

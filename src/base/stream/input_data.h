@@ -19,6 +19,8 @@ struct InputData {
   std::uint64_t offset = 0;
   // At a keyframe, its PTS modulo 2^31. It is equal in all renditions of a stream.
   std::optional<std::uint32_t> switch_point;
+  // The origin sets it to switch_point, which it then clears where players cannot switch.
+  std::optional<std::uint32_t> keyframe_pts;
 };
 
 // A copy of InputData that owns its bytes.

@@ -71,13 +71,14 @@ void OriginFollower::send_polls(TimePoint now) {
         !has_source && is_heard(links[index]) && links[index].status.epoch == epoch_;
     has_source |= needs_relay;
     for (const auto& [track_id, track] : tracks_) {
-      client_.send_poll(now, index,
-                        {.kind = OriginClientKind::edge,
-                         .needs_relay = needs_relay,
-                         .latest_sequence = track.latest_header.sequence,
-                         .key_id = track.latest_header.key_id,
-                         .overload = local_overload_.get_ages(now),
-                         .track_id = track_id});
+      OriginPoll poll{.kind = OriginClientKind::edge,
+                      .needs_relay = needs_relay,
+                      .latest_sequence = track.latest_header.sequence,
+                      .key_id = track.latest_header.key_id,
+                      .overload = local_overload_.get_ages(now),
+                      .track_id = track_id};
+      listener_.prepare_poll(poll);
+      client_.send_poll(now, index, poll);
     }
   }
 }
@@ -97,6 +98,7 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   source_index_ = link_index;
   cluster_overload_.merge_ages(now, status.overload);
   add_catalog_tracks(now);
+  listener_.handle_status(now, status);
   if (now - answered_time_ >= answer_timeout) {
     has_caught_up_ = false;
     for (auto& [track_id, track] : tracks_) {

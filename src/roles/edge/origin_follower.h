@@ -20,6 +20,9 @@ class ChunkListener {
                             Bytes sealed_chunk) = 0;
   // Called for an epoch's first chunk, even if that is too old for handle_chunk.
   virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
+  virtual void prepare_poll(OriginPoll& /*poll*/) {}
+  // Called for each status of an origin that serves.
+  virtual void handle_status(TimePoint /*now*/, const OriginStatus& /*status*/) {}
 };
 
 // Requests only chunks that an origin reports as published, and their predecessors. A chunk that
@@ -31,6 +34,8 @@ class OriginFollower final : private OriginClientListener {
                  const ClientIdentity& identity, Network& network, ChunkListener& listener,
                  TimePoint now);
 
+  // Missing chunks up to this age are fetched. By default it just exceeds the playout deadline.
+  void set_history_duration(Duration duration) { history_duration_ = duration; }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);

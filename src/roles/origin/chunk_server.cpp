@@ -111,6 +111,7 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
                               bool is_reply) {
   OriginStatus status = owner_.get_status(now, poll.track_id);
   if (is_reply) status.echoed_send_time = poll.send_time;
+  if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
   if (poll.kind == OriginClientKind::origin) {

@@ -13,6 +13,7 @@ class ChunkServerOwner {
   virtual void handle_edge_poll(TimePoint now, const OriginPoll& poll) = 0;
   // Without the fields that depend on the client: the echo, the stored ranges and the track ids.
   [[nodiscard]] virtual OriginStatus get_status(TimePoint now, TrackId track_id) const = 0;
+  [[nodiscard]] virtual TimelineStatus get_timeline(TimePoint now, TrackId track_id) const = 0;
 };
 
 enum class Audience : std::uint8_t { edges, relayed_edges, origins };

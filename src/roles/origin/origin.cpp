@@ -92,6 +92,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (!rate_limit_.try_consume_tokens(now, static_cast<double>(input.bytes.size()))) {
       return publisher.get_input().discard_input(now, input);
     }
+    input.keyframe_pts = input.switch_point;
     LadderMonitor& ladder = ladders_[ladder_indices_.at(track_id)];
     if (input.switch_point && !ladder.add_keyframe(now, track_id, *input.switch_point)) {
       input.switch_point.reset();
@@ -167,8 +168,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     std::map<std::string, std::size_t> stream_indices;
     std::vector<std::vector<const TrackInput*>> inputs_by_stream;
     for (const TrackConfig& track : config_.tracks) {
-      const PublisherServices services{config_, log_.open_track(track.id), server_, peers_,
-                                       observer};
+      const PublisherServices services{config_, log_.open_track(track.id),     server_,
+                                       peers_,  timelines_[track.stream_name], observer};
       const auto entry = publishers_.try_emplace(track.id, services, track, now).first;
       const std::size_t stream_index =
           stream_indices.try_emplace(track.stream_name, stream_indices.size()).first->second;
@@ -364,6 +365,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     leadership_.observe_epoch(now, poll.catalog_version.get_epoch());
     if (poll.latest_sequence.is_set()) observe_key(now, poll.track_id, poll.key_id);
     observe_publication(now, poll.track_id, poll.latest_sequence);
+    if (const TrackPublisher* publisher = find_value(publishers_, poll.track_id);
+        publisher != nullptr && poll.timeline_cursor) {
+      publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
+    }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }
 
@@ -381,6 +386,14 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     return status;
   }
 
+  [[nodiscard]] TimelineStatus get_timeline(TimePoint now, TrackId track_id) const override {
+    TimelineStatus status{.wall_time = config_.get_wall_time(now)};
+    if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
+      status.periods = publisher->get_timeline().list_periods(track_id);
+    }
+    return status;
+  }
+
   OriginConfig config_;
   Random random_;
   ClientIdentity identity_;
@@ -392,8 +405,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   OverloadHistory overload_;
   TokenBucket rate_limit_{max_input_rate.get_bytes_per_second(),
                           max_input_rate.get_bytes_per_second()};
-  std::map<TrackId, TrackPublisher> publishers_;  // None for a track that is only replicated.
-  std::vector<LadderMonitor> ladders_;            // One for each stream, in the configured order.
+  std::map<std::string, TimelineSequencer> timelines_;  // By stream name.
+  std::map<TrackId, TrackPublisher> publishers_;        // None for a track that is only replicated.
+  std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
   std::map<TrackId, std::size_t> ladder_indices_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;

@@ -8,6 +8,8 @@ TrackPublisher::TrackPublisher(PublisherServices services, const TrackConfig& tr
       input_{services.config, track,
              [this](TimePoint arrival_time, const InputData& input) {
                if (!term_) return;
+               services_.timeline.add_input(services_.config.get_wall_time(arrival_time),
+                                            input_.get_track().id, input);
                term_->chunker.handle_timeout(arrival_time, draft_handler_);
                term_->chunker.add_input(arrival_time, input, draft_handler_);
              },
@@ -49,6 +51,7 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
   const Inheritance inheritance = find_inheritance(services_.log, clocks, limits);
   // The previous leader may have published the input that this origin's shaper still holds.
   input_.get_shaper().clear_backlog();
+  services_.timeline.start_term();
   term_.emplace(Term{.first_sequence = SequenceNumber::from_parts(epoch, 0),
                      .clock_zero_time = clock_zero_time,
                      .predecessor = inheritance.predecessor,

@@ -7,6 +7,7 @@
 #include "roles/origin/chunk_sealer.h"
 #include "roles/origin/chunk_server.h"
 #include "roles/origin/replication.h"
+#include "roles/origin/timeline_sequencer.h"
 #include "roles/origin/track_input.h"
 
 namespace fogrelay::origin {
@@ -17,6 +18,7 @@ struct PublisherServices {
   TrackLog& log;
   ChunkServer& server;
   const OriginClient& peers;
+  TimelineSequencer& timeline;  // Of the track's stream.
   OriginObserver* observer = nullptr;
 };
 
@@ -43,6 +45,7 @@ class TrackPublisher {
   [[nodiscard]] bool expire_chunks(TimePoint now);
   // This term's newest chunk. Not set if there is none.
   [[nodiscard]] SequenceNumber get_sealed_sequence() const;
+  [[nodiscard]] TimelineSequencer& get_timeline() const { return services_.timeline; }
   [[nodiscard]] TrackInput& get_input() { return input_; }
   [[nodiscard]] const TrackInput& get_input() const { return input_; }
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const {

@@ -483,6 +483,7 @@ TEST_F(ChannelTest, DeniesTheConnectOfProtocolVersionOneInItsOwnFormat) {
   EXPECT_THAT(server_network.take_datagrams().at(0).bytes,
               ElementsAre(0x16, 7, 7, 7, 7, 7, 7, 7, 7));
   EXPECT_EQ(get_counter("denied_old_protocol"), 1);
+  EXPECT_EQ(metrics.at("edge_clients_incompatible"), 1);
 }
 
 TEST_F(ChannelTest, ClosesAnIdleChannelButNotBecauseOfItsOwnPause) {

@@ -89,14 +89,20 @@ BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
 BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
-                       catalog_version, overload, track_id))
+                       catalog_version, overload, track_id, timeline_cursor))
+BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
+                      (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
+                       wall_time, entry_wall_time))
+BOOST_DESCRIBE_STRUCT(TimelineCursor, (), (discontinuity_sequence, next_segment_index, time_offset))
+BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods))
 BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)
 BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
-                       has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids))
+                       has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
+                       timeline))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

@@ -35,6 +35,9 @@ class CdnResponder final : public http::HttpResponder {
   // Errors stay uncached: otherwise one early request for a part would hide it from every viewer.
   void send(http::HttpResponse response) override {
     response.headers.emplace_back("Access-Control-Allow-Origin", allowed_origin_);
+    if (allowed_origin_ != "*") {  // The CDN can then check a cookie.
+      response.headers.emplace_back("Access-Control-Allow-Credentials", "true");
+    }
     response.headers.emplace_back("Access-Control-Expose-Headers", "Age, Date");
     if (response.status == 200) {
       response.headers.emplace_back("Cache-Control", get_cache_control());

@@ -2,33 +2,49 @@
 
 #include <fmt/format.h>
 
-#include "base/random.h"
-
 namespace fogrelay::playback {
 namespace {
 
 std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id.value); }
 
-// Caches keep media for long, so no other process may use the same name for other bytes.
-std::string generate_media_directory() {
-  return fmt::format("{:08x}/", read_big_endian<std::uint32_t>(generate_system_seed().data()));
-}
-
 }  // namespace
 
+void LadderService::add_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods) {
+  if (!has_ended_) get_track(track_id).grid.add_periods(periods);
+}
+
 void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk) {
-  const std::string directory = get_directory(chunk.get_view().track_id);
-  if (!tracks_.contains(directory)) {
-    tracks_.try_emplace(
-        directory, LadderMembership{.clock = &clock_,
-                                    .media_directory = generate_media_directory(),
-                                    .format_reports = [this, directory](const RenditionName& name) {
-                                      return format_rendition_reports(directory + name);
-                                    }});
-  }
-  Track& track = tracks_.at(directory);
+  if (has_ended_) return;
+  Track& track = get_track(chunk.get_view().track_id);
   track.source.add_chunk(now, wall_time, chunk);
   track.service.answer_blocked_requests(now);
+}
+
+void LadderService::set_ended(TimePoint now, bool has_ended) {
+  if (std::exchange(has_ended_, has_ended) == has_ended) return;
+  if (!has_ended) return tracks_.clear();
+  for (auto& [directory, track] : tracks_) {
+    track.source.handle_timeout(infinite_future);
+    track.service.end_playlist(now);
+  }
+}
+
+std::optional<TimelineCursor> LadderService::get_cursor(TrackId track_id) const {
+  const auto entry = tracks_.find(get_directory(track_id));
+  return entry != tracks_.end() ? entry->second.grid.get_cursor() : std::nullopt;
+}
+
+http::HttpResponse LadderService::get_unavailable_response() const {
+  if (has_ended_) return {.status = 410, .body = "the match has ended\n"};
+  return {.status = 503, .body = "the stream has no video yet\n"};
+}
+
+LadderService::Track& LadderService::get_track(TrackId track_id) {
+  const std::string directory = get_directory(track_id);
+  const auto format_reports = [this, directory](const RenditionName& name) {
+    return format_rendition_reports(directory + name);
+  };
+  return tracks_.try_emplace(directory, format_reports).first->second;
 }
 
 void LadderService::handle_timeout(TimePoint now) {
@@ -45,8 +61,8 @@ std::optional<std::string> LadderService::get_multivariant_playlist(
     if (const HlsService* service = find_listed_service(rendition)) {
       Variant& variant = variants.emplace_back(
           service->get_variant(std::string(uri_prefix) + get_directory(rendition.id)));
-      variant.bits_per_second =
-          std::max<std::int64_t>(variant.bits_per_second, rendition.mean_rate.bits_per_second);
+      variant.peak_bits_per_second =
+          std::max<std::int64_t>(variant.peak_bits_per_second, rendition.mean_rate.bits_per_second);
     }
   }
   if (variants.empty()) return std::nullopt;
@@ -64,9 +80,8 @@ void LadderService::handle_media_request(TimePoint now, std::string_view path,
   const bool is_expected = std::ranges::any_of(renditions_, [&](const CatalogTrack& rendition) {
     return path.starts_with(get_directory(rendition.id));
   });
-  responder->send(
-      is_expected ? http::HttpResponse{.status = 503, .body = "the rendition has no video yet\n"}
-                  : http::HttpResponse{.status = 404, .body = "no such rendition\n"});
+  responder->send(is_expected ? get_unavailable_response()
+                              : http::HttpResponse{.status = 404, .body = "no such rendition\n"});
 }
 
 const HlsService* LadderService::find_listed_service(const CatalogTrack& rendition) const {

@@ -1,8 +1,9 @@
 #include "media/playback/cdn/pull_server.h"
 
+#include "base/map_lookup.h"
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
-#include "wire/credentials.h"
+#include "wire/overflow_url.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -12,14 +13,18 @@ constexpr std::size_t max_connection_count = 8192;
 
 }  // namespace
 
-PullServer::PullServer(PullServerConfig config)
+PullServer::PullServer(PullServerConfig config, KeyRing keys)
     : config_(std::move(config)),
       server_({.address = config_.address,
                .max_connection_count = max_connection_count,
                .max_body_size = 0,
                .tls_context = config_.tls_context,
-               .accepts_http2 = true}) {
-  server_.add_route("GET", "/readyz", [this](const auto&) { return get_readiness_response(); });
+               .accepts_http2 = true}),
+      keys_(std::move(keys)) {
+  server_.add_route("GET", "/readyz", [this](const auto&) {
+    return is_ready() ? http::HttpResponse{.body = "ready\n"}
+                      : http::HttpResponse{.status = 503, .body = "not ready\n"};
+  });
   server_.add_async_route("GET", "/*", [this](const auto& request, auto responder) {
     handle_request(request,
                    create_cdn_responder(std::move(responder), request, config_.allowed_origin));
@@ -40,21 +45,58 @@ void PullServer::set_catalog(Catalog catalog) {
       streams_[stream.name].set_renditions(stream.renditions);
       for (const CatalogTrack& track : stream.renditions) stream_names_[track.id] = stream.name;
     }
+    apply_ended_streams();
   });
 }
 
-void PullServer::add_chunk(const PlayedChunk& chunk, bool follows_skip) {
-  server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
-    const auto entry = streams_.find(stream_names_[owned_chunk->get_view().track_id]);
-    if (entry == streams_.end()) return;
-    entry->second.add_chunk(posix::get_monotonic_time(), posix::get_wall_time(), *owned_chunk);
+void PullServer::set_keys(KeyRing keys) {
+  server_.post([this, keys = std::move(keys)] { keys_ = keys; });
+}
+
+void PullServer::set_ended_streams(std::set<std::string> stream_names) {
+  server_.post([this, stream_names = std::move(stream_names)] {
+    ended_stream_names_ = stream_names;
+    apply_ended_streams();
   });
 }
 
-void PullServer::expire_requests() {
-  server_.post([this] {
+void PullServer::add_periods(TrackId track_id, std::vector<TimelinePeriod> periods) {
+  server_.post([this, track_id, periods = std::move(periods)] {
+    if (LadderService* stream = find_track_stream(track_id)) stream->add_periods(track_id, periods);
+  });
+}
+
+void PullServer::add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip) {
+  server_.post(
+      [this, wall_time, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
+        if (LadderService* stream = find_track_stream(owned_chunk->get_view().track_id)) {
+          stream->add_chunk(posix::get_monotonic_time(), wall_time, *owned_chunk);
+        }
+      });
+}
+
+void PullServer::update_state(PullState state) {
+  server_.post([this, state] {
+    state_ = state;
     for (auto& [name, stream] : streams_) stream.handle_timeout(posix::get_monotonic_time());
+    for (auto& [request, responder] : std::exchange(pending_requests_, {})) {
+      serve_resource(request, std::move(responder));
+    }
+    PullReport report{.is_ready = is_ready()};
+    for (const auto& [track_id, name] : stream_names_) {
+      const LadderService* stream = find_track_stream(track_id);
+      if (const auto cursor = stream != nullptr ? stream->get_cursor(track_id) : std::nullopt) {
+        report.cursors[track_id] = *cursor;
+      }
+    }
+    const std::scoped_lock lock{report_mutex_};
+    report_ = std::move(report);
   });
+}
+
+PullReport PullServer::get_report() const {
+  const std::scoped_lock lock{report_mutex_};
+  return report_;
 }
 
 void PullServer::handle_request(const http::HttpRequest& request,
@@ -64,33 +106,63 @@ void PullServer::handle_request(const http::HttpRequest& request,
     return responder->send(
         {.status = 403, .body = "the header X-Pull-Secret is missing or wrong\n"});
   }
-  const http::HttpResponse unavailable{.status = 503, .body = "the stream has no video yet\n"};
-  if (streams_.empty()) return responder->send(unavailable);
+  // A cache key need have only these parameters, so no other may change the response.
+  http::HttpRequest resource{.path = request.path, .query = request.query};
+  std::erase_if(resource.query, [](const auto& item) { return !item.first.starts_with("_HLS_"); });
+  if (const std::optional<SignedPath> signed_path = parse_signed_path(request.path)) {
+    if (!verify_signed_path(*signed_path, keys_, posix::get_wall_time())) {
+      return responder->send(
+          {.status = 403, .body = "the URL has expired, or its signature is wrong\n"});
+    }
+    resource.path = signed_path->resource_path;
+    if (resource.path.substr(signed_path->stream_name.size() + 2) == "access") {
+      return responder->send({.status = 204});
+    }
+  } else if (request.path.ends_with("/access")) {  // nginx would take 404 for a failure.
+    return responder->send({.status = 403, .body = "the URL has no signature\n"});
+  }
+  serve_resource(resource, std::move(responder));
+}
+
+void PullServer::serve_resource(const http::HttpRequest& request,
+                                std::shared_ptr<http::HttpResponder> responder) {
+  if (state_ == PullState::starting && pending_requests_.size() < max_connection_count) {
+    return pending_requests_.push_back({request, std::move(responder)});
+  }
   const bool is_default = request.path == "/index.m3u8";
   const std::string_view full_path = std::string_view{request.path}.substr(1);
   const std::size_t slash_index = full_path.find('/');
   const std::string_view path = full_path.substr(slash_index + 1);
   const auto entry =
       streams_.find(is_default ? default_stream_name_ : full_path.substr(0, slash_index));
+  if (state_ != PullState::serving && (entry == streams_.end() || !entry->second.has_ended())) {
+    return responder->send({.status = 502, .body = "the packager is not current with an origin\n"});
+  }
   if (entry == streams_.end()) return responder->send({.status = 404, .body = "no such stream\n"});
   auto& [name, stream] = *entry;
   if (path == "index.m3u8") {
     const auto playlist = stream.get_multivariant_playlist(is_default ? name + "/" : "");
-    return responder->send(playlist ? create_playlist_response(*playlist) : unavailable);
+    return responder->send(playlist ? create_playlist_response(*playlist)
+                                    : stream.get_unavailable_response());
   }
-  // A cache key need have only these parameters, so no other may change the response.
-  http::HttpRequest media_request{.query = request.query};
-  std::erase_if(media_request.query,
-                [](const auto& item) { return !item.first.starts_with("_HLS_"); });
-  stream.handle_media_request(posix::get_monotonic_time(), path, media_request,
-                              std::move(responder));
+  stream.handle_media_request(posix::get_monotonic_time(), path, request, std::move(responder));
 }
 
-http::HttpResponse PullServer::get_readiness_response() const {
-  const bool is_ready = std::ranges::any_of(streams_, [](const auto& entry) {
-    return entry.second.get_multivariant_playlist("").has_value();
-  });
-  return {.status = is_ready ? 200U : 503U, .body = is_ready ? "ready\n" : "not ready\n"};
+void PullServer::apply_ended_streams() {
+  for (auto& [name, stream] : streams_) {
+    stream.set_ended(posix::get_monotonic_time(), ended_stream_names_.contains(name));
+  }
+}
+
+LadderService* PullServer::find_track_stream(TrackId track_id) {
+  const std::string* name = find_value(stream_names_, track_id);
+  return name != nullptr ? find_value(streams_, *name) : nullptr;
+}
+
+bool PullServer::is_ready() const {
+  return state_ == PullState::serving && std::ranges::any_of(streams_, [](const auto& entry) {
+           return entry.second.has_ended() || entry.second.get_multivariant_playlist("");
+         });
 }
 
 }  // namespace fogrelay::playback

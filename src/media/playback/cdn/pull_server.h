@@ -1,31 +1,68 @@
 // The HTTP server from which a CDN pulls every stream as Low-Latency HLS. See docs/packager.md.
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "media/playback/cdn/ladder_service.h"
 #include "media/playback/cdn/pull_server_config.h"
+#include "wire/key_ring.h"
 
 namespace fogrelay::playback {
 
-// The methods pass their work to the server's thread, and never block.
+enum class PullState : std::uint8_t {
+  starting,  // The recent chunks are being fetched. Requests wait.
+  serving,
+  stalled,  // The playlists are outdated, and are refused so that the CDN tries another packager.
+};
+
+struct PullReport {
+  bool is_ready = false;  // The answer of /readyz.
+  std::map<TrackId, TimelineCursor> cursors;
+};
+
+// The methods pass their work to the server's thread, and never wait for it.
 class PullServer {
  public:
-  explicit PullServer(PullServerConfig config);  // Throws std::runtime_error if it cannot listen.
+  // `keys` verify signed URLs. Throws std::runtime_error if it cannot listen.
+  PullServer(PullServerConfig config, KeyRing keys);
   ~PullServer() { server_.stop(); }
 
   void set_catalog(Catalog catalog);
-  // The chunks of each track must be in order.
-  void add_chunk(const PlayedChunk& chunk, bool follows_skip);
-  void expire_requests();  // Call it several times a second.
+  void set_keys(KeyRing keys);
+  void set_ended_streams(std::set<std::string> stream_names);
+  // These two have the preconditions of LadderService.
+  void add_periods(TrackId track_id, std::vector<TimelinePeriod> periods);
+  void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip);
+  // Also answers the requests that have timed out. Call it several times a second.
+  void update_state(PullState state);
+  // As of the last update_state() that the server's thread has run.
+  [[nodiscard]] PullReport get_report() const;
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
 
  private:
+  struct PendingRequest {
+    http::HttpRequest request;
+    std::shared_ptr<http::HttpResponder> responder;
+  };
+
   void handle_request(const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
-  [[nodiscard]] http::HttpResponse get_readiness_response() const;
+  void serve_resource(const http::HttpRequest& request,
+                      std::shared_ptr<http::HttpResponder> responder);
+  void apply_ended_streams();
+  [[nodiscard]] LadderService* find_track_stream(TrackId track_id);
+  [[nodiscard]] bool is_ready() const;
 
   PullServerConfig config_;
   http::HttpServer server_;
+  mutable std::mutex report_mutex_;
+  PullReport report_;
   // For the server's thread.
+  KeyRing keys_;
+  PullState state_ = PullState::starting;
+  std::vector<PendingRequest> pending_requests_;
+  std::set<std::string> ended_stream_names_;
   std::string default_stream_name_;
   std::map<std::string, LadderService, std::less<>> streams_;
   std::map<TrackId, std::string> stream_names_;  // Of every track that a catalog has listed.

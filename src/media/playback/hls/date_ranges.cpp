@@ -39,12 +39,14 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time) {
                                (wall_time - range->start_time) / 1.0s, format_section(cue));
     return;
   }
-  Range range{
-      .cue = cue,
-      .start_time = wall_time,
-      .end_time = wall_time,
-      .common_attributes = fmt::format(R"(#EXT-X-DATERANGE:ID="{}-{}",START-DATE="{}")",
-                                       cue.event_id, range_count_++, format_hls_date(wall_time))};
+  // Every packager must give the range the same ID.
+  const auto serial =
+      (wall_time / 1ms) + std::ranges::count(ranges_, wall_time, &Range::start_time);
+  Range range{.cue = cue,
+              .start_time = wall_time,
+              .end_time = wall_time,
+              .common_attributes = fmt::format(R"(#EXT-X-DATERANGE:ID="{}-{}",START-DATE="{}")",
+                                               cue.event_id, serial, format_hls_date(wall_time))};
   range.tags = range.common_attributes;
   if (cue.duration) {
     range.end_time += containers::to_duration(*cue.duration);

@@ -33,7 +33,6 @@ class DateRanges {
   [[nodiscard]] Range* find_open_range(const containers::SpliceCue& splice_in);
 
   std::deque<Range> ranges_;
-  std::uint64_t range_count_ = 0;
 };
 
 }  // namespace fogrelay::playback

@@ -5,6 +5,11 @@
 namespace fogrelay::playback {
 namespace {
 
+// Without a grid, a keyframe ends a segment of at least this length.
+constexpr Duration min_segment_duration = 450ms;
+// Within a period, dates follow the media time unless an input outage has made them this late.
+constexpr Duration max_wall_time_error = 1s;
+
 http::SharedBytes share_bytes(Bytes bytes) {
   return std::make_shared<const Bytes>(std::move(bytes));
 }
@@ -17,7 +22,10 @@ void HlsPackager::FilteredPart::add_frames(containers::FrameGroup group) {
 }
 
 void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
-  flush_frames();
+  end_segment();
+  if (grid_ != nullptr) {
+    grid_->end_segment();
+  }
   const bool has_video =
       source_tracks.video && containers::has_nal_units(source_tracks.video->format.codec);
   const containers::TrackSet tracks{.video = has_video ? source_tracks.video : std::nullopt,
@@ -45,8 +53,7 @@ void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
 }
 
 void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
-  if (fragmenters_.empty() ||
-      (segment_duration_ == 0 && ladder_clock_ != nullptr && !align_with_ladder(source_group))) {
+  if (fragmenters_.empty() || (grid_ != nullptr && !follow_grid(source_group))) {
     return;
   }
   const containers::FrameGroup group = shift_times(source_group);
@@ -64,8 +71,9 @@ void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
     part.add_frames(group);
   }
   segment_duration_ += duration;
-  if (group.precedes_keyframe && segment_duration_ >= containers::to_ticks(min_segment_duration)) {
-    flush_frames();
+  if (grid_ == nullptr && group.precedes_keyframe &&
+      segment_duration_ >= containers::to_ticks(min_segment_duration)) {
+    end_segment();
   } else if (!can_extend_part(duration)) {
     end_part();
   }
@@ -76,32 +84,28 @@ void HlsPackager::add_cue(const containers::SpliceCue& cue) {
                              containers::to_duration(*cue.pts + time_shift_ - composition_offset_));
 }
 
-void HlsPackager::flush_frames() {
+// A pause must not change the numbers of a grid, because a packager that starts later sees none.
+void HlsPackager::flush_frames() { grid_ != nullptr ? end_part() : end_segment(); }
+
+void HlsPackager::end_segment() {
   end_part();
   playlist_.end_segment();
   segment_duration_ = 0;
 }
 
-// Returns false if no segment can start at this frame.
-bool HlsPackager::align_with_ladder(const containers::FrameGroup& keyframe) {
-  const containers::VideoFrame& video = keyframe.video;
-  if (!video.is_keyframe) {
-    return !is_period_start_;
+// Returns false if the frame belongs to no segment.
+bool HlsPackager::follow_grid(const containers::FrameGroup& group) {
+  const SegmentGrid::Action action = grid_->add_frame(group);
+  if (action != SegmentGrid::Action::extend_segment) {
+    end_segment();
   }
-  const auto position =
-      ladder_clock_->locate_keyframe(keyframe, {.segment_pts = ladder_pts_,
-                                                .next_pts = video.pts + time_shift_,
-                                                .is_continuous = !is_period_start_});
-  if (!position) {
-    return false;
+  if (action == SegmentGrid::Action::start_segment) {
+    const SegmentStart& segment = grid_->get_segment();
+    playlist_.number_next_segment(segment.index, segment.discontinuity_sequence);
+    time_shift_ = segment.time_shift;
+    wall_time_offset_ = segment.wall_time_offset;
   }
-  // Clients are playing a continuous playlist, so its indices must stay consecutive.
-  playlist_.align_next_segment(is_period_start_ ? position->segment_index : 0,
-                               position->discontinuity_sequence);
-  ladder_pts_ = position->pts;
-  time_shift_ = position->pts - video.pts;
-  wall_time_offset_ = position->wall_time - containers::to_duration(video.dts + time_shift_);
-  return true;
+  return action != SegmentGrid::Action::discard_frame;
 }
 
 containers::FrameGroup HlsPackager::shift_times(containers::FrameGroup group) const {
@@ -120,7 +124,7 @@ containers::FrameGroup HlsPackager::shift_times(containers::FrameGroup group) co
 
 void HlsPackager::start_segment(const containers::FrameGroup& group) {
   const Duration offset = group.capture_time - containers::to_duration(group.video.dts);
-  if (ladder_clock_ == nullptr &&
+  if (grid_ == nullptr &&
       offset - wall_time_offset_ > (is_period_start_ ? 0s : max_wall_time_error)) {
     wall_time_offset_ = offset;
   }
@@ -139,9 +143,12 @@ void HlsPackager::end_part() {
   if (groups_.empty()) {
     return;
   }
+  const containers::VideoFrame& first_frame = groups_.front().video;
   HlsPart part{.duration = get_part_duration(),
-               .is_independent = groups_.front().video.is_keyframe};
-  const Duration wall_time = wall_time_offset_ + containers::to_duration(groups_.front().video.dts);
+               .frame_count = std::ssize(groups_),
+               .is_independent = first_frame.is_keyframe,
+               .is_open_gop = first_frame.is_open_gop};
+  const Duration wall_time = wall_time_offset_ + containers::to_duration(first_frame.dts);
   // The frames are removed first, so that one which the muxer rejects is not retried.
   std::map<MediaVariant, std::vector<containers::FrameGroup>> variants;
   variants[MediaVariant::normal] = std::exchange(groups_, {});

@@ -4,16 +4,16 @@
 #include "media/containers/mp4/mp4_fragmenter.h"
 #include "media/containers/timeline/strict_decoder_filter.h"
 #include "media/playback/hls/hls_playlist.h"
-#include "media/playback/hls/ladder_clock.h"
 #include "media/playback/hls/multivariant_playlist.h"
+#include "media/playback/hls/segment_grid.h"
 
 namespace fogrelay::playback {
 
 class HlsPackager final : public containers::FrameSink {
  public:
-  // `ladder_clock` can be null. Both must outlive *this.
-  explicit HlsPackager(HlsPlaylist& playlist, LadderClock* ladder_clock = nullptr)
-      : playlist_(playlist), ladder_clock_(ladder_clock) {}
+  // Without `grid`, segments are as short as keyframes allow. Both must outlive *this.
+  explicit HlsPackager(HlsPlaylist& playlist, SegmentGrid* grid = nullptr)
+      : playlist_(playlist), grid_(grid) {}
 
   void start_period(const containers::TrackSet& source_tracks) override;
   void add_frames(const containers::FrameGroup& source_group) override;
@@ -32,17 +32,17 @@ class HlsPackager final : public containers::FrameSink {
     bool is_modified = false;
   };
 
-  [[nodiscard]] bool align_with_ladder(const containers::FrameGroup& keyframe);
+  [[nodiscard]] bool follow_grid(const containers::FrameGroup& group);
   [[nodiscard]] containers::FrameGroup shift_times(containers::FrameGroup group) const;
   void start_segment(const containers::FrameGroup& group);
+  void end_segment();
   void end_part();
   [[nodiscard]] bool can_extend_part(std::int64_t duration) const;
   [[nodiscard]] std::int64_t get_part_duration() const;
 
   HlsPlaylist& playlist_;
-  LadderClock* ladder_clock_;
-  std::int64_t time_shift_ = 0;             // The ladder's time minus that of the frames, in ticks.
-  std::optional<std::int64_t> ladder_pts_;  // Of the latest segment that starts with a keyframe.
+  SegmentGrid* grid_;
+  std::int64_t time_shift_ = 0;  // The time of the grid minus that of the frames, in ticks.
   Presentation presentation_;
   std::map<RenditionName, containers::Mp4Fragmenter> fragmenters_;
   std::vector<containers::FrameGroup> groups_;  // Of the incomplete part.

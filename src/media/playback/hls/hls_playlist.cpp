@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "media/playback/hls/segment_grid.h"
+#include "wire/coding/chunk.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -11,9 +14,10 @@ namespace {
 constexpr std::int64_t max_part_list_age = 3;
 // These end at the last complete segment instead.
 constexpr std::int64_t max_segment_list_age = 3;
-// A segment must stay available for its own duration plus that of the longest playlist, which is
-// up to 3 + 3 x 1.25 target durations.
-constexpr std::int64_t max_segment_age = 7;
+// Apple's HLS Authoring Specification requires this many in a live playlist.
+constexpr std::uint64_t min_listed_segment_count = 6;
+// With a grid, the parts of a segment after its first count from its index times this.
+constexpr std::uint64_t part_index_stride = 100;
 // A shorter part must be independent, or the last of its segment.
 constexpr std::int64_t min_part_percentage = 85;
 constexpr std::int64_t max_target_duration = 10;  // In seconds. Bounds memory.
@@ -28,41 +32,51 @@ std::int64_t round_to_seconds(std::int64_t ticks) {
 
 }  // namespace
 
-void HlsPlaylist::start_period(Initializations initializations) {
-  end_segment();
-  next_initializations_ = std::make_shared<const Initializations>(std::move(initializations));
-  if (!segments_.empty()) {
-    next_discontinuity_sequence_ = segments_.back().discontinuity_sequence + 1;
-  }
+HlsPlaylist::HlsPlaylist(bool follows_grid) : follows_grid_(follows_grid) {
+  if (follows_grid) target_duration_ = grid_target_duration / 1s;
 }
 
-void HlsPlaylist::align_next_segment(std::uint64_t min_index,
-                                     std::uint64_t discontinuity_sequence) {
-  next_discontinuity_sequence_ = discontinuity_sequence;
-  if (min_index > complete_segment_count_) {
-    first_listed_index_ = complete_segment_count_ = min_index;
-  } else if (complete_segment_count_ > first_listed_index_) {  // One tag adds only 1.
-    const std::uint64_t previous = segments_.back().discontinuity_sequence;
-    next_discontinuity_sequence_ = std::clamp(discontinuity_sequence, previous, previous + 1);
+void HlsPlaylist::start_period(Initializations initializations) {
+  end_segment();
+  if (!segments_.empty()) {
+    next_discontinuity_sequence_ = segments_.back().discontinuity_sequence + 1;
+    next_period_index_ = segments_.back().period_index + 1;
   }
+  if (follows_grid_) {
+    next_period_index_ = 0;
+    for (const auto& [name, bytes] : initializations) {
+      next_period_index_ = (next_period_index_ * 31) + hash_stripe(*bytes);
+    }
+  }
+  next_initializations_ = std::make_shared<const Initializations>(std::move(initializations));
+}
+
+void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence) {
+  // One EXT-X-DISCONTINUITY adds only 1.
+  if (segments_.empty() || index != complete_segment_count_ ||
+      discontinuity_sequence - segments_.back().discontinuity_sequence > 1) {
+    first_listed_index_ = complete_segment_count_ = index;
+  }
+  if (segments_.empty()) part_count_ = index * part_index_stride;
+  next_discontinuity_sequence_ = discontinuity_sequence;
+}
+
+void HlsPlaylist::end_playlist() {
+  end_segment();
+  has_ended_ = true;
 }
 
 void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
-  if (is_segment_open_ && !can_extend_segment(part.duration)) {
+  if (!follows_grid_ && is_segment_open_ && !can_extend_segment(part.duration)) {
     end_segment();
   }
   if (!is_segment_open_) {
     Segment segment{.index = complete_segment_count_,
-                    .period_index = 0,
+                    .period_index = next_period_index_,
                     .discontinuity_sequence = next_discontinuity_sequence_,
                     .initializations = next_initializations_,
                     .start_time = end_time_,
                     .wall_time = start_wall_time};
-    if (!segments_.empty()) {
-      const Segment& previous = segments_.back();
-      const bool is_same_period = previous.initializations == segment.initializations;
-      segment.period_index = previous.period_index + (is_same_period ? 0 : 1);
-    }
     segments_.push_back(std::move(segment));
     is_segment_open_ = true;
   }
@@ -79,7 +93,16 @@ void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
   }
   last_part_duration_ = part.duration;
   segments_.back().parts.push_back({std::move(part), part_count_++});
-  while (is_older_than(segments_.front(), complete_end_time_, max_segment_age)) {
+  if (follows_grid_) {
+    part_count_ = std::max(part_count_, (segments_.back().index * part_index_stride) + 1);
+  }
+  // A segment must stay available for its own duration plus that of the playlists that listed it.
+  for (Segment& segment : segments_) {
+    if (!segment.expiry_time && is_outside_window(segment)) {
+      segment.expiry_time = end_time_ + (end_time_ - segment.start_time);
+    }
+  }
+  while (segments_.front().expiry_time.value_or(end_time_) < end_time_) {
     date_ranges_.remove_ranges_before(segments_.front().wall_time);
     segments_.pop_front();
   }
@@ -102,7 +125,7 @@ bool HlsPlaylist::can_extend_segment(std::int64_t duration_ticks) const {
 
 bool HlsPlaylist::has_rendition(const RenditionName& rendition) const {
   const std::ptrdiff_t count = is_segment_open_ ? 2 : 1;
-  return complete_segment_count_ > first_listed_index_ && std::ssize(segments_) >= count &&
+  return has_complete_segment() && std::ssize(segments_) >= count &&
          std::all_of(segments_.end() - count, segments_.end(), [&](const Segment& segment) {
            return segment.initializations->contains(rendition);
          });
@@ -111,9 +134,7 @@ bool HlsPlaylist::has_rendition(const RenditionName& rendition) const {
 std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
                                          std::string_view uri_prefix) const {
   const auto is_unlisted = [&](const Segment& segment) {
-    return segment.index < first_listed_index_ ||
-           is_older_than(segment, complete_end_time_, max_segment_list_age) ||
-           !segment.initializations->contains(rendition);
+    return is_outside_window(segment) || !segment.initializations->contains(rendition);
   };
   const auto first = std::find_if(segments_.rbegin(), segments_.rend(), is_unlisted).base();
   std::string text = fmt::format(
@@ -138,6 +159,7 @@ std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
     }
     format_segment(text, *segment, uri_prefix);
   }
+  if (has_ended_) return text + "#EXT-X-ENDLIST\n";
   return text + fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}part/{}.m4s\"\n", uri_prefix,
                             part_count_);
 }
@@ -152,6 +174,20 @@ bool HlsPlaylist::is_older_than(const Segment& segment, std::int64_t reference_t
                                 std::int64_t target_duration_count) const {
   return reference_time - segment.end_time >
          target_duration_count * target_duration_ * containers::ticks_per_second;
+}
+
+bool HlsPlaylist::is_outside_window(const Segment& segment) const {
+  return segment.index < first_listed_index_ ||
+         (segment.index + min_listed_segment_count < complete_segment_count_ &&
+          is_older_than(segment, complete_end_time_, max_segment_list_age));
+}
+
+bool HlsPlaylist::is_part_expected(std::uint64_t part_index) const {
+  return !has_ended_ && part_index - part_count_ <= (follows_grid_ ? part_index_stride : 0);
+}
+
+bool HlsPlaylist::is_segment_expected(std::uint64_t segment_index) const {
+  return !has_ended_ && follows_grid_ && segment_index == complete_segment_count_;
 }
 
 void HlsPlaylist::format_segment(std::string& text, const Segment& segment,
@@ -191,18 +227,31 @@ bool HlsPlaylist::is_too_far_ahead(std::uint64_t segment_index, std::uint64_t pa
          part_offset >= (is_open ? segments_.back().parts.size() : 0) + advance_part_limit;
 }
 
-std::int64_t HlsPlaylist::get_peak_bits_per_second() const {
-  std::int64_t peak = 0;
+PlaylistStatistics HlsPlaylist::get_statistics() const {
+  PlaylistStatistics statistics;
+  std::int64_t total_size = 0;
+  std::int64_t total_duration = 0;
   for (const Segment& segment : segments_) {
+    if (segment.index >= complete_segment_count_) break;
     std::int64_t size = 0;
-    for (const http::SharedBytes& block :
-         find_segment(main_rendition, segment.index, MediaVariant::normal)) {
-      size += std::ssize(*block);
+    std::int64_t frame_count = 0;
+    for (const Part& part : segment.parts) {
+      size += std::ssize(*part.bytes.at(main_rendition).at(MediaVariant::normal));
+      frame_count += part.frame_count;
     }
-    peak = std::max(peak, 8 * size * containers::ticks_per_second /
-                              std::max(segment.end_time - segment.start_time, part_target_));
+    const std::int64_t duration = std::max(segment.end_time - segment.start_time, part_target_);
+    total_size += size;
+    total_duration += duration;
+    statistics.peak_bits_per_second = std::max(statistics.peak_bits_per_second,
+                                               8 * size * containers::ticks_per_second / duration);
+    statistics.frame_rate = std::max(statistics.frame_rate,
+                                     static_cast<double>(frame_count) / ticks_to_seconds(duration));
+    statistics.are_segments_independent &=
+        segment.parts.front().is_independent && !segment.parts.front().is_open_gop;
   }
-  return peak;
+  statistics.mean_bits_per_second =
+      8 * total_size * containers::ticks_per_second / std::max<std::int64_t>(total_duration, 1);
+  return statistics;
 }
 
 std::vector<http::SharedBytes> HlsPlaylist::find_initialization(const RenditionName& rendition,

@@ -29,7 +29,17 @@ enum class MediaVariant : std::uint8_t {
 struct HlsPart {
   std::map<RenditionName, std::map<MediaVariant, http::SharedBytes>> bytes;
   std::int64_t duration = 0;  // In ticks.
+  std::int64_t frame_count = 0;
   bool is_independent = false;
+  bool is_open_gop = false;
+};
+
+// Of the retained segments of the main rendition.
+struct PlaylistStatistics {
+  std::int64_t peak_bits_per_second = 0;
+  std::int64_t mean_bits_per_second = 0;
+  double frame_rate = 0;  // The highest of a segment.
+  bool are_segments_independent = true;
 };
 
 // All renditions have the same segments and parts. The resources of each are init/<index>.mp4,
@@ -38,6 +48,10 @@ struct HlsPart {
 class HlsPlaylist {
  public:
   using Initializations = std::map<RenditionName, http::SharedBytes>;
+
+  // With `follows_grid`, only the caller ends and numbers segments, and the name of a resource does
+  // not depend on when the playlist started.
+  explicit HlsPlaylist(bool follows_grid = false);
 
   // Ends the current segment. The next one starts a discontinuity and has these renditions.
   void start_period(Initializations initializations);
@@ -48,10 +62,10 @@ class HlsPlaylist {
     date_ranges_.add_cue(cue, wall_time);
   }
   void end_segment();
-  // Gives the next segment the numbers that it has in the other playlists of a ladder. If
-  // `min_index` skips some, the earlier segments are no longer listed. Call it between segments,
-  // after any start_period().
-  void align_next_segment(std::uint64_t min_index, std::uint64_t discontinuity_sequence);
+  // If a number does not continue the playlist, the earlier segments are no longer listed. Call it
+  // between segments, after any start_period(). `index` must exceed that of the last segment.
+  void number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence);
+  void end_playlist();
 
   // True if the latest complete segment, and any later one, has `rendition`.
   [[nodiscard]] bool has_rendition(const RenditionName& rendition) const;
@@ -65,13 +79,18 @@ class HlsPlaylist {
   void fix_target_durations() { are_targets_fixed_ = true; }
   // In ticks.
   [[nodiscard]] std::int64_t get_part_target() const { return part_target_; }
-  // The highest bit rate of a retained segment of the main rendition.
-  [[nodiscard]] std::int64_t get_peak_bits_per_second() const;
+  [[nodiscard]] PlaylistStatistics get_statistics() const;
   // In seconds.
   [[nodiscard]] std::int64_t get_target_duration() const { return target_duration_; }
-  // The index of the incomplete segment, or of the next one.
-  [[nodiscard]] std::uint64_t get_complete_segment_count() const { return complete_segment_count_; }
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  [[nodiscard]] bool has_complete_segment() const {
+    return complete_segment_count_ > first_listed_index_;
+  }
+  // The index of the next part.
   [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }
+  // True for the hinted part, and for what another packager that is slightly ahead can have listed.
+  [[nodiscard]] bool is_part_expected(std::uint64_t part_index) const;
+  [[nodiscard]] bool is_segment_expected(std::uint64_t segment_index) const;
   // True if the playlist has reached that part of the segment, or without one, the segment's end.
   [[nodiscard]] bool has_reached(std::uint64_t segment_index,
                                  std::optional<std::uint64_t> part_offset) const;
@@ -107,15 +126,20 @@ class HlsPlaylist {
     std::int64_t end_time;
     Duration wall_time;
     std::vector<Part> parts;
+    // The end of the playlist from which it is no longer available. Set once it is unlisted.
+    std::optional<std::int64_t> expiry_time;
   };
 
   [[nodiscard]] bool can_extend_segment(std::int64_t duration_ticks) const;
   [[nodiscard]] bool is_older_than(const Segment& segment, std::int64_t reference_time,
                                    std::int64_t target_duration_count) const;
+  [[nodiscard]] bool is_outside_window(const Segment& segment) const;
   void format_segment(std::string& text, const Segment& segment, std::string_view uri_prefix) const;
 
+  bool follows_grid_;
   std::deque<Segment> segments_;
   std::shared_ptr<const Initializations> next_initializations_;
+  std::uint64_t next_period_index_ = 0;  // With a grid, a hash of the initializations.
   DateRanges date_ranges_;
   std::uint64_t complete_segment_count_ = 0;
   std::uint64_t first_listed_index_ = 0;
@@ -128,6 +152,7 @@ class HlsPlaylist {
   std::int64_t last_part_duration_ = 0;
   bool are_targets_fixed_ = false;
   bool is_segment_open_ = false;
+  bool has_ended_ = false;
 };
 
 }  // namespace fogrelay::playback

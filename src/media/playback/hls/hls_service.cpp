@@ -74,19 +74,22 @@ void HlsService::handle_media_request(TimePoint now, std::string_view path,
              packager_.get_presentation().list_renditions().contains(rendition)) {
     block_playlist_request(now, request, std::move(responder),
                            [=, this] { return get_media_playlist(rendition, ""); });
-  } else if (const auto part_index = parse_index(name, ladder_.media_directory + "part/", ".m4s")) {
+  } else if (const auto part_index = parse_index(name, "part/", ".m4s")) {
     block_request(now, std::move(responder), [=, this]() -> std::optional<http::HttpResponse> {
-      if (*part_index == playlist_.get_part_count()) {  // The preload hint.
+      if (playlist_.is_part_expected(*part_index)) {
         return std::nullopt;
       }
       return create_media_response(playlist_.find_part(rendition, *part_index, variant));
     });
-  } else if (const auto segment_index =
-                 parse_index(name, ladder_.media_directory + "segment/", ".m4s")) {
-    responder->send(
-        create_media_response(playlist_.find_segment(rendition, *segment_index, variant)));
+  } else if (const auto segment_index = parse_index(name, "segment/", ".m4s")) {
+    block_request(now, std::move(responder), [=, this]() -> std::optional<http::HttpResponse> {
+      if (playlist_.is_segment_expected(*segment_index)) {
+        return std::nullopt;
+      }
+      return create_media_response(playlist_.find_segment(rendition, *segment_index, variant));
+    });
   } else {
-    const auto period_index = parse_index(name, ladder_.media_directory + "init/", ".mp4");
+    const auto period_index = parse_index(name, "init/", ".mp4");
     responder->send(
         create_media_response(period_index ? playlist_.find_initialization(rendition, *period_index)
                                            : std::vector<http::SharedBytes>{}));
@@ -109,7 +112,8 @@ void HlsService::block_playlist_request(TimePoint now, const http::HttpRequest& 
   }
   const bool is_past = *media_sequence < first_media_sequence;
   const std::uint64_t segment_index = *media_sequence - first_media_sequence;
-  if (!is_past && playlist_.is_too_far_ahead(segment_index, part_offset.value_or(0))) {
+  if (!is_past && !playlist_.has_ended() &&
+      playlist_.is_too_far_ahead(segment_index, part_offset.value_or(0))) {
     responder->send({.status = 400,
                      .body = fmt::format("_HLS_msn={} with _HLS_part={} is more than 2 segments or "
                                          "3 s past the end of the playlist\n",
@@ -121,8 +125,8 @@ void HlsService::block_playlist_request(TimePoint now, const http::HttpRequest& 
     if (auto redirect = is_entry_point ? get_overflow_redirect() : std::nullopt) {
       return redirect;
     }
-    if (playlist_.get_complete_segment_count() == 0 ||
-        (!is_past && !playlist_.has_reached(segment_index, part_offset))) {
+    if (!playlist_.has_complete_segment() || (!is_past && !playlist_.has_ended() &&
+                                              !playlist_.has_reached(segment_index, part_offset))) {
       return std::nullopt;
     }
     return get_response();
@@ -135,9 +139,8 @@ std::optional<http::HttpResponse> HlsService::get_media_playlist(const Rendition
     return std::nullopt;
   }
   playlist_.fix_target_durations();
-  return create_playlist_response(
-      playlist_.format_playlist(rendition, std::string(uri_prefix) + ladder_.media_directory) +
-      ladder_.format_reports(rendition));
+  return create_playlist_response(playlist_.format_playlist(rendition, uri_prefix) +
+                                  ladder_.format_reports(rendition));
 }
 
 std::optional<http::HttpResponse> HlsService::get_multivariant_playlist(
@@ -150,8 +153,13 @@ std::optional<http::HttpResponse> HlsService::get_multivariant_playlist(
 }
 
 Variant HlsService::get_variant(std::string uri_prefix) const {
-  return {&packager_.get_presentation(), playlist_.get_peak_bits_per_second(),
-          std::move(uri_prefix)};
+  const PlaylistStatistics statistics = playlist_.get_statistics();
+  return {statistics, &packager_.get_presentation(), std::move(uri_prefix)};
+}
+
+void HlsService::end_playlist(TimePoint now) {
+  playlist_.end_playlist();
+  answer_blocked_requests(now);
 }
 
 std::optional<http::HttpResponse> HlsService::get_overflow_redirect() const {
@@ -173,7 +181,7 @@ bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request
   if (!response && admission_wait_ && now >= request.start_time + admission_wait_timeout) {
     response = {
         .status = 503, .body = admission_wait_->message + "\n", .headers = {{"Retry-After", "3"}}};
-  } else if (!response && now >= request.deadline) {
+  } else if (!response && (now >= request.deadline || playlist_.has_ended())) {
     response = {.status = 503, .body = source_.explain_missing_output() + "\n"};
   }
   if (response) {
@@ -185,7 +193,7 @@ bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request
 void HlsService::block_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder,
                                ResponseGetter get_response) {
   const Duration timeout =
-      playlist_.get_complete_segment_count() == 0
+      !playlist_.has_complete_segment()
           ? max_blocking_timeout
           : std::min<Duration>(3s * playlist_.get_target_duration(), max_blocking_timeout);
   BlockedRequest request{.start_time = now,

@@ -7,11 +7,12 @@
 
 namespace fogrelay::playback {
 
+using RenditionReportFormatter = std::function<std::string(const RenditionName&)>;
+
 // The defaults suit a stream that is served by itself.
 struct LadderMembership {
-  LadderClock* clock = nullptr;  // Must outlive the service.
-  std::string media_directory;   // Of all but the playlist, with a final slash unless it is empty.
-  std::function<std::string(const RenditionName&)> format_reports = [](const auto&) { return ""; };
+  SegmentGrid* grid = nullptr;  // Must outlive the service.
+  RenditionReportFormatter format_reports = [](const auto&) { return ""; };
 };
 
 // Why a player has nothing to serve.
@@ -41,6 +42,8 @@ class HlsService {
   // Answers the blocked requests that are ready or have timed out. Call it after each chunk, and
   // periodically.
   void answer_blocked_requests(TimePoint now);
+  // No frame may follow.
+  void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.
   void set_admission_wait(std::optional<AdmissionWait> wait) { admission_wait_ = std::move(wait); }
 
@@ -71,8 +74,8 @@ class HlsService {
   const FrameSource& source_;
   LadderMembership ladder_;
   std::optional<AdmissionWait> admission_wait_;
-  HlsPlaylist playlist_;
-  HlsPackager packager_{playlist_, ladder_.clock};
+  HlsPlaylist playlist_{/*follows_grid=*/ladder_.grid != nullptr};
+  HlsPackager packager_{playlist_, ladder_.grid};
   TimePoint last_reload_time_ = infinite_past;  // Of /stream.m3u8 as a media playlist.
   std::vector<BlockedRequest> blocked_requests_;
 };

@@ -28,12 +28,13 @@ std::string format_variant(const Variant& variant, std::string_view group_suffix
   const Presentation& presentation = *variant.presentation;
   const containers::TrackSet& tracks = presentation.tracks;
   std::string text;
-  std::string attributes = fmt::format(R"(BANDWIDTH={},CODECS="{}")", variant.bits_per_second,
+  std::string attributes = fmt::format(R"(BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS="{}")",
+                                       variant.peak_bits_per_second, variant.mean_bits_per_second,
                                        containers::Mp4Fragmenter(tracks, {}).format_codecs());
   RenditionName rendition = main_rendition;
   if (tracks.video) {
-    attributes +=
-        fmt::format(",RESOLUTION={}x{}", tracks.video->format.width, tracks.video->format.height);
+    attributes += fmt::format(",FRAME-RATE={:.3f},RESOLUTION={}x{}", variant.frame_rate,
+                              tracks.video->format.width, tracks.video->format.height);
   }
   if (tracks.audio.size() > 1) {
     const std::string group_id = fmt::format("audio{}", group_suffix);
@@ -94,6 +95,9 @@ RenditionName find_rendition(std::string_view path) {
 
 std::string format_multivariant_playlist(const std::vector<Variant>& variants) {
   std::string text = "#EXTM3U\n#EXT-X-VERSION:7\n";
+  if (std::ranges::all_of(variants, &Variant::are_segments_independent)) {
+    text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
+  }
   for (std::size_t index = 0; index < variants.size(); ++index) {
     text += format_variant(variants[index], index == 0 ? "" : std::to_string(index));
   }

@@ -20,9 +20,8 @@ struct Presentation {
 // Returns the rendition whose directory contains `path`, which is relative to /hls/.
 [[nodiscard]] RenditionName find_rendition(std::string_view path);
 
-struct Variant {
+struct Variant : PlaylistStatistics {
   const Presentation* presentation;
-  std::int64_t bits_per_second;
   std::string uri_prefix;  // Leads from the playlist's directory to that of the main rendition.
 };
 

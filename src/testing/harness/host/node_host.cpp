@@ -201,7 +201,7 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation) {
       return scheduler::create_scheduler(create_scheduler_config(plan, incarnation), network, now);
     case Role::fog:
       return fog::create_fog_node(create_fog_config(plan, incarnation), network, now);
-    case Role::player:
+    default:
       break;
   }
   player::PlayerConfig config = create_player_config(plan, incarnation);

@@ -66,6 +66,15 @@ class ClusterProblemsTest : public testing::Test {
   std::vector<ServerReply> replies;
 };
 
+TEST_F(ClusterProblemsTest, NamesADeadPackagerAndIncompatiblePeers) {
+  add_server({Role::packager, 1}, {});
+  fail_server(Role::packager, 1);
+  set_metric(Role::scheduler, 3, "scheduler_clients_incompatible", 1);
+  EXPECT_THAT(find_problems(replies, summarize_cluster(replies)),
+              ElementsAre(testing::Field(&Problem::title, "1 of 131 servers not ready: packager 1"),
+                          testing::Field(&Problem::title, "Incompatible peers at site 3")));
+}
+
 TEST_F(ClusterProblemsTest, EdgeThatAwaitsItsFirstReportIsNoProblem) {
   set_metric(Role::edge, 3, "edge_player_delay_p99_seconds", 0);
   EXPECT_THAT(get_titles(), IsEmpty());

@@ -30,5 +30,14 @@ TEST(ChunkSequencerTest, WaitsForAPredecessorUntilTheDeadline) {
   EXPECT_THAT(add_chunk(3s, 100, 0), ElementsAre(Pair(100, true)));
 }
 
+TEST(ChunkSequencerTest, AKeyframeWaitsUntilItsPeriodIsKnown) {
+  ChunkSequencer sequencer;
+  sequencer.add_chunk(
+      {.header = {.sequence = {1}, .random_access_offset = 0}, .deadline = TimePoint{2s}});
+  EXPECT_FALSE(sequencer.release_chunk(TimePoint{1s}));
+  sequencer.confirm_periods({1});
+  EXPECT_TRUE(sequencer.release_chunk(TimePoint{1s}));
+}
+
 }  // namespace
 }  // namespace fogrelay::packager

@@ -14,9 +14,10 @@ TEST(DateRangesTest, ASpliceInEndsTheRangeOfItsSpliceOut) {
     ranges.add_cue({.section = {0xa2}, .kind = splice_out, .event_id = 8, .pts = 180000}, 2s);
     ranges.add_cue({.section = {0x0b}, .kind = splice_in, .event_id = 7, .pts = 315000}, 3500ms);
   }
-  const std::string prefix = R"(#EXT-X-DATERANGE:ID="7-0",START-DATE="1970-01-01T00:00:01.000Z")";
+  const std::string prefix =
+      R"(#EXT-X-DATERANGE:ID="7-1000",START-DATE="1970-01-01T00:00:01.000Z")";
   const std::string open_range =
-      "#EXT-X-DATERANGE:ID=\"8-1\",START-DATE=\"1970-01-01T00:00:02.000Z\",SCTE35-OUT=0xA2\n";
+      "#EXT-X-DATERANGE:ID=\"8-2000\",START-DATE=\"1970-01-01T00:00:02.000Z\",SCTE35-OUT=0xA2\n";
   EXPECT_EQ(ranges.format_tags(), prefix + ",SCTE35-OUT=0xA1\n" + prefix +
                                       ",DURATION=2.500,SCTE35-IN=0x0B\n" + open_range);
   ranges.remove_ranges_before(4s);

@@ -249,9 +249,11 @@ TEST_F(HlsServiceTest, OnlyANewClientGetsTheMultivariantPlaylistWhenALanguageIsA
   EXPECT_THAT(responder->get_body(),
               HasSubstr("NAME=\"deu\",LANGUAGE=\"deu\",DEFAULT=NO,AUTOSELECT=YES,CHANNELS=\"2\","
                         "URI=\"hls/audio1/media.m3u8\"\n"));
-  EXPECT_THAT(responder->get_body(),
-              HasSubstr("CODECS=\"avc1.42c00a,mp4a.40.2\",RESOLUTION=64x48,AUDIO=\"audio\"\n"
-                        "hls/video/media.m3u8\n"));
+  EXPECT_THAT(
+      responder->get_body(),
+      HasSubstr(
+          "CODECS=\"avc1.42c00a,mp4a.40.2\",FRAME-RATE=30.000,RESOLUTION=64x48,AUDIO=\"audio\"\n"
+          "hls/video/media.m3u8\n"));
 }
 
 TEST_F(HlsServiceTest, TheRenditionOfARemovedLanguageContinues) {

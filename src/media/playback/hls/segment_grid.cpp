@@ -1,0 +1,95 @@
+#include "media/playback/hls/segment_grid.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace fogrelay::playback {
+namespace {
+
+constexpr std::size_t max_period_count = 64;
+// A frame's capture time is that of the chunk which completes it, on an estimate of the origin's
+// clock. It differs from the arrival that the origin measured by at most these.
+constexpr Duration max_capture_lead = 300ms;
+constexpr Duration max_capture_lag = 2s;
+
+}  // namespace
+
+void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
+  for (const TimelinePeriod& period : periods) {
+    if (std::ranges::find(periods_, period) != periods_.end()) continue;
+    periods_.push_back(period);
+    if (periods_.size() > max_period_count) periods_.pop_front();
+  }
+}
+
+SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) {
+  const std::optional<KeyframePosition> position =
+      group.video.is_keyframe ? locate_keyframe(group) : std::nullopt;
+  if (position && (!is_segment_open_ || position->period != period_ ||
+                   period_.get_segment_index(position->distance) > segment_->index)) {
+    is_segment_open_ = start_at_keyframe(group, *position);
+  } else if (is_segment_open_ && is_segment_overdue(group.video)) {
+    ++segment_->index;
+  } else {
+    return is_segment_open_ ? Action::extend_segment : Action::discard_frame;
+  }
+  segment_dts_ = group.video.dts;
+  return is_segment_open_ ? Action::start_segment : Action::discard_frame;
+}
+
+std::optional<TimelineCursor> SegmentGrid::get_cursor() const {
+  if (!segment_) return std::nullopt;
+  return TimelineCursor{segment_->discontinuity_sequence, segment_->index + 1, time_offset_};
+}
+
+std::optional<SegmentGrid::KeyframePosition> SegmentGrid::locate_keyframe(
+    const containers::FrameGroup& keyframe) const {
+  for (const TimelinePeriod& period : std::views::reverse(periods_)) {
+    const std::optional<Ticks> distance =
+        period.find_distance(static_cast<std::uint32_t>(keyframe.video.stream_pts),
+                             keyframe.capture_time, max_timeline_drift + max_capture_lag);
+    if (distance && *distance >= -max_keyframe_skew &&
+        keyframe.capture_time + max_capture_lead >= period.entry_wall_time) {
+      return KeyframePosition{period, *distance};
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns false if the track must wait for a later keyframe.
+bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
+                                    const KeyframePosition& position) {
+  const auto& [period, distance] = position;
+  std::uint64_t index = period.get_segment_index(distance);
+  if (segment_) {
+    // After a loss or a change of format, the index can be one too low or too high. Clients need
+    // consecutive ones, and the length of the segment then makes up the difference.
+    if (index < segment_->index) return false;
+    if (index <= segment_->index + 2) index = segment_->index + 1;
+  } else if ((distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew) {
+    partial_index_ = partial_index_.value_or(index);
+    if (index == partial_index_) return false;
+  }
+  const containers::VideoFrame& video = keyframe.video;
+  const std::int64_t pts = static_cast<std::int64_t>(period.timeline_pts) + distance.count();
+  period_ = period;
+  composition_offset_ = video.pts - video.dts;
+  time_offset_ = containers::to_duration(pts) - keyframe.capture_time;
+  segment_ = {.index = index,
+              .discontinuity_sequence = period.discontinuity_sequence,
+              .time_shift = pts - video.pts,
+              .wall_time_offset = period.wall_time + duration_cast<Duration>(distance) -
+                                  containers::to_duration(pts - composition_offset_)};
+  return true;
+}
+
+// True if the next interval would otherwise have no segment, or this segment would be too long.
+bool SegmentGrid::is_segment_overdue(const containers::VideoFrame& frame) const {
+  const std::int64_t end_dts = frame.dts + frame.duration;
+  const Ticks distance{end_dts + composition_offset_ + segment_->time_shift -
+                       static_cast<std::int64_t>(period_.timeline_pts)};
+  return period_.get_segment_index(distance) > segment_->index + 1 ||
+         Ticks{end_dts - segment_dts_} >= grid_target_duration + 500ms;
+}
+
+}  // namespace fogrelay::playback

@@ -1,0 +1,63 @@
+// Decides where the segments of one track start, from the origin's timeline alone, so that every
+// packager and every rendition has the same numbers, timestamps and dates.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "media/containers/timeline/frame_sink.h"
+#include "wire/stream_timeline.h"
+
+namespace fogrelay::playback {
+
+// A segment starts at the first keyframe of its interval, or without one, at the last frame.
+inline constexpr Duration grid_target_duration = 2 * segment_interval;
+
+struct SegmentStart {
+  std::uint64_t index = 0;
+  std::uint64_t discontinuity_sequence = 0;
+  std::int64_t time_shift = 0;  // The timeline's time minus that of the frames, in ticks.
+  Duration wall_time_offset{};  // The date of a frame minus its shifted DTS.
+};
+
+class SegmentGrid {
+ public:
+  enum class Action : std::uint8_t { discard_frame, extend_segment, start_segment };
+
+  // Ignores the periods that it has.
+  void add_periods(const std::vector<TimelinePeriod>& periods);
+  // The next frame is a keyframe that cannot extend the current segment.
+  void end_segment() { is_segment_open_ = false; }
+  // Call it for each frame, whose capture time must be on the origin's wall clock.
+  [[nodiscard]] Action add_frame(const containers::FrameGroup& group);
+
+  // Requires that add_frame() has started a segment.
+  [[nodiscard]] const SegmentStart& get_segment() const { return segment_.value(); }
+  // Returns nullopt before the first segment.
+  [[nodiscard]] std::optional<TimelineCursor> get_cursor() const;
+
+ private:
+  struct KeyframePosition {
+    TimelinePeriod period;
+    Ticks distance;
+  };
+
+  [[nodiscard]] std::optional<KeyframePosition> locate_keyframe(
+      const containers::FrameGroup& keyframe) const;
+  [[nodiscard]] bool start_at_keyframe(const containers::FrameGroup& keyframe,
+                                       const KeyframePosition& position);
+  [[nodiscard]] bool is_segment_overdue(const containers::VideoFrame& frame) const;
+
+  std::deque<TimelinePeriod> periods_;  // Oldest first.
+  std::optional<SegmentStart> segment_;
+  TimelinePeriod period_;  // Of `segment_`.
+  bool is_segment_open_ = false;
+  std::int64_t segment_dts_ = 0;
+  std::int64_t composition_offset_ =
+      0;  // The PTS minus the DTS of the keyframe that set the shift.
+  Duration time_offset_{};
+  // The interval of the first keyframe, which can have had an earlier one.
+  std::optional<std::uint64_t> partial_index_;
+};
+
+}  // namespace fogrelay::playback

@@ -1,0 +1,126 @@
+#include "roles/origin/timeline_sequencer.h"
+
+#include <algorithm>
+
+namespace fogrelay::origin {
+namespace {
+
+// 2024-01-01. It keeps media sequence numbers below 2^31 for 68 years.
+constexpr Duration zero_wall_time = 1'704'067'200s;
+constexpr std::size_t max_period_count = 8;  // Keeps an OriginStatus within max_message_size.
+constexpr Duration min_interruption = 300ms;
+// The variation in the arrival of keyframes, above which a marked discontinuity is a jump in PTS.
+constexpr Duration max_arrival_jitter = 500ms;
+// Keeps the first frames of a period after the last ones of the previous period.
+constexpr Duration period_spacing = 100ms;
+// A cursor that is further ahead of a track belongs to an earlier leader's timeline.
+constexpr std::uint64_t max_cursor_lead = 4;
+
+// Numbers advance twice as fast as segments do, so they exceed those of any lost timeline.
+TimelineCursor create_initial_cursor(Duration wall_time) {
+  const Duration age = std::max<Duration>(wall_time - zero_wall_time, 10s);
+  const auto number = static_cast<std::uint64_t>(age / 1s);
+  return {number, number, age - wall_time};
+}
+
+}  // namespace
+
+void TimelineSequencer::start_term() {
+  tracks_.clear();
+  periods_.clear();
+}
+
+void TimelineSequencer::add_input(Duration wall_time, TrackId track_id, const InputData& input) {
+  Track& track = tracks_[track_id];
+  track.has_discontinuity |= input.is_discontinuity;
+  if (wall_time - input_wall_time_ >= min_interruption ||
+      (input.is_discontinuity && tracks_.size() == 1)) {
+    interruption_wall_time_ = wall_time;
+  }
+  input_wall_time_ = wall_time;
+  if (input.keyframe_pts) add_keyframe(wall_time, track, *input.keyframe_pts);
+}
+
+void TimelineSequencer::merge_cursor(const TimelineCursor& cursor) {
+  if (cursor.next_segment_index == 0) return;
+  if (!cursor_) cursor_ = cursor;
+  cursor_->next_segment_index = std::max(cursor_->next_segment_index, cursor.next_segment_index);
+  if (cursor.discontinuity_sequence < cursor_->discontinuity_sequence) return;
+  cursor_->discontinuity_sequence = cursor.discontinuity_sequence;
+  cursor_->time_offset = cursor.time_offset;
+}
+
+std::vector<TimelinePeriod> TimelineSequencer::list_periods(TrackId track_id) const {
+  const auto entry = tracks_.find(track_id);
+  if (entry == tracks_.end()) return {};
+  return {entry->second.periods.begin(), entry->second.periods.end()};
+}
+
+void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {
+  Period period = select_period(wall_time, track, pts);
+  if (track.periods.empty() ||
+      track.periods.back().discontinuity_sequence != period.discontinuity_sequence) {
+    period.entry_wall_time = wall_time;
+    track.periods.push_back(period);
+    if (track.periods.size() > max_period_count) track.periods.pop_front();
+  }
+  const Ticks distance = period.find_distance(pts, wall_time, max_timeline_drift).value();
+  track.has_discontinuity = false;
+  track.keyframe_distance = distance;
+  track.keyframe_wall_time = wall_time;
+  if (distance < -max_keyframe_skew) return;
+  merge_cursor({period.discontinuity_sequence, period.get_segment_index(distance) + 1,
+                duration_cast<Duration>(Ticks{period.timeline_pts} + distance) - wall_time});
+}
+
+TimelineSequencer::Period TimelineSequencer::select_period(Duration wall_time, const Track& track,
+                                                           std::uint32_t pts) {
+  const Period* own = track.periods.empty() ? nullptr : &track.periods.back();
+  // Twice the limit, so that a track which has just exceeded it still has its time base.
+  const std::optional<Ticks> distance =
+      own != nullptr ? own->find_distance(pts, wall_time, 2 * max_timeline_drift) : std::nullopt;
+  const Ticks step = distance.value_or(Ticks{}) - track.keyframe_distance;
+  const bool keeps_time_base =
+      distance && step > 0s &&
+      (!track.has_discontinuity ||
+       abs(step - (wall_time - track.keyframe_wall_time)) <= max_arrival_jitter);
+  for (const Period& period : periods_) {
+    const std::optional<Ticks> period_distance =
+        period.find_distance(pts, wall_time, max_timeline_drift);
+    if (!keeps_time_base) {
+      if (own != nullptr && period.discontinuity_sequence <= own->discontinuity_sequence) break;
+      if (period_distance) return period;
+    } else if (period.time_base_id == own->time_base_id) {
+      if (!period_distance) break;
+      if (*period_distance < -max_keyframe_skew) continue;  // This track lags.
+      const bool is_interrupted =
+          track.has_discontinuity &&
+          interruption_wall_time_ > std::max(period.wall_time, track.keyframe_wall_time);
+      if (is_interrupted || period.get_segment_index(*period_distance) + max_cursor_lead <
+                                cursor_.value().next_segment_index) {
+        break;
+      }
+      return period;
+    }
+  }
+  return create_period(wall_time, pts,
+                       keeps_time_base ? std::optional{own->time_base_id} : std::nullopt);
+}
+
+TimelineSequencer::Period TimelineSequencer::create_period(
+    Duration wall_time, std::uint32_t pts, std::optional<std::uint64_t> time_base_id) {
+  if (!cursor_) cursor_ = create_initial_cursor(wall_time);
+  const Duration timeline_time = wall_time + cursor_->time_offset + period_spacing;
+  const std::uint64_t sequence = ++cursor_->discontinuity_sequence;
+  periods_.push_front({{.discontinuity_sequence = sequence,
+                        .first_segment_index = cursor_->next_segment_index,
+                        .encoder_pts = pts,
+                        .timeline_pts = static_cast<std::uint64_t>(
+                            Ticks{floor<std::chrono::milliseconds>(timeline_time)}.count()),
+                        .wall_time = wall_time},
+                       time_base_id.value_or(sequence)});
+  if (periods_.size() > max_period_count * tracks_.size()) periods_.pop_back();
+  return periods_.front();
+}
+
+}  // namespace fogrelay::origin

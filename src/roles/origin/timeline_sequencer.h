@@ -1,0 +1,47 @@
+// Divides the input of one stream into the periods of wire/stream_timeline.h.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/stream/input_data.h"
+#include "wire/stream_timeline.h"
+
+namespace fogrelay::origin {
+
+// The first rendition to reach a discontinuity defines the period, and the others adopt it.
+class TimelineSequencer {
+ public:
+  // The input of a new leader does not continue that of the previous one.
+  void start_term();
+  // Call it for each input that is published. `wall_time` is its arrival since the Unix epoch.
+  void add_input(Duration wall_time, TrackId track_id, const InputData& input);
+  // Later periods follow `cursor`, unless it is outdated or zero.
+  void merge_cursor(const TimelineCursor& cursor);
+  [[nodiscard]] std::vector<TimelinePeriod> list_periods(TrackId track_id) const;
+
+ private:
+  struct Period : TimelinePeriod {
+    // Periods that only an interruption or drift separates have the same one.
+    std::uint64_t time_base_id = 0;
+  };
+  struct Track {
+    std::deque<Period> periods;      // Oldest first.
+    bool has_discontinuity = false;  // These three are relative to the latest keyframe.
+    Ticks keyframe_distance{};
+    Duration keyframe_wall_time{};
+  };
+
+  void add_keyframe(Duration wall_time, Track& track, std::uint32_t pts);
+  [[nodiscard]] Period select_period(Duration wall_time, const Track& track, std::uint32_t pts);
+  [[nodiscard]] Period create_period(Duration wall_time, std::uint32_t pts,
+                                     std::optional<std::uint64_t> time_base_id);
+
+  std::map<TrackId, Track> tracks_;
+  std::deque<Period> periods_;  // Of all tracks, newest first.
+  std::optional<TimelineCursor> cursor_;
+  Duration input_wall_time_{};
+  Duration interruption_wall_time_{};  // When the whole stream last resumed.
+};
+
+}  // namespace fogrelay::origin
