@@ -11,6 +11,8 @@ signing key. The packager therefore uses the edges' `OriginFollower`.
 
 ## Aligning renditions
 
+[The shared timeline](shared-timeline.md) has replaced this design, the random directories and the discontinuity at a restart.
+
 Each rendition's timeline starts at its own first keyframe and closes its own gaps, so independent packagers agree only until
 one of them loses a chunk.
 
