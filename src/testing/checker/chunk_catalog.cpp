@@ -200,6 +200,16 @@ bool ChunkCatalog::has_gap(Period period) const {
   return chunks.empty() || chunks.back().span.end < period.end;
 }
 
+bool is_track_stopped(const RunDescription& description, const Record& record,
+                      const ChunkCatalog& catalog, Period period) {
+  // The track resumes at a keyframe.
+  const Period input_period{period.start - description.keyframe_interval, period.end};
+  const auto is_cause = [&](const InputOutage& entry) {
+    return entry.track == catalog.track && entry.overlaps_period(input_period);
+  };
+  return std::ranges::any_of(record.input_outages, is_cause) && catalog.has_gap(period);
+}
+
 ChunkCatalogs build_chunk_catalogs(const RunDescription& description, Record& record) {
   ChunkCatalogs catalogs;
   for (TrackId track; track <= description.get_lowest_track(); ++track.value) {

@@ -32,6 +32,10 @@ struct ChunkCatalog {
   [[nodiscard]] bool has_gap(Period period) const;
 };
 
+// True if a rendition_outage left a gap in the catalog's track at some time in `period`.
+[[nodiscard]] bool is_track_stopped(const RunDescription& description, const Record& record,
+                                    const ChunkCatalog& catalog, Period period);
+
 using ChunkCatalogs = std::vector<ChunkCatalog>;  // By track.
 
 // Also reports observations that contradict each other. `record` must be sorted.

@@ -44,6 +44,7 @@ struct RequestBalance {
   bool is_explained = false;  // The player kept asking, and no edge ignored a packet.
   bool has_loss = false;
   bool is_ignored = false;
+  bool is_message_ignored = false;  // is_ignored, without the hellos.
 };
 
 // With `allows_replies`, a reply settles all earlier requests to its edge, which answers only the
@@ -103,8 +104,33 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
   }
   const bool is_ignored =
       std::ranges::any_of(unexplained_counts, [](const auto& entry) { return entry.second > 0; });
+  const bool is_message_ignored = std::ranges::any_of(unexplained_counts, [](const auto& entry) {
+    return !entry.first.second && entry.second > 0;
+  });
   const bool has_asked = send_time > period.start && period.end - send_time <= max_retry_interval;
-  return {has_asked && !is_ignored, has_loss, is_ignored};
+  return {has_asked && !is_ignored, has_loss, is_ignored, is_message_ignored};
+}
+
+// True if the harness dropped one of the player's packets in each retry interval of `period`.
+bool has_steady_loss(const Record& record, NodeIndex player, Period period) {
+  RunTime time = period.start;
+  for (const PacketLoss& loss : find_losses(record, player, period)) {
+    if (loss.time - std::exchange(time, loss.time) > max_retry_interval) return false;
+  }
+  return period.end - time <= max_retry_interval;
+}
+
+// True if losses kept the player out of contact throughout `period`, which has no impairment.
+bool is_absence_continued(const RunDescription& description, const Record& record,
+                          const SessionRecord& session, Period period) {
+  const RequestBalance balance = balance_requests(description, record, session, period, true);
+  // An edge that has restarted cannot answer the later steps of a browser's handshake.
+  if (description.nodes[session.node].is_browser && !balance.is_message_ignored &&
+      has_steady_loss(record, session.node, period)) {
+    return true;
+  }
+  return period.end - period.start <= max_retry_interval ? !balance.is_ignored
+                                                         : balance.is_explained;
 }
 
 }  // namespace
@@ -192,10 +218,7 @@ Duration measure_forced_absence(const RunDescription& description, const Record&
   RunTime part_start = forced.start;
   for (const Period& impairment : impairments) {
     const Period part{std::exchange(part_start, impairment.end), impairment.start};
-    const RequestBalance balance = balance_requests(description, record, session, part, true);
-    if (part.end - part.start <= max_retry_interval ? balance.is_ignored : !balance.is_explained) {
-      start = impairment.start;
-    }
+    if (!is_absence_continued(description, record, session, part)) start = impairment.start;
     longest_duration = std::max(longest_duration, impairment.end - start);
   }
   return longest_duration;

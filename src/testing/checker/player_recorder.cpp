@@ -406,6 +406,7 @@ class PlayerRecorder final : public SenderRecorder {
                                           status.direct_mask & contacts.get_requested_mask(edge));
     }
     record_latest_sequence(now, edge, status);
+    if (status.is_admitted && !process_->session.admission_time) record_admitted_tracks(status);
     try_record_return();
     record_answer(now);
     // A status that was under way, or waited in a socket, may name a session that has expired.
@@ -465,6 +466,15 @@ class PlayerRecorder final : public SenderRecorder {
 
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionStatus& status) {
     process_->supply.add_subscription_status(now, fog, status);
+  }
+
+  void record_admitted_tracks(const EdgeStatus& status) {
+    const RunDescription& run = shard_.description;
+    SessionRecord& session = process_->session;
+    session.start_track = std::min(status.track_id, run.get_lowest_track());
+    if (!run.has_forecast) return;
+    session.entitled_track =
+        std::min(status.admitted_track_id.value_or(TrackId{}), run.get_lowest_track());
   }
 
   void check_rejection(RunTime now, const EdgeStatus& status) {

@@ -32,7 +32,8 @@ bool has_valid_indices(const Record& record, const RunDescription& description) 
     return is_track(segment.track) && std::ranges::all_of(segment.skips, is_valid_skip);
   };
   const auto is_valid_session = [&](const SessionRecord& session) {
-    return is_node(session.node) && !session.segments.empty() &&
+    return is_node(session.node) && !session.segments.empty() && is_track(session.start_track) &&
+           is_track(session.entitled_track) &&
            std::ranges::all_of(session.segments, is_valid_segment) &&
            std::ranges::all_of(session.packets, is_node, &ControlPacket::edge);
   };

@@ -56,15 +56,8 @@ class RenditionChecker {
            is_link_sufficient(description_, player, period, track);
   }
 
-  // True if a rendition_outage left a gap in `track` at some time in `period`.
   [[nodiscard]] bool is_stopped(TrackId track, Period period) const {
-    // The track resumes at a keyframe.
-    const Period input_period{period.start - description_.keyframe_interval, period.end};
-    return std::ranges::any_of(record_.input_outages,
-                               [&](const InputOutage& entry) {
-                                 return entry.track == track && entry.overlaps_period(input_period);
-                               }) &&
-           catalogs_[track.value].has_gap(period);
+    return is_track_stopped(description_, record_, catalogs_[track.value], period);
   }
 
   // True if a fault took supply or interrupted the stream in the seconds up to `time`.

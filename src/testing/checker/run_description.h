@@ -97,6 +97,7 @@ struct RunDescription {
   Duration keyframe_interval = 1s;
   Bitrate stream_rate;  // The declared mean payload rate, after scaling.
   std::vector<Bitrate> lower_rendition_rates;
+  bool has_forecast = false;
   double peak_ratio = 1;  // The declared peak rate / stream_rate.
   std::vector<RateChange> stream_rate_changes;
   std::vector<Outage> encoder_stalls;

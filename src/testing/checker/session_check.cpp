@@ -55,8 +55,9 @@ class SessionChecker {
   }
 
   // The latest chunk with which a player admitted at `admission_time` may start.
-  [[nodiscard]] std::size_t find_latest_start(RunTime admission_time) const {
-    const auto& chunks = get_catalog().chunks;
+  [[nodiscard]] std::size_t find_latest_start(const ChunkCatalog& catalog,
+                                              RunTime admission_time) const {
+    const auto& chunks = catalog.chunks;
     auto chunk = std::ranges::partition_point(
         chunks, [&](const CatalogChunk& other) { return other.t0 < admission_time; });
     if (chunk == chunks.end()) return chunks.size();
@@ -71,6 +72,23 @@ class SessionChecker {
       if (next != chunks.end() && next->span.start > limit && !next->follows_gap) break;
     }
     return chunk - chunks.begin();
+  }
+
+  // A player whose track stops at its admission may start another as late as that one resumes.
+  [[nodiscard]] std::size_t find_first_due_chunk(const SessionRecord& session,
+                                                 RunTime admission_time) const {
+    const std::size_t index = find_latest_start(get_catalog(), admission_time);
+    const ChunkCatalog& offered = catalogs_[session.start_track.value];
+    if (&offered == &get_catalog() ||
+        !is_track_stopped(description_, record_, offered,
+                          {admission_time, admission_time + description_.keyframe_interval})) {
+      return index;
+    }
+    const std::size_t offered_index = find_latest_start(offered, admission_time);
+    // Liveness limits the wait for a track that never resumes.
+    const RunTime time =
+        offered_index + 1 < offered.chunks.size() ? offered.chunks[offered_index].t0 : never;
+    return std::max(index, find_latest_start(get_catalog(), time - description_.keyframe_interval));
   }
 
   // Removes and reports the logged skips that match no unplayed chunk, and sorts the rest.
@@ -124,7 +142,7 @@ class SessionChecker {
       const std::vector<CatalogChunk>& chunks = get_catalog().chunks;
       std::size_t first_index = released.empty() ? chunks.size() : released.data() - chunks.data();
       if (index == 0) {
-        first_index = std::min(first_index, find_latest_start(admission_time));
+        first_index = std::min(first_index, find_first_due_chunk(session, admission_time));
       } else if (released.empty()) {
         first_index =
             std::ranges::partition_point(
@@ -239,6 +257,18 @@ class SessionChecker {
            is_contact_lost(description_, record_, session, period);
   }
 
+  // True if the track stopped after the last chunk that the player released of it, and before
+  // `chunk`.
+  [[nodiscard]] bool has_resumed_after_switch(const CatalogChunk& chunk) const {
+    const ReleasedChunks released = find_released_chunks(*segment_);
+    if (released.empty() || released.back().sequence >= chunk.sequence) return false;
+    const CatalogChunk& last = released.back();
+    const CatalogChunk& next =
+        get_catalog().chunks[get_catalog().find_index(last.sequence.get_next())];
+    return next.follows_gap && is_track_stopped(description_, record_, get_catalog(),
+                                                {last.span.start, next.span.start});
+  }
+
   // The player released a later chunk, after `range_count` played ranges.
   void check_omitted_chunk(const SessionRecord& session, const CatalogChunk& chunk,
                            std::size_t range_count) {
@@ -246,7 +276,8 @@ class SessionChecker {
         std::ranges::any_of(record_.origin_outages,
                             [&](const OriginOutage& entry) { return entry.outage.end > chunk.t0; });
     if (std::ranges::binary_search(segment_->reported_gaps, range_count) &&
-        ((!chunk.is_known_to_edges && has_origin_failed) || is_epoch_end_unheard(session, chunk))) {
+        ((!chunk.is_known_to_edges && has_origin_failed) || is_epoch_end_unheard(session, chunk) ||
+         has_resumed_after_switch(chunk))) {
       ++record_.excuses.unheard_chunk_count;
     } else {
       add_violation("skip_not_logged", session, get_deadline(chunk), chunk.sequence,

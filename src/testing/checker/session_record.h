@@ -173,12 +173,18 @@ struct SessionRecord {
   // For each epoch of that track, the highest chunk that was ever named to the player. Ascending.
   std::vector<SequenceNumber> named_epoch_ends;
   std::uint64_t player_id = 0;  // From PlayerUpdate. It differs between the processes on one node.
+  // These two are from the EdgeStatus that admitted the player: the track on which it is to start,
+  // and, with a forecast, the track to which it is entitled.
+  TrackId start_track;
+  TrackId entitled_track;
 
   [[nodiscard]] bool has_heard_of(SequenceNumber sequence) const {
     const auto last = std::ranges::lower_bound(named_epoch_ends, sequence);
     return last != named_epoch_ends.end() && last->get_epoch() == sequence.get_epoch();
   }
-  [[nodiscard]] TrackId get_admitted_track() const { return segments.front().track; }
+  [[nodiscard]] TrackId get_admitted_track() const {
+    return std::max(segments.front().track, entitled_track);
+  }
   [[nodiscard]] Period get_segment_period(std::size_t index) const {
     return {index == 0 ? admission_time.value_or(end_time) : segments[index].start_time,
             index + 1 < segments.size() ? std::min(segments[index + 1].start_time, end_time)
@@ -203,6 +209,8 @@ struct SessionRecord {
     visit(16, self.packets);
     visit(17, self.named_sequence);
     visit(18, self.named_epoch_ends);
+    visit(19, self.start_track);
+    visit(20, self.entitled_track);
   }
 };
 

@@ -156,6 +156,7 @@ checker::RunDescription describe_run(const RunPlan& plan) {
       .datagrams_per_stripe = plan.cluster->settings.datagrams_per_stripe,
       .keyframe_interval = from_seconds(scenario.stream.keyframe_interval_s),
       .stream_rate = Bitrate::from_mbps(scenario.stream.bitrate_kbps / 1000),
+      .has_forecast = scenario.stream.expected_viewers > 0,
       .peak_ratio = scenario.stream.peak_ratio,
       .group_count = static_cast<std::uint32_t>(scenario.players.size()),
       .isp_count = scenario.edges.isp_shares.size(),

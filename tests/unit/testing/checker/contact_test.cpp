@@ -145,6 +145,19 @@ TEST_F(GracePeriodTest, LossesAreOneAbsenceOnlyIfNoRequestBetweenThemWasIgnoredO
   EXPECT_EQ(lose_contact(6s, 6s), (RuleCounts{{"session_ended", 1}}));
 }
 
+TEST_F(GracePeriodTest, UnansweredHandshakeStepsEndABrowsersAbsenceOnlyBetweenRareLosses) {
+  description.nodes[player].is_browser = true;
+  for (const Duration loss_interval : {2s, 6s}) {
+    freeze_player(5s);
+    for (RunTime now = 5s; now <= 11s; now += 1s) {
+      send_packet(player, now, edge, PacketType::hello);
+      if ((now - 5s) % loss_interval == 0s) lose_packet(player, now, edge, PacketType::hello);
+    }
+    rejoin(12s);
+    EXPECT_EQ(find_violations("admission")["session_ended"], loss_interval == 2s ? 0 : 1);
+  }
+}
+
 TEST_F(GracePeriodTest, TwoFaultsAreOneAbsenceOnlyIfNoEdgeIgnoredARequestBetweenThem) {
   for (const bool is_ignored : {false, true}) {
     freeze_player(8s);

@@ -241,6 +241,44 @@ TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped)
   EXPECT_EQ(json["excused"]["lowered_for_stopped_rendition"], 1);
 }
 
+TEST_F(RenditionTest, AGapNoticeCoversWhatAStoppedRenditionResumesBeforeTheSwitch) {
+  for (const bool reports_gap : {false, true}) {
+    start_run({10s, 11800ms});
+    play_track(high, 0s, 10s);
+    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
+    play_track(low, 12s, 14s);
+    play_track(high, 14s, end_time);
+    EXPECT_EQ(find_violations("skip")["skip_not_logged"], reports_gap ? 0 : 2);
+    EXPECT_EQ(json["chunks"]["skipped"], 2);
+  }
+}
+
+TEST_F(RenditionTest, APlayerWhoseRenditionStopsAtItsAdmissionMayStartAnotherUntilItResumes) {
+  for (const RunTime start_time : {15s, 17s}) {
+    start_run({10s, 14s});
+    play_track(high, 0s, 10s);
+    play_track(high, 14s, end_time);
+    admit_player(second_player, 10100ms);
+    play_track(low, start_time, end_time, second_player);
+    EXPECT_EQ(find_violations("skip").empty(), start_time == 15s);
+  }
+}
+
+TEST_F(RenditionTest, OnlyAForecastPermitsAnEntitlementBelowTheFirstRendition) {
+  for (const bool has_forecast : {false, true}) {
+    description.has_forecast = has_forecast;
+    start_run();
+    play_track(high, 0s, end_time);
+    get_node(second_player).record_join(0s);
+    trace_message(second_player, 0s, Direction::received, edge,
+                  EdgeStatus{.is_admitted = true, .admitted_track_id = low});
+    play_track(high, 0s, 10s, second_player);
+    play_track(low, 10s, 12s, second_player);
+    play_track(high, 12s, end_time, second_player);
+    EXPECT_EQ(find_violations()["rendition_lowered"], has_forecast ? 0 : 1);
+  }
+}
+
 TEST_F(RenditionTest, APlayerMustLeaveARenditionThatHasStoppedForGood) {
   description.faults = {{10s, 10s}};
   for (const bool switches : {false, true}) {
