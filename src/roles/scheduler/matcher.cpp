@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 namespace fogrelay::scheduler {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 // Keeps the cost of a request independent of the pool's size.
 constexpr std::size_t max_scanned_count = 160;
 constexpr double min_move_imbalance = 0.1;  // Of a node's slots.
+constexpr double exhausted_free_fraction = 0.03;
 
 }  // namespace
 
@@ -37,6 +39,12 @@ std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
   const auto needed_count =
       std::min<std::size_t>({request_.needed_count, data_stripe_count, max_count});
   if (scopes_.empty() || !can_meet_claim(needed_count)) return {};
+  const std::optional<GroupRange> harder_groups = find_harder_groups();
+  if (harder_groups) {
+    const GroupRange usable_groups = std::exchange(groups_, *harder_groups);
+    for (const bool should_spread : {true, false}) match_needed(needed_count, should_spread);
+    groups_ = usable_groups;
+  }
   match_needed(needed_count, true);
   match_needed(needed_count, false);
   if (matches_.size() < needed_count && is_at_disclosure_limit_) match_disclosed(needed_count);
@@ -50,6 +58,9 @@ std::vector<Match> Matcher::match_stripes(std::size_t max_count) {
   }
 
   if (needed_count == 0 && replaces_remote_nodes_) match_replacements(max_count);
+  if (needed_count == 0 && matches_.empty() && harder_groups) {
+    match_easy_node_replacements(max_count, *harder_groups);
+  }
   const std::uint32_t extra_target = pool_.get_extra_target();
   const std::size_t target_count = std::min(
       max_count, needed_count + extra_target - std::min(extra_target, request_.extra_count));
@@ -78,7 +89,8 @@ void Matcher::match_tier(Tier tier, std::size_t target_count, bool should_spread
     match_from(scope->get_candidates(tier, group), target_count, should_spread, tier == Tier::idle);
   };
   for (const Scope* scope : scopes_) {
-    for (std::size_t group = groups_.first; group <= plentiful_group_; ++group) {
+    for (std::size_t group = groups_.first; group <= std::min(plentiful_group_, groups_.last);
+         ++group) {
       match_group(scope, group);
     }
   }
@@ -103,16 +115,55 @@ std::size_t Matcher::find_last_plentiful_group() const {
   return groups_.last;
 }
 
-// The player receives both stripes for a moment, so one answer replaces only a few.
-void Matcher::match_replacements(std::size_t max_count) {
-  const std::size_t held_count = request_.held_node_ids.size();
-  if (held_count >= max_stripes_per_player || pool_.get_idle_slots_per_player() < 1) return;
-  const std::size_t count =
-      std::min({max_count, remote_node_ids_.size(), max_stripes_per_player - held_count});
-  for (const bool should_spread : {true, false}) match_tier(Tier::preferred, count, should_spread);
-  for (std::size_t index = 0; index < matches_.size(); ++index) {
-    matches_[index].replaced_node_id = remote_node_ids_[index];
+std::optional<GroupRange> Matcher::find_harder_groups() const {
+  const auto get_free_fraction = [&](std::size_t first, std::size_t last) {
+    FogPool::Totals sum;
+    for (std::size_t group = first; group <= last; ++group) {
+      sum.slot_count += pool_.get_group_totals(group).slot_count;
+      sum.free_count += pool_.get_group_totals(group).free_count;
+    }
+    return static_cast<double>(sum.free_count) /
+           static_cast<double>(std::max<std::int64_t>(sum.slot_count, 1));
+  };
+  for (std::size_t last = groups_.first; last < groups_.last; ++last) {
+    if (get_free_fraction(last + 1, groups_.last) <
+        std::min(exhausted_free_fraction, get_free_fraction(groups_.first, last))) {
+      return GroupRange{groups_.first, last};
+    }
   }
+  return std::nullopt;
+}
+
+// The player receives both stripes for a moment, so one answer replaces only a few.
+std::size_t Matcher::get_replacement_limit(std::size_t max_count) const {
+  const std::size_t held_count = request_.held_node_ids.size();
+  return std::min(max_count, max_stripes_per_player -
+                                 std::min<std::size_t>(held_count, max_stripes_per_player));
+}
+
+void Matcher::mark_replacements(const std::vector<std::uint64_t>& node_ids) {
+  for (std::size_t index = 0; index < matches_.size(); ++index) {
+    matches_[index].replaced_node_id = node_ids[index];
+  }
+}
+
+void Matcher::match_replacements(std::size_t max_count) {
+  if (pool_.get_idle_slots_per_player() < 1) return;
+  const std::size_t count = std::min(get_replacement_limit(max_count), remote_node_ids_.size());
+  for (const bool should_spread : {true, false}) match_tier(Tier::preferred, count, should_spread);
+  mark_replacements(remote_node_ids_);
+}
+
+void Matcher::match_easy_node_replacements(std::size_t max_count, GroupRange harder_groups) {
+  std::vector<std::uint64_t> easy_node_ids;
+  for (const std::uint64_t node_id : std::views::keys(held_nodes_)) {
+    if (pool_.find_node(node_id)->get_group() > harder_groups.last)
+      easy_node_ids.push_back(node_id);
+  }
+  const GroupRange usable_groups = std::exchange(groups_, harder_groups);
+  match_needed(std::min(get_replacement_limit(max_count), easy_node_ids.size()), true);
+  groups_ = usable_groups;
+  mark_replacements(easy_node_ids);
 }
 
 void Matcher::request_widths(std::size_t missing_count) {

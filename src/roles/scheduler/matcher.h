@@ -21,6 +21,8 @@ struct Match {
 // domains; nodes that are not demoted; nodes of the player's site and ISP, then of its site; nodes
 // that are hard to reach, which saves the others for players who can use no other; the emptiest
 // nodes. Nodes that are easy to reach come last wherever they are, once they are the fuller ones.
+// Once they are exhausted, even the spread and the demotion yield, and players that hold them are
+// moved to harder nodes.
 class Matcher {
  public:
   // The references must outlive *this.
@@ -44,12 +46,18 @@ class Matcher {
   void match_needed(std::size_t target_count, bool should_spread);
   void match_tier(Tier tier, std::size_t target_count, bool should_spread);
   void match_replacements(std::size_t max_count);
+  void match_easy_node_replacements(std::size_t max_count, GroupRange harder_groups);
+  [[nodiscard]] std::size_t get_replacement_limit(std::size_t max_count) const;
+  // Each match replaces one of `node_ids`.
+  void mark_replacements(const std::vector<std::uint64_t>& node_ids);
   void match_disclosed(std::size_t target_count);
   void match_from(const CandidateSet& candidates, std::size_t target_count, bool should_spread,
                   bool is_revocable);
   void request_widths(std::size_t missing_count);
   // The last of the player's groups that is emptier than the harder ones before it.
   [[nodiscard]] std::size_t find_last_plentiful_group() const;
+  // The player's groups less the easiest ones, if those are exhausted and the others are emptier.
+  [[nodiscard]] std::optional<GroupRange> find_harder_groups() const;
   [[nodiscard]] std::uint8_t get_path_class(const FogEntry& entry) const;
   [[nodiscard]] bool is_usable(const FogEntry& entry) const;
   // The usable nodes with a free slot, or none if there are more than a player needs.

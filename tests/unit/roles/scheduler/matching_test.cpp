@@ -82,6 +82,26 @@ TEST_F(PoolTest, GivesABrowserANodeBehindASymmetricNatOnlyIfItSendsIceChecks) {
   EXPECT_EQ(request_stripes().size(), 2);
 }
 
+TEST_F(PoolTest, MovesAPlayerOffEasyNodesOnlyOnceTheyAreExhausted) {
+  settings.max_extra_stripes = 0;
+  add_nodes(0, 20);
+  AssignmentRequest request{.nat_type = NatType::port_restricted};
+  for (const Match& match : request_stripes(request.nat_type)) {
+    request.held_node_ids.push_back(match.entry->node_id);
+    request.held_stripe_indices.push_back(match.ticket.stripe_index);
+  }
+  add_nodes(20, 20, NatType::port_restricted);
+  EXPECT_THAT(Matcher(settings, pool, now, request).match_stripes(100), IsEmpty());
+
+  while (!request_stripes(NatType::symmetric).empty()) continue;
+  const std::vector<Match> matches = Matcher(settings, pool, now, request).match_stripes(100);
+  EXPECT_EQ(matches.size(), max_stripes_per_player - data_stripe_count);
+  for (const Match& match : matches) {
+    EXPECT_EQ(match.entry->nat_type, NatType::port_restricted);
+    EXPECT_THAT(request.held_node_ids, testing::Contains(match.replaced_node_id));
+  }
+}
+
 TEST_F(PoolTest, RefusesRestrictedClaimsAsThePoolFills) {
   add_nodes(0, 20);
   const auto request_count = [&](SlotClaim claim, std::uint32_t needed_count) {
