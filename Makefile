@@ -28,7 +28,7 @@ build: etcd configure
 
 # Simulations and other CPU-bound tests end before the real-time tests start.
 test: test-packages configure
-	ninja -C build -j $(JOBS)
+	ninja -C build -j $(JOBS) all fogrelay-load
 	status=0; $(CTEST) build || status=1; \
 	$(PYTEST) -m 'not real_time' --junitxml $(RESULT_PREFIX)-cpu-bound.xml || status=1; \
 	$(PYTEST) -m 'real_time and not routers and not idle' || status=1; \

@@ -5,7 +5,7 @@ find_package(benchmark REQUIRED)
 add_executable(matching_benchmark matching_benchmark.cpp)
 target_link_libraries(matching_benchmark PRIVATE fogrelay_scheduler benchmark::benchmark)
 
-# `make bench` builds these. Only they need librtmp.
+# `make bench` builds these, and `make test` the first. Only that needs librtmp.
 file(GLOB load_sources CONFIGURE_DEPENDS load/*.cpp)
 add_executable(fogrelay-load EXCLUDE_FROM_ALL ${load_sources})
 target_include_directories(fogrelay-load PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})

@@ -83,6 +83,16 @@ class Runner:
             client_thread_count=self.scale_count(thread_count),
         )
 
+    def run_kickoff(self, join_rate: int) -> Figures:
+        return self.run_load(
+            "kickoff",
+            webrtc=True,
+            join_rate=self.scale_count(join_rate),
+            client_count=self.scale_count(1000),
+            server_thread_count=self.scale_count(6),
+            client_thread_count=self.scale_count(8),
+        )
+
     def run_scheduler(self, fog_count: int, join_rate: int) -> Figures:
         return self.run_load(
             "scheduler", fog_count=max(40, self.scale_count(fog_count)), join_rate=join_rate
@@ -133,6 +143,20 @@ class Runner:
             "nginx_http": lambda: self.run_http(uses_tls=False, uses_wrk=False),
             "nginx_http_wrk": lambda: self.run_http(uses_tls=False, uses_wrk=True),
             "nginx_rtmp_tuned": lambda: self.run_rtmp(60_000, self.scale_count(1000), 8),
+            "edge_browsers": lambda: self.run_load(
+                "edge",
+                webrtc=True,
+                client_count=self.scale_count(1000),
+                server_thread_count=self.scale_count(3),
+                client_thread_count=self.scale_count(8),
+            ),
+            "handshake": lambda: self.run_load(
+                "handshake",
+                join_rate=self.scale_count(3000),
+                client_thread_count=self.scale_count(8),
+            ),
+            "kickoff": lambda: self.run_kickoff(1500),
+            "kickoff_tripled": lambda: self.run_kickoff(4500),
             "site": lambda: self.run_site(4000, 8),
             "site_eighth": lambda: self.run_site(500, 1),
             "fog": lambda: self.run_load("fog", client_count=175),
@@ -168,6 +192,11 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "edge_ratio_to_nginx_http": lambda: compare_with_nginx("edge", "nginx_http"),
         "edge_ratio_to_nginx_rtmp": lambda: get_capacity("edge") / get_capacity("nginx_rtmp_tuned"),
         "edge_viewers_per_core": lambda: get_capacity("edge"),
+        "edge_browsers_viewers_per_core": lambda: get_capacity("edge_browsers"),
+        "browser_handshakes_per_core_s": lambda: get_median("handshake", "answers_per_core_s"),
+        "site_kickoff_answer_p99_ms": lambda: get_median("kickoff", "answer_p99_ms"),
+        "kickoff_tripled_answers_per_s": lambda: get_median("kickoff_tripled", "answers_per_s"),
+        "site_core_count": lambda: get_median("site", "cores"),
         "site_gbps": lambda: get_median("site", "wire_gbps"),
         "site_cores": lambda: get_median("site", "cores"),
         "site_thread_efficiency": lambda: get_capacity("site") / get_capacity("site_eighth"),

@@ -1,4 +1,4 @@
-// An edge process under whole streams, and under one site's feeds and orphans.
+// An edge process under whole streams, under joins, and under one site's feeds and orphans.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "load/browser_client.h"
-#include "load/channel_peer.h"
+#include "load/join_clients.h"
 
 namespace fogrelay::load {
 namespace {
@@ -16,7 +16,9 @@ constexpr Duration player_update_interval = 2s;
 constexpr Duration feed_update_interval = 333ms;
 constexpr Duration storm_duration = 2s;
 constexpr double connection_rate = 4000;
-constexpr Duration browser_ramp_duration = 20s;
+constexpr double browser_connection_rate = 300;  // bb1ba53 completes 400 a second.
+constexpr double site_viewer_count = 3200;       // 16 Gbps, of which handshakes may use a share.
+constexpr Duration join_warm_up_duration = 2s;
 constexpr std::size_t players_per_fog_node = 10;
 
 struct PlayerPlan {
@@ -149,19 +151,20 @@ pid_t start_pinned_edge(TestCluster& cluster, const Options& options, double vie
   return cluster.start_edge(get_egress_cap(options, viewer_count), options.server_thread_count);
 }
 
-Duration get_ramp_duration(std::size_t client_count) {
-  return std::max<Duration>(2s, from_seconds(static_cast<double>(client_count) / connection_rate));
+Duration get_ramp_duration(std::size_t client_count, double rate = connection_rate) {
+  return std::max<Duration>(2s, from_seconds(static_cast<double>(client_count) / rate));
 }
 
 // An edge process that serves whole streams to --client-count players.
 struct WholeStreamLoad {
   // Returns once every player is served.
-  explicit WholeStreamLoad(const Options& options, WireMeter* wire_meter = nullptr)
+  explicit WholeStreamLoad(const Options& options, WireMeter* wire_meter = nullptr,
+                           double min_viewer_capacity = 0)
       : viewer_count(static_cast<double>(options.client_count)),
         cluster(options),
-        pid(start_pinned_edge(cluster, options, viewer_count)) {
-    const Duration ramp_duration =
-        options.uses_webrtc ? browser_ramp_duration : get_ramp_duration(options.client_count);
+        pid(start_pinned_edge(cluster, options, std::max(viewer_count, min_viewer_capacity))) {
+    const Duration ramp_duration = get_ramp_duration(
+        options.client_count, options.uses_webrtc ? browser_connection_rate : connection_rate);
     players = create_udp_clients(
         {.client_count = options.client_count,
          .thread_count = options.client_thread_count,
@@ -175,7 +178,7 @@ struct WholeStreamLoad {
         }));
     progress.start_time = posix::get_monotonic_time();
     players->start_threads();
-    wait_until("the edge serves every player", 30s,
+    wait_until("the edge serves every player", ramp_duration + 30s,
                [&] { return progress.ready_count == options.client_count; });
     std::this_thread::sleep_for(1s);
   }
@@ -187,6 +190,42 @@ struct WholeStreamLoad {
   const std::atomic<TimePoint> storm_time = infinite_future;
   std::unique_ptr<Poller> players;
 };
+
+// Clients of the type Joiner arrive at --join-rate, while --client-count players watch.
+template <typename Joiner>
+Json measure_joins(const Options& options) {
+  WholeStreamLoad load(options, nullptr, site_viewer_count);
+  const Duration duration = join_warm_up_duration + options.get_duration();
+  const auto count = static_cast<std::size_t>(options.join_rate * to_seconds(duration));
+  Progress progress;
+  const auto joiners = create_udp_clients(
+      {count, options.client_thread_count}, select_transport(options, [&](ClientContext context) {
+        const SingleRequest request{progress, context.tally,
+                                    spread_delay(duration, context.index, count)};
+        context.index += options.client_count;  // It selects the account.
+        return std::make_unique<Joiner>(load.cluster, context, request);
+      }));
+  progress.start_time = posix::get_monotonic_time();
+  joiners->start_threads();
+  std::this_thread::sleep_for(join_warm_up_duration);
+  const TimePoint start_time = posix::get_monotonic_time();
+  progress.window.set_interval(start_time, start_time + options.get_duration());
+  const Usage usage = measure_process(load.pid, load.progress.window, options.get_duration());
+  const Tally joins = joiners->stop_threads();
+  const Tally viewers = load.players->stop_threads();
+
+  const double rate = static_cast<double>(joins.request_count) / usage.seconds;
+  Json result{{"cores", usage.core_count}, {"resident_mib", usage.peak_resident_mib}};
+  if (options.client_count > 0) {
+    result = describe_delivery(usage, viewers, load.viewer_count);
+    result["delay_p99_ms"] = viewers.get_delay_ms(990);
+  } else {
+    result["answers_per_core_s"] = rate / usage.core_count;
+  }
+  result["answers_per_s"] = rate;
+  result["answer_p99_ms"] = joins.get_delay_ms(990);
+  return result;
+}
 
 void pause_process(pid_t pid, Duration duration) {
   kill(pid, SIGSTOP);
@@ -220,6 +259,15 @@ Json run_edge_benchmark(const Options& options) {
   result["delay_p99_ms"] = tally.get_delay_ms(990);
   return result;
 }
+
+// ICE, DTLS, SCTP, one datagram each way, and the closing alert.
+Json run_handshake_benchmark(const Options& options) {
+  Options browser_options = options;
+  browser_options.uses_webrtc = true;
+  return measure_joins<ProbingClient>(browser_options);
+}
+
+Json run_kickoff_benchmark(const Options& options) { return measure_joins<JoiningPlayer>(options); }
 
 // Pauses leave the edge a backlog, so it sends at its cap in between. Its send threads then fall
 // behind for a moment, and catch up.

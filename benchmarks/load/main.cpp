@@ -11,11 +11,12 @@ namespace fogrelay::load {
 namespace {
 
 const std::map<std::string, Json (*)(const Options&)> benchmarks{
-    {"edge", run_edge_benchmark},     {"rate_cap", run_rate_cap_benchmark},
-    {"site", run_site_benchmark},     {"fog", run_fog_benchmark},
-    {"player", run_player_benchmark}, {"scheduler", run_scheduler_benchmark},
-    {"origin", run_origin_benchmark}, {"http", run_http_benchmark},
-    {"rtmp", run_rtmp_benchmark},     {"send_floor", run_send_floor_benchmark}};
+    {"edge", run_edge_benchmark},           {"rate_cap", run_rate_cap_benchmark},
+    {"handshake", run_handshake_benchmark}, {"kickoff", run_kickoff_benchmark},
+    {"site", run_site_benchmark},           {"fog", run_fog_benchmark},
+    {"player", run_player_benchmark},       {"scheduler", run_scheduler_benchmark},
+    {"origin", run_origin_benchmark},       {"http", run_http_benchmark},
+    {"rtmp", run_rtmp_benchmark},           {"send_floor", run_send_floor_benchmark}};
 
 int run_program(int argument_count, char** arguments) {
   Options options;
@@ -39,7 +40,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
   app.add_option("--receive-offload", options.has_receive_offload, "Clients use UDP GRO");
   app.add_option("--tls", options.uses_tls);
-  app.add_option("--webrtc", options.uses_webrtc, "The clients of `fog` or `edge` are browsers");
+  app.add_option("--webrtc", options.uses_webrtc,
+                 "The clients of `fog`, `edge` or `kickoff` are browsers");
   app.add_option("--port", options.port, "The peer's port on 127.0.0.1");
   app.add_option("--pid", options.pid, "The peer's worker process");
   CLI11_PARSE(app, argument_count, arguments);

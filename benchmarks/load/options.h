@@ -28,6 +28,8 @@ struct Options {
 };
 
 [[nodiscard]] Json run_edge_benchmark(const Options& options);
+[[nodiscard]] Json run_handshake_benchmark(const Options& options);
+[[nodiscard]] Json run_kickoff_benchmark(const Options& options);
 [[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);

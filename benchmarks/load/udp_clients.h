@@ -13,6 +13,8 @@ class Client : public Node {
   void shut_down(TimePoint /*now*/) override {}
   [[nodiscard]] bool is_ready() const override { return true; }
   void collect_metrics(MetricSink& /*sink*/) const override {}
+  // A browser then closes its connections.
+  [[nodiscard]] virtual bool has_left() const { return false; }
 };
 
 struct ClientContext {

@@ -65,11 +65,13 @@ class Network {
   [[nodiscard]] virtual std::size_t get_datagram_limit(const Address& /*destination*/) const {
     return max_datagram_size;
   }
-  // The next four are for a browser, whose driver opens a socket and a connection for each
+  // The next five are for a browser, whose driver opens a socket and a connection for each
   // destination at the first datagram to it.
   [[nodiscard]] virtual bool has_socket_per_peer() const { return false; }
   // False if a datagram to `destination` would wait for the driver's handshake.
   [[nodiscard]] virtual bool is_connected(const Address& /*destination*/) const { return true; }
+  // True once `destination` has answered the first packet of that handshake.
+  [[nodiscard]] virtual bool is_reachable(const Address& /*destination*/) const { return true; }
   // A new socket for `fog_node` presents `token` to `scheduler`, which asks the node to punch a
   // hole for it.
   virtual void request_introduction(const Address& /*fog_node*/, const Address& /*scheduler*/,

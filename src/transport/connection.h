@@ -7,8 +7,8 @@
 
 namespace fogrelay::inline transport {
 
-// ICE, a DTLS cookie, two DTLS flights and SCTP precede a browser's first datagram.
-inline constexpr std::int64_t setup_round_trip_count = 5;
+// ICE, two DTLS flights and SCTP precede a browser's first datagram.
+inline constexpr std::int64_t setup_round_trip_count = 4;
 
 enum class ChannelEvent : std::uint8_t {
   none,

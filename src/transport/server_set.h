@@ -65,6 +65,8 @@ class ServerSet : std::vector<Server> {
     Servers::swap(servers);
     current_index_ = 0;
   }
+  // Greets a server without keeping a channel. A later channel to `address` accepts the cookie.
+  void send_stateless_hello(const Address& address) const { make_connection(address).send_hello(); }
   void close_channels() {
     for (Server& server : *this) server.close_channel();
   }

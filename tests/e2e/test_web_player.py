@@ -61,6 +61,28 @@ def test_a_browser_connects_to_no_node_that_its_nat_cannot_reach(
     assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
 
 
+@pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
+def test_a_browser_needs_no_dtls_cookie_and_answers_the_sctp_init_of_a_node(
+    internet, start_servers, browser_name
+):
+    cluster = start_servers("--site-count", 1)
+    (edge,) = cluster.get_members("edge")
+    home = internet.add_home()
+    # The browser's INIT is the application data (type 23) with the record number 1. Its
+    # retransmissions have the same size.
+    home.router.run_script("nft 'add set inet router sizes { typeof udp length; flags dynamic; }'")
+    application_data = "iifname lan meta l4proto udp @th,64,8 23"
+    home.add_rule("forward", f"{application_data} udp length @sizes drop")
+    home.add_rule("forward", f"{application_data} @th,104,48 1 add @sizes {{ udp length }}")
+    with WebViewer(home, browser_name) as viewer:
+        viewer.get(cluster.description["web_player_url"])
+        _, statistics = viewer.wait_for_chunks(20)
+    assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
+    assert "elements" in home.router.run_script("nft list set inet router sizes")
+    with internet.enter():
+        assert edge.get_metrics()["webrtc_cookie_demands_total"] == 0
+
+
 def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, stream_path):
     cluster = start_servers("--site-count", 1, fog_count=17)
     cluster.start_fog_nodes(3, program=[BUILD_DIRECTORY / "bin/faulty_fog"])

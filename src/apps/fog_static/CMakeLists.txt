@@ -39,8 +39,7 @@ check_linker_flag(CXX -Wl,--fatal-warnings,-z,pack-relative-relocs has_packed_re
 if(has_packed_relocations)
   target_link_options(fogrelay-fog PRIVATE -Wl,-z,pack-relative-relocs)
 endif()
-target_link_libraries(fogrelay-fog PRIVATE sodium miniupnpc natpmp mbedtls mbedx509 mbedcrypto
-                      nettle)
+target_link_libraries(fogrelay-fog PRIVATE sodium miniupnpc natpmp nettle)
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")  # The sanitizer runtimes cannot be linked statically.
   set_target_properties(fogrelay-fog PROPERTIES EXCLUDE_FROM_ALL ON)
 endif()

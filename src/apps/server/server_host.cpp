@@ -55,11 +55,9 @@ class ServerHost {
 
   // Returns the network for a role that serves browsers too.
   [[nodiscard]] Network& accept_browsers(bool introduces_browsers) {
-    const unsigned thread_count = std::max(2U, std::thread::hardware_concurrency()) - 1;
     endpoint_ = webrtc::create_endpoint({.max_handshake_count = 2048,
                                          .max_connection_count = 400'000,
                                          .max_unserved_count = 65'536,
-                                         .execute_task = webrtc::create_thread_pool(thread_count),
                                          .introduces_browsers = introduces_browsers},
                                         loop_.get_network());
     loop_.add_metric_source([this](MetricSink& sink) { endpoint_->collect_metrics(sink); });

@@ -81,6 +81,8 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
   const std::string type = message.at("type");
   if (type == "opened") {
     network_.handle_open(message.at("id"));
+  } else if (type == "iceSucceeded") {
+    network_.handle_ice_success(message.at("id"));
   } else if (type == "failed") {
     network_.handle_failure(message.at("id"));
   } else if (type == "natBehavior") {

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "base/units.h"
 
 namespace fogrelay::posix {
 
@@ -17,10 +16,12 @@ class StreamFilter {
   [[nodiscard]] virtual bool decode_bytes(ByteView input, Bytes& content, Bytes& reply) = 0;
   // Appends to `output`.
   virtual void encode_bytes(ByteView content, Bytes& output) = 0;
+  // A filter that works on another thread calls `handler` from there, to ask for a call of
+  // decode_bytes with no input.
+  virtual void set_resume_handler(const std::function<void()>& /*handler*/) {}
 };
 
 // For an accepted connection whose `first_byte` starts no frame. Returns nullptr to close it.
-using StreamFilterFactory =
-    std::function<std::unique_ptr<StreamFilter>(TimePoint now, std::uint8_t first_byte)>;
+using StreamFilterFactory = std::function<std::unique_ptr<StreamFilter>(std::uint8_t first_byte)>;
 
 }  // namespace fogrelay::posix

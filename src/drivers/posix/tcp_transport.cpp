@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/address_scope.h"
 #include "base/byte_writer.h"
@@ -44,6 +45,9 @@ void TcpTransport::accept_protocols(StreamFilterFactory create_filter,
                                     std::function<bool(std::size_t)> reserve_upload) {
   create_filter_ = std::move(create_filter);
   reserve_upload_ = std::move(reserve_upload);
+  if (!create_filter_ || filter_tasks_) return;
+  filter_tasks_ = std::make_shared<TaskQueue>();
+  update_epoll(get_descriptor(), EPOLL_CTL_ADD, filter_tasks_->get_descriptor(), EPOLLIN, this);
 }
 
 void TcpTransport::watch_listener() {
@@ -53,8 +57,13 @@ void TcpTransport::watch_listener() {
 void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_datagram) {
   std::array<epoll_event, 64> events{};
   const int event_count = epoll_wait(get_descriptor(), events.data(), events.size(), 0);
+  bool has_filter_tasks = false;
   for (const epoll_event& event :
        std::span{events}.first(static_cast<std::size_t>(std::max(event_count, 0)))) {
+    if (event.data.ptr == this) {
+      has_filter_tasks = true;
+      continue;
+    }
     auto* connection = static_cast<Connection*>(event.data.ptr);
     if (connection == nullptr) {
       accept_connections(now);
@@ -66,6 +75,17 @@ void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_da
         (is_writable && !write_frames(*connection))) {
       remove_connection(connection->address);
     }
+  }
+  // It may remove connections to which `events` point.
+  if (has_filter_tasks) resume_filters(now, handle_datagram);
+}
+
+void TcpTransport::resume_filters(TimePoint now, const DatagramHandler& handle_datagram) {
+  for (const TaskQueue::Task& task : filter_tasks_->take_tasks()) task(now);
+  for (const Address& address : std::exchange(resumed_addresses_, {})) {
+    const auto entry = connections_.find(address);
+    if (entry == connections_.end() || !entry->second.filter) continue;
+    if (!decode_frames(now, entry->second, {}, handle_datagram)) remove_connection(address);
   }
 }
 
@@ -137,16 +157,29 @@ bool TcpTransport::read_frames(TimePoint now, Connection& connection,
                                  buffer.size() - pending_size, 0);
   if (read_size <= 0) return read_size < 0 && errno == EAGAIN;
 
-  ByteView remainder{buffer.data(), pending_size + static_cast<std::size_t>(read_size)};
+  const ByteView bytes{buffer.data(), pending_size + static_cast<std::size_t>(read_size)};
   if (!std::exchange(connection.has_input, true) && buffer[0] > max_datagram_size >> 8) {
-    if (create_filter_) connection.filter = create_filter_(now, buffer[0]);
+    if (create_filter_) connection.filter = create_filter_(buffer[0]);
     if (!connection.filter) return false;
+    connection.filter->set_resume_handler(
+        [this, tasks = filter_tasks_, address = connection.address] {
+          tasks->post_task([this, address](TimePoint) { resumed_addresses_.push_back(address); });
+        });
   }
-  bool is_open = true;
-  if (connection.filter) {
-    is_open = filter_input(connection, remainder.subspan(pending_size));
-    remainder = connection.input;
-  }
+  return connection.filter
+             ? decode_frames(now, connection, bytes.subspan(pending_size), handle_datagram)
+             : deliver_frames(now, connection, bytes, handle_datagram);
+}
+
+bool TcpTransport::decode_frames(TimePoint now, Connection& connection, ByteView bytes,
+                                 const DatagramHandler& handle_datagram) {
+  const bool is_open = filter_input(connection, bytes);
+  return deliver_frames(now, connection, connection.input, handle_datagram) && is_open;
+}
+
+bool TcpTransport::deliver_frames(TimePoint now, Connection& connection, ByteView bytes,
+                                  const DatagramHandler& handle_datagram) {
+  ByteView remainder = bytes;
   while (remainder.size() >= frame_header_size) {
     const std::size_t size = read_big_endian<std::uint16_t>(remainder.data());
     if (size == 0 || size > max_datagram_size) return false;
@@ -156,7 +189,7 @@ bool TcpTransport::read_frames(TimePoint now, Connection& connection,
     remainder = remainder.subspan(frame_header_size + size);
   }
   connection.input = Bytes(remainder.begin(), remainder.end());
-  return is_open;
+  return true;
 }
 
 bool TcpTransport::filter_input(Connection& connection, ByteView bytes) {

@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "drivers/posix/stream_filter.h"
+#include "drivers/posix/task_queue.h"
 #include "drivers/posix/udp_socket.h"
 
 namespace fogrelay::posix {
@@ -54,11 +55,17 @@ class TcpTransport {
   Connection* open_connection(TimePoint now, const Address& destination);
   Connection* add_connection(TimePoint now, const Address& address, FileDescriptor descriptor);
   void remove_connection(Address address);
-  // These three return false if the connection has failed.
+  // These five return false if the connection has failed.
   bool read_frames(TimePoint now, Connection& connection, const DatagramHandler& handle_datagram);
+  bool decode_frames(TimePoint now, Connection& connection, ByteView bytes,
+                     const DatagramHandler& handle_datagram);
+  // Keeps what follows the last whole frame of `bytes`.
+  static bool deliver_frames(TimePoint now, Connection& connection, ByteView bytes,
+                             const DatagramHandler& handle_datagram);
   bool filter_input(Connection& connection, ByteView bytes);
   bool write_frames(Connection& connection);
   void watch_listener();
+  void resume_filters(TimePoint now, const DatagramHandler& handle_datagram);
 
   std::size_t max_connection_count_;
   StreamFilterFactory create_filter_;
@@ -68,6 +75,9 @@ class TcpTransport {
   std::unordered_map<Address, Connection> connections_;
   std::unordered_map<Address, std::size_t> connection_counts_;  // By IP address or prefix.
   std::vector<Address> unflushed_addresses_;
+  // The filters' threads may outlive *this. Their tasks fill resumed_addresses_.
+  std::shared_ptr<TaskQueue> filter_tasks_;
+  std::vector<Address> resumed_addresses_;
   std::uint64_t dropped_count_ = 0;
 };
 

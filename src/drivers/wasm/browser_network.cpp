@@ -20,7 +20,7 @@ constexpr Duration max_suspension = 20s;
 constexpr Duration min_nat_behavior_lifetime = 30s;
 constexpr Duration fog_idle_timeout = 5s;
 constexpr Duration server_idle_timeout =
-    10min;  // A new connection delays a repair by 5 round trips.
+    10min;  // A new connection delays a repair by 4 round trips.
 
 }  // namespace
 
@@ -48,6 +48,12 @@ bool BrowserNetwork::is_connected(const Address& destination) const {
   return entry != connections_.end() && entry->second.state == State::open;
 }
 
+bool BrowserNetwork::is_reachable(const Address& destination) const {
+  const auto entry = connections_.find(destination);
+  return entry != connections_.end() &&
+         (entry->second.has_ice_succeeded || entry->second.state == State::open);
+}
+
 void BrowserNetwork::request_introduction(const Address& fog_node, const Address& scheduler,
                                           ByteView token) {
   open_if_absent(fog_node, IntroductionRoute{scheduler, token}).is_fog_node = true;
@@ -70,6 +76,10 @@ void BrowserNetwork::set_time(TimePoint now) {
     if (connection.state <= State::open) connection.state = State::failed;
   }
   check_connections();
+}
+
+void BrowserNetwork::handle_ice_success(ConnectionId id) {
+  if (PeerConnection* connection = find_connection(id)) connection->has_ice_succeeded = true;
 }
 
 void BrowserNetwork::handle_open(ConnectionId id) {

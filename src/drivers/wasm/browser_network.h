@@ -45,12 +45,14 @@ class BrowserNetwork final : public Network {
   void send(const Address& destination, ByteView header, ByteView payload) override;
   [[nodiscard]] bool has_socket_per_peer() const override { return true; }
   [[nodiscard]] bool is_connected(const Address& destination) const override;
+  [[nodiscard]] bool is_reachable(const Address& destination) const override;
   void request_introduction(const Address& fog_node, const Address& scheduler,
                             ByteView token) override;
   [[nodiscard]] std::optional<NatBehavior> detect_nat(const Address& edge,
                                                       const Address& scheduler) override;
 
   void set_time(TimePoint now);  // For all following calls.
+  void handle_ice_success(ConnectionId id);
   void handle_open(ConnectionId id);
   void handle_failure(ConnectionId id);
   void handle_nat_behavior(const NatBehavior& behavior) { nat_behavior_ = behavior; }
@@ -77,6 +79,7 @@ class BrowserNetwork final : public Network {
     TimePoint activity_time;
     std::optional<TimePoint> unanswered_time;  // Of the first datagram since the last message.
     TimePoint echo_time = infinite_past;
+    bool has_ice_succeeded = false;
     bool is_fog_node = false;
     bool is_introduced = false;
     std::deque<Bytes> queued_messages;  // Until it is open.

@@ -1,1 +1,1 @@
-add_fogrelay_library(webrtc fogrelay_wire mbedtls mbedx509 mbedcrypto nettle Threads::Threads)
+add_fogrelay_library(webrtc fogrelay_posix fogrelay_wire nettle)

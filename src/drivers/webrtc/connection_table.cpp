@@ -4,8 +4,7 @@
 
 namespace fogrelay::webrtc {
 
-void ConnectionTable::add_connection(TimePoint now, const Address& peer, const DtlsKeys& keys,
-                                     Bytes last_flight) {
+void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSession session) {
   remove_connection(peer);
   while (connections_.size() >= max_count_ || unserved_peers_.size() >= max_unserved_count_) {
     if (unserved_peers_.empty()) return;
@@ -14,9 +13,9 @@ void ConnectionTable::add_connection(TimePoint now, const Address& peer, const D
   const std::lock_guard lock{mutex_};
   connections_.emplace(
       peer,
-      BrowserConnection{.cipher = {keys.server_key, keys.client_key},
-                        .stream = std::make_shared<RtpStream>(peer, keys.server_srtp_key),
-                        .last_flight = std::move(last_flight),
+      BrowserConnection{.cipher = session.cipher,
+                        .stream = std::make_shared<RtpStream>(peer, session.srtp_key),
+                        .last_flight = std::move(session.last_flight),
                         .receive_time = now,
                         .unserved_position = unserved_peers_.insert(unserved_peers_.end(), peer)});
 }

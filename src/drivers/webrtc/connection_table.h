@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <unordered_map>
 
 #include "base/token_bucket.h"
@@ -36,7 +37,7 @@ class ConnectionTable {
 
   // Replaces any connection of `peer`. At a limit, it evicts the oldest unserved connection, or has
   // no effect if there is none.
-  void add_connection(TimePoint now, const Address& peer, const DtlsKeys& keys, Bytes last_flight);
+  void add_connection(TimePoint now, const Address& peer, DtlsSession session);
   void remove_connection(Address peer);
   [[nodiscard]] BrowserConnection* find_connection(const Address& peer);
   // The only function that other threads may call. Returns nullptr without a connection.

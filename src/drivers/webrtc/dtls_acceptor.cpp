@@ -1,12 +1,10 @@
 #include "drivers/webrtc/dtls_acceptor.h"
 
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <utility>
 
 #include "base/address_scope.h"
-#include "base/node.h"
 #include "base/random.h"
+#include "drivers/posix/worker_thread.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::webrtc {
@@ -16,12 +14,9 @@ constexpr Duration poll_interval = 1ms;
 
 }  // namespace
 
-Executor create_thread_pool(std::size_t thread_count) {
-  return [thread_count, pool = std::make_shared<std::optional<boost::asio::thread_pool>>()](
-             std::packaged_task<Bytes()> task) {
-    // Asio would take the future of a bare packaged_task.
-    boost::asio::post(*pool ? **pool : pool->emplace(thread_count),
-                      [task = std::move(task)]() mutable { task(); });
+Executor create_worker_thread() {
+  return [worker = std::make_shared<posix::WorkerThread>()](HandshakeTask task) {
+    worker->post_task([task = std::make_shared<HandshakeTask>(std::move(task))] { (*task)(); });
   };
 }
 
@@ -37,40 +32,49 @@ void DtlsAcceptor::handle_record(TimePoint now, const Address& source, const Dtl
   if (fragment && fragment->cookie && !admit_hello(now, source, *fragment, *fragment->cookie))
     return;
   const auto entry = handshakes_.find(source);
-  if (entry == handshakes_.end()) return;
+  if (entry == handshakes_.end() || entry->second.state != State::receiving) return;
   Handshake& handshake = entry->second;
-  if (!handshake.dtls) {
-    std::optional<Bytes> hello = fragment ? handshake.hello.add_fragment(*fragment) : std::nullopt;
-    if (!hello) return;
-    handshake.dtls = std::make_shared<DtlsHandshake>();
-    handshake.input = *std::move(hello);
-  } else if (!fragment) {
-    if (handshake.input.size() < max_datagram_size) append_record(handshake.input, record);
-  } else if (fragment->cookie && !handshake.last_flight.empty()) {
-    listener_.send_handshake(now, source, handshake.last_flight);
+  if (!fragment) {
+    if (!handshake.dtls) return;
+    handshake.dtls->add_record(record);
+    if (!handshake.dtls->has_client_flight()) return;
+    handshake.state = State::computing;
+    HandshakeTask task{[dtls = *std::move(handshake.dtls)] { return dtls.finish_handshake(); }};
+    tasks_.push_back({source, now, task.get_future()});
+    execute_task_(std::move(task));
+    poll_time_ = std::min(poll_time_, now + poll_interval);
+    return;
   }
-  start_task(now, source, handshake);
+  if (!handshake.dtls) {
+    const std::optional<HelloFragment> hello = handshake.hello.add_fragment(*fragment);
+    if (!hello) return;
+    handshake.dtls = DtlsHandshake::answer_hello(*hello, exchange_key_);
+    if (!handshake.dtls) {
+      handshake.state = State::failed;
+      return;
+    }
+  } else if (!fragment->cookie) {
+    return;  // Of a repeated hello, only the first fragment is answered.
+  }
+  handshake.answer_time = now;
+  listener_.send_handshake(now, source, handshake.dtls->get_hello_flight());
 }
 
 void DtlsAcceptor::handle_timeout(TimePoint now) {
-  for (auto task = tasks_.begin(); task != tasks_.end();) {
-    if (task->output.wait_for(0s) == std::future_status::ready) {
-      finish_task(now, *task);
-      task = tasks_.erase(task);
-    } else {
-      ++task;
-    }
+  for (; !tasks_.empty() && tasks_.front().session.wait_for(0s) == std::future_status::ready;
+       tasks_.pop_front()) {
+    finish_task(now, tasks_.front());
   }
   poll_time_ = tasks_.empty() ? infinite_future : now + poll_interval;
 }
 
 void DtlsAcceptor::remove_expired(TimePoint now) {
-  std::erase_if(handshakes_, [&](const auto& entry) {
-    const auto& [peer, handshake] = entry;
-    if (handshake.has_task || now - handshake.start_time < handshake_timeout) return false;
-    release_source(peer);
-    return true;
-  });
+  for (auto entry = handshakes_.begin(); entry != handshakes_.end();) {
+    const Handshake& handshake = entry->second;
+    const bool has_expired =
+        handshake.state != State::computing && now - handshake.start_time >= handshake_timeout;
+    entry = has_expired ? remove_handshake(entry) : std::next(entry);
+  }
 }
 
 std::array<std::uint8_t, 8> DtlsAcceptor::make_cookie(TimePoint time, const Address& peer) const {
@@ -81,54 +85,72 @@ std::array<std::uint8_t, 8> DtlsAcceptor::make_cookie(TimePoint time, const Addr
 
 bool DtlsAcceptor::admit_hello(TimePoint now, const Address& source, const HelloFragment& fragment,
                                ByteView cookie) {
-  const auto current_cookie = make_cookie(now, source);
-  if (!are_secrets_equal(cookie, current_cookie) &&
-      !are_secrets_equal(cookie, make_cookie(now - cookie_interval, source))) {
+  const bool has_cookie =
+      !cookie.empty() && (are_secrets_equal(cookie, make_cookie(now, source)) ||
+                          are_secrets_equal(cookie, make_cookie(now - cookie_interval, source)));
+  const bool may_omit_cookie = cookie.empty() && fragment.bytes.size() >= max_hello_flight_size;
+  const auto entry = handshakes_.find(source);
+  if (entry != handshakes_.end()) {
+    if (entry->second.has_cookie ? has_cookie : may_omit_cookie) return true;
+    if (entry->second.state == State::computing) return false;
+    if (has_cookie) remove_handshake(entry);
+  }
+  if (4 * cookieless_count_ >= max_handshake_count_)
+    cookie_demand_end_time_ = now + cookie_interval;
+  if (!has_cookie &&
+      (!may_omit_cookie || entry != handshakes_.end() || now < cookie_demand_end_time_)) {
+    ++cookie_count_;
     // This reply of 36 bytes is smaller than any first fragment.
-    listener_.send_handshake(now, source, write_hello_verify_request(fragment, current_cookie));
+    listener_.send_handshake(now, source,
+                             write_hello_verify_request(fragment, make_cookie(now, source)));
     return false;
   }
-  if (handshakes_.contains(source)) return true;
-  const Address prefix = get_source_prefix(source);
-  if (handshakes_.size() >= max_handshake_count_ ||
-      (!tasks_.empty() && now - tasks_.front().start_time > max_task_delay) ||
-      4 * source_counts_[prefix] >= max_handshake_count_) {
+  if (!try_start_handshake(now, source, has_cookie)) {
     ++refused_count_;
     return false;
   }
-  ++source_counts_[prefix];
-  handshakes_[source].start_time = now;
+  handshakes_[source] = {now, has_cookie, State::receiving,
+                         HelloAssembler{fragment.message_number}};
   return true;
 }
 
-void DtlsAcceptor::start_task(TimePoint now, const Address& peer, Handshake& handshake) {
-  if (handshake.input.empty() || std::exchange(handshake.has_task, true)) return;
-  std::packaged_task<Bytes()> task{
-      [dtls = handshake.dtls, input = std::exchange(handshake.input, {})] {
-        return dtls->handle_datagram(input);
-      }};
-  tasks_.push_back({peer, now, task.get_future()});
-  execute_task_(std::move(task));
-  poll_time_ = std::min(poll_time_, now + poll_interval);
+bool DtlsAcceptor::try_start_handshake(TimePoint now, const Address& source, bool has_cookie) {
+  if (!tasks_.empty() && now - tasks_.front().start_time > max_task_delay) return false;
+  if (!has_cookie) {
+    ++cookieless_count_;
+    return true;
+  }
+  const Address prefix = get_source_prefix(source);
+  if (handshakes_.size() - cookieless_count_ >= max_handshake_count_ ||
+      4 * source_counts_[prefix] >= max_handshake_count_) {
+    return false;
+  }
+  ++source_counts_[prefix];
+  return true;
 }
 
 void DtlsAcceptor::finish_task(TimePoint now, Task& task) {
-  Handshake& handshake = handshakes_.at(task.peer);
-  handshake.has_task = false;
-  if (Bytes flight = task.output.get(); !flight.empty()) {
-    listener_.send_handshake(now, task.peer, flight);
-    handshake.last_flight = std::move(flight);
+  const auto entry = handshakes_.find(task.peer);
+  std::optional<DtlsSession> session = task.session.get();
+  if (!session) {
+    entry->second.state = State::failed;
+    return;
   }
-  const std::optional<DtlsKeys> keys = handshake.dtls->get_keys();
-  if (!keys) return start_task(now, task.peer, handshake);
-  listener_.add_connection(now, task.peer, *keys, std::move(handshake.last_flight));
-  release_source(task.peer);
-  handshakes_.erase(task.peer);
+  listener_.send_handshake(now, task.peer, session->last_flight);
+  listener_.add_connection(now, task.peer, *std::move(session),
+                           task.start_time - entry->second.answer_time);
+  remove_handshake(entry);
 }
 
-void DtlsAcceptor::release_source(const Address& peer) {
-  const Address prefix = get_source_prefix(peer);
-  if (--source_counts_[prefix] == 0) source_counts_.erase(prefix);
+DtlsAcceptor::HandshakeTable::iterator DtlsAcceptor::remove_handshake(
+    HandshakeTable::iterator entry) {
+  if (!entry->second.has_cookie) {
+    --cookieless_count_;
+  } else if (const Address prefix = get_source_prefix(entry->first);
+             --source_counts_[prefix] == 0) {
+    source_counts_.erase(prefix);
+  }
+  return handshakes_.erase(entry);
 }
 
 }  // namespace fogrelay::webrtc

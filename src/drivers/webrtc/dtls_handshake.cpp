@@ -1,149 +1,199 @@
 #include "drivers/webrtc/dtls_handshake.h"
 
-#include <fmt/format.h>
-#include <mbedtls/ssl.h>
+#include <nettle/hmac.h>
 #include <sodium.h>
 
-#include <stdexcept>
-#include <utility>
-
 #include "base/byte_writer.h"
+#include "drivers/webrtc/dtls_identity.h"
+#include "wire/credentials.h"
 
 namespace fogrelay::webrtc {
 namespace {
 
-// Browsers demand a certificate with a known fingerprint, so every node has this one. It proves
-// nothing: the datagrams inside authenticate themselves. See journal/browser-transport.md.
-constexpr std::string_view signing_scalar = "fogrelay: this key is no secret.";
-constexpr std::string_view certificate_pem = R"(-----BEGIN CERTIFICATE-----
-MIIBEzCBu6ADAgECAgEBMAoGCCqGSM49BAMCMBMxETAPBgNVBAMMCGZvZ3JlbGF5
-MCAXDTAwMDEwMTAwMDAwMFoYDzk5OTkxMjMxMjM1OTU5WjATMREwDwYDVQQDDAhm
-b2dyZWxheTBZMBMGByqGSM49AgEGCCqGSM49AwEHA0IABJM32t15Kl6trRWUGM5K
-zsyBwSJSVbqvfpKJl9qX9FCtiyddzY88J4LkV2c0WlU1rhcwqXG9fNooiqIZWBVe
-Tk8wCgYIKoZIzj0EAwIDRwAwRAIgAss3fyfrp9bqszsbWR2/r+ygXsHRb7MKpxYQ
-tjDiz50CIG3YIsO2Kme1D6g0wqx5AHpl7nFFoH8xUpOXptqxU8rE
------END CERTIFICATE-----
-)";
-
-constexpr std::array cipher_suites{MBEDTLS_TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, 0};
-constexpr std::array curves{MBEDTLS_ECP_DP_SECP256R1, MBEDTLS_ECP_DP_NONE};
-constexpr std::array srtp_profiles{MBEDTLS_TLS_SRTP_AES128_CM_HMAC_SHA1_80, MBEDTLS_TLS_SRTP_UNSET};
-constexpr std::size_t random_size = 32;
+constexpr std::uint8_t named_curve_type = 3;
+constexpr std::uint16_t ecdsa_sha256_algorithm = 0x0403;
+constexpr std::uint16_t hello_flight_message_count = 4;
 constexpr std::size_t master_secret_size = 48;
+constexpr std::size_t verify_data_size = 12;
+constexpr std::size_t poly1305_tag_size = 16;
 
-void check_result(int result) {
-  if (result != 0) {
-    throw std::runtime_error(fmt::format("cannot configure DTLS: Mbed TLS error {:#x}", result));
-  }
+using Parts = std::initializer_list<ByteView>;
+
+void update_hash(sha256_ctx& context, Parts parts) {
+  for (const ByteView part : parts) sha256_update(&context, part.size(), part.data());
 }
 
-int generate_random(void* /*context*/, std::uint8_t* destination, std::size_t size) {
-  randombytes_buf(destination, size);
-  return 0;
+Key256 compute_digest(sha256_ctx context) {
+  Key256 digest{};
+  sha256_digest(&context, digest.size(), digest.data());
+  return digest;
 }
 
-// Fills `fields` in order from consecutive bytes.
-void split_key_block(const std::uint8_t* block, std::initializer_list<MutableByteView> fields) {
+// The PRF of RFC 5246, section 5. It fills `fields` in order.
+void expand_secret(ByteView secret, std::string_view label, Parts seed,
+                   std::initializer_list<MutableByteView> fields) {
+  hmac_sha256_ctx context{};
+  hmac_sha256_set_key(&context, secret.size(), secret.data());
+  const auto compute_mac = [&](Parts parts) {
+    for (const ByteView part : parts) hmac_sha256_update(&context, part.size(), part.data());
+    Key256 mac{};
+    hmac_sha256_digest(&context, mac.size(), mac.data());
+    return mac;
+  };
+  Bytes labeled_seed{label.begin(), label.end()};
+  for (const ByteView part : seed) append_bytes(labeled_seed, part);
+  std::optional<Key256> chain;
+  Key256 block{};
+  std::size_t offset = 0;
   for (const MutableByteView field : fields) {
-    copy_bytes({std::exchange(block, block + field.size()), field.size()}, field.data());
+    for (std::uint8_t& byte : field) {
+      if (offset % block.size() == 0) {
+        chain = compute_mac({chain ? ByteView{*chain} : labeled_seed});
+        block = compute_mac({*chain, labeled_seed});
+      }
+      byte = block.at(offset++ % block.size());
+    }
   }
 }
 
-// Handshakes only read it. It lasts until the process ends.
-struct Identity {
-  Identity() {
-    check_result(mbedtls_x509_crt_parse(&certificate, to_byte_view(certificate_pem).data(),
-                                        certificate_pem.size() + 1));
-    check_result(mbedtls_pk_setup(&key, mbedtls_pk_info_from_type(MBEDTLS_PK_ECDSA)));
-    mbedtls_ecp_keypair& pair = *mbedtls_pk_ec(key);
-    check_result(mbedtls_ecp_read_key(MBEDTLS_ECP_DP_SECP256R1, &pair,
-                                      to_byte_view(signing_scalar).data(), signing_scalar.size()));
-    // This also stores the generator's multiples in the group, which every signature then reuses.
-    check_result(
-        mbedtls_ecp_mul(&pair.grp, &pair.Q, &pair.d, &pair.grp.G, generate_random, nullptr));
-  }
-
-  mbedtls_x509_crt certificate{};
-  mbedtls_pk_context key{};
-};
-
-int export_keys(void* context, const std::uint8_t* master_secret, const std::uint8_t* key_block,
-                std::size_t /*mac_size*/, std::size_t /*key_size*/, std::size_t /*iv_size*/,
-                const std::uint8_t* client_random, const std::uint8_t* server_random,
-                mbedtls_tls_prf_types function) {
-  auto& [client, server, srtp] = *static_cast<DtlsKeys*>(context);
-  split_key_block(key_block, {client.key, server.key, client.initialization_vector,
-                              server.initialization_vector});
-  std::array<std::uint8_t, 2 * random_size> seed{};
-  copy_bytes({server_random, random_size}, copy_bytes({client_random, random_size}, seed.data()));
-  std::array<std::uint8_t, 2 * sizeof(SrtpMasterKey)> srtp_block{};
-  const int result =
-      mbedtls_ssl_tls_prf(function, master_secret, master_secret_size, "EXTRACTOR-dtls_srtp",
-                          seed.data(), seed.size(), srtp_block.data(), srtp_block.size());
-  SrtpMasterKey client_srtp;
-  split_key_block(srtp_block.data(), {client_srtp.key, srtp.key, client_srtp.salt, srtp.salt});
-  return result;
+void append_extension(Bytes& extensions, ExtensionType type, ByteView value) {
+  append_bytes(extensions, to_big_endian(type));
+  append_vector(extensions, 2, value);
 }
 
-void configure_server(mbedtls_ssl_config& config, DtlsKeys& keys) {
-  static Identity identity;
-  check_result(mbedtls_ssl_config_defaults(
-      &config, MBEDTLS_SSL_IS_SERVER, MBEDTLS_SSL_TRANSPORT_DATAGRAM, MBEDTLS_SSL_PRESET_DEFAULT));
-  check_result(mbedtls_ssl_conf_own_cert(&config, &identity.certificate, &identity.key));
-  check_result(mbedtls_ssl_conf_dtls_srtp_protection_profiles(&config, srtp_profiles.data()));
-  mbedtls_ssl_conf_rng(&config, generate_random, nullptr);
-  mbedtls_ssl_conf_ciphersuites(&config, cipher_suites.data());
-  mbedtls_ssl_conf_curves(&config, curves.data());
-  mbedtls_ssl_conf_export_keys_ext_cb(&config, export_keys, &keys);
-  const auto accept_cookie = [](auto...) { return 0; };
-  mbedtls_ssl_conf_dtls_cookies(&config, nullptr, accept_cookie, nullptr);
+Bytes write_server_hello(const ClientHello& hello, const Key256& server_random) {
+  Bytes body;
+  append_integer<std::uint16_t>(body, dtls_1_2);
+  append_bytes(body, server_random);
+  append_vector(body, 1, {});  // No session id.
+  append_integer<std::uint16_t>(body, cipher_suite);
+  body.push_back(0);  // No compression.
+  Bytes extensions;
+  append_extension(extensions, ExtensionType::extended_master_secret, {});
+  Bytes srtp_parameters;
+  append_vector(srtp_parameters, 2, to_big_endian(srtp_profile));
+  append_vector(srtp_parameters, 1, {});  // No master key identifier.
+  append_extension(extensions, ExtensionType::use_srtp, srtp_parameters);
+  if (hello.has_renegotiation_info) {
+    append_extension(extensions, ExtensionType::renegotiation_info, Bytes{0});
+  }
+  append_vector(body, 2, extensions);
+  return body;
+}
+
+Bytes write_certificate_list() {
+  Bytes entry;
+  append_vector(entry, 3, get_certificate());
+  Bytes body;
+  append_vector(body, 3, entry);
+  return body;
+}
+
+Bytes write_server_key_exchange(const Key256& client_random, const Key256& server_random,
+                                const Key256& public_key) {
+  Bytes body{named_curve_type};
+  append_integer<std::uint16_t>(body, x25519_group);
+  append_vector(body, 1, public_key);
+  sha256_ctx context{};
+  sha256_init(&context);
+  update_hash(context, {client_random, server_random, body});
+  append_integer<std::uint16_t>(body, ecdsa_sha256_algorithm);
+  append_vector(body, 2, sign_with_public_identity(compute_digest(context)));
+  return body;
+}
+
+Bytes write_finished(ByteView master_secret, std::string_view label, const sha256_ctx& transcript,
+                     std::uint16_t message_number) {
+  std::array<std::uint8_t, verify_data_size> verify_data{};
+  expand_secret(master_secret, label, {compute_digest(transcript)}, {verify_data});
+  return write_message(MessageType::finished, message_number, verify_data);
 }
 
 }  // namespace
 
-struct DtlsHandshake::State {
-  static int write_output(void* state, const std::uint8_t* data, std::size_t size) {
-    append_bytes(static_cast<State*>(state)->output, {data, size});
-    return static_cast<int>(size);
+ExchangeKey ExchangeKey::generate_key() {
+  ExchangeKey key;
+  crypto_box_keypair(key.public_key.data(), key.secret_key.data());
+  return key;
+}
+
+std::optional<DtlsHandshake> DtlsHandshake::answer_hello(const HelloFragment& hello,
+                                                         const ExchangeKey& key) {
+  const std::optional<ClientHello> offer = parse_client_hello(hello.bytes);
+  if (!offer) return std::nullopt;
+  DtlsHandshake handshake;
+  handshake.secret_key_ = key.secret_key;
+  handshake.client_random_ = offer->random;
+  randombytes_buf(handshake.server_random_.data(), handshake.server_random_.size());
+  handshake.hello_record_number_ = hello.record_number;
+  handshake.hello_message_number_ = hello.message_number;
+
+  Bytes messages;
+  std::uint16_t message_number = hello.message_number;
+  const auto add_message = [&](MessageType type, ByteView body) {
+    append_bytes(messages, write_message(type, message_number++, body));
+  };
+  add_message(MessageType::server_hello, write_server_hello(*offer, handshake.server_random_));
+  add_message(MessageType::certificate, write_certificate_list());
+  add_message(MessageType::server_key_exchange,
+              write_server_key_exchange(offer->random, handshake.server_random_, key.public_key));
+  add_message(MessageType::server_hello_done, {});
+  append_record(handshake.hello_flight_,
+                {RecordType::handshake, dtls_1_2, hello.record_number, messages});
+  sha256_init(&handshake.transcript_);
+  update_hash(
+      handshake.transcript_,
+      {write_message(MessageType::client_hello, hello.message_number, hello.bytes), messages});
+  return handshake;
+}
+
+void DtlsHandshake::add_record(const DtlsRecord& record) {
+  if (record.type != RecordType::handshake) return;
+  if (record.is_encrypted()) {
+    if (record.body.size() != message_header_size + verify_data_size + poly1305_tag_size) return;
+    finished_record_number_ = record.number;
+    finished_body_.assign(record.body.begin(), record.body.end());
+  } else if (record.body.size() == message_header_size + 1 + sizeof(Key256) &&
+             static_cast<MessageType>(record.body[0]) == MessageType::client_key_exchange) {
+    client_key_exchange_.assign(record.body.begin(), record.body.end());
   }
-  static int read_input(void* state, std::uint8_t* buffer, std::size_t capacity) {
-    const ByteView datagram = std::exchange(static_cast<State*>(state)->input, {});
-    if (datagram.empty() || datagram.size() > capacity) return MBEDTLS_ERR_SSL_WANT_READ;
-    return static_cast<int>(copy_bytes(datagram, buffer) - buffer);
+}
+
+std::optional<DtlsSession> DtlsHandshake::finish_handshake() const {
+  Key256 premaster_secret{};
+  if (crypto_scalarmult(premaster_secret.data(), secret_key_.data(),
+                        ByteView{client_key_exchange_}.last(sizeof(Key256)).data()) != 0) {
+    return std::nullopt;
   }
+  sha256_ctx transcript = transcript_;
+  update_hash(transcript, {client_key_exchange_});
+  std::array<std::uint8_t, master_secret_size> master_secret{};
+  expand_secret(premaster_secret, "extended master secret", {compute_digest(transcript)},
+                {master_secret});
+  RecordKey client;
+  RecordKey server;
+  expand_secret(
+      master_secret, "key expansion", {server_random_, client_random_},
+      {client.key, server.key, client.initialization_vector, server.initialization_vector});
 
-  mbedtls_ssl_config config{};
-  mbedtls_ssl_context context{};
-  DtlsKeys keys;
-  ByteView input;
-  Bytes output;
-  int result = MBEDTLS_ERR_SSL_WANT_READ;
-};
-
-DtlsHandshake::DtlsHandshake() : state_(std::make_unique<State>()) {
-  configure_server(state_->config, state_->keys);
-  mbedtls_ssl_context* context = &state_->context;
-  check_result(mbedtls_ssl_setup(context, &state_->config));
-  mbedtls_ssl_set_bio(context, state_.get(), State::write_output, State::read_input, nullptr);
-  // The timer never expires: only the client retransmits unasked.
-  mbedtls_ssl_set_timer_cb(
-      context, nullptr, [](auto...) {}, [](void*) { return 0; });
-}
-
-DtlsHandshake::~DtlsHandshake() {
-  mbedtls_ssl_free(&state_->context);
-  mbedtls_ssl_config_free(&state_->config);
-}
-
-Bytes DtlsHandshake::handle_datagram(ByteView datagram) {
-  if (state_->result != MBEDTLS_ERR_SSL_WANT_READ) return {};
-  state_->input = datagram;
-  state_->result = mbedtls_ssl_handshake(&state_->context);
-  return std::exchange(state_->output, {});
-}
-
-std::optional<DtlsKeys> DtlsHandshake::get_keys() const {
-  return state_->result == 0 ? std::optional{state_->keys} : std::nullopt;
+  DtlsSession session{.cipher = {server, client}};
+  const Bytes expected_finished =
+      write_finished(master_secret, "client finished", transcript, hello_message_number_ + 2);
+  // A copy opens it, so that the session still accepts one repetition of the record.
+  const std::optional<Bytes> finished = RecordCipher{session.cipher}.open_record(
+      {RecordType::handshake, dtls_1_2, finished_record_number_, finished_body_});
+  if (!finished || !are_secrets_equal(*finished, expected_finished)) return std::nullopt;
+  update_hash(transcript, {expected_finished});
+  append_record(session.last_flight,
+                {RecordType::change_cipher_spec, dtls_1_2, hello_record_number_ + 1, Bytes{1}});
+  session.cipher.seal_record(RecordType::handshake,
+                             write_finished(master_secret, "server finished", transcript,
+                                            hello_message_number_ + hello_flight_message_count),
+                             session.last_flight);
+  SrtpMasterKey client_srtp;
+  expand_secret(master_secret, "EXTRACTOR-dtls_srtp", {client_random_, server_random_},
+                {client_srtp.key, session.srtp_key.key, client_srtp.salt, session.srtp_key.salt});
+  return session;
 }
 
 }  // namespace fogrelay::webrtc

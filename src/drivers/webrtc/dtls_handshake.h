@@ -1,34 +1,62 @@
-// The server's side of one DTLS-SRTP handshake (RFC 5764), in Mbed TLS.
+// The server's side of one DTLS-SRTP handshake (RFC 6347, 5764 and 7627) with one set of
+// parameters: DTLS 1.2, X25519, ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256 and
+// AES128_CM_HMAC_SHA1_80.
 #pragma once
 
-#include <memory>
+#include <nettle/sha2.h>
 
-#include "drivers/webrtc/dtls_record.h"
+#include "drivers/webrtc/client_hello.h"
 #include "drivers/webrtc/srtp_sender.h"
 
 namespace fogrelay::webrtc {
 
-struct DtlsKeys {
-  RecordKey client_key;
-  RecordKey server_key;
-  SrtpMasterKey server_srtp_key;
+inline constexpr std::size_t max_hello_flight_size = 520;
+
+struct DtlsSession {
+  RecordCipher cipher;
+  SrtpMasterKey srtp_key;
+  Bytes last_flight;  // ChangeCipherSpec and Finished.
 };
 
-// Different instances may run on different threads.
+// An X25519 key pair, which many handshakes may share.
+struct ExchangeKey {
+  [[nodiscard]] static ExchangeKey generate_key();
+
+  Key256 secret_key{};
+  Key256 public_key{};
+};
+
 class DtlsHandshake {
  public:
-  DtlsHandshake();
-  ~DtlsHandshake();
+  // Takes a few microseconds. Returns nullopt if `hello` does not offer the parameters.
+  [[nodiscard]] static std::optional<DtlsHandshake> answer_hello(const HelloFragment& hello,
+                                                                 const ExchangeKey& key);
 
-  // Returns the datagram to send, which may be empty. The first `datagram` must hold a whole
-  // ClientHello whose cookie the caller has verified. Takes milliseconds.
-  [[nodiscard]] Bytes handle_datagram(ByteView datagram);
-  // nullopt until the handshake has succeeded.
-  [[nodiscard]] std::optional<DtlsKeys> get_keys() const;
+  // The datagram from ServerHello to ServerHelloDone.
+  [[nodiscard]] ByteView get_hello_flight() const { return hello_flight_; }
+  // Keeps the client's ClientKeyExchange and Finished, and ignores other records.
+  void add_record(const DtlsRecord& record);
+  [[nodiscard]] bool has_client_flight() const {
+    return !client_key_exchange_.empty() && !finished_body_.empty();
+  }
+  // Requires has_client_flight(). Takes one scalar multiplication. Returns nullopt if the client's
+  // key or its Finished is invalid.
+  [[nodiscard]] std::optional<DtlsSession> finish_handshake() const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  DtlsHandshake() = default;
+
+  Key256 secret_key_{};
+  Key256 client_random_{};
+  Key256 server_random_{};
+  sha256_ctx transcript_{};
+  std::uint64_t hello_record_number_ =
+      0;  // These two are the ClientHello's, and the ServerHello's.
+  std::uint16_t hello_message_number_ = 0;
+  Bytes hello_flight_;
+  Bytes client_key_exchange_;  // With its message header.
+  std::uint64_t finished_record_number_ = 0;
+  Bytes finished_body_;  // Encrypted.
 };
 
 }  // namespace fogrelay::webrtc

@@ -48,10 +48,9 @@ void append_record(Bytes& datagram, const DtlsRecord& record) {
   append_bytes(datagram, record.body);
 }
 
-void RecordCipher::seal_record(ByteView plaintext, Bytes& datagram) {
+void RecordCipher::seal_record(RecordType type, ByteView plaintext, Bytes& datagram) {
   Bytes body(plaintext.size() + tag_size);
-  const DtlsRecord record{
-      .type = RecordType::application_data, .number = ++sent_number_, .body = body};
+  const DtlsRecord record{.type = type, .number = next_number_++, .body = body};
   const auto associated_data = make_associated_data(record, plaintext.size());
   crypto_aead_chacha20poly1305_ietf_encrypt(
       body.data(), nullptr, plaintext.data(), plaintext.size(), associated_data.data(),

@@ -1,5 +1,4 @@
-// DTLS 1.2 records (RFC 6347), and their protection with ChaCha20-Poly1305 (RFC 7905) after the
-// handshake. Mbed TLS would hold 43 KiB for each connection.
+// DTLS 1.2 records (RFC 6347), and their protection with ChaCha20-Poly1305 (RFC 7905).
 #pragma once
 
 #include <optional>
@@ -37,21 +36,21 @@ struct RecordKey {
   std::array<std::uint8_t, 12> initialization_vector{};
 };
 
-// Continues epoch 1, in which each side has sent one record, its Finished message.
+// Protects the records of epoch 1.
 class RecordCipher {
  public:
   RecordCipher(const RecordKey& send_key, const RecordKey& receive_key)
       : send_key_(send_key), receive_key_(receive_key) {}
 
-  // Appends a record of application data to `datagram`.
-  void seal_record(ByteView plaintext, Bytes& datagram);
+  // Appends a record to `datagram`.
+  void seal_record(RecordType type, ByteView plaintext, Bytes& datagram);
   // Returns nullopt if `record` is forged or replayed.
   [[nodiscard]] std::optional<Bytes> open_record(const DtlsRecord& record);
 
  private:
   RecordKey send_key_;
   RecordKey receive_key_;
-  std::uint64_t sent_number_ = std::uint64_t{1} << 48;
+  std::uint64_t next_number_ = std::uint64_t{1} << 48;
   ReplayWindow replay_window_;
 };
 

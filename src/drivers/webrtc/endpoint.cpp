@@ -6,6 +6,7 @@
 
 #include "base/byte_writer.h"
 #include "drivers/webrtc/connection_table.h"
+#include "drivers/webrtc/setup_retries.h"
 #include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
 #include "policy/reachability.h"
@@ -108,6 +109,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     now_ = now;
     NodeProxy::handle_timeout(now);
     if (now >= acceptor_.get_next_timeout()) acceptor_.handle_timeout(now);
+    while (const auto peer = setup_retries_.take_expired_peer(now)) repeat_setup(*peer);
     // Every role has a timeout in each second, so the sweep needs no wake-up of its own.
     if (now < sweep_time_) return;
     sweep_time_ = now + sweep_interval;
@@ -116,7 +118,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(NodeProxy::get_next_timeout(), acceptor_.get_next_timeout());
+    return std::min({NodeProxy::get_next_timeout(), acceptor_.get_next_timeout(),
+                     setup_retries_.get_next_timeout()});
   }
 
   void collect_metrics(MetricSink& sink) const override {
@@ -127,6 +130,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     sink.add_count("webrtc_handshakes_total", "DTLS handshakes completed.", handshake_count_);
     sink.add_count("webrtc_refused_handshakes_total", "DTLS hellos dropped at a limit.",
                    acceptor_.get_refused_count());
+    sink.add_count("webrtc_cookie_demands_total", "DTLS hellos answered with a cookie.",
+                   acceptor_.get_cookie_count());
   }
 
   void send(const Address& destination, ByteView header, ByteView payload) override {
@@ -154,10 +159,27 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     send_own_datagram(peer, nullptr, datagram);
   }
 
-  void add_connection(TimePoint now, const Address& peer, const DtlsKeys& keys,
-                      Bytes last_flight) override {
+  void add_connection(TimePoint now, const Address& peer, DtlsSession session,
+                      Duration rtt) override {
     ++handshake_count_;
-    connections_->add_connection(now, peer, keys, std::move(last_flight));
+    connections_->add_connection(now, peer, std::move(session));
+    setup_retries_.start_timer(now, peer, rtt);
+  }
+
+  void repeat_setup(const Address& peer) {
+    BrowserConnection* connection = connections_->find_connection(peer);
+    if (connection == nullptr) return;
+    send_sctp_packets(peer, *connection, connection->sctp.write_setup_packets(),
+                      connection->last_flight);
+  }
+
+  // Appends the packets to `datagram`.
+  void send_sctp_packets(const Address& peer, BrowserConnection& connection,
+                         const std::vector<Bytes>& packets, Bytes datagram = {}) {
+    for (const Bytes& packet : packets) {
+      connection.cipher.seal_record(RecordType::application_data, packet, datagram);
+    }
+    send_own_datagram(peer, &connection, datagram);
   }
 
   void handle_stun(const Address& source, ByteView datagram) {
@@ -225,7 +247,13 @@ class Endpoint final : public NodeProxy, AcceptorListener {
       return send_own_datagram(source, &connection, connection.last_flight);
     }
     connection.last_flight = Bytes{};
+    const bool was_established = connection.sctp.is_established();
     const SctpResult result = connection.sctp.handle_packet(*plaintext);
+    if (!connection.sctp.is_established()) {
+      setup_retries_.restart_timer(now_, source);
+    } else if (!was_established) {
+      setup_retries_.stop_timer(source);
+    }
     // Browsers differ in the payload type of Opus, so each names it as its data channel's id.
     connection.stream->set_payload_type(connection.sctp.get_stream_id());
     for (const Bytes& message : result.messages) {
@@ -236,9 +264,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         connection.stream->send_datagram(network_, message, {});
       }
     }
-    Bytes reply;
-    for (const Bytes& packet : result.replies) connection.cipher.seal_record(packet, reply);
-    send_own_datagram(source, &connection, reply);
+    send_sctp_packets(source, connection, result.replies);
   }
 
   void send_own_datagram(const Address& peer, BrowserConnection* connection, ByteView datagram) {
@@ -263,6 +289,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   Network& network_;
   bool introduces_browsers_;
   DtlsAcceptor acceptor_;
+  SetupRetries setup_retries_;
   std::shared_ptr<ConnectionTable> connections_;  // Background tasks may outlive *this.
   TimePoint now_;
   TimePoint sweep_time_;

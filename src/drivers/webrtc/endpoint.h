@@ -12,12 +12,12 @@
 
 namespace fogrelay::webrtc {
 
-// The defaults suit a fog node. A handshake holds 40 KiB, and a connection 1 KiB.
+// The defaults suit a fog node. A handshake holds at most 5 KiB, and a connection 1 KiB.
 struct EndpointOptions {
   std::size_t max_handshake_count = 96;
   std::size_t max_connection_count = 8192;
   std::size_t max_unserved_count = 512;
-  Executor execute_task = create_thread_pool(1);
+  Executor execute_task = create_worker_thread();
   // Schedulers: an ICE check with a token is a PacketType::introduction_request. One with only
   // the browser's password is answered with an ICE check from the alternate port.
   bool introduces_browsers = false;

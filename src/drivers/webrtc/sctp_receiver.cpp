@@ -1,5 +1,6 @@
 #include "drivers/webrtc/sctp_receiver.h"
 
+#include <bit>
 #include <boost/crc.hpp>
 #include <utility>
 
@@ -28,19 +29,19 @@ constexpr std::uint8_t last_fragment_flag = 1;
 constexpr std::uint8_t first_fragment_flag = 2;
 constexpr std::uint32_t receive_window_size = 128 << 10;
 
-Bytes write_init_ack() {
+Bytes write_init_fields(bool has_state_cookie) {
   Bytes value;
-  for (const std::uint32_t word : {
-           1U,  // The verification tag.
-           receive_window_size,
-           0xffff'ffffU,  // 65,535 streams in each direction.
-           1U,            // The first sequence number.
-           0x0007'0008U,  // A state cookie of 4 bytes.
-           0U,
-           0xc000'0004U,  // FORWARD TSN is supported (RFC 3758).
-       }) {
-    append_integer<std::uint32_t>(value, word);
-  }
+  const auto append_words = [&](std::initializer_list<std::uint32_t> words) {
+    for (const std::uint32_t word : words) append_integer<std::uint32_t>(value, word);
+  };
+  append_words({
+      1U,  // The verification tag.
+      receive_window_size,
+      0xffff'ffffU,  // 65,535 streams in each direction.
+      1U,            // The first sequence number.
+  });
+  if (has_state_cookie) append_words({0x0007'0008U, 0U});
+  append_words({0xc000'0004U});  // FORWARD TSN is supported (RFC 3758).
   return value;
 }
 
@@ -64,6 +65,7 @@ SctpResult SctpReceiver::handle_packet(ByteView packet) {
     offset += pad_to_word(size);
     const std::uint8_t type = chunk[0];
     const ByteView value = chunk.first(size).subspan(chunk_header_size);
+    ports_ = std::rotl(read_big_endian<std::uint32_t>(packet.data()), 16);
     // Each control chunk replaces the replies, so a packet with many cannot draw as many.
     if (type == data_type && value.size() > data_header_size) {
       if (auto message = handle_data(chunk[1], value))
@@ -72,25 +74,33 @@ SctpResult SctpReceiver::handle_packet(ByteView packet) {
     } else if (type == forward_tsn_type && value.size() >= sizeof(std::uint32_t)) {
       acknowledge_through(read_big_endian<std::uint32_t>(value.data()));
       needs_acknowledgement = true;
-    } else if (type == init_type && value.size() >= init_header_size) {
+    } else if ((type == init_type || (type == init_ack_type && !has_peer_init_)) &&
+               value.size() >= init_header_size) {
+      has_peer_init_ = true;
       peer_tag_ = read_big_endian<std::uint32_t>(value.data());
       acknowledged_number_ = read_big_endian<std::uint32_t>(&value[12]) - 1;
-      // A COOKIE ACK that does not wait for the COOKIE ECHO saves a round trip.
-      result.replies = {write_reply(packet, init_ack_type, write_init_ack()),
-                        write_reply(packet, cookie_ack_type, {})};
+      result.replies = write_setup_packets();
     } else if (type == cookie_echo_type) {
-      result.replies = {write_reply(packet, cookie_ack_type, {})};
+      is_established_ = true;
+      result.replies = {write_packet(cookie_ack_type, {})};
     } else if (type == heartbeat_type) {
-      result.replies = {write_reply(packet, heartbeat_ack_type, value)};
+      result.replies = {write_packet(heartbeat_ack_type, value)};
     }
   }
   if (needs_acknowledgement) {
+    is_established_ = true;
     std::array<std::uint8_t, 12> value{};
     write_big_endian(value.data(), acknowledged_number_);
     write_big_endian(&value[4], receive_window_size);
-    result.replies.push_back(write_reply(packet, sack_type, value));
+    result.replies.push_back(write_packet(sack_type, value));
   }
   return result;
+}
+
+std::vector<Bytes> SctpReceiver::write_setup_packets() const {
+  if (!has_peer_init_) return {write_packet(init_type, write_init_fields(false))};
+  // A COOKIE ACK that does not wait for the COOKIE ECHO saves a round trip.
+  return {write_packet(init_ack_type, write_init_fields(true)), write_packet(cookie_ack_type, {})};
 }
 
 std::optional<Bytes> SctpReceiver::handle_data(std::uint8_t flags, ByteView value) {
@@ -119,8 +129,9 @@ void SctpReceiver::acknowledge_through(std::uint32_t sequence_number) {
   }
 }
 
-Bytes SctpReceiver::write_reply(ByteView packet, std::uint8_t type, ByteView value) const {
-  Bytes reply{packet[2], packet[3], packet[0], packet[1]};  // The ports, exchanged.
+Bytes SctpReceiver::write_packet(std::uint8_t type, ByteView value) const {
+  Bytes reply;
+  append_integer<std::uint32_t>(reply, ports_);
   append_integer<std::uint32_t>(reply, peer_tag_);
   append_integer<std::uint32_t>(reply, 0);
   append_integer<std::uint32_t>(reply,

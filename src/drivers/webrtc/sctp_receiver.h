@@ -1,5 +1,5 @@
 // The receiving end of an SCTP association (RFC 9260) that carries one unordered, unreliable data
-// channel (RFC 8831). It sends no data, and so has no timer. DTLS has already authenticated each
+// channel (RFC 8831). It sends no data. DTLS has already authenticated each
 // packet, so neither checksums nor verification tags nor the state cookie are checked.
 #pragma once
 
@@ -20,6 +20,10 @@ struct SctpResult {
 class SctpReceiver {
  public:
   [[nodiscard]] SctpResult handle_packet(ByteView packet);
+  // The packets to repeat until is_established(): the answer to the browser's INIT, or else an own
+  // INIT, whose answer has the same fields.
+  [[nodiscard]] std::vector<Bytes> write_setup_packets() const;
+  [[nodiscard]] bool is_established() const { return is_established_; }
   // Of the latest message.
   [[nodiscard]] std::uint16_t get_stream_id() const { return stream_id_; }
 
@@ -27,8 +31,11 @@ class SctpReceiver {
   // Returns the message that the chunk completes.
   [[nodiscard]] std::optional<Bytes> handle_data(std::uint8_t flags, ByteView value);
   void acknowledge_through(std::uint32_t sequence_number);
-  [[nodiscard]] Bytes write_reply(ByteView packet, std::uint8_t type, ByteView value) const;
+  [[nodiscard]] Bytes write_packet(std::uint8_t type, ByteView value) const;
 
+  bool has_peer_init_ = false;
+  bool is_established_ = false;
+  std::uint32_t ports_ = 5000U << 16 | 5000U;  // The source and destination of own packets.
   std::uint32_t peer_tag_ = 0;
   std::uint32_t acknowledged_number_ = 0;
   std::uint32_t fragment_number_ = 0;  // Of the last chunk in partial_message_.

@@ -4,11 +4,13 @@
 #include <openssl/types.h>
 
 #include "drivers/posix/stream_filter.h"
+#include "drivers/posix/worker_thread.h"
 
 namespace fogrelay::websocket {
 
-// Runs `inner_filter` inside TLS.
+// Runs `inner_filter` inside TLS. The handshake runs on `worker`.
 [[nodiscard]] std::unique_ptr<posix::StreamFilter> create_tls_filter(
-    SSL_CTX& context, std::unique_ptr<posix::StreamFilter> inner_filter);
+    SSL_CTX& context, std::shared_ptr<posix::WorkerThread> worker,
+    std::unique_ptr<posix::StreamFilter> inner_filter);
 
 }  // namespace fogrelay::websocket

@@ -10,10 +10,11 @@ namespace {
 
 // Until a server first answers.
 constexpr Duration first_silence_timeout = 600ms;
-// A browser's first answer takes 6 round trips. A longer wait would delay it where UDP is blocked.
-constexpr Duration first_browser_silence_timeout = 1100ms;
 constexpr Duration udp_silence_timeout = 1500ms;
 constexpr Duration tcp_silence_timeout = 2500ms;  // The connection takes a round trip more.
+// Until a browser tries a WebSocket too, which costs an edge a TLS handshake.
+constexpr Duration ice_silence_timeout = 280ms;
+constexpr Duration browser_setup_timeout = 1500ms;  // If an ICE check has passed.
 
 constexpr Duration stream_silence_timeout = 400ms;
 // Each is longer than the interval between the player's requests.
@@ -82,6 +83,10 @@ void TransportSelector::restart_silence(TimePoint now) {
 
 bool TransportSelector::check_transport(TimePoint now, bool is_link_policed) {
   track_playback(now);
+  if (network_.has_socket_per_peer() && !has_reached_server_) {
+    greet_edges_over_tcp(now);
+    return false;
+  }
   if (has_first_contact_failed(now) || (transport_ == Transport::tcp && should_leave_tcp(now))) {
     switch_transport(now);
     return true;
@@ -125,12 +130,29 @@ void TransportSelector::track_playback(TimePoint now) {
 }
 
 bool TransportSelector::has_first_contact_failed(TimePoint now) const {
-  const Duration timeout = transport_ == Transport::tcp     ? tcp_silence_timeout
-                           : has_switched_                  ? udp_silence_timeout
-                           : network_.has_socket_per_peer() ? first_browser_silence_timeout
-                                                            : first_silence_timeout;
+  const Duration timeout = transport_ == Transport::tcp ? tcp_silence_timeout
+                           : has_switched_              ? udp_silence_timeout
+                                                        : first_silence_timeout;
   return !has_reached_server_ && now - receive_time_ > timeout &&
          std::ranges::all_of(edges_, &EdgeConnection::is_awaiting_response);
+}
+
+// The WebRTC handshakes continue, and handle_answer takes the transport that answers first.
+void TransportSelector::greet_edges_over_tcp(TimePoint now) {
+  const bool is_udp_usable = std::ranges::any_of(edges_, [&](const EdgeConnection& edge) {
+    return network_.is_reachable(edge.get_server_address());
+  });
+  if (now < next_tcp_hello_time_ ||
+      now - switch_time_ < (is_udp_usable ? browser_setup_timeout : ice_silence_timeout)) {
+    return;
+  }
+  next_tcp_hello_time_ = now + max_hello_interval;
+  for (const EdgeConnection& edge : edges_) {
+    const Address& address = edge.get_server_address();
+    if (edge.is_awaiting_response()) {
+      edges_.send_stateless_hello({address.ip, address.port, Transport::tcp});
+    }
+  }
 }
 
 bool TransportSelector::are_edges_silent(TimePoint now) const {

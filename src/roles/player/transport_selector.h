@@ -7,9 +7,9 @@
 
 namespace fogrelay::player {
 
-// Until a server first answers, the transports alternate. After that, a change of transport costs
-// the player its sessions and fog nodes, so it needs a measurement: silence alone may be an outage.
-// See journal/transport-selection.md.
+// Until a server first answers, the transports alternate, or in a browser run in parallel. After
+// that, a change of transport costs the player its sessions and fog nodes, so it needs a
+// measurement: silence alone may be an outage. See journal/transport-selection.md.
 class TransportSelector {
  public:
   // The references must outlive *this.
@@ -43,6 +43,7 @@ class TransportSelector {
 
   void track_playback(TimePoint now);
   [[nodiscard]] bool has_first_contact_failed(TimePoint now) const;
+  void greet_edges_over_tcp(TimePoint now);
   [[nodiscard]] bool are_edges_silent(TimePoint now) const;
   [[nodiscard]] bool is_udp_silent(TimePoint now) const;
   [[nodiscard]] bool is_playback_impaired(TimePoint now) const;
@@ -76,6 +77,7 @@ class TransportSelector {
   TimePoint play_time_;
   TimePoint skip_time_ = infinite_past;
   TimePoint impairment_time_ = infinite_past;
+  TimePoint next_tcp_hello_time_ = infinite_past;
   TimePoint next_probe_time_ = infinite_past;
   std::optional<TimePoint> test_end_time_;
   TimePoint next_test_time_ = infinite_past;

@@ -15,17 +15,18 @@ namespace {
 
 constexpr long handshake_mtu = 1200;
 constexpr std::uint8_t init_type = 1;
+constexpr std::uint8_t init_ack_type = 2;
+constexpr std::uint8_t cookie_echo_type = 10;
 constexpr std::uint8_t cookie_ack_type = 11;
 constexpr std::size_t sctp_header_size = 12;
+constexpr std::size_t init_size = 16;
+constexpr Duration init_retry_interval = 1s;
 
 SSL_CTX* create_context() {
   srtp_init();
   SSL_CTX* context = SSL_CTX_new(DTLS_client_method());
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU);
   SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80");
-  // Protocol names of 100 bytes make the hello as large as Chromium's.
-  const Bytes protocols(std::size_t{12} * 101, 100);
-  SSL_CTX_set_alpn_protos(context, protocols.data(), protocols.size());
   return context;
 }
 
@@ -58,12 +59,21 @@ Bytes write_sctp_data(std::uint32_t sequence_number, ByteView data, std::uint8_t
   return write_sctp_packet(0, flags, value);
 }
 
-WebRtcClient::WebRtcClient(Network& network, const Address& server)
-    : network_(network), server_(server) {
+WebRtcClient::WebRtcClient(Network& network, const Address& server, const Options& options)
+    : network_(network), server_(server), first_retry_interval_(options.first_retry_interval) {
   static SSL_CTX* const context = create_context();
   dtls_.reset(SSL_new(context), SSL_free);
   SSL_set_bio(dtls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_set_mtu(dtls_.get(), handshake_mtu);
+  // Protocol names of 100 bytes make the hello as large as Chromium's.
+  const Bytes protocols(options.has_large_hello ? std::size_t{12} * 101 : 0, 100);
+  SSL_set_alpn_protos(dtls_.get(), protocols.data(), protocols.size());
+  SSL_set_app_data(dtls_.get(), &first_retry_interval_);
+  DTLS_set_timer_cb(dtls_.get(), [](SSL* session, unsigned interval_us) {
+    return interval_us > 0
+               ? 2 * interval_us
+               : static_cast<unsigned>(*static_cast<Duration*>(SSL_get_app_data(session)) / 1us);
+  });
   SSL_connect(dtls_.get());
   flush_records();
 }
@@ -83,11 +93,30 @@ std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
   }
   BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
   while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
-    is_open_ |= buffer[sctp_header_size] == cookie_ack_type;
+    handle_sctp_chunk(buffer[sctp_header_size]);
   }
   flush_records();
   if (!srtp_ && SSL_is_init_finished(dtls_.get()) != 0) start_association();
   return std::nullopt;
+}
+
+void WebRtcClient::retransmit_setup(TimePoint now) {
+  if (!srtp_) {
+    DTLSv1_handle_timeout(dtls_.get());
+    flush_records();
+  } else if (!init_time_) {
+    init_time_ = now;
+  } else if (!is_open_ && now - *init_time_ >= init_retry_interval) {
+    init_time_ = now;
+    send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(init_size)));
+  }
+}
+
+void WebRtcClient::handle_sctp_chunk(std::uint8_t type) {
+  if (is_open_) return;
+  if (type == init_type) send_sctp_packet(write_sctp_packet(init_ack_type, 0, Bytes(init_size)));
+  if (type == init_ack_type) send_sctp_packet(write_sctp_packet(cookie_echo_type, 0, Bytes(4)));
+  is_open_ = type == cookie_ack_type;
 }
 
 void WebRtcClient::send_datagram(ByteView datagram) {
@@ -118,7 +147,7 @@ void WebRtcClient::start_association() {
   srtp_t session = nullptr;
   srtp_create(&session, &policy);
   srtp_.reset(session, srtp_dealloc);
-  send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(16)));
+  send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(init_size)));
 }
 
 void WebRtcClient::send_sctp_packet(ByteView packet) {

@@ -1,5 +1,5 @@
 // A browser's end of one WebRTC connection, for tests and benchmarks. It takes DTLS from OpenSSL
-// and SRTP from libsrtp, so that they check the driver's framing. It has no timer.
+// and SRTP from libsrtp, so that they check the driver's framing.
 #pragma once
 
 #include <openssl/types.h>
@@ -23,13 +23,24 @@ inline constexpr std::uint8_t opus_payload_type = 109;
 
 class WebRtcClient {
  public:
-  // Sends the first hello, which like the second has several fragments. `network` must outlive
-  // *this.
-  WebRtcClient(Network& network, const Address& server);
+  struct Options {
+    // Chromium's and Firefox's hellos have several fragments. A short one needs a cookie.
+    bool has_large_hello = true;
+    // Of a DTLS flight, by the system's clock. It doubles with each retransmission.
+    Duration first_retry_interval = 10min;
+  };
+
+  // Sends the first hello. `network` must outlive *this.
+  WebRtcClient(Network& network, const Address& server, const Options& options);
+  WebRtcClient(const WebRtcClient&) = delete;
+  WebRtcClient& operator=(const WebRtcClient&) = delete;
 
   // Returns the role's datagram, if `datagram` holds one. It is valid until the next call. Throws
   // std::runtime_error for an invalid SRTP packet.
   [[nodiscard]] std::optional<ByteView> handle_datagram(ByteView datagram);
+  // Repeats the last DTLS flight if it is overdue, and the SCTP INIT after a second, as browsers
+  // do.
+  void retransmit_setup(TimePoint now);
   // No effect before is_open().
   void send_datagram(ByteView datagram);
   void close_connection();
@@ -39,11 +50,14 @@ class WebRtcClient {
 
  private:
   void start_association();
+  void handle_sctp_chunk(std::uint8_t type);
   void send_sctp_packet(ByteView packet);
   void flush_records();
 
   Network& network_;
   Address server_;
+  Duration first_retry_interval_;
+  std::optional<TimePoint> init_time_;
   std::shared_ptr<SSL> dtls_;
   std::shared_ptr<srtp_ctx_t_> srtp_;
   RtpPayloadDecoder decoder_;

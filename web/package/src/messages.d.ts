@@ -12,7 +12,7 @@ export type PageMessage =
       maxBitrateKbps: number;
       isEdgeOnly: boolean;
     }
-  | { type: "opened" | "failed"; id: number }
+  | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "setToken"; token: string }
   | { type: "updateAddresses"; cluster: string }

@@ -67,8 +67,10 @@ export class PeerConnections {
     this.#lastSetup
       .then(() => this.#parameters)
       .then(({ configuration }) => {
-        connections.push(new RTCPeerConnection(configuration), new RTCPeerConnection(configuration));
-        return detectNatBehavior(connections[0], connections[1], request);
+        const mappingConnection = new RTCPeerConnection(configuration);
+        const filterConnection = new RTCPeerConnection(configuration);
+        connections.push(mappingConnection, filterConnection);
+        return detectNatBehavior(mappingConnection, filterConnection, request);
       })
       .then((behavior) => this.#worker.postMessage({ type: "natBehavior", ...behavior }))
       .catch(() => {}) // The module repeats a probe that has no result.
@@ -99,6 +101,9 @@ export class PeerConnections {
     const channel = connection.createDataChannel("", options);
     this.#worker.postMessage({ id, channel }, [channel]);
     receiver.transform = new RTCRtpScriptTransform(this.#worker, { id });
+    connection.oniceconnectionstatechange = () => {
+      if (connection.iceConnectionState === "connected") this.#worker.postMessage({ type: "iceSucceeded", id });
+    };
     connection.onconnectionstatechange = () => {
       if (connection.connectionState === "failed") this.#reportFailure(id);
     };

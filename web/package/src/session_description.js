@@ -75,7 +75,7 @@ export function formatProbeDescription(/** @type {string} */ address, usernameSu
  * @param {PeerRequest} request
  */
 export function formatAnswer(offer, { addresses, introduction }) {
-  const [audioId, dataId] = [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1]);
+  const [audioId = "", dataId = ""] = [...offer.matchAll(/^a=mid:(\S+)/gm)].map((match) => match[1]);
   const payloadType = findOpusPayloadType(offer);
   return [
     ...formatSessionLines([audioId, dataId], introduction && introduction + formatPasswordSuffix(offer)),

@@ -30,7 +30,12 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
   const auto is_answer_to = [&](WebRtcStep step) { return !is_rtp && is_answer(datagram, step); };
   message_.clear();
   if (!connection.is_open()) {
+    // The node repeats its Finished together with an SCTP INIT, which the browser answers.
+    if (connection.step == WebRtcStep::sctp_init && is_answer_to(WebRtcStep::key_exchange)) {
+      return start_step(connection, connection.step, 0us, 0us);
+    }
     if (!is_answer_to(connection.step)) return;
+    if (connection.step == WebRtcStep::ice_check) driver_.handle_ice_success(connection.id);
     start_step(connection, static_cast<WebRtcStep>(static_cast<int>(connection.step) + 1), 0us,
                now - connection.step_send_time);
     if (connection.is_open()) driver_.handle_open(connection.id);

@@ -29,6 +29,9 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   [[nodiscard]] bool is_connected(const Address& destination) const override {
     return driver_.is_connected(destination);
   }
+  [[nodiscard]] bool is_reachable(const Address& destination) const override {
+    return driver_.is_reachable(destination);
+  }
   void request_introduction(const Address& fog_node, const Address& scheduler,
                             ByteView token) override {
     driver_.request_introduction(fog_node, scheduler, token);

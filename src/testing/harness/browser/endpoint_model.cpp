@@ -18,7 +18,11 @@ Bytes write_answer(const Address& browser, WebRtcStep step) {
 void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (source.transport == Transport::webrtc) {
     const Address browser{source.ip, source.port};
-    if (!browsers_.contains(browser)) return;
+    const auto entry = browsers_.find(browser);
+    if (entry == browsers_.end() || !entry->second.has_keys) return;
+    if (std::exchange(entry->second.step, WebRtcStep::consent) != WebRtcStep::consent) {
+      setup_retries_.stop_timer(browser);
+    }
     NodeProxy::handle_datagram(now, source, datagram);
     return send_answer(now, browser, WebRtcStep::acknowledgement);
   }
@@ -26,7 +30,6 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
     return NodeProxy::handle_datagram(now, source, datagram);
   }
   const auto step = static_cast<WebRtcStep>(datagram[1]);
-  if (step == WebRtcStep::key_exchange) browsers_.insert(source);
   if (step == WebRtcStep::introduction) {
     Bytes request{datagram.begin() + 1, datagram.end()};
     request[0] = static_cast<std::uint8_t>(PacketType::introduction_request);
@@ -35,8 +38,31 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
   } else if (step == WebRtcStep::reverse_check) {
     return send_from_alternate_port(source, write_answer(source, step));
   }
-  const bool needs_keys = step == WebRtcStep::sctp_init || step == WebRtcStep::echo;
-  if (!needs_keys || browsers_.contains(source)) send_answer(now, source, step);
+  const auto entry = browsers_.find(source);
+  if (source.transport == Transport::tcp) {
+    // TLS and the WebSocket upgrade need no state in the model.
+  } else if (step == WebRtcStep::hello) {
+    Browser& browser = browsers_[source];
+    browser = {step, now, browser.has_keys};
+  } else if (step == WebRtcStep::key_exchange) {
+    if (entry == browsers_.end()) return;
+    if (entry->second.step == WebRtcStep::hello) {
+      setup_retries_.start_timer(now, source, now - entry->second.hello_time);
+      entry->second = {.step = step, .has_keys = true};
+    }
+  } else if (step == WebRtcStep::sctp_init || step == WebRtcStep::echo) {
+    if (entry == browsers_.end() || !entry->second.has_keys) return;
+    entry->second.step = std::max(entry->second.step, WebRtcStep::sctp_init);
+    setup_retries_.restart_timer(now, source);
+  }
+  send_answer(now, source, step);
+}
+
+void EndpointModel::handle_timeout(TimePoint now) {
+  NodeProxy::handle_timeout(now);
+  while (const std::optional<Address> peer = setup_retries_.take_expired_peer(now)) {
+    send_answer(now, *peer, browsers_.at(*peer).step);
+  }
 }
 
 void EndpointModel::send(const Address& destination, ByteView header, ByteView payload) {

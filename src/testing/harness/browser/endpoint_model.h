@@ -1,9 +1,10 @@
 // What webrtc::Endpoint sends for a fog node, an edge or a scheduler, without the cryptography.
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/node_proxy.h"
+#include "drivers/webrtc/setup_retries.h"
 #include "testing/harness/browser/webrtc_packets.h"
 
 namespace fogrelay::harness {
@@ -14,11 +15,22 @@ class EndpointModel final : public NodeProxy {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void send(const Address& destination, ByteView header, ByteView payload) override;
+  void handle_timeout(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min(NodeProxy::get_next_timeout(), setup_retries_.get_next_timeout());
+  }
 
  private:
+  struct Browser {
+    WebRtcStep step = WebRtcStep::hello;  // The last one that the node has answered.
+    TimePoint hello_time;
+    bool has_keys = false;
+  };
+
   void send_answer(TimePoint now, const Address& browser, WebRtcStep step);
 
-  std::unordered_set<Address> browsers_;  // That have completed the key exchange.
+  std::unordered_map<Address, Browser> browsers_;
+  webrtc::SetupRetries setup_retries_;
   // Stripe packets keep their whole header here, and the answers shrink by what compression saves.
   double saved_size_ = 0;
 };

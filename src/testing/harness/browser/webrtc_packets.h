@@ -10,8 +10,7 @@ namespace fogrelay::harness {
 // steps before `consent`, in this order.
 enum class WebRtcStep : std::uint8_t {
   ice_check,
-  first_hello,
-  second_hello,
+  hello,  // A node demands a cookie only during a flood, which the model omits.
   key_exchange,
   sctp_init,
   consent,
@@ -24,9 +23,8 @@ enum class WebRtcStep : std::uint8_t {
 };
 
 // Over IPv4, by WebRtcStep.
-inline constexpr std::array<std::size_t, 11> answer_wire_sizes{consent_response_size,
-                                                               64,
-                                                               654,
+inline constexpr std::array<std::size_t, 10> answer_wire_sizes{consent_response_size,
+                                                               540,
                                                                95,
                                                                146,
                                                                consent_response_size,

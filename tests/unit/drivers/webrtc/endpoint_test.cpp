@@ -6,6 +6,7 @@
 #include <map>
 
 #include "drivers/webrtc/connection_table.h"
+#include "drivers/webrtc/setup_retries.h"
 #include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
 #include "policy/reachability.h"
@@ -41,12 +42,13 @@ struct RecordingRole final : Node {
 };
 
 struct Browser {
-  explicit Browser(const Address& address) : address(address) {}
+  Browser(const Address& address, bool has_large_hello)
+      : address(address), client(uplink, {}, {.has_large_hello = has_large_hello}) {}
 
   Address address;
   Address role_address{address.ip, address.port, Transport::webrtc};
   RecordingNetwork uplink;
-  webrtc_client::WebRtcClient client{uplink, {}};
+  webrtc_client::WebRtcClient client;
   std::vector<Bytes> datagrams;
 };
 
@@ -54,15 +56,15 @@ class EndpointTest : public testing::Test, MetricSink {
  protected:
   EndpointTest() { start_endpoint({.execute_task = run_inline}); }
 
-  static void run_inline(std::packaged_task<Bytes()> task) { task(); }
+  static void run_inline(HandshakeTask task) { task(); }
 
   void start_endpoint(const EndpointOptions& options) {
     endpoint = create_endpoint(options, network);
     endpoint->set_role(role);
   }
 
-  Browser& add_browser(std::uint32_t ip) {
-    return browsers.emplace_back(Address::from_ipv4(ip, 1000 + browsers.size()));
+  Browser& add_browser(std::uint32_t ip, bool has_large_hello = true) {
+    return browsers.emplace_back(Address::from_ipv4(ip, 1000 + browsers.size()), has_large_hello);
   }
 
   void deliver_uplink(Browser& browser) {
@@ -174,7 +176,7 @@ TEST_F(EndpointTest, GivesAFloodFromAServedAddressOnlyTheUploadOfStrangers) {
 }
 
 TEST_F(EndpointTest, RepeatsEachLostFlightWhenTheBrowserRepeatsItsOwn) {
-  Browser& browser = add_browser(1);
+  Browser& browser = add_browser(1, false);
   for (int flight_index = 0; flight_index < 3; ++flight_index) {
     const std::vector<SentDatagram> flight = browser.uplink.datagrams;
     deliver_uplink(browser);
@@ -186,8 +188,8 @@ TEST_F(EndpointTest, RepeatsEachLostFlightWhenTheBrowserRepeatsItsOwn) {
   EXPECT_TRUE(browser.client.is_open());
 }
 
-TEST_F(EndpointTest, KeepsNoStateAndAmplifiesNothingForASpoofedAddress) {
-  Browser& browser = add_browser(1);
+TEST_F(EndpointTest, KeepsNoStateAndAmplifiesNothingForAShortHelloFromASpoofedAddress) {
+  Browser& browser = add_browser(1, false);
   const Bytes first_hello = browser.uplink.datagrams.at(0).bytes;
   run_round_trips(browser);
   for (const Bytes& datagram :
@@ -201,11 +203,58 @@ TEST_F(EndpointTest, KeepsNoStateAndAmplifiesNothingForASpoofedAddress) {
   EXPECT_EQ(get_metric("webrtc_pending_handshakes"), 0);
 }
 
+TEST_F(EndpointTest, OpensInThreeRoundTripsWithoutAmplifyingALargeHello) {
+  Browser& browser = add_browser(1);
+  const std::size_t fragment_size = browser.uplink.datagrams.at(0).bytes.size();
+  run_round_trips(browser);
+  EXPECT_LE(sent_wire_size - ipv4_udp_overhead, std::min(fragment_size, max_hello_flight_size));
+  run_round_trips(browser, 2);
+  EXPECT_TRUE(browser.client.is_open());
+}
+
+TEST_F(EndpointTest, SpoofedLargeHellosHoldAQuarterOfTheLimitAndCostOthersOnlyACookie) {
+  start_endpoint({.max_handshake_count = 8, .execute_task = run_inline});
+  for (int count = 0; count < 20; ++count) run_round_trips(add_browser(1));
+  EXPECT_EQ(get_metric("webrtc_pending_handshakes"), 2);
+  EXPECT_EQ(get_metric("webrtc_cookie_demands_total"), 18);
+  EXPECT_TRUE(connect_browser(1).client.is_open());
+}
+
+TEST_F(EndpointTest, CompletesNoHandshakeOfWhichAByteWasAltered) {
+  // The offsets are in the hello's random, the client's public key, and its Finished.
+  for (const auto& [flight_index, datagram_index] : {std::pair{0, 0}, {1, 0}, {1, 2}}) {
+    Browser& browser = add_browser(1);
+    run_round_trips(browser, flight_index);
+    browser.uplink.datagrams.at(datagram_index).bytes.at(40) ^= 1U;
+    run_round_trips(browser, 4);
+    EXPECT_FALSE(browser.client.is_open());
+  }
+  EXPECT_EQ(get_metric("webrtc_handshakes_total"), 0);
+}
+
+TEST_F(EndpointTest, RecoversTheLossOfItsFinishedOrOfAnSctpPacketWithoutTheBrowsersTimer) {
+  for (const int round_trip_count : {1, 2}) {
+    for (const bool is_uplink_lost : {false, true}) {
+      if (is_uplink_lost && round_trip_count == 1) continue;
+      Browser& browser = add_browser(1);
+      run_round_trips(browser, round_trip_count);
+      if (!is_uplink_lost) deliver_uplink(browser);
+      browser.uplink.datagrams.clear();
+      network.datagrams.clear();
+      now += SetupRetries::min_retry_interval;
+      run_round_trips(browser, 3);
+      EXPECT_TRUE(browser.client.is_open()) << round_trip_count << is_uplink_lost;
+    }
+  }
+  endpoint->handle_timeout(now += 1s);
+  EXPECT_THAT(network.datagrams, IsEmpty());
+}
+
 TEST_F(EndpointTest, LimitsUnfinishedHandshakesPerSourceAndInTotalUntilTheyExpire) {
   start_endpoint({.max_handshake_count = 8, .execute_task = run_inline});
-  for (int count = 0; count < 3; ++count) run_round_trips(add_browser(1), 2);
+  for (int count = 0; count < 3; ++count) run_round_trips(add_browser(1, false), 2);
   EXPECT_EQ(get_metric("webrtc_pending_handshakes"), 2);
-  for (std::uint32_t ip = 2; ip < 10; ++ip) run_round_trips(add_browser(ip), 2);
+  for (std::uint32_t ip = 2; ip < 10; ++ip) run_round_trips(add_browser(ip, false), 2);
   EXPECT_EQ(get_metric("webrtc_pending_handshakes"), 8);
   EXPECT_EQ(get_metric("webrtc_refused_handshakes_total"), 3);
   endpoint->handle_timeout(now += DtlsAcceptor::handshake_timeout);
@@ -213,7 +262,7 @@ TEST_F(EndpointTest, LimitsUnfinishedHandshakesPerSourceAndInTotalUntilTheyExpir
 }
 
 TEST_F(EndpointTest, StartsNoHandshakeWhileItsThreadsAreBehind) {
-  std::vector<std::packaged_task<Bytes()>> tasks;
+  std::vector<HandshakeTask> tasks;
   start_endpoint({.execute_task = [&](auto task) { tasks.push_back(std::move(task)); }});
   run_round_trips(add_browser(1), 2);
   now += DtlsAcceptor::max_task_delay;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/ssl/context.hpp>
+#include <latch>
+#include <thread>
 
 #include "drivers/websocket/filter_factory.h"
 #include "support/hex.h"
@@ -68,14 +70,24 @@ TEST_F(WebSocketFilterTest, RefusesAPlainRequestAndAnOversizedOne) {
   }
 }
 
-TEST(FilterFactoryTest, AcceptsTlsOnlyWithACertificateAndAtALimitedRate) {
-  EXPECT_EQ(create_filter_factory(nullptr)({}, 22), nullptr);
+TEST(FilterFactoryTest, AcceptsTlsOnlyWithACertificateAndWhileItsThreadKeepsUp) {
+  constexpr std::uint8_t record_type = 22;
+  EXPECT_EQ(create_filter_factory(nullptr)(record_type), nullptr);
+  const auto worker = std::make_shared<posix::WorkerThread>();
   const auto create_filter =
-      create_filter_factory(std::make_shared<http::TlsContext>(http::TlsContext::tls));
-  int accepted_count = 0;
-  for (int count = 0; count < 100; ++count) accepted_count += create_filter({}, 22) ? 1 : 0;
-  EXPECT_EQ(accepted_count, max_tls_handshake_burst);
-  EXPECT_NE(create_filter(TimePoint{10ms}, 22), nullptr);
+      create_filter_factory(std::make_shared<http::TlsContext>(http::TlsContext::tls), worker);
+  std::latch release{1};
+  worker->post_task([&] { release.wait(); });
+  std::size_t accepted_count = 0;
+  Bytes output;
+  for (std::size_t count = 0; count < 2 * max_tls_task_count; ++count) {
+    const auto filter = create_filter(record_type);
+    accepted_count += filter && filter->decode_bytes(Bytes{record_type}, output, output) ? 1 : 0;
+  }
+  EXPECT_EQ(accepted_count, max_tls_task_count - 1);
+  release.count_down();
+  while (worker->get_task_count() > 0) std::this_thread::yield();
+  EXPECT_NE(create_filter(record_type), nullptr);
 }
 
 }  // namespace

@@ -1,0 +1,29 @@
+// Runs handshakes at the lowest priority, so that they take no CPU time from the stream.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+namespace boost::asio {
+class thread_pool;  // NOLINT(readability-identifier-naming)
+}  // namespace boost::asio
+
+namespace fogrelay::posix {
+
+class WorkerThread {
+ public:
+  WorkerThread();
+  ~WorkerThread();  // Discards the tasks that have not started.
+
+  // Tasks run in order. The first starts the thread.
+  void post_task(std::function<void()> task);
+  // Of the tasks that have not ended.
+  [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
+
+ private:
+  std::atomic<std::size_t> task_count_ = 0;
+  std::unique_ptr<boost::asio::thread_pool> pool_;
+};
+
+}  // namespace fogrelay::posix
