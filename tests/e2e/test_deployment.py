@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -146,6 +147,24 @@ def test_example_plays_and_gains_a_site(pool, internet, tmp_path, stream_path) -
     sites_options = "--cluster-file cluster.toml --signing-seed-file keys/signing_seed"
     assert "6 of 6" in run_locally(FOGRELAY, "control", "set-sites", *sites_options.split())
     wait_for_playback([player], 1)
+
+
+def test_tables_are_passed_on_to_the_roles(tmp_path) -> None:
+    path, cluster = tmp_path / "deployment.toml", tmp_path / "cluster"
+    path.write_text(re.sub(r"(?m)^# (\[+\w+\]+$|[\w.]+ = )", r"\1", EXAMPLE_TEXT))
+    result = run_fogrelay("configure", path, "--output-dir", cluster, check=False)
+    assert result.returncode == 1 and "packager.crt" in result.stderr
+    stem = cluster / "machines" / "10.0.3.1" / "keys" / "packager"
+    options = f"-x509 -newkey rsa:2048 -nodes -subj /CN=a -out {stem}.crt -keyout {stem}.key"
+    run_command("openssl", "req", *options.split())
+    run_fogrelay("configure", path, "--output-dir", cluster)
+
+    site_directory = cluster / "machines" / "10.0.1.10"
+    edge = tomllib.loads((site_directory / "edge.toml").read_text())
+    assert edge["viewer_tokens"] == tomllib.loads(path.read_text())["viewer_tokens"]
+    assert not (site_directory / "keys" / "viewer_token_secret").exists()
+    operator = tomllib.loads((cluster / "operator.toml").read_text())
+    assert operator["packager_admins"] == ["10.0.3.1:7103"]
 
 
 @pytest.mark.parametrize(

@@ -72,17 +72,22 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
 std::string format_operator_config(const std::vector<AdminEndpoint>& endpoints,
                                    std::string_view control_secret_path) {
   std::vector<std::string> origins;
+  std::vector<std::string> packagers;
   std::map<std::uint32_t, std::string> site_lines;
   for (const auto& [name, address] : endpoints) {
     const std::string value = fmt::format("\"{}\"", format_address(address));
     if (name.role == Role::origin) {
       origins.push_back(value);
+    } else if (name.role == Role::packager) {
+      packagers.push_back(value);
     } else {
       site_lines[name.id] += fmt::format("{}_admin = {}\n", get_role_name(name.role), value);
     }
   }
   std::string text = fmt::format("control_secret_file = \"{}\"\norigin_admins = [{}]\n",
                                  control_secret_path, fmt::join(origins, ", "));
+  if (!packagers.empty())
+    text += fmt::format("packager_admins = [{}]\n", fmt::join(packagers, ", "));
   for (const auto& [id, lines] : site_lines) {
     text += fmt::format("\n[[sites]]\nid = {}\n{}", id, lines);
   }

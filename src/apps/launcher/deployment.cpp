@@ -40,6 +40,7 @@ Deployment read_deployment(const ConfigTable& table) {
   Deployment deployment{.origin_text = table.get_table("origin").format_entries(),
                         .edge_text = copy_table(table, "edge"),
                         .scheduler_text = copy_table(table, "scheduler"),
+                        .packager_text = copy_table(table, "packager"),
                         .viewer_tokens_text = copy_table(table, "viewer_tokens"),
                         .has_input = table.get_table("origin").has_key("input")};
   if (const std::optional<ConfigTable> tokens = table.find_table("viewer_tokens")) {
@@ -62,6 +63,10 @@ Deployment read_deployment(const ConfigTable& table) {
         {id, read_machine(site, site_ips), site.get_number("egress_mbps", 1, 1e6)});
   }
   if (site_ids.empty()) table.reject_value("sites", "expected at least one [[sites]] table");
+  std::set<Address> packager_ips;
+  for (const ConfigTable& packager : table.get_tables("packagers")) {
+    deployment.packagers.push_back(read_machine(packager, packager_ips));
+  }
   if (const std::optional<ConfigTable> enrolment = table.find_table("enrolment")) {
     std::set<Address> enrolment_ips;
     deployment.enrolment = read_machine(*enrolment, enrolment_ips);

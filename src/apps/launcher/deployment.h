@@ -19,12 +19,14 @@ struct DeployedSite {
 struct Deployment {
   std::vector<Machine> origins;
   std::vector<DeployedSite> sites;
+  std::vector<Machine> packagers;
   std::optional<Machine> enrolment;
   Settings settings;
   // TOML to pass on to the roles' files.
   std::string origin_text;
   std::string edge_text;
   std::string scheduler_text;
+  std::string packager_text;
   std::string viewer_tokens_text;  // The entries of [viewer_tokens].
   bool has_input = false;          // origin_text sets the key "input".
   bool has_login_keys = false;     // viewer_tokens_text names a source of keys.

@@ -20,6 +20,8 @@ constexpr std::uint16_t origin_port = 7000;
 constexpr std::uint16_t edge_port = 7001;
 constexpr std::uint16_t scheduler_port = 7002;
 constexpr std::uint16_t first_admin_port = 7100;  // Origin, edge and scheduler, in that order.
+constexpr std::uint16_t packager_admin_port = 7103;
+constexpr std::uint16_t packager_port = 8100;
 constexpr std::uint16_t enrolment_port = 8070;
 constexpr std::uint16_t input_port = 9000;
 constexpr std::uint16_t etcd_client_port = 2379;
@@ -116,6 +118,8 @@ class DeploymentWriter {
     const bool has_new_sites = write_cluster_file();
     for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
     for (const DeployedSite& site : deployment_.sites) add_site(site);
+    for (std::uint32_t index = 0; index < deployment_.packagers.size(); ++index)
+      add_packager(index);
     if (deployment_.enrolment) add_enrolment(*deployment_.enrolment);
     write_operator_files();
     return has_new_sites;
@@ -169,11 +173,10 @@ class DeploymentWriter {
   // Returns the file as its role reads it.
   ConfigTable add_service(const Machine& machine, std::string_view name, const std::string& text) {
     const fs::path directory = get_machine_directory(machine);
-    if (fs::create_directories(directory / "keys")) {
-      using enum fs::perms;
-      fs::permissions(directory, owner_all | group_read | group_exec | others_read | others_exec);
-      fs::permissions(directory / "keys", owner_all);
-    }
+    using enum fs::perms;
+    fs::create_directories(directory / "keys");
+    fs::permissions(directory, owner_all | group_read | group_exec | others_read | others_exec);
+    fs::permissions(directory / "keys", owner_all);
     link_file(machine, "cluster.toml", "cluster.toml");
     link_key(machine, cluster_secret_file_name);
     std::vector<std::string>& units = units_by_ip_[format_admin_ip(machine)];
@@ -265,6 +268,20 @@ class DeploymentWriter {
     if (!deployment_.has_login_keys) link_key(site.machine, viewer_token_secret_file_name);
     std::ignore = server::read_edge_config(edge, {});
     std::ignore = server::read_scheduler_config(scheduler, {});
+  }
+
+  void add_packager(std::uint32_t index) {
+    const Machine& machine = deployment_.packagers[index];
+    const Address admin_address{.ip = machine.admin_ip.ip, .port = packager_admin_port};
+    admin_endpoints_.push_back({{Role::packager, index}, admin_address});
+    const ConfigTable table = add_service(
+        machine, "packager",
+        fmt::format("{}packager_index = {}\nadmin_listen = \"{}\"\nlisten = \"{}\"\n"
+                    "pull_secret_file = \"keys/pull_secret\"\n{}",
+                    format_origins_line(), index, format_address(admin_address),
+                    format_listen_address(machine, packager_port), deployment_.packager_text));
+    link_key(machine, pull_secret_file_name);
+    std::ignore = server::read_packager_config(table, {});
   }
 
   void add_enrolment(const Machine& machine) {
