@@ -42,3 +42,22 @@ nothing by default, because a short total looks like a right one.
 | Credited bytes against nftables counters, 16 boxes through a match day | In three runs, the worst box was 0.02% short, and the edges were exact. They first seemed 0.57% short, because the output hook counts a segmented batch as one packet |
 | A scheduler killed just after a write, and restarted at once | 2.2 s of deliveries lost, of a bound of 18 s |
 | `fleet export --by box` and `fleet summary`, 1.2 million boxes on 300 mock schedulers | 2.9 s and 2.8 s, in 190 MB |
+
+## What a box could have sent
+
+The limit per account was the only one. A receipt never expired, and needed neither a running box nor a match, so one
+ticket could earn 270 GB a day for ever.
+
+| Option | Verdict |
+|---|---|
+| A rate limit for each ticket | 800,000 entries per scheduler, and an account can get ten new tickets a second |
+| The stream's true rate as the limit of a slot | Five times tighter at 4 Mbps, but schedulers have no catalog, and would have to take the rate from the box |
+| An allowance for each box, which its heartbeats fill by its used slots at the highest supported rate | Chosen, with receipts that expire after 12 hours |
+
+An unmodified box now bounds what a modified player can credit to it, and nothing is credited between matches. An owner
+who modifies both is still limited only by the account's 25 Mbps. During a drain, a box keeps its players but sends its
+heartbeats elsewhere, so the scheduler repeats its last count. A box that fails over from a running scheduler loses the
+credit for the subscriptions that it keeps.
+
+Exports by match assign bytes by time. A report names no stream, and an edge has one counter, so simultaneous matches
+share a name instead of getting figures that would be guesses.

@@ -72,3 +72,16 @@ it must not wait for a copy of files.
 | A player and a box with the first keys, after 14 rotations and with lost replies | Both join |
 | Real processes: native players; Chromium with three origins | No skip |
 | By hand from the packaged files, with separate key directories and a packager | No skip, also across a timeout of the command |
+
+## Exit status 0 means new keys
+
+`rotate` took a server with older files as the sign of an interrupted rotation, completed that, and exited with 0. The
+keys that the operator wanted to replace stayed. `--retire-fog-tokens` alone did the same by design. Recording in the
+files whether a rotation had really been interrupted would not help: the staged keys can be the leaked ones. So every
+run now ends with a generation that it has created. The cost is one more generation and 60 s after an interruption.
+
+The servers audit each step when they load it, so a rotation by configuration management is audited too.
+
+The name of the origins' election in etcd came from `origin_public_key` in `cluster.toml`. The manual told operators to
+update that after a rotation, and an origin that restarted with the new file would have won an election of its own. The
+name now comes from the key ring's first generation.

@@ -98,7 +98,7 @@ or their grace period is over.
 | A fog node dies or freezes | Its players repair from edges, then take direct stripes. The scheduler names it for at most 3.3 s more | No |
 | A fog node drops data | Players repair. Receiver reports demote the node, so it is assigned last, but it stays in use. A minute without receiver reports restores it | No |
 | A fog node corrupts data | Players replace it when capacity is idle, or at once if it corrupts much. Accusations from a tenth of its players ban it | For the ban |
-| A home needs its uplink | The node sees the queueing delay, lowers its rate and hands players over ([fog-nodes.md](../docs/fog-nodes.md)) | No |
+| A home needs its uplink | The node sees the queueing delay, lowers its rate and hands players over ([fleet.md](../docs/fleet.md)) | No |
 | An edge dies, freezes or loses the origin | Fog nodes take their feed from a standby edge after two missed chunks. Players move their lease, and return later | No |
 | An edge slows | It measures what its link delivers, and asks its largest users to move | No |
 | A scheduler dies or freezes | Subscriptions continue. Fog nodes and joins go to the next one | |

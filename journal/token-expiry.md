@@ -40,3 +40,25 @@ limit on the monotonic clock. That leaves the leases already issued.
 
 A lone origin's election still uses the offset at its start, only to wait for the first second in which no earlier
 process can have run.
+
+## The next match
+
+A player whose token expired between two matches played the second one, because its channel had been opened in time. A
+lease opened channels for 4 hours, so a modified player did not even have to stay connected.
+
+| Rule | Verdict |
+|---|---|
+| Close every waiting channel at `start-match` | All viewers would repeat their handshake at the kickoff, and a lease would still open the new channel |
+| A token must be valid at each admission | It would drop viewers from a long queue, and a returning viewer during an outage of the login service |
+| A token must have been valid when this match started | Chosen |
+
+The start time is a [replicated control](control-replication.md), and only a start that follows an end sets it, so a
+repeated `start-match` evicts nobody. The lease keeps its format: its access limit, less 4 hours, is a time at which its
+token was valid. An edge that closes a channel under this rule refuses that viewer's old leases for 10 s. Without that, a
+released player would present the same lease for ever, since it tries its token only after a denial at connect.
+
+## Forged denials
+
+The denials that stop a player for good had no MAC, so anyone on the path could send one. They now end with one, which
+released players ignore. Without it, the packet counts as a reset. The cost is that a released *server* can no longer stop
+a new player: it still refuses it, and the player runs out of keys.

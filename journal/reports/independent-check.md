@@ -118,7 +118,7 @@ players. The figures, and the set of broken promises, must agree with the report
   not tested here.
 - Traffic over TCP counts for `rate_cap`, but is not decoded.
 - A trace has no RTTs, so the rules assume 100 ms for it.
-- The promises of [security](../../docs/security.md), [fog nodes](../../docs/fog-nodes.md) and the
+- The promises of [security](../../docs/security.md), [fog nodes](../../docs/fleet.md) and the
   [runbook](../../docs/runbook.md), such as tokens, quotas and drains, are tested only by `tests/e2e`.
 
 ## Result
