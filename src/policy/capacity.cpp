@@ -95,10 +95,14 @@ bool keeps_redundancy(ByteRate fog_load, ByteRate fog_capacity) {
   return fog_load < fog_capacity * max_redundant_utilization;
 }
 
-std::uint32_t get_slot_count(double upload_rate, double stripe_rate) {
+double get_fractional_slot_count(double upload_rate, double stripe_rate) {
   if (stripe_rate <= 0) return 0;
   const double count = (upload_rate - fog_control_rate) * max_fog_utilization / stripe_rate;
-  return static_cast<std::uint32_t>(std::clamp<double>(count, 0, max_slot_count));
+  return std::clamp<double>(count, 0, max_slot_count);
+}
+
+std::uint32_t get_slot_count(double upload_rate, double stripe_rate) {
+  return static_cast<std::uint32_t>(get_fractional_slot_count(upload_rate, stripe_rate));
 }
 
 }  // namespace fogrelay::inline policy

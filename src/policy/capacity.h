@@ -77,6 +77,7 @@ struct StripeCost {
                                        double cut_excess, ByteRate fog_load, ByteRate edge_capacity,
                                        ByteRate revocable_rate = {});
 // How many stripes an upload carries. Both rates are in bytes per second.
+[[nodiscard]] double get_fractional_slot_count(double upload_rate, double stripe_rate);
 [[nodiscard]] std::uint32_t get_slot_count(double upload_rate, double stripe_rate);
 
 // True if so many fog slots are idle that the next joins will not displace revocable stripes. Those

@@ -15,6 +15,10 @@ constexpr double batch_fraction = 0.6;
 constexpr double min_depth = 3100;  // A stripe of two datagrams.
 constexpr double min_debt = 400;
 constexpr double handshake_share = 0.03;
+constexpr Duration min_stall_duration = 1ms;
+constexpr Duration max_stall_interval = 250ms;
+// On a link that is no faster than the limit, catching up queues for this long.
+constexpr Duration max_catch_up_duration = 50ms;
 constexpr double unlimited = std::numeric_limits<float>::max();
 
 // The padding of probe replies has its own limit, in PathProbeResponder.
@@ -50,27 +54,44 @@ PacedNetwork::PacedNetwork(Network& network, Bitrate limit, TimePoint now)
   advance_time(now);
 }
 
-void PacedNetwork::advance_time(TimePoint now) {
-  now_ = now;
-  const std::optional<SendProgress> progress = network_.get_send_progress();
-  if (!progress) {
-    window_size_ = unlimited;
-    return;
+void PacedNetwork::advance_time(TimePoint now, bool has_backlog) {
+  const TimePoint overflow_time =
+      std::max(bucket_.get_refill_time(depth_), now_ + min_stall_duration);
+  if (has_backlog && now > overflow_time) {
+    // After a single stall, the window would take back within a second what catching up had gained.
+    if (overflow_time - stall_end_time_ < max_stall_interval) {
+      const Duration remaining_duration = std::max(catch_up_end_time_, now_) - now_;
+      catch_up_end_time_ =
+          now + std::min(remaining_duration + (now - overflow_time), max_catch_up_duration);
+    }
+    stall_end_time_ = now;
   }
-  window_.record_progress(now, progress->time,
-                          sent_byte_count_ - std::min(sent_byte_count_, progress->unsent_size));
+  const TimePoint previous_time = std::exchange(now_, now);
+  update_bucket();
+  const SendProgress progress =
+      network_.get_send_progress().value_or(SendProgress{previous_time + 1us});
+  window_.record_progress(now, progress.time,
+                          sent_byte_count_ - std::min(sent_byte_count_, progress.unsent_size));
   // For a second after a decrease, the window still holds what the higher limit allowed.
-  const double size = get_rate() + bucket_.get_depth();
+  const double size = rate_ + depth_;
   window_size_ = now > decrease_time_ + 1s ? size : std::max(window_size_, size);
 }
 
 void PacedNetwork::set_limit(Bitrate limit) {
   const double rate = limit.get_bytes_per_second();
+  depth_ = get_depth(rate);
   max_debt_ = get_max_debt(rate);
-  const double sustained_rate = get_sustained_rate(limit);
-  if (sustained_rate < get_rate()) decrease_time_ = now_;
-  bucket_.set_limits(now_, sustained_rate, get_depth(rate));
+  if (const double previous_rate = std::exchange(rate_, get_sustained_rate(limit));
+      rate_ < previous_rate)
+    decrease_time_ = now_;
+  update_bucket();
   handshake_bucket_.set_limits(now_, rate * handshake_share, rate * handshake_share);
+}
+
+void PacedNetwork::update_bucket() {
+  const double rate = now_ < catch_up_end_time_ ? 2 * rate_ : rate_;
+  if (rate != bucket_.get_rate() || depth_ != bucket_.get_depth())
+    bucket_.set_limits(now_, rate, depth_);
 }
 
 TimePoint PacedNetwork::get_batch_time() const {

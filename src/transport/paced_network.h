@@ -19,13 +19,17 @@ namespace fogrelay::inline transport {
 // A token bucket spaces the data. That alone would exceed the limit when a batch leaves late, from
 // a sending thread or after a pause, so the bytes of the last second are also counted as they
 // leave.
+//
+// The bucket overflows while a sender is descheduled. If that recurs, the sender makes up for the
+// lost time at twice the rate, as far as the bytes of the last second allow.
 class PacedNetwork final : public Network {
  public:
   // `network` must outlive *this.
   PacedNetwork(Network& network, Bitrate limit, TimePoint now);
 
-  // Call before anything is sent at `now`.
-  void advance_time(TimePoint now);
+  // Call before anything is sent at `now`. `has_backlog`: stream data has been waiting for
+  // get_batch_time since the previous call.
+  void advance_time(TimePoint now, bool has_backlog = false);
   void set_limit(Bitrate limit);
   // The wire bytes of stream data that may be sent now. Negative in debt.
   [[nodiscard]] double get_available_size() const {
@@ -38,8 +42,9 @@ class PacedNetwork final : public Network {
   }
   // When a batch of data can follow. Waking up to 3 ms later loses no capacity.
   [[nodiscard]] TimePoint get_batch_time() const;
+  [[nodiscard]] TimePoint get_time() const { return now_; }
   // The limit's get_sustained_rate.
-  [[nodiscard]] double get_rate() const { return bucket_.get_rate(); }
+  [[nodiscard]] double get_rate() const { return rate_; }
   [[nodiscard]] std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   [[nodiscard]] std::uint64_t get_control_byte_count() const { return control_byte_count_; }
 
@@ -57,16 +62,21 @@ class PacedNetwork final : public Network {
   }
 
  private:
+  void update_bucket();
+
   Network& network_;
   TimePoint now_;
   TokenBucket bucket_;
   TokenBucket handshake_bucket_;  // Replies to senders that are not yet authenticated.
+  double rate_ = 0;
+  double depth_ = 0;
   double max_debt_ = 0;
+  TimePoint stall_end_time_ = infinite_past;  // When the sender was last too late for the bucket.
+  TimePoint catch_up_end_time_ = infinite_past;
   std::uint64_t sent_byte_count_ = 0;
   std::uint64_t control_byte_count_ = 0;
   SendWindow window_;
-  double window_size_ =
-      0;  // The most bytes in a second. Unlimited if the driver reports no progress.
+  double window_size_ = 0;  // The most bytes in a second.
   TimePoint decrease_time_ = infinite_past;
 };
 

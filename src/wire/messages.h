@@ -393,6 +393,7 @@ struct SubscriptionUpdate {
   SequenceNumber retransmit_sequence;
   Duration session_age{};             // With ticket: the time since the player's admission.
   std::uint32_t retransmit_mask = 0;  // Bit n also requests retransmit_sequence + 1 + n.
+  bool lacks_replacement = false;     // With is_leaving: the player has fewer than 20 stripes.
 };
 
 enum class SubscriptionState : std::uint8_t {

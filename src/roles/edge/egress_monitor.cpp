@@ -8,6 +8,7 @@ namespace {
 constexpr std::ptrdiff_t max_home_target_count = 8;
 constexpr std::ptrdiff_t max_edge_target_count = 4;
 constexpr std::size_t min_player_target_count = 5;  // Fewer may all have narrow downlinks.
+constexpr Duration max_call_interval = 50ms;        // Two ticks.
 constexpr Duration target_timeout = 3s;             // A fog node's standby channel is idle for 2 s.
 constexpr Duration idle_probe_interval = 100ms;
 constexpr Duration min_target_probe_interval = 50ms;
@@ -18,13 +19,15 @@ constexpr std::uint32_t min_baseline_sample_count = 2;
 
 }  // namespace
 
-void EgressMonitor::advance_time(TimePoint now, bool /*has_backlog*/) {
-  network_.advance_time(now);
-  estimator_.record_progress(now, network_.get_sent_byte_count());
+void EgressMonitor::advance_time(TimePoint now, bool has_backlog) {
+  if (now - network_.get_time() > max_call_interval) estimator_.record_pause(now);
+  network_.advance_time(now, has_backlog && !is_paused());
+  estimator_.record_progress(now, network_.get_sent_byte_count(), has_backlog);
 }
 
 void EgressMonitor::update_estimate(TimePoint now) {
-  estimator_.update_estimate(now);
+  estimator_.update_estimate();
+  if (get_capacity() >= cap_) intact_time_ = now;
   network_.set_limit(estimator_.get_pacing_limit());
 }
 
@@ -85,13 +88,13 @@ void EgressMonitor::handle_close(PeerIndex peer) {
 }
 
 void EgressMonitor::send_probe(TimePoint now) {
-  if (estimator_.start_probe_round(now)) {
+  if (estimator_.start_probe_round()) {
     round_time_ = now;
     for (Target& target : targets_) probe_target(now, target);
     return;
   }
-  if (estimator_.is_paused() ||
-      (now - probe_time_ < idle_probe_interval && !estimator_.needs_frequent_samples(now))) {
+  if (is_paused() ||
+      (now - probe_time_ < idle_probe_interval && !estimator_.needs_frequent_samples())) {
     return;
   }
   std::erase_if(targets_, [&](const Target& target) {

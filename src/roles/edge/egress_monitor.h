@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "roles/edge/egress_estimator.h"
+#include "transport/capacity_estimator.h"
 #include "transport/channel.h"
 #include "transport/paced_network.h"
 #include "wire/messages.h"
@@ -16,7 +16,10 @@ class EgressMonitor {
  public:
   // The references must outlive *this.
   EgressMonitor(Bitrate cap, PacedNetwork& network, ChannelServer& server)
-      : network_(network), server_(server), estimator_(cap) {}
+      : network_(network),
+        server_(server),
+        estimator_(cap, LinkKind::dedicated, network.get_time()),
+        cap_(cap) {}
 
   // Call before anything is sent at `now`. `has_backlog`: stream data has been waiting for the
   // network since the previous call.
@@ -33,13 +36,13 @@ class EgressMonitor {
   [[nodiscard]] Bitrate get_capacity() const { return estimator_.get_capacity(); }
   // How long the capacity has been below the cap, or zero if the edge is not at that limit now.
   [[nodiscard]] Duration get_shortfall_duration(TimePoint now) const {
-    return is_saturated() ? now - estimator_.get_intact_time() : 0us;
+    return is_saturated() ? now - intact_time_ : 0us;
   }
   // True while the link, the CPU or the host limits what the edge sends.
-  [[nodiscard]] bool is_saturated() const { return estimator_.is_congested(); }
-  // True if packets are delayed after they have left the edge's queue. It precedes is_saturated.
+  [[nodiscard]] bool is_saturated() const { return estimator_.is_saturated(); }
+  // True if the edge's packets are late. It precedes is_saturated.
   [[nodiscard]] bool is_delayed() const {
-    return is_saturated() || estimator_.has_delayed_probes();
+    return is_saturated() || estimator_.are_probes_delayed(2);
   }
   // While it is true, the edge must send no stream data. A call of send_probe ends the pause.
   [[nodiscard]] bool is_paused() const { return estimator_.is_paused(); }
@@ -67,7 +70,9 @@ class EgressMonitor {
 
   PacedNetwork& network_;
   ChannelServer& server_;
-  EgressEstimator estimator_;
+  CapacityEstimator estimator_;
+  Bitrate cap_;
+  TimePoint intact_time_;  // When the capacity was last at the cap.
   std::vector<Target> targets_;
   TimePoint probe_time_ = infinite_past;
   TimePoint round_time_ = infinite_past;  // Of the latest probes to all targets.

@@ -85,8 +85,9 @@ void FeedClient::handle_stripe(TimePoint now, EdgeState& edge, FeedTrack& track,
                                const StripeHeader& header) {
   const SequenceNumber sequence = header.sequence;
   const bool is_highest = sequence > track.gaps.get_highest_sequence();
-  track.gaps.add_stripe(now, sequence, header.stripe_index, stripe_indices_);
-  next_timeout_ = std::min(next_timeout_, get_repair_time(edge));
+  const bool has_new_gap =
+      track.gaps.add_stripe(now, sequence, header.stripe_index, stripe_indices_);
+  if (has_new_gap) next_timeout_ = std::min(next_timeout_, get_repair_time(edge));
   if (!header.is_repair) {
     // The first stripe after a stall ends the second feed.
     if (now - edge.data_time > get_stall_timeout()) next_timeout_ = now;
@@ -140,17 +141,16 @@ void FeedClient::handle_timeout(TimePoint now) {
       edge.close_channel();
       continue;
     }
-    TimePoint due_time = std::min(edge.next_request_time, get_repair_time(edge));
-    if (edge.is_awaiting_response() && !edge.is_silent(now)) {
-      due_time = std::min(due_time, edge.get_request_time() + edge.get_retry_timeout());
-    }
-    if (now >= due_time) {
-      send_update(now, edge, is_primary);
-      due_time = std::min(get_repair_time(edge),
-                          now + std::min(primary_update_interval, edge.get_retry_timeout()));
-    }
-    next_timeout_ = std::min(next_timeout_, due_time);
+    if (now >= get_update_time(now, edge)) send_update(now, edge, is_primary);
+    next_timeout_ = std::min(next_timeout_, get_update_time(now, edge));
   }
+}
+
+TimePoint FeedClient::get_update_time(TimePoint now, const EdgeState& edge) const {
+  const bool should_retry = edge.is_awaiting_response() && !edge.is_silent(now);
+  return std::min(
+      {edge.next_request_time, get_repair_time(edge),
+       should_retry ? edge.get_request_time() + edge.get_retry_timeout() : infinite_future});
 }
 
 TimePoint FeedClient::get_repair_time(const EdgeState& edge) const {

@@ -72,6 +72,7 @@ class FeedClient {
   void handle_stripe(TimePoint now, EdgeState& edge, FeedTrack& track, const StripeHeader& header);
   [[nodiscard]] std::optional<Duration> handle_status(TimePoint now, EdgeState& edge,
                                                       const FeedStatus& status);
+  [[nodiscard]] TimePoint get_update_time(TimePoint now, const EdgeState& edge) const;
   // When `edge` is to be asked for lost stripes.
   [[nodiscard]] TimePoint get_repair_time(const EdgeState& edge) const;
   [[nodiscard]] TrackFeed take_request(TimePoint now, const EdgeState& edge,

@@ -25,8 +25,9 @@ void FeedGaps::restart_feed(SequenceNumber sequence) {
   gaps_.clear();
 }
 
-void FeedGaps::add_stripe(TimePoint now, SequenceNumber sequence, std::uint8_t stripe_index,
+bool FeedGaps::add_stripe(TimePoint now, SequenceNumber sequence, std::uint8_t stripe_index,
                           ByteView held_indices) {
+  const std::size_t gap_count = gaps_.size();
   if (sequence > highest_.sequence) {
     if (sequence.value - highest_.sequence.value + gaps_.size() <= max_gap_count) {
       for (; highest_.sequence < sequence; highest_ = {highest_.sequence.get_next()}) {
@@ -38,12 +39,13 @@ void FeedGaps::add_stripe(TimePoint now, SequenceNumber sequence, std::uint8_t s
   }
   if (sequence == highest_.sequence) {
     highest_.indices.set(stripe_index);
-    return;
+    return gaps_.size() > gap_count;
   }
   const auto gap = std::ranges::find(gaps_, sequence, &ChunkArrivals::sequence);
-  if (gap == gaps_.end()) return;
+  if (gap == gaps_.end()) return false;
   gap->indices.set(stripe_index);
   if (gap->get_missing_mask(held_indices) == 0) gaps_.erase(gap);
+  return false;
 }
 
 std::vector<StripeRequest> FeedGaps::take_requests(TimePoint now, ByteView held_indices,

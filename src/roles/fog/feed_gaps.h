@@ -16,7 +16,8 @@ class FeedGaps {
   // Forgets all gaps. The next chunk to expect follows `sequence`.
   void restart_feed(SequenceNumber sequence);
   // `held_indices` are the stripes that the node has asked for.
-  void add_stripe(TimePoint now, SequenceNumber sequence, std::uint8_t stripe_index,
+  // Returns true if the stripe has revealed a gap.
+  bool add_stripe(TimePoint now, SequenceNumber sequence, std::uint8_t stripe_index,
                   ByteView held_indices);
   struct RequestLimits {
     TimePoint retry_time;

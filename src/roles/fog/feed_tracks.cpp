@@ -31,8 +31,6 @@ void FeedTracks::update_track(TimePoint now, const TrackStatus& status) {
   track.id = status.track_id;
   track.is_live = true;
   track.stripe_rate = status.stripe_rate.get_bytes_per_second();
-  if (track.carried_rate == 0 || track.carried_rate > track.stripe_rate)
-    track.carried_rate = track.stripe_rate;
   track.chunk_interval = status.chunk_interval;
   slot_rate_ = std::max(slot_rate_, track.stripe_rate);
   if (status.latest_sequence <= track.latest_sequence) return;
@@ -62,10 +60,6 @@ bool FeedTracks::select_tracks(TimePoint now) {
     track.gaps.restart_feed(track.latest_sequence);
   }
   return has_changed;
-}
-
-void FeedTracks::confirm_rates() {
-  for (auto& [id, track] : tracks_) track.carried_rate = track.stripe_rate;
 }
 
 }  // namespace fogrelay::fog

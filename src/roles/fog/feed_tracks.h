@@ -10,9 +10,8 @@ namespace fogrelay::fog {
 
 struct FeedTrack {
   TrackId id;
-  bool is_live = false;     // The last status listed it.
-  double stripe_rate = 0;   // Planned wire bytes per second.
-  double carried_rate = 0;  // Follows an increase of stripe_rate only once a backlog proves it.
+  bool is_live = false;    // The last status listed it.
+  double stripe_rate = 0;  // Planned wire bytes per second.
   Duration chunk_interval = 100ms;
   SequenceNumber latest_sequence;  // Received or reported.
   FeedGaps gaps;
@@ -35,8 +34,6 @@ class FeedTracks {
   void record_use(TimePoint now, TrackId id) { tracks_.at(id).use_time = now; }
   // Returns true if the held tracks have changed.
   [[nodiscard]] bool select_tracks(TimePoint now);
-  // Call while the node has a backlog.
-  void confirm_rates();
 
   // The held track with the highest rate.
   [[nodiscard]] FeedTrack& get_primary() { return *primary_; }

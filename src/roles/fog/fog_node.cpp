@@ -10,7 +10,7 @@
 #include "roles/fog/feed_client.h"
 #include "roles/fog/hole_puncher.h"
 #include "roles/fog/stripe_staggerer.h"
-#include "transport/uplink_estimator.h"
+#include "transport/capacity_estimator.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::fog {
@@ -21,6 +21,7 @@ constexpr Duration max_burst_delay = 45ms;  // A longer queue is there between b
 // Between two periodic feed updates, because a probe just after one would be deferred.
 constexpr Duration burst_probe_interval = 800ms;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
+constexpr double min_full_utilization = 0.85;
 constexpr Duration pause_threshold = 3 * maintenance_interval;
 constexpr Duration stale_input_duration = 30ms;
 
@@ -41,7 +42,7 @@ class FogNodeImpl final : public FogNode {
         identity_(PeerRole::fog, config_.token, config_.cluster->server_public_key, random_,
                   config_.cluster->origin_public_key),
         network_(network, config_.upload_cap, now),
-        estimator_(config_.upload_cap, now),
+        estimator_(config_.upload_cap, LinkKind::shared, now),
         sites_(*config_.cluster, node_id_, config_.location, config_.resolve_address),
         tracks_(config_.cluster->initial_track_id),
         feed_(sites_, tracks_, identity_, network_),
@@ -92,7 +93,10 @@ class FogNodeImpl final : public FogNode {
     staggerer_.handle_timeout(now);
     if (now >= registration_.get_next_timeout()) send_heartbeats();
     puncher_.handle_timeout(now);
-    if (estimator_.end_pause(now)) feed_.send_probe(now);
+    if (estimator_.start_probe_round()) {
+      feed_.send_probe(now);
+      network_.set_limit(estimator_.get_pacing_limit());
+    }
     if (now >= get_send_time()) {
       forwarder_.send_stripes(now);
       if (now >= burst_probe_time_ && forwarder_.get_next_timeout() == infinite_future) {
@@ -102,14 +106,16 @@ class FogNodeImpl final : public FogNode {
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
+    estimator_.record_pause(now);
     // Stripes that queued up during a freeze have been repaired elsewhere.
     if (pause_duration > pause_threshold) fresh_input_time_ = now + stale_input_duration;
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::max(now_, std::min({maintenance_time_, puncher_.get_next_timeout(),
-                                    feed_.get_next_timeout(), registration_.get_next_timeout(),
-                                    staggerer_.get_next_timeout(), get_send_time()}));
+    return std::max(
+        now_, std::min({maintenance_time_, puncher_.get_next_timeout(), feed_.get_next_timeout(),
+                        registration_.get_next_timeout(), staggerer_.get_next_timeout(),
+                        estimator_.get_round_time(), get_send_time()}));
   }
 
   bool reserve_upload(TimePoint now, std::size_t wire_size, TrafficClass kind) override {
@@ -121,7 +127,7 @@ class FogNodeImpl final : public FogNode {
     advance_time(now);
     registration_.close_channels();
     feed_.close_channels();
-    table_.set_slot_count(now, 0);
+    table_.set_slot_count(now, 0, 0);
   }
 
   [[nodiscard]] bool is_ready() const override {
@@ -140,7 +146,7 @@ class FogNodeImpl final : public FogNode {
     sink.add_count("fog_sent_bytes_total", "Wire bytes sent.", get_sent_byte_count());
     sink.add_metric("fog_upload_limit_bytes_per_second",
                     "The lesser of the owner's cap and the measured spare upload.",
-                    estimator_.get_limit().get_bytes_per_second());
+                    estimator_.get_capacity().get_bytes_per_second());
     sink.add_metric("fog_queue_delay_seconds", "Time that the last stripe waited for the uplink.",
                     to_seconds(forwarder_.get_queue_delay()));
     sink.add_count("fog_retransmitted_stripes_total", "Stripes sent again on request.",
@@ -151,7 +157,7 @@ class FogNodeImpl final : public FogNode {
 
   void set_upload_cap(Bitrate upload_cap) override {
     estimator_.set_cap(upload_cap);
-    network_.set_limit(estimator_.get_limit());
+    network_.set_limit(estimator_.get_pacing_limit());
     maintenance_time_ = now_;
   }
   void set_mapped_address(std::optional<Address> address) override { mapped_address_ = address; }
@@ -169,7 +175,7 @@ class FogNodeImpl final : public FogNode {
 
  private:
   [[nodiscard]] TimePoint get_send_time() const {
-    return estimator_.get_pause_end_time().value_or(forwarder_.get_next_timeout());
+    return estimator_.is_paused() ? infinite_future : forwarder_.get_next_timeout();
   }
 
   void update_sites() {
@@ -189,8 +195,9 @@ class FogNodeImpl final : public FogNode {
 
   void advance_time(TimePoint now) {
     now_ = now;
-    network_.advance_time(now);
-    estimator_.record_progress(now, network_.get_sent_byte_count());
+    const bool has_backlog = forwarder_.get_next_timeout() != infinite_future;
+    network_.advance_time(now, has_backlog && !estimator_.is_paused());
+    estimator_.record_progress(now, network_.get_sent_byte_count(), has_backlog);
   }
 
   // Only a queue on the node's own uplink delays the paths to both servers.
@@ -204,13 +211,12 @@ class FogNodeImpl final : public FogNode {
     }
     if (!registration_.have_schedulers_failed(now_) &&
         scheduler_delay_ <= estimator_.get_delay_threshold()) {
-      estimator_.discard_previous_delay();
+      estimator_.discard_samples();
     }
-    const bool is_overloaded =
-        table_.get_served_count() > uplink_slot_count_ && table_.can_restore(now_);
-    if (is_overloaded) feed_.request_probe(now_);
-    estimator_.set_urgent(is_overloaded || feed_.get_drain_share() < backlog_drain_ratio);
-    estimator_.add_sample(now_, sample);
+    if (table_.get_served_count() > uplink_slot_count_) feed_.request_probe(now_);
+    estimator_.set_full(table_.get_served_count() >= min_full_utilization * uplink_slot_count_);
+    estimator_.add_sample(0, sample);
+    estimator_.update_estimate();
     forwarder_.set_uplink_delay(sample.queue_delay);
     update_capacity();
   }
@@ -230,13 +236,13 @@ class FogNodeImpl final : public FogNode {
   }
 
   // While the node has browsers, each slot that no native player needs is sized for a browser.
-  [[nodiscard]] std::uint32_t count_slots(double upload_rate, double stripe_rate) const {
+  [[nodiscard]] double count_slots(double upload_rate, double stripe_rate) const {
     const bool has_browsers = now_ - browser_time_ < get_hold_duration(config_.cluster->settings);
     const double surcharge = has_browsers
                                  ? get_browser_surcharge(config_.cluster->settings, stripe_rate,
                                                          tracks_.get_primary().chunk_interval)
                                  : 0;
-    return get_slot_count(
+    return get_fractional_slot_count(
         upload_rate + surcharge * table_.get_usage().get_load(&SubscriptionCounts::native),
         stripe_rate + surcharge);
   }
@@ -248,27 +254,28 @@ class FogNodeImpl final : public FogNode {
         tracks_.get_slot_rate() *
         get_stripe_weight(settings,
                           registration_.get_channel().get_server_address().get_wire_overhead());
-    // A higher planned rate stops new subscriptions at once. It ends existing ones only once a
-    // backlog proves it, because an edge's plan can outlast a peak.
-    if (forwarder_.get_queue_delay() > get_stream_backlog_limit(settings)) tracks_.confirm_rates();
-    const SlotUsage& usage = table_.get_usage();
-    const double planned_rate =
-        usage.sum_weights(&SubscriptionCounts::needed, &FeedTrack::stripe_rate);
-    const double carried_ratio = planned_rate > 0 ? usage.sum_weights(&SubscriptionCounts::needed,
-                                                                      &FeedTrack::carried_rate) /
-                                                        planned_rate
-                                                  : 1;
-    const double upload_rate = is_paused_ ? 0 : get_sustained_rate(estimator_.get_limit());
-    uplink_slot_count_ =
-        std::clamp(table_.get_needed_count(), count_slots(upload_rate, stripe_rate),
-                   count_slots(upload_rate, stripe_rate * carried_ratio));
-    const std::uint32_t slot_count = registration_.is_suspended() ? 0 : uplink_slot_count_;
-    if (slot_count < table_.get_slot_count() || feed_.has_feed(now_) != heartbeat_.has_feed) {
-      registration_.request_heartbeat(now_);
+    const double upload_rate = is_paused_ ? 0 : get_sustained_rate(estimator_.get_capacity());
+    // Any change of the plan stops new subscriptions at once. Only two things end existing ones:
+    // less upload, or a stream that no longer fits. A backlog must prove the latter, because an
+    // edge's plan can outlast a peak.
+    const bool has_shortfall =
+        std::exchange(upload_rate_, upload_rate) > upload_rate ||
+        (forwarder_.get_queue_delay() > get_stream_backlog_limit(settings) &&
+         table_.get_usage().sum_weights(&SubscriptionCounts::needed, &FeedTrack::stripe_rate) >
+             upload_rate);
+    const double slot_count = count_slots(upload_rate, stripe_rate);
+    const double max_load = has_shortfall ? slot_count : max_slot_count;
+    const std::uint32_t previous_count = table_.get_slot_count();
+    if (registration_.is_suspended()) {
+      table_.set_slot_count(now_, 0, 0);
+    } else {
+      table_.set_slot_count(now_, static_cast<std::uint32_t>(slot_count), max_load);
     }
-    table_.set_slot_count(now_, slot_count);
-    feed_.set_slot_counts(slot_count, table_.get_needed_count());
-    forwarder_.set_stream(now_, stripe_rate, feed_.get_drain_share());
+    uplink_slot_count_ = std::max(static_cast<std::uint32_t>(slot_count), table_.get_slot_count());
+    if (table_.get_slot_count() < previous_count || feed_.has_feed(now_) != heartbeat_.has_feed)
+      registration_.request_heartbeat(now_);
+    feed_.set_slot_counts(table_.get_slot_count(), table_.get_needed_count());
+    forwarder_.set_stream(now_, stripe_rate, estimator_.get_send_rate(), feed_.get_drain_share());
   }
 
   // The node holds its assigned stripes, and earlier ones until their subscribers have left.
@@ -276,7 +283,7 @@ class FogNodeImpl final : public FogNode {
     held_indices_.clear();
     if (!is_paused_) held_indices_ = registration_.get_stripe_indices();
     for (const Subscriber& subscriber : table_.get_subscribers()) {
-      if (subscriber.state != SubscriberState::unused &&
+      if ((subscriber.is_served() || subscriber.state == SubscriberState::held) &&
           std::ranges::find(held_indices_, subscriber.stripe_index) == held_indices_.end()) {
         held_indices_.push_back(subscriber.stripe_index);
       }
@@ -336,7 +343,7 @@ class FogNodeImpl final : public FogNode {
   ClientIdentity identity_;
   std::uint32_t token_version_ = 0;  // As last reported.
   PacedNetwork network_;
-  UplinkEstimator estimator_;
+  CapacityEstimator estimator_;
   SiteSelector sites_;
   FeedTracks tracks_;
   FeedClient feed_;
@@ -348,6 +355,7 @@ class FogNodeImpl final : public FogNode {
   std::optional<Address> mapped_address_;
   Bytes held_indices_;
   HolePuncher puncher_{network_, node_id_};
+  double upload_rate_ = 0;
   std::uint32_t uplink_slot_count_ = 0;
   bool is_paused_ = false;
   bool has_edge_delay_ = false;

@@ -29,7 +29,8 @@ Forwarder::Forwarder(const Settings& settings, PacedNetwork& network, const Feed
                      SubscriberTable& table)
     : settings_(settings), network_(network), tracks_(tracks), table_(table) {}
 
-void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) {
+void Forwarder::set_stream(TimePoint now, double slot_rate, double send_rate, double drain_share) {
+  send_rate_ = send_rate;
   drain_share_ = drain_share;
   const SlotUsage& usage = table_.get_usage();
   const double load = usage.get_load(&SubscriptionCounts::served);
@@ -39,10 +40,10 @@ void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) 
       });
   chunk_interval_ =
       load > 0 ? from_seconds(chunk_seconds / load) : tracks_.get_primary().chunk_interval;
-  const double spare_rate = std::max(0.0, network_.get_rate() - slot_rate * load);
+  const double spare_rate = std::max(0.0, send_rate_ - slot_rate * load);
   // Long chunks leave little time, and a nearly full node would waste it.
   offers_retransmissions_ = chunk_interval_ < settings_.playout_deadline / 16 ||
-                            spare_rate > min_spare_fraction * network_.get_rate();
+                            spare_rate > min_spare_fraction * send_rate_;
   const double burst_seconds = std::max(spare_burst_seconds, 2 * to_seconds(chunk_interval_));
   spare_bucket_.set_limits(now, spare_rate, spare_rate * burst_seconds);
 }
@@ -119,16 +120,16 @@ void Forwarder::add_retransmissions(TimePoint now, const RetransmitRequest& requ
         stripe != nullptr &&
         (now < stripe->delivery_time ||
          (stripe->queued_size && request.subscriber_index >= stripe->next_subscriber_index));
-    if (is_in_flight || subscriber.get_request_flag(sequence) ||
+    const bool has_room = stripe != nullptr || awaited_retransmissions_.size() < max_awaited_count;
+    if (is_in_flight || !has_room || subscriber.get_request_flag(sequence) ||
         !charge_retransmission(now, subscriber))
       continue;
+    subscriber.get_request_flag(sequence) = true;
     const Retransmission retransmission{sequence, request.subscriber_index, now};
     if (stripe != nullptr) {
-      subscriber.get_request_flag(sequence) = true;
       queue_retransmission(retransmission);
       next_timeout_ = std::min(next_timeout_, now);
-    } else if (awaited_retransmissions_.size() < max_awaited_count) {
-      subscriber.get_request_flag(sequence) = true;
+    } else {
       awaited_retransmissions_.push_back(retransmission);
     }
   }
@@ -155,15 +156,18 @@ void Forwarder::queue_retransmission(const Retransmission& retransmission) {
 
 void Forwarder::send_stripes(TimePoint now) {
   bool can_continue = now < live_priority_end_time_ || send_retransmissions();
-  while (can_continue && !queue_.empty()) {
+  if (can_continue) can_continue = send_queued_stripes(now);
+  if (can_continue) can_continue = send_retransmissions();
+  next_timeout_ = can_continue ? infinite_future : network_.get_batch_time();
+}
+
+bool Forwarder::send_queued_stripes(TimePoint now) {
+  for (; !queue_.empty(); queue_.erase(queue_.begin())) {
     StoredStripe& stripe = stripes_[queue_.front()];
-    can_continue = send_to_subscribers(now, stripe);
-    if (!can_continue) break;
+    if (!send_to_subscribers(now, stripe)) return false;
     queued_size_ -= std::exchange(stripe.queued_size, std::nullopt).value_or(0);
-    queue_.erase(queue_.begin());
   }
-  next_timeout_ =
-      can_continue && send_retransmissions() ? infinite_future : network_.get_batch_time();
+  return true;
 }
 
 bool Forwarder::send_retransmissions() {
@@ -187,13 +191,14 @@ bool Forwarder::send_retransmissions() {
 bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   queue_delay_ = now - stripe.arrival_time;
   if (stripe.next_subscriber_index == 0) stripe.delivery_time = now + uplink_delay_;
+  const Duration backlog = std::max(queue_delay_, get_backlog());
   // Discarding only the excess would hit the last subscribers of every chunk.
   is_overflowing_ =
-      std::max(queue_delay_, get_backlog()) >
-      (is_overflowing_ ? get_backlog_budget(settings_) : get_discard_backlog(settings_));
+      backlog > (is_overflowing_ ? get_backlog_budget(settings_) : get_discard_backlog(settings_));
   const bool is_backlogged = has_backlog();
-  // The estimator lags a slow uplink, so a fault within the budget leaves a somewhat longer queue.
-  const bool is_over_budget = queue_delay_ > get_max_backlog(settings_);
+  // The subscribers that have no slot lose their stripes before the others can. The estimator lags
+  // a slow uplink, so a fault within the budget leaves a somewhat longer queue.
+  const bool is_over_budget = backlog > get_max_backlog(settings_);
   has_exceeded_budget_ |= is_over_budget;
   StripeHeader header = stripe.header;
   // Half of the bucket remains for the requests that are on their way.
@@ -241,7 +246,7 @@ bool Forwarder::send_to_subscriber(const Subscriber& subscriber, StripeHeader he
 
 Duration Forwarder::get_backlog() const {
   const std::size_t size = queued_size_ + retransmissions_.size() * stripe_size_;
-  return from_seconds(static_cast<double>(size) / std::max(1.0, network_.get_rate()));
+  return from_seconds(static_cast<double>(size) / std::max(1.0, send_rate_));
 }
 
 std::optional<SequenceNumber> Forwarder::get_current_sequence(TrackId track_id) const {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "policy/site_locator.h"
-#include "transport/uplink_estimator.h"
+#include "transport/delivery_meter.h"
 
 namespace fogrelay::fog {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::fog {
@@ -10,6 +11,9 @@ namespace {
 
 constexpr Duration ticket_lifetime = 6s;  // From the heartbeat that the ticket names.
 constexpr Duration handover_timeout = 6s;
+// A player that claims never to find a replacement must not keep the node closed.
+constexpr Duration max_debt_duration = 2min;
+constexpr Duration max_session_age = 24h;
 constexpr std::size_t max_ended_count = 16'384;
 
 }  // namespace
@@ -41,19 +45,20 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     network_.trace_message(Direction::received, source, packet->message);
     const FeedTrack* track = tracks_.find_track(update->ticket->track_id);
     const bool is_live = track != nullptr && track->is_live;
-    const Subscriber subscriber{.path = {source, network_.get_datagram_limit(source)},
-                                .state = SubscriberState::active,
-                                .is_revocable = update->is_revocable,
-                                .stripe_index = update->ticket->stripe_index,
-                                .session_id = update->session_id,
-                                .track_id = update->ticket->track_id,
-                                .key = *key,
-                                .first_sequence = is_live ? find_start(*track) : SequenceNumber{},
-                                .counter = packet->counter,
-                                .renewal_time = now};
-    const bool is_late_join =
-        now < shortage_end_time_ && update->session_age < now - shortage_start_time_;
-    if (!is_live || is_late_join || !is_ticket_usable(now, packet->id, *update->ticket)) {
+    const Subscriber subscriber{
+        .path = {source, network_.get_datagram_limit(source)},
+        .state = SubscriberState::active,
+        .is_revocable = update->is_revocable,
+        .stripe_index = update->ticket->stripe_index,
+        .session_id = update->session_id,
+        .track_id = update->ticket->track_id,
+        .key = *key,
+        .first_sequence = is_live ? find_start(*track) : SequenceNumber{},
+        .counter = packet->counter,
+        .admission_time = now - std::clamp<Duration>(update->session_age, 0us, max_session_age),
+        .renewal_time = now};
+    if (!is_live || has_debt_before(subscriber.admission_time) ||
+        !is_ticket_usable(now, packet->id, *update->ticket)) {
       send_status(subscriber, SubscriptionState::refused);
     } else if (source == *update->ticket_address ||  // The scheduler has validated that address.
                subscriber.path.is_validated() ||
@@ -72,8 +77,14 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   }
   network_.trace_message(Direction::received, source, packet->message);
   subscriber.counter = packet->counter;
-  if (update->is_leaving) {
+  if (update->is_leaving && !(subscriber.is_debt() && update->lacks_replacement)) {
     remove_subscriber(now, subscriber);
+    return std::nullopt;
+  }
+  if (update->is_leaving || subscriber.state == SubscriberState::shed) {
+    set_state(subscriber, SubscriberState::shed);
+    subscriber.renewal_time = now;
+    if (update->ticket) send_status(subscriber, SubscriptionState::refused);
     return std::nullopt;
   }
   if (source != subscriber.path.address) {
@@ -96,29 +107,50 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
                            .mask = std::uint64_t{update->retransmit_mask} << 1 | 1};
 }
 
-void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count) {
+void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, double max_load) {
+  hand_over_excess(now, max_load);
+  slot_count = std::max(slot_count, get_needed_count());
   if (slot_count > std::exchange(slot_count_, slot_count)) {
-    for (Subscriber& subscriber : subscribers_) {
-      if (subscriber.state != SubscriberState::ending || get_needed_count() >= slot_count_)
-        continue;
-      set_state(subscriber, SubscriberState::active);
-      send_status(subscriber, SubscriptionState::accepted);
+    const std::vector<Subscriber*> subscribers = list_in_handover_order(SubscriberState::ending);
+    for (auto entry = subscribers.rbegin();
+         entry != subscribers.rend() && get_needed_count() < slot_count_; ++entry) {
+      set_state(**entry, SubscriberState::active);
+      send_status(**entry, SubscriptionState::accepted);
     }
   }
-  if (free_slots(now, 0)) return;
+  const bool has_slots = free_slots(now, 0);
+  check_invariant(has_slots, "a fog node's needed subscriptions fit its slots");
+}
+
+void SubscriberTable::hand_over_excess(TimePoint now, double max_load) {
+  const auto has_excess = [&] {
+    return usage_.get_load(&SubscriptionCounts::needed) > max_load + load_tolerance;
+  };
+  if (!has_excess()) return;
   for (const SubscriberState state : {SubscriberState::held, SubscriberState::active}) {
-    for (auto subscriber = subscribers_.rbegin();
-         subscriber != subscribers_.rend() && get_needed_count() > slot_count_; ++subscriber) {
-      if (subscriber->state != state) continue;
+    for (Subscriber* subscriber : list_in_handover_order(state)) {
+      if (!has_excess()) return;
+      if (subscriber->is_revocable) continue;
       send_status(*subscriber, SubscriptionState::ending);
       subscriber->ending_time = now;
-      if (state == SubscriberState::held) {
-        shed_subscriber(now, *subscriber);
-      } else {
-        set_state(*subscriber, SubscriberState::ending);
-      }
+      set_state(*subscriber,
+                state == SubscriberState::held ? SubscriberState::shed : SubscriberState::ending);
     }
   }
+}
+
+// All nodes use the same order, so a shortfall at many of them falls on the same few viewers. Those
+// at the highest rate free the most upload, and can move to a lower rendition.
+std::vector<Subscriber*> SubscriberTable::list_in_handover_order(SubscriberState state) {
+  std::vector<Subscriber*> subscribers;
+  for (Subscriber& subscriber : subscribers_) {
+    if (subscriber.state == state) subscribers.push_back(&subscriber);
+  }
+  std::ranges::stable_sort(subscribers, std::greater{}, [&](const Subscriber* subscriber) {
+    return std::pair{tracks_.find_track(subscriber->track_id)->stripe_rate,
+                     subscriber->admission_time};
+  });
+  return subscribers;
 }
 
 void SubscriberTable::remove_expired(TimePoint now, std::uint32_t uplink_slot_count,
@@ -130,10 +162,13 @@ void SubscriberTable::remove_expired(TimePoint now, std::uint32_t uplink_slot_co
       if (silence >= subscription_timeout ||
           (get_served_count() > uplink_slot_count &&
            (is_over_budget || now - subscriber.ending_time >= handover_timeout))) {
-        shed_subscriber(now, subscriber);
+        set_state(subscriber, SubscriberState::shed);
       } else {
         send_status(subscriber, SubscriptionState::ending);
       }
+    } else if (subscriber.state == SubscriberState::shed) {
+      if (silence >= hold_duration_ || now - subscriber.ending_time >= max_debt_duration)
+        remove_subscriber(now, subscriber);
     } else if (silence >= (subscriber.is_revocable ? subscription_timeout : hold_duration_)) {
       remove_subscriber(now, subscriber);
     } else if (silence >= subscription_timeout) {
@@ -154,6 +189,8 @@ void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id,
   const bool has_slot = kept_load + size <= slot_count_ && free_slots(now, size);
   send_status(subscriber, has_slot ? SubscriptionState::accepted : SubscriptionState::refused);
   if (!has_slot) return;
+  check_invariant(!has_debt_before(subscriber.admission_time),
+                  "a fog node accepts no player that was admitted during one of its debts");
   auto unused = std::ranges::find(subscribers_, SubscriberState::unused, &Subscriber::state);
   if (unused == subscribers_.end()) unused = subscribers_.emplace(unused);
   *unused = subscriber;
@@ -168,10 +205,10 @@ void SubscriberTable::remove_subscriber(TimePoint now, Subscriber& subscriber) {
   ended_ids_.emplace_back(now, id);
 }
 
-void SubscriberTable::shed_subscriber(TimePoint now, Subscriber& subscriber) {
-  if (now >= shortage_end_time_) shortage_start_time_ = subscriber.ending_time;
-  shortage_end_time_ = now + hold_duration_;
-  remove_subscriber(now, subscriber);
+bool SubscriberTable::has_debt_before(TimePoint time) const {
+  return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
+    return subscriber.is_debt() && subscriber.ending_time < time;
+  });
 }
 
 void SubscriberTable::set_state(Subscriber& subscriber, SubscriberState state) {

@@ -17,6 +17,7 @@ enum class SubscriberState : std::uint8_t {
   active,
   held,    // The player is out of contact. It keeps the slot, and is sent nothing.
   ending,  // The player has no slot, and is served until it has found a replacement.
+  shed,    // The player is no longer served, and has not confirmed a replacement.
 };
 
 struct Subscriber {
@@ -31,14 +32,18 @@ struct Subscriber {
   SequenceNumber
       omitted_sequence;  // The player has been told to get this chunk's stripe elsewhere.
   std::uint32_t counter = 0;
+  TimePoint admission_time;  // Of the player.
   TimePoint renewal_time;
   TimePoint retransmit_time = infinite_past;
-  TimePoint ending_time;  // When the state became `ending`.
+  TimePoint ending_time;  // When the subscriber lost its slot.
   std::bitset<128> request_flags;
 
   // Set while the chunk's retransmission is queued, or awaits the feed.
   [[nodiscard]] auto get_request_flag(SequenceNumber sequence) {
     return request_flags[sequence.value % request_flags.size()];
+  }
+  [[nodiscard]] bool is_debt() const {
+    return state == SubscriberState::ending || state == SubscriberState::shed;
   }
   [[nodiscard]] bool is_served() const {
     return state == SubscriberState::active || state == SubscriberState::ending;
@@ -51,6 +56,9 @@ struct RetransmitRequest {
   std::uint64_t mask = 0;  // Bit n requests `sequence` + n.
 };
 
+// A subscriber that loses a needed slot is a debt, until it gets the slot back, confirms a
+// replacement, or stays silent beyond the grace period. The node refuses every player that was
+// admitted after the start of a debt, so what it sheds is no room for a join.
 class SubscriberTable {
  public:
   // The references must outlive *this.
@@ -62,14 +70,13 @@ class SubscriberTable {
   [[nodiscard]] std::optional<RetransmitRequest> handle_update(TimePoint now, const Address& source,
                                                                ByteView datagram,
                                                                const StartFinder& find_start);
-  // Revokes redundancy beyond `slot_count`, then asks needed subscribers to find a replacement.
-  // If slots return, those that have found none stay.
-  void set_slot_count(TimePoint now, std::uint32_t slot_count);
+  // Asks needed subscribers beyond `max_load`, in slots, to find a replacement. The others keep
+  // their slots, also beyond `slot_count`, which limits only redundancy and new subscribers. If
+  // slots return, those that have found no replacement stay.
+  void set_slot_count(TimePoint now, std::uint32_t slot_count, double max_load);
   // Also cuts short the handovers that exceed `uplink_slot_count`, which the uplink can carry, once
   // they have lasted long or the backlog `is_over_budget`.
   void remove_expired(TimePoint now, std::uint32_t uplink_slot_count, bool is_over_budget);
-  // False once a shortage has cost a subscriber its stripe.
-  [[nodiscard]] bool can_restore(TimePoint now) const { return now >= shortage_end_time_; }
 
   // A subscriber keeps its index, and so its position in every chunk's send order.
   [[nodiscard]] std::vector<Subscriber>& get_subscribers() { return subscribers_; }
@@ -87,10 +94,12 @@ class SubscriberTable {
   [[nodiscard]] const SlotUsage& get_usage() const { return usage_; }
 
  private:
+  // The subscribers in `state`, starting with the first to be handed over.
+  [[nodiscard]] std::vector<Subscriber*> list_in_handover_order(SubscriberState state);
+  void hand_over_excess(TimePoint now, double max_load);
   void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber);
   void remove_subscriber(TimePoint now, Subscriber& subscriber);
-  // Removes a subscriber that may have no replacement. Its slot is not for a later join.
-  void shed_subscriber(TimePoint now, Subscriber& subscriber);
+  [[nodiscard]] bool has_debt_before(TimePoint time) const;
   void set_state(Subscriber& subscriber, SubscriberState state);
   void count_subscriber(const Subscriber& subscriber, int change);
   // Revokes redundancy until `size` slots are free. Returns false if they are not.
@@ -109,9 +118,6 @@ class SubscriberTable {
   std::vector<Subscriber> subscribers_;
   std::unordered_map<std::uint64_t, std::size_t> indices_;
   std::deque<std::pair<TimePoint, std::uint64_t>> ended_ids_;  // Their tickets are spent.
-  // Until the end of a shortage, players that were admitted after its start get no slot.
-  TimePoint shortage_start_time_ = infinite_past;
-  TimePoint shortage_end_time_ = infinite_past;
   std::uint32_t slot_count_ = 0;
   SlotUsage usage_{tracks_};
 };

@@ -50,19 +50,20 @@ void FogHistory::add_departure(const FogSource& source) {
   departures_.push_back(source);
 }
 
-void FogHistory::repeat_leaves(TimePoint now) {
+void FogHistory::repeat_leaves(TimePoint now, bool is_complete) {
   std::erase_if(departures_,
                 [&](const FogSource& source) { return now - source.state_time > hold_duration_; });
   for (FogSource& source : departures_) {
+    if (source.is_handed_over && !is_complete) source.state_time = now;
     if (now - source.update_time >= subscription_renewal_interval)
-      source.send_update(now, network_, {.is_leaving = true});
+      source.send_update(now, network_, {.is_leaving = true, .lacks_replacement = !is_complete});
   }
 }
 
 void FogHistory::handle_stray_stripe(TimePoint now, std::uint8_t session_id) {
   const auto source = std::ranges::find(departures_, session_id, &FogSource::session_id);
   if (source != departures_.end() && now - source->update_time > 2 * source->rtt)
-    source->send_update(now, network_, {.is_leaving = true});
+    source->send_update(now, network_, {.is_leaving = true, .lacks_replacement = true});
 }
 
 void FogHistory::fill_request(TimePoint now, AssignmentRequest& request) {

@@ -28,9 +28,10 @@ class FogHistory {
   void start_backoff(TimePoint now);
   // Keeps the bytes that `source` has delivered for the next report.
   void record_removal(const FogSource& source);
-  // A node that misses a leave message would hold the slot, so repeat_leaves repeats it.
+  // A node that misses a leave message would hold the slot, so repeat_leaves repeats it. A node
+  // that has handed the player over also learns from it when the player is complete again.
   void add_departure(const FogSource& source);
-  void repeat_leaves(TimePoint now);
+  void repeat_leaves(TimePoint now, bool is_complete);
   // Call for a stripe of no source. Its leave message was lost, or overtook the subscription.
   void handle_stray_stripe(TimePoint now, std::uint8_t session_id);
   void fill_request(TimePoint now, AssignmentRequest& request);

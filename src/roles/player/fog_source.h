@@ -30,8 +30,8 @@ struct FogSource {
   bool is_trial = false;  // Of an unreachable class, so not relied on before it answers.
   bool is_punched = false;
   bool has_delivered = false;
-  // Only the node asks for its replacement, and may withdraw that. It takes a leave message as
-  // proof of one, and then gives the slot to a new viewer.
+  // Only the node asks for its replacement, and may withdraw that. It accepts no new viewer
+  // until a leave message confirms the replacement.
   bool is_handed_over = false;
   Replacement replacement = Replacement::none;
   std::uint64_t corrupt_due_count = 0;  // The assembler's, at the last corrupt stripe.

@@ -131,6 +131,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
       break;
     default:
       record_answer(*source);
+      if (source->is_handed_over) history_.add_departure(*source);
       history_.failure_count += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
       remove_source(static_cast<std::size_t>(source - sources_.begin()));
       break;
@@ -157,14 +158,13 @@ void FogSources::run_tick(TimePoint now, bool is_complete) {
   check_time_ = now + max_check_interval;
   for (std::size_t index = sources_.size(); index-- > 0;) {
     if (check_source(now, sources_[index], is_complete)) {
-      if (is_complete || !sources_[index].is_handed_over) {
-        sources_[index].send_update(now, network_, {.is_leaving = true});
-        if (sources_[index].is_silent()) history_.add_departure(sources_[index]);
-      }
+      sources_[index].send_update(now, network_,
+                                  {.is_leaving = true, .lacks_replacement = !is_complete});
+      if (sources_[index].is_silent()) history_.add_departure(sources_[index]);
       remove_source(index);
     }
   }
-  history_.repeat_leaves(now);
+  history_.repeat_leaves(now, is_complete);
   balance_redundancy(now);
   update_supply(now);
 }
@@ -275,8 +275,7 @@ void FogSources::update_supply(TimePoint now) {
 
 void FogSources::leave_all(TimePoint now) {
   for (FogSource& source : sources_) {
-    if (source.is_handed_over) continue;
-    source.send_update(now, network_, {.is_leaving = true});
+    source.send_update(now, network_, {.is_leaving = true, .lacks_replacement = true});
     source.state_time = now;
     history_.add_departure(source);
   }

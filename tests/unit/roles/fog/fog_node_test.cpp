@@ -123,6 +123,52 @@ TEST_F(FogNodeTest, EndsASubscriptionAsSoonAsThePlayerLeaves) {
   EXPECT_EQ(get_metric("fog_subscribers"), 0);
 }
 
+TEST_F(FogNodeTest, HandsOverThePlayersThatWereAdmittedLast) {
+  add_players(16);
+  cluster.remove_player(*players.front());
+  add_players(1);  // It takes the first entry of the table.
+  std::set<std::size_t> ending_indices;
+  for (std::size_t index = 1; index < players.size(); ++index) {
+    players[index]->observe_message = [&, index](const ControlMessage& message) {
+      const auto* status = std::get_if<SubscriptionStatus>(&message);
+      if (status != nullptr && status->state == SubscriptionState::ending)
+        ending_indices.insert(index);
+    };
+  }
+  fog.set_upload_cap(Bitrate::from_mbps(2));
+  cluster.run_for(1s);
+  ASSERT_FALSE(ending_indices.empty());
+  EXPECT_EQ(*ending_indices.begin() + ending_indices.size(), players.size());
+}
+
+TEST_F(FogNodeTest, RefusesLaterJoinsUntilAShedPlayerConfirmsItsReplacement) {
+  add_players(16);
+  player::TestNode& shed_player = *players.back();
+  shed_player.filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
+    return std::ranges::count(cluster.get_fog_nodes(), source, &player::TestNode::address) > 0;
+  };
+  fog.set_upload_cap(Bitrate::from_mbps(2));
+  cluster.run_for(7s);
+  fog.set_upload_cap(Bitrate::from_mbps(4));
+  const auto count_stripes_to_new_player = [&] {
+    int stripe_count = 0;
+    player::TestNode& player = cluster.add_player();
+    player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+      stripe_count += source == host.address && is_stripe_packet(datagram) ? 1 : 0;
+      return true;
+    };
+    cluster.run_for(3s);
+    player.filter_datagram = nullptr;
+    cluster.remove_player(player);
+    return stripe_count;
+  };
+  EXPECT_EQ(count_stripes_to_new_player(), 0);
+  EXPECT_LT(get_metric("fog_subscribers"), get_metric("fog_slots"));
+  shed_player.filter_datagram = nullptr;
+  cluster.run_for(5s);
+  EXPECT_GT(count_stripes_to_new_player(), 0);
+}
+
 // Each player's datagrams are withheld from the node, and the test delivers them.
 class SubscriptionTest : public FogNodeTest {
  protected:

@@ -1,26 +1,25 @@
-#include "roles/edge/egress_estimator.h"
-
 #include <gtest/gtest.h>
 
 #include "support/bottleneck_link.h"
+#include "transport/capacity_estimator.h"
 
-namespace fogrelay::edge {
+namespace fogrelay::inline transport {
 namespace {
 
-struct EgressEstimatorTest : testing::Test {
+struct DedicatedLinkTest : testing::Test {
   void run_link(double true_mbps, Duration duration) {
     link.mbps = true_mbps;
     for (const TimePoint end = link.now + duration; link.now < end;) {
       link.advance_time(estimator.is_paused() ? Bitrate{}
                                               : std::min(demand, estimator.get_pacing_limit()));
-      estimator.record_progress(link.now, link.sent_byte_count);
+      estimator.record_progress(link.now, link.sent_byte_count, false);
       if (link.now.time_since_epoch() % 25ms != 0us) continue;
       for (; !probes.empty() && probes.begin()->first <= link.now; probes.erase(probes.begin())) {
         const auto [path_id, sample] = probes.begin()->second;
         estimator.add_sample(path_id, sample);
       }
-      estimator.update_estimate(link.now);
-      const bool is_round = estimator.start_probe_round(link.now);
+      estimator.update_estimate();
+      const bool is_round = estimator.start_probe_round();
       for (std::uint32_t path_id = 0; path_id < 3; ++path_id) {
         if (!is_round && link.now.time_since_epoch() / 25ms % 3 != path_id) continue;
         const DelaySample sample{
@@ -39,12 +38,12 @@ struct EgressEstimatorTest : testing::Test {
   Duration path_delay{};
   Duration slow_return_delay = 50ms;
   BottleneckLink link;
-  EgressEstimator estimator{cap};
+  CapacityEstimator estimator{cap, LinkKind::dedicated, link.now};
   std::multimap<TimePoint, std::pair<std::uint32_t, DelaySample>>
       probes;  // By the reply's arrival.
 };
 
-TEST_F(EgressEstimatorTest, FindsAReducedCapacityWithoutUndershoot) {
+TEST_F(DedicatedLinkTest, FindsAReducedCapacityWithoutUndershoot) {
   run_link(100, 2s);
   run_link(30, 4s);
   EXPECT_LT(to_mbps(estimator.get_capacity()), 30);
@@ -53,7 +52,7 @@ TEST_F(EgressEstimatorTest, FindsAReducedCapacityWithoutUndershoot) {
   EXPECT_LT(link.queue_delay, 80ms);
 }
 
-TEST_F(EgressEstimatorTest, RecoversWithinSecondsUnderLoad) {
+TEST_F(DedicatedLinkTest, RecoversWithinSecondsUnderLoad) {
   run_link(30, 4s);
   run_link(100, 500ms);
   EXPECT_FALSE(estimator.is_congested());
@@ -61,27 +60,27 @@ TEST_F(EgressEstimatorTest, RecoversWithinSecondsUnderLoad) {
   EXPECT_EQ(estimator.get_capacity(), cap);
 }
 
-TEST_F(EgressEstimatorTest, SendsAtTheCapSoonAfterTheQueueIsGone) {
+TEST_F(DedicatedLinkTest, SendsAtTheCapSoonAfterTheQueueIsGone) {
   run_link(30, 2s);
   run_link(100, 700ms);
   EXPECT_EQ(estimator.get_pacing_limit(), cap);
 }
 
-TEST_F(EgressEstimatorTest, RecoversAfterItsLoadHasLeft) {
+TEST_F(DedicatedLinkTest, RecoversAfterItsLoadHasLeft) {
   run_link(30, 4s);
   demand = Bitrate::from_mbps(1);
   run_link(100, 5s);
   EXPECT_EQ(estimator.get_capacity(), cap);
 }
 
-TEST_F(EgressEstimatorTest, IgnoresADelaySpikeOnAllPaths) {
+TEST_F(DedicatedLinkTest, IgnoresADelaySpikeOnAllPaths) {
   run_link(100, 1s);
   path_delay = 150ms;
   run_link(100, 12s);
   EXPECT_EQ(min_capacity, cap);
 }
 
-TEST_F(EgressEstimatorTest, IgnoresADelaySpikeThatDiffersBetweenPaths) {
+TEST_F(DedicatedLinkTest, IgnoresADelaySpikeThatDiffersBetweenPaths) {
   run_link(100, 1s);
   path_delay = 200ms;
   slow_path_delay = -150ms;
@@ -90,18 +89,18 @@ TEST_F(EgressEstimatorTest, IgnoresADelaySpikeThatDiffersBetweenPaths) {
   EXPECT_EQ(min_capacity, cap);
 }
 
-TEST_F(EgressEstimatorTest, RecoversFromADelaySpikeThatFollowsAQueue) {
+TEST_F(DedicatedLinkTest, RecoversFromADelaySpikeThatFollowsAQueue) {
   run_link(60, 3s);
   path_delay = 200ms;
   run_link(100, 5s);
   EXPECT_EQ(estimator.get_capacity(), cap);
 }
 
-TEST_F(EgressEstimatorTest, IgnoresAQueueOnAThirdOfThePaths) {
+TEST_F(DedicatedLinkTest, IgnoresAQueueOnAThirdOfThePaths) {
   slow_path_delay = 150ms;
   run_link(100, 5s);
   EXPECT_EQ(min_capacity, cap);
 }
 
 }  // namespace
-}  // namespace fogrelay::edge
+}  // namespace fogrelay::inline transport
