@@ -164,6 +164,9 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_admission)
     timeline_.get_current().get_start().record_admission(now, status.latest_sequence);
   timeline_.get_current().handle_status(now, status, rtt);
+  if (send_time >= edge.get_request_time() &&
+      edge.reported_supply.fog_count + edge.reported_supply.direct_count >= data_stripe_count)
+    edge.has_debt = false;
   planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
   if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
   if (!is_admission) return;
@@ -203,7 +206,10 @@ TimePoint EdgeClient::run_join(TimePoint now) {
 }
 
 void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges) {
-  fog_stripe_count_ = static_cast<std::uint32_t>(supply.tolerated.count());
+  // A ticket is no proof of a source, so it does not end a debt.
+  const bool has_debt = std::ranges::any_of(edges_, &EdgeConnection::has_debt);
+  const StripeSet connecting = has_debt ? supply.expected & ~supply.live : StripeSet{};
+  fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
   const std::size_t usable_index = edges_.select_current(now);
   for (EdgeConnection& edge : edges_) {
     if (edge.is_silent(now) &&
@@ -258,11 +264,12 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   if (index > home_index && home_index > 0 && edges_[home_index].has_missed_response())
     probe_edge(now, edge);
   // Failed edges that rank above the home edge are polled, so that the player can return.
-  if (!has_changed && !is_home && mask == 0 && index >= usable_index && !edge.is_awaiting_status)
+  const bool needs_supply = is_home || edge.has_debt;
+  if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
+      !edge.is_awaiting_status)
     return close_if_idle(now, edge);
-  const SupplyCounts supply_counts = count_supply();
-  const bool has_new_supply = is_home && is_discovery_complete_ &&
-                              supply_counts != edge.reported_supply &&
+  const bool has_new_supply = needs_supply && is_discovery_complete_ &&
+                              count_supply() != edge.reported_supply &&
                               now - edge.get_request_time() > supply_report_interval;
   if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
       !needs_stall_probe(now, edge, is_home)) {
@@ -272,7 +279,6 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   edge.is_home = is_home;
   edge.requested_mask = mask;
   edge.is_urgent = planner_.is_urgent();
-  edge.reported_supply = supply_counts;
   edge.use_time = now;
   send_update(now, edge);
 }
@@ -443,6 +449,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   edge.send_request(now, update);
   if ((edge.requested_mask & ~edge.sent_mask) != 0) edge.growth_time = now;
   edge.sent_mask = edge.requested_mask;
+  edge.reported_supply = count_supply();
   edge.is_awaiting_status = true;
   edge.next_request_time =
       now + random_.add_jitter(edge.is_usable(now) ? renewal_interval : failed_edge_interval);

@@ -50,6 +50,8 @@ struct EdgeConnection : SiteConnection {
   TimePoint refusal_end_time = infinite_past;  // When the player may ask again.
   // Until this time, the edge's refusal of direct stripes that the player needs is in force.
   TimePoint shortage_end_time = infinite_past;
+  // The edge has refused or withdrawn such stripes, and has yet to hear that the player has 20.
+  bool has_debt = false;
   TimePoint repair_refusal_end_time = infinite_past;
 
   // When to send the next update. A silent home edge may only be behind a lossy link, so the

@@ -1,5 +1,5 @@
 // Which edges a player asks, keeps and releases while some of them fail or are full.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "roles/player/direct_planner.h"
 #include "roles/player/edge_set.h"
@@ -9,6 +9,9 @@
 
 namespace fogrelay::player {
 namespace {
+
+using testing::Each;
+using testing::Pair;
 
 // Returns the edge that admits `player`.
 TestNode& wait_for_admission(SmallCluster& cluster, TestNode& player) {
@@ -121,6 +124,35 @@ TEST(EdgeChoiceTest, RequestBecomesUrgentAfterOneRoundOfRefusalsOnALongPath) {
   }
   std::ignore = planner.plan_stripes(now, edges, {}, 1s);
   EXPECT_TRUE(planner.is_urgent());
+}
+
+TEST(EdgeChoiceTest, TellsEachEdgeThatRefusedItOnceItHasTwentyStripes) {
+  SmallCluster cluster{{}, 10, 30, 3};
+  std::vector<TestNode*> players(12);
+  for (TestNode*& player : players) player = &cluster.add_player();
+  cluster.run_for(5s);
+  // For each edge and player after an urgent request: whether the last update reported 20 stripes.
+  std::map<std::pair<TestNode*, std::uint64_t>, bool> reports;
+  for (TestNode* edge : cluster.get_edges()) {
+    edge->observe_message = [&, edge](const ControlMessage& message) {
+      const auto* update = std::get_if<PlayerUpdate>(&message);
+      if (update == nullptr || !(update->is_urgent || reports.contains({edge, update->player_id})))
+        return;
+      reports[{edge, update->player_id}] =
+          update->fog_stripe_count + update->other_direct_count >= data_stripe_count;
+    };
+  }
+  for (TestNode* player : players) {
+    player->filter_datagram = [&](const Address& source, Bytes& /*datagram*/) {
+      return cluster.is_edge(source);
+    };
+  }
+  cluster.run_for(1500ms);
+  ASSERT_GT(reports.size(), players.size());
+  ASSERT_THAT(reports, testing::Contains(Pair(testing::_, false)));
+  for (TestNode* player : players) player->filter_datagram = nullptr;
+  cluster.run_for(4s);
+  EXPECT_THAT(reports, Each(Pair(testing::_, true)));
 }
 
 TEST(EdgeChoiceTest, KeepsItsDirectStripesWhileFogNodesAcceptButSendNothing) {
