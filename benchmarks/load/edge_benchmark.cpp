@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ctime>
 
 #include "load/browser_client.h"
 #include "load/join_clients.h"
@@ -210,7 +211,9 @@ Json measure_joins(const Options& options) {
   std::this_thread::sleep_for(join_warm_up_duration);
   const TimePoint start_time = posix::get_monotonic_time();
   progress.window.set_interval(start_time, start_time + options.get_duration());
+  const std::clock_t start_clock = std::clock();
   const Usage usage = measure_process(load.pid, load.progress.window, options.get_duration());
+  const auto client_seconds = static_cast<double>(std::clock() - start_clock) / CLOCKS_PER_SEC;
   const Tally joins = joiners->stop_threads();
   const Tally viewers = load.players->stop_threads();
 
@@ -222,6 +225,7 @@ Json measure_joins(const Options& options) {
   } else {
     result["answers_per_core_s"] = rate / usage.core_count;
   }
+  result["load_generator_cores"] = client_seconds / usage.seconds;
   result["answers_per_s"] = rate;
   result["answer_p99_ms"] = joins.get_delay_ms(990);
   return result;

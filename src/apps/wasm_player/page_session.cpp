@@ -102,9 +102,9 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
 
 void PageSession::handle_timeout() {
   player_->handle_timeout(now_);
+  network_.check_connections();
   if (now_ < status_time_) return;
   status_time_ = now_ + status_interval;
-  network_.check_connections();
   output_.handle_timeout();
   post_status();
 }

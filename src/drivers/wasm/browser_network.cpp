@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "transport/connection.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::wasm {
@@ -11,9 +12,11 @@ constexpr std::size_t max_queued_count = 8;
 constexpr Duration connect_timeout = 5s;
 constexpr Duration min_attempt_interval = 1s;
 // A restarted node still answers ICE checks, so only an echo shows that it has the connection.
-constexpr Duration echo_delay = 500ms;
+constexpr Duration min_echo_delay = 200ms;
 constexpr Duration echo_interval = 200ms;
-constexpr Duration answer_timeout = 2s;
+constexpr Duration min_check_interval = 40ms;
+constexpr Duration answer_timeout = 2s;  // Of a fog node, and the least of a WebSocket.
+constexpr std::int64_t tcp_timeout_round_trip_count = 8;
 constexpr Duration min_outage_duration = 1s;
 // After a longer one, peers and NATs are likely to have dropped the connections.
 constexpr Duration max_suspension = 20s;
@@ -37,7 +40,10 @@ void BrowserNetwork::send(const Address& destination, ByteView header, ByteView 
   copy_bytes(payload, copy_bytes(header, message.data() + message.size() - size));
   connection.is_fog_node |= !is_framed && has_packet_type(message, PacketType::subscription_update);
 
-  if (connection.state == State::open) return send_message(connection, message);
+  if (connection.state == State::open) {
+    send_message(connection, message);
+    if (!connection.replacement) return;
+  }
   std::erase(connection.queued_messages, message);
   connection.queued_messages.push_back(std::move(message));
   if (connection.queued_messages.size() > max_queued_count) connection.queued_messages.pop_front();
@@ -75,17 +81,30 @@ void BrowserNetwork::set_time(TimePoint now) {
   for (auto& [peer, connection] : connections_) {
     if (connection.state <= State::open) connection.state = State::failed;
   }
-  check_connections();
+  remove_expired();
 }
 
 void BrowserNetwork::handle_ice_success(ConnectionId id) {
-  if (PeerConnection* connection = find_connection(id)) connection->has_ice_succeeded = true;
+  PeerConnection* connection = find_connection(id);
+  if (connection == nullptr) return;
+  connection->has_ice_succeeded = true;
+  connection->rtt = std::min(connection->rtt, now_ - connection->start_time);
 }
 
 void BrowserNetwork::handle_open(ConnectionId id) {
+  for (auto& [peer, connection] : connections_) {
+    if (!connection.replacement || connection.replacement->id != id) continue;
+    host_.close_connection(std::exchange(connection.id, id));
+    connection.start_time = connection.replacement->start_time;
+    connection.replacement.reset();
+    connection.unanswered_time.reset();
+    connection.decoder = {};
+  }
   PeerConnection* connection = find_connection(id);
   if (connection == nullptr) return;
   connection->state = State::open;
+  connection->rtt =
+      std::min(connection->rtt, (now_ - connection->start_time) / setup_round_trip_count);
   connection->activity_time = now_;
   for (const Bytes& message : std::exchange(connection->queued_messages, {})) {
     send_message(*connection, message);
@@ -94,7 +113,7 @@ void BrowserNetwork::handle_open(ConnectionId id) {
 
 void BrowserNetwork::handle_failure(ConnectionId id) {
   if (PeerConnection* connection = find_connection(id)) connection->state = State::failed;
-  check_connections();
+  remove_expired();
 }
 
 void BrowserNetwork::handle_message(ConnectionId id, std::uint32_t rtp_timestamp,
@@ -103,6 +122,7 @@ void BrowserNetwork::handle_message(ConnectionId id, std::uint32_t rtp_timestamp
   if (connection == nullptr) return;
   connection->activity_time = now_;
   connection->unanswered_time.reset();
+  cancel_replacement(*connection);
   receive_time_ = now_;
   if (connection->peer.transport != Transport::tcp) {
     if (const auto datagram = connection->decoder.decode_payload(rtp_timestamp, message)) {
@@ -120,17 +140,43 @@ void BrowserNetwork::handle_message(ConnectionId id, std::uint32_t rtp_timestamp
 }
 
 void BrowserNetwork::check_connections() {
+  if (now_ < check_time_) return;
+  check_time_ = now_ + min_check_interval;
+  remove_expired();
+  for (auto& [peer, connection] : connections_) {
+    if (peer.transport != Transport::tcp && connection.state == State::open) {
+      test_connection(connection);
+    }
+  }
+}
+
+void BrowserNetwork::test_connection(PeerConnection& connection) {
+  const Duration silence = now_ - connection.unanswered_time.value_or(now_);
+  const Duration echo_delay = std::max(min_echo_delay, connection.rtt * 3 / 2);
+  if (silence < echo_delay) return;
+  // A fog node's NAT would refuse a new socket.
+  if (!connection.is_fog_node && !connection.replacement && silence >= 2 * echo_delay &&
+      connection.echo_time > connection.unanswered_time) {
+    connection.replacement = {++last_id_, now_};
+    host_.open_connection(last_id_, connection.peer, std::nullopt);
+  }
+  if (now_ - connection.echo_time >= echo_interval) {
+    connection.echo_time = now_;
+    host_.send_message(connection.id, echo_request);
+  }
+}
+
+void BrowserNetwork::cancel_replacement(PeerConnection& connection) {
+  if (!connection.replacement) return;
+  host_.close_connection(connection.replacement->id);
+  connection.replacement.reset();
+  connection.queued_messages.clear();
+}
+
+void BrowserNetwork::remove_expired() {
   if (now_ - receive_time_ >= min_outage_duration) outage_time_ = now_;
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     entry = close_if_expired(entry->second) ? connections_.erase(entry) : std::next(entry);
-  }
-  for (auto& [peer, connection] : connections_) {
-    if (peer.transport != Transport::tcp && connection.state == State::open &&
-        now_ - connection.unanswered_time.value_or(now_) >= echo_delay &&
-        now_ - connection.echo_time >= echo_interval) {
-      connection.echo_time = now_;
-      host_.send_message(connection.id, echo_request);
-    }
   }
 }
 
@@ -170,6 +216,7 @@ bool BrowserNetwork::close_if_expired(PeerConnection& connection) {
     return now_ - connection.activity_time >= fog_idle_timeout;
   }
   if (!has_expired(connection)) return false;
+  cancel_replacement(connection);
   host_.close_connection(connection.id);
   connection.state = State::unreachable;
   connection.activity_time = now_;
@@ -181,12 +228,18 @@ bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
     return now_ - connection.start_time >=
            (connection.state == State::failed ? min_attempt_interval : connect_timeout);
   }
-  // A fog node holds the player's slot during the player's outage, and its NAT would refuse a new
-  // socket.
-  const bool must_persist = connection.is_fog_node && now_ - outage_time_ < answer_timeout;
-  return (!must_persist && now_ - connection.unanswered_time.value_or(now_) >= answer_timeout) ||
-         now_ - connection.activity_time >=
-             (connection.is_fog_node ? fog_idle_timeout : server_idle_timeout);
+  if (connection.replacement) return now_ - connection.replacement->start_time >= connect_timeout;
+  const Duration silence = now_ - connection.unanswered_time.value_or(now_);
+  const Duration idle_duration = now_ - connection.activity_time;
+  if (connection.is_fog_node) {
+    // The node holds the player's slot during the player's outage, and its NAT would refuse a new
+    // socket.
+    return (silence >= answer_timeout && now_ - outage_time_ >= answer_timeout) ||
+           idle_duration >= fog_idle_timeout;
+  }
+  return (connection.peer.transport == Transport::tcp &&
+          silence >= std::max(answer_timeout, tcp_timeout_round_trip_count * connection.rtt)) ||
+         idle_duration >= server_idle_timeout;
 }
 
 }  // namespace fogrelay::wasm

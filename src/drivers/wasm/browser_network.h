@@ -33,7 +33,9 @@ class ConnectionHost {
 };
 
 // Opens a connection at the first datagram to its peer, and closes it once it is idle or dead.
-// Events for a connection that it has closed are ignored.
+// A restarted server cannot signal that it has lost a connection, and looks like a lossy path. The
+// replacement of a silent server's connection therefore opens beside it, and the first to work
+// stays. Events for a connection that it has closed are ignored.
 class BrowserNetwork final : public Network {
  public:
   using DatagramHandler = std::function<void(const Address& source, ByteView datagram)>;
@@ -58,7 +60,7 @@ class BrowserNetwork final : public Network {
   void handle_nat_behavior(const NatBehavior& behavior) { nat_behavior_ = behavior; }
   // `message` is an RTP payload, or a WebSocket message, for which `rtp_timestamp` is ignored.
   void handle_message(ConnectionId id, std::uint32_t rtp_timestamp, ByteView message);
-  void check_connections();  // Call it several times a second.
+  void check_connections();  // Call it at least four times a second. Calls are cheap.
 
   [[nodiscard]] std::size_t get_open_count() const;
   [[nodiscard]] std::size_t get_attempt_count() const { return last_id_; }
@@ -71,18 +73,24 @@ class BrowserNetwork final : public Network {
     // The host has closed it, and the peer's NAT would refuse a socket without a new introduction.
     unreachable,
   };
+  struct Attempt {
+    ConnectionId id = 0;
+    TimePoint start_time;
+  };
   struct PeerConnection {
     ConnectionId id = 0;
     Address peer;
     State state = State::connecting;
     TimePoint start_time;
+    Duration rtt = 600ms;  // An upper bound, which each handshake lowers.
+    std::optional<Attempt> replacement;
     TimePoint activity_time;
     std::optional<TimePoint> unanswered_time;  // Of the first datagram since the last message.
     TimePoint echo_time = infinite_past;
     bool has_ice_succeeded = false;
     bool is_fog_node = false;
     bool is_introduced = false;
-    std::deque<Bytes> queued_messages;  // Until it is open.
+    std::deque<Bytes> queued_messages;  // Until it, or its replacement, is open.
     RtpPayloadDecoder decoder;
   };
 
@@ -90,6 +98,9 @@ class BrowserNetwork final : public Network {
                                  const std::optional<IntroductionRoute>& introduction = {});
   [[nodiscard]] PeerConnection* find_connection(ConnectionId id);
   void send_message(PeerConnection& connection, ByteView message);
+  void test_connection(PeerConnection& connection);
+  void cancel_replacement(PeerConnection& connection);
+  void remove_expired();
   // Returns whether the entry can be removed.
   [[nodiscard]] bool close_if_expired(PeerConnection& connection);
   [[nodiscard]] bool has_expired(const PeerConnection& connection) const;
@@ -97,6 +108,7 @@ class BrowserNetwork final : public Network {
   ConnectionHost& host_;
   DatagramHandler handle_datagram_;
   TimePoint now_;
+  TimePoint check_time_ = infinite_past;
   TimePoint receive_time_ = infinite_past;  // On any connection.
   TimePoint outage_time_ = infinite_past;   // When all connections were last silent.
   std::optional<NatBehavior> nat_behavior_;

@@ -27,9 +27,28 @@ struct SrtpSessionKeys {
 
 [[nodiscard]] SrtpSessionKeys derive_session_keys(const SrtpMasterKey& master_key);
 
+// `packet_index` is the rollover counter, then the 16-bit sequence number.
+class SrtpCipher {
+ public:
+  SrtpCipher(const SrtpSessionKeys& keys, std::uint32_t source_id);
+
+  void apply_keystream(std::uint64_t packet_index, ByteView source,
+                       std::uint8_t* destination) const;
+  [[nodiscard]] std::array<std::uint8_t, srtp_tag_size> compute_tag(std::uint64_t packet_index,
+                                                                    ByteView packet);
+  [[nodiscard]] std::uint32_t get_source_id() const { return source_id_; }
+
+ private:
+  aes128_ctx cipher_{};
+  hmac_sha1_ctx authenticator_{};
+  SrtpSalt salt_;
+  std::uint32_t source_id_;
+};
+
 class SrtpSender {
  public:
-  explicit SrtpSender(const SrtpSessionKeys& keys, std::uint32_t source_id = rtp_source_id);
+  explicit SrtpSender(const SrtpSessionKeys& keys, std::uint32_t source_id = rtp_source_id)
+      : cipher_(keys, source_id) {}
 
   // Writes the stream's next packet to the start of `buffer`, and returns it. `buffer` must be
   // rtp_header_size + srtp_tag_size bytes larger than `payload`, and must not overlap it.
@@ -37,11 +56,8 @@ class SrtpSender {
                                       ByteView payload, MutableByteView buffer);
 
  private:
-  aes128_ctx cipher_{};
-  hmac_sha1_ctx authenticator_{};
-  SrtpSalt salt_;
-  std::uint32_t source_id_;
-  std::uint64_t packet_index_ = 0;  // The rollover counter, then the 16-bit sequence number.
+  SrtpCipher cipher_;
+  std::uint64_t packet_index_ = 0;
 };
 
 }  // namespace fogrelay::webrtc

@@ -1,7 +1,6 @@
 #include "testing/webrtc_client/webrtc_client.h"
 
 #include <openssl/ssl.h>
-#include <srtp2/srtp.h>
 
 #include <stdexcept>
 
@@ -23,7 +22,6 @@ constexpr std::size_t init_size = 16;
 constexpr Duration init_retry_interval = 1s;
 
 SSL_CTX* create_context() {
-  srtp_init();
   SSL_CTX* context = SSL_CTX_new(DTLS_client_method());
   SSL_CTX_set_options(context, SSL_OP_NO_QUERY_MTU);
   SSL_CTX_set_tlsext_use_srtp(context, "SRTP_AEAD_AES_128_GCM:SRTP_AES128_CM_SHA1_80");
@@ -60,7 +58,7 @@ Bytes write_sctp_data(std::uint32_t sequence_number, ByteView data, std::uint8_t
 }
 
 WebRtcClient::WebRtcClient(Network& network, const Address& server, const Options& options)
-    : network_(network), server_(server), first_retry_interval_(options.first_retry_interval) {
+    : network_(network), server_(server), options_(options) {
   static SSL_CTX* const context = create_context();
   dtls_.reset(SSL_new(context), SSL_free);
   SSL_set_bio(dtls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -68,7 +66,7 @@ WebRtcClient::WebRtcClient(Network& network, const Address& server, const Option
   // Protocol names of 100 bytes make the hello as large as Chromium's.
   const Bytes protocols(options.has_large_hello ? std::size_t{12} * 101 : 0, 100);
   SSL_set_alpn_protos(dtls_.get(), protocols.data(), protocols.size());
-  SSL_set_app_data(dtls_.get(), &first_retry_interval_);
+  SSL_set_app_data(dtls_.get(), &options_.first_retry_interval);
   DTLS_set_timer_cb(dtls_.get(), [](SSL* session, unsigned interval_us) {
     return interval_us > 0
                ? 2 * interval_us
@@ -80,28 +78,29 @@ WebRtcClient::WebRtcClient(Network& network, const Address& server, const Option
 
 std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
   alignas(4) std::array<std::uint8_t, max_datagram_size> buffer{};
-  int size = static_cast<int>(datagram.size());
+  const int size = static_cast<int>(datagram.size());
   if (datagram[0] < 4) return std::nullopt;
   if (datagram[0] >= 128) {
     copy_bytes(datagram, buffer.data());
-    if (!srtp_ || srtp_unprotect(srtp_.get(), buffer.data(), &size) != srtp_err_status_ok ||
+    if (!unprotect_packet_ || !unprotect_packet_({buffer.data(), datagram.size()}) ||
         buffer[1] != opus_payload_type) {
       throw std::runtime_error("invalid SRTP packet from " + format_address(server_));
     }
-    return decoder_.decode_payload(read_big_endian<std::uint32_t>(&buffer[4]),
-                                   ByteView{buffer}.first(size).subspan(webrtc::rtp_header_size));
+    return decoder_.decode_payload(
+        read_big_endian<std::uint32_t>(&buffer[4]),
+        ByteView{buffer}.first(size - webrtc::srtp_tag_size).subspan(webrtc::rtp_header_size));
   }
   BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
   while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
     handle_sctp_chunk(buffer[sctp_header_size]);
   }
   flush_records();
-  if (!srtp_ && SSL_is_init_finished(dtls_.get()) != 0) start_association();
+  if (!unprotect_packet_ && SSL_is_init_finished(dtls_.get()) != 0) start_association();
   return std::nullopt;
 }
 
 void WebRtcClient::retransmit_setup(TimePoint now) {
-  if (!srtp_) {
+  if (!unprotect_packet_) {
     DTLSv1_handle_timeout(dtls_.get());
     flush_records();
   } else if (!init_time_) {
@@ -139,14 +138,11 @@ void WebRtcClient::start_association() {
   std::array<std::uint8_t, 60> block{};  // Two keys, then two salts, each the client's first.
   SSL_export_keying_material(dtls_.get(), block.data(), block.size(), label.data(), label.size(),
                              nullptr, 0, 0);
-  copy_bytes(ByteView{block}.last(sizeof(webrtc::SrtpSalt)), &block[2 * sizeof(Key128)]);
-  srtp_policy_t policy{.ssrc = {ssrc_specific, webrtc::rtp_source_id},
-                       .key = &block[sizeof(Key128)]};
-  srtp_crypto_policy_set_rtp_default(&policy.rtp);
-  srtp_crypto_policy_set_rtcp_default(&policy.rtcp);
-  srtp_t session = nullptr;
-  srtp_create(&session, &policy);
-  srtp_.reset(session, srtp_dealloc);
+  webrtc::SrtpMasterKey key;
+  copy_bytes(ByteView{block}.subspan(key.key.size(), key.key.size()), key.key.data());
+  copy_bytes(ByteView{block}.last(key.salt.size()), key.salt.data());
+  unprotect_packet_ =
+      options_.uses_libsrtp ? create_libsrtp_receiver(key) : create_fast_receiver(key);
   send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(init_size)));
 }
 

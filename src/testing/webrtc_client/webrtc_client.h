@@ -7,9 +7,8 @@
 #include <memory>
 
 #include "base/node.h"
+#include "testing/webrtc_client/srtp_receiver.h"
 #include "wire/rtp_payload.h"
-
-struct srtp_ctx_t_;
 
 namespace fogrelay::webrtc_client {
 
@@ -28,6 +27,9 @@ class WebRtcClient {
     bool has_large_hello = true;
     // Of a DTLS flight, by the system's clock. It doubles with each retransmission.
     Duration first_retry_interval = 10min;
+    // libsrtp checks the driver independently, but takes ten times as long as the node's
+    // encryption, and serializes threads.
+    bool uses_libsrtp = true;
   };
 
   // Sends the first hello. `network` must outlive *this.
@@ -56,10 +58,10 @@ class WebRtcClient {
 
   Network& network_;
   Address server_;
-  Duration first_retry_interval_;
+  Options options_;
   std::optional<TimePoint> init_time_;
   std::shared_ptr<SSL> dtls_;
-  std::shared_ptr<srtp_ctx_t_> srtp_;
+  SrtpReceiver unprotect_packet_;  // Set once the handshake has ended.
   RtpPayloadDecoder decoder_;
   std::uint32_t sequence_number_ = 0;
   bool is_open_ = false;

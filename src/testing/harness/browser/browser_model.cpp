@@ -58,11 +58,11 @@ void BrowserModel::handle_timeout(TimePoint now) {
     if (behavior || nat_probe_->has_expired(now)) nat_probe_.reset();
   }
   NodeProxy::handle_timeout(now);
-  if (now < next_timeout_) return;
   driver_.check_connections();
+  if (now < next_timeout_) return;
   next_timeout_ = now + check_interval;
-  for (auto& [peer, connection] : connections_) {
-    if (peer.transport == Transport::tcp && connection.is_open()) continue;
+  for (auto& [key, connection] : connections_) {
+    if (connection.candidate.transport == Transport::tcp && connection.is_open()) continue;
     if (now >= connection.step_time) send_step(connection);
     next_timeout_ = std::min(next_timeout_, connection.step_time);
   }
@@ -71,7 +71,7 @@ void BrowserModel::handle_timeout(TimePoint now) {
 void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
                                    const std::optional<wasm::IntroductionRoute>& introduction) {
   peers_[id] = peer;
-  PeerConnection& connection = connections_[peer] = {.id = id, .candidate = peer};
+  PeerConnection& connection = connections_[{peer, id}] = {.id = id, .candidate = peer};
   // After TCP's own handshake, TLS and the WebSocket upgrade take the last two steps.
   if (peer.transport == Transport::tcp) {
     return start_step(connection, WebRtcStep::key_exchange, 0us, sctp_retry_interval / 2);
@@ -85,7 +85,9 @@ void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
 
 // A player's uplink has no rate limit, so its packets need not have their real sizes.
 void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
-  const Address& peer = connections_.at(peers_.at(id)).candidate;
+  const PeerConnection& connection = connections_.at({peers_.at(id), id});
+  if (is_superseded(connection)) return;
+  const Address& peer = connection.candidate;
   if (peer.transport == Transport::tcp) {
     NodeProxy::send(peer, message.subspan(sizeof(std::uint16_t)), {});
   } else if (std::ranges::equal(message, echo_request)) {
@@ -96,17 +98,22 @@ void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
 }
 
 void BrowserModel::close_connection(wasm::ConnectionId id) {
-  connections_.erase(peers_.extract(id).mapped());
+  connections_.erase({peers_.extract(id).mapped(), id});
 }
 
 BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& source,
                                                             ByteView datagram) {
   const Address address{source.ip, source.port,
                         source.transport == Transport::tcp ? Transport::tcp : Transport::udp};
-  for (auto entry = connections_.lower_bound({source.ip});
-       entry != connections_.end() && entry->first.ip == source.ip; ++entry) {
+  for (auto entry = connections_.lower_bound({{source.ip}, 0});
+       entry != connections_.end() && entry->first.first.ip == source.ip; ++entry) {
     PeerConnection& connection = entry->second;
-    if (connection.candidate == address) return &connection;
+    const bool is_setup_answer =
+        source.transport == Transport::udp && !is_answer(datagram, WebRtcStep::echo);
+    if (connection.candidate == address &&
+        (!connection.is_open() || (!is_setup_answer && !is_superseded(connection)))) {
+      return &connection;
+    }
     if (connection.step == WebRtcStep::ice_check && !connection.introduction.empty() &&
         source.transport == Transport::udp && is_answer(datagram, WebRtcStep::reverse_check)) {
       connection.candidate = address;
@@ -114,6 +121,12 @@ BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& sourc
     }
   }
   return nullptr;
+}
+
+bool BrowserModel::is_superseded(const PeerConnection& connection) const {
+  const auto next = connections_.upper_bound({connection.candidate, connection.id});
+  return next != connections_.end() && next->first.first == connection.candidate &&
+         next->second.step > WebRtcStep::key_exchange;
 }
 
 void BrowserModel::start_step(PeerConnection& connection, WebRtcStep step, Duration delay,

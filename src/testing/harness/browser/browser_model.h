@@ -65,13 +65,16 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   }
   // Returns null if no connection has this candidate. An ICE check from the peer adds one.
   [[nodiscard]] PeerConnection* find_connection(const Address& source, ByteView datagram);
+  // True once a replacement has keys. The node has then overwritten those of `connection`.
+  [[nodiscard]] bool is_superseded(const PeerConnection& connection) const;
   void start_step(PeerConnection& connection, WebRtcStep step, Duration delay, Duration rtt);
   void send_step(PeerConnection& connection);
 
   Network& socket_;
   wasm::BrowserNetwork driver_;
   std::optional<NatProbeModel> nat_probe_;
-  std::map<Address, PeerConnection> connections_;
+  // A connection and its replacement have the same peer, and in the model also the same socket.
+  std::map<std::pair<Address, wasm::ConnectionId>, PeerConnection> connections_;
   std::map<wasm::ConnectionId, Address> peers_;
   Bytes message_;
   TimePoint now_;

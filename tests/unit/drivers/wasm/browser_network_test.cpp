@@ -104,18 +104,34 @@ TEST_F(BrowserNetworkTest, KeepsAServerThatEchoesAndReplacesOneThatDoesNot) {
   const Bytes echo(echo_request.begin(), echo_request.end());
   network.send(udp_peer, request, {});
   network.handle_open(1);
-  advance_time(500ms);
+  advance_time(250ms);
   EXPECT_THAT(connections.at(1).messages, ElementsAre(request, echo));
   receive_datagram(1, echo);
   advance_time(1min);
-  EXPECT_TRUE(network.is_connected(udp_peer));
+  EXPECT_THAT(connections, ElementsAre(Key(1)));
 
   network.send(udp_peer, request, {});
-  advance_time(2s);
+  advance_time(500ms);
+  network.send(udp_peer, request, {});
+  network.handle_open(2);
+  EXPECT_THAT(connections, ElementsAre(Key(2)));
+  EXPECT_THAT(connections.at(2).messages, ElementsAre(request));
   receive_datagram(1, request);
   EXPECT_THAT(datagrams, IsEmpty());
+}
+
+TEST_F(BrowserNetworkTest, ALateAnswerCancelsTheReplacementAndSilenceClosesBoth) {
   network.send(udp_peer, request, {});
-  EXPECT_THAT(connections, ElementsAre(Key(2)));
+  network.handle_open(1);
+  advance_time(4s);
+  EXPECT_THAT(connections, ElementsAre(Key(1), Key(2)));
+  receive_datagram(1, request);
+  EXPECT_EQ(datagrams.size(), 1);
+  EXPECT_THAT(connections, ElementsAre(Key(1)));
+
+  network.send(udp_peer, request, {});
+  advance_time(6s);
+  EXPECT_THAT(connections, IsEmpty());
 }
 
 TEST_F(BrowserNetworkTest, ClosesAnIntroducedFogNodeOnlyWhenItIsIdle) {
