@@ -118,11 +118,13 @@ def test_example_plays_and_gains_a_site(pool, internet, tmp_path, stream_path) -
     cluster, run_locally = machines.cluster_directory, machines.run_in_cluster_directory
     edge_keys = {path.name: path.stat() for path in tmp_path.glob("etc/10.0.1.10/fogrelay/keys/*")}
     assert set(edge_keys) == {"cluster_secret", "operators", "viewer_token_secret"}
-    assert {(status.st_uid, status.st_mode & 0o777) for status in edge_keys.values()} == {(990, 0o600)}
+    for status in edge_keys.values():
+        assert (status.st_uid, status.st_mode & 0o777) == (990, 0o600)
 
     query = "passphrase=" + (cluster / "keys" / "input_passphrase").read_text().strip()
     outputs = "|".join(f"[f=mpegts:onfail=ignore]srt://192.0.2.{n}:9000?{query}" for n in (1, 2, 3))
-    fifo_options = "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1"
+    fifo_options = "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1"
+    fifo_options += ":drop_pkts_on_overflow=1"
     encoder = f"ffmpeg -re -i {stream_path} -map 0 -c copy -f tee -use_fifo 1 -fifo_options"
     pool.start_process("encoder", [*internet.prefix, *encoder.split(), fifo_options, outputs])
     machines.wait_until_ready(7)

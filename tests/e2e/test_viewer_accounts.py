@@ -36,7 +36,8 @@ def test_revocation_and_the_stream_limit_stop_only_their_player(start_cluster, s
     wait_for_log(revoked_player.process, "revoked account")
     assert revoked_player.process.wait(timeout=30) == 1
     assert operator.get_summary()["controls"] == ["1 revoked account"]
-    assert "denied the account: revoked account" in operator.run_command("sessions", "unpaid").stdout
+    table = operator.run_command("sessions", "unpaid").stdout
+    assert "denied the account: revoked account" in table
     # Only a token with a valid signature names an account.
     for key, cause in [(bytes(32), "wrong key"), (read_token_key(cluster), "expired")]:
         wait_for_log(cluster.start_player(token=sign_token(key, sub="late", exp=1)).process, cause)

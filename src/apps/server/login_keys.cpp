@@ -106,7 +106,7 @@ void LoginKeys::poll_url(const std::filesystem::path& stored_path) {
     url_error_.clear();
   } catch (const HttpStatusError& error) {
     url_error_ = fmt::format("jwks_url: {}", error.what());
-    retry_time_ = now + error.retry_after;
+    retry_time_ = posix::get_monotonic_time() + error.retry_after;
   } catch (const std::exception& error) {
     url_error_ = fmt::format("jwks_url: {}", error.what());
   }
