@@ -61,6 +61,13 @@ def decode_hashes(*contents, **options):
     return [frame.hash for content in contents for frame in decode_frames(content, **options)]
 
 
+def probe_stream(content, selector, entry, section="stream"):
+    """Returns one value of the first stream that `selector` matches, as ffprobe prints it."""
+    options = f"-v error -select_streams {selector} -show_entries {section}={entry} -of flat -"
+    result = subprocess.run(["ffprobe", *options.split()], input=content, capture_output=True)
+    return result.stdout.decode().splitlines()[0].partition("=")[2].strip('"')
+
+
 class RelayOutput:
     """What a player makes of `stream`, if it misses the bytes in `skipped_range`.
 

@@ -14,6 +14,7 @@ from repackaging import (
     decode_frames,
     encode_source,
 )
+from test_repackaging import list_audible_intervals
 from ts_remuxer import (
     AUDIO_PID,
     VIDEO_PID,
@@ -138,3 +139,25 @@ def test_rendition_that_ends_within_a_frame_leaves_only_whole_frames(tmp_path, p
     assert len(frames) > FRAME_COUNT - GOP_SIZE
     assert sum(step != FRAME_TICKS for step in list_steps(frames)) == 1
     assert set(read_audio_packets(output.transport_stream)) < set(read_audio_packets(renditions[0]))
+
+
+def test_no_audio_precedes_a_keyframe_with_an_earlier_pts(tmp_path):
+    """Chromium would remove that audio at the switch, and play the rest early."""
+    renditions = [encode_rendition(), encode_rendition("h264", "-profile:v baseline")]
+    periods = switch_renditions(tmp_path, renditions).read_hls()
+    assert len(periods) == FRAME_COUNT // GOP_SIZE
+    for previous, period in itertools.pairwise(periods):
+        assert read_audio_packets(previous)[-1][0] < decode_frames(period)[0].pts
+
+
+def test_languages_keep_their_order_across_switches(tmp_path):
+    def encode_languages(*languages):
+        options = "-map 0 -map 1 -map 1"
+        for index, language in enumerate(languages):
+            volume = int(language == "eng")
+            options += f" -metadata:s:a:{index} language={language} -filter:a:{index} volume={volume}"
+        return encode_rendition("h264", options)
+
+    output = switch_renditions(tmp_path, [encode_languages("eng", "ger"), encode_languages("ger", "eng")])
+    assert all(list_audible_intervals(period) for period in output.read_hls(rendition="audio0"))
+    assert list_audible_intervals(*output.read_hls(rendition="audio1")) == []

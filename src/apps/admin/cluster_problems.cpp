@@ -217,6 +217,11 @@ class ProblemFinder {
         problems_.push_back({warning, "stream", fmt::format("Track {} has no input", track.name),
                              "Its stream has stopped, or has not begun."});
       }
+      for (const std::string& limit : track.browser_limits) {
+        problems_.push_back({warning, "stream",
+                             fmt::format("Track {} does not play in every browser", track.name),
+                             limit});
+      }
       if (track.is_misaligned) {
         problems_.push_back(
             {critical, "stream", fmt::format("Rendition {} is misaligned", track.name),

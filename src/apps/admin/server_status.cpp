@@ -97,6 +97,8 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
                               {"rendition", track.rendition_name},
                               {"metrics", write_metrics(track.metrics)}});
     if (!track.encoders.empty()) json["tracks"].back()["encoders"] = write_encoders(track.encoders);
+    if (!track.browser_limits.empty())
+      json["tracks"].back()["browser_limits"] = track.browser_limits;
   }
 }
 
@@ -117,6 +119,9 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
     status.tracks.push_back({track.at("id"), make_printable(track.at("stream").get<std::string>()),
                              make_printable(track.at("rendition").get<std::string>()),
                              read_metrics(track.at("metrics"))});
+    for (const std::string& text : track.value("browser_limits", std::vector<std::string>{})) {
+      status.tracks.back().browser_limits.push_back(make_printable(text));
+    }
     for (const nlohmann::json& encoder : track.value("encoders", nlohmann::json::array())) {
       status.tracks.back().encoders.push_back(
           {make_printable(encoder.at("address").get<std::string>()), encoder.at("primary"),

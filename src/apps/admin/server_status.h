@@ -48,6 +48,8 @@ struct TrackStatus {
   std::string rendition_name;  // Only origins know it.
   Metrics metrics;
   std::vector<EncoderStatus> encoders;
+  std::vector<std::string>
+      browser_limits;  // What browsers cannot play of the input, and the remedy.
 };
 [[nodiscard]] nlohmann::json write_encoders(const std::vector<EncoderStatus>& encoders);
 

@@ -17,6 +17,7 @@ struct TrackSummary {
   bool exceeds_contract = false;
   bool is_stopped = false;
   bool is_misaligned = false;
+  std::vector<std::string> browser_limits;
   double viewer_count = 0;  // At the edges that answer.
 };
 

@@ -36,6 +36,8 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
       ->delimiter(',')
       ->check(CLI::Range(1, 65'535));
   command->add_flag("--loop-input", options->loops_input, "Repeat an input file");
+  command->add_flag("--add-aac-audio", options->adds_aac_audio,
+                    "Add AAC for browsers to an input that has other audio");
   add_number("--site-count", options->site_count, 1, 64, "Sites, each an edge and a scheduler");
   add_number("--fog-count", options->fog_count, 0, 2000, "Fog nodes");
   command->add_option("--origin-count", options->origin_count, "With 3, etcd is started too")

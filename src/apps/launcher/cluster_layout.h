@@ -16,6 +16,7 @@ struct LocalClusterOptions {
   std::filesystem::path input_passphrase_path;
   std::vector<std::uint16_t> input_program_numbers;  // None, or one for each rendition.
   bool loops_input = false;
+  bool adds_aac_audio = false;
   bool is_demo = false;  // The operations page runs fog nodes and viewers, and can make them fail.
   std::string host = "127.0.0.1";  // The IP address of origins, edges and schedulers.
   std::uint16_t base_port = 0;     // 0 selects a free range.

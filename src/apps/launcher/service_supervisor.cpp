@@ -7,11 +7,14 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <utility>
 
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::launcher {
 namespace {
+
+constexpr std::string_view status_prefix = "STATUS=";
 
 posix::FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -81,6 +84,11 @@ void ServiceSupervisor::wait_for_stop_signal() {
   }
 }
 
+// Several origins report the same text.
+void ServiceSupervisor::print_status(const std::string& text) {
+  if (std::exchange(last_status_, text) != text && !text.empty()) fmt::print(stderr, "{}\n", text);
+}
+
 void ServiceSupervisor::handle_events(Duration timeout) {
   std::array<pollfd, 2> descriptors{{{.fd = signals_.get_value(), .events = POLLIN},
                                      {.fd = notifications_.get_descriptor(), .events = POLLIN}}};
@@ -90,6 +98,8 @@ void ServiceSupervisor::handle_events(Duration timeout) {
     is_stop_requested_ |= signal.ssi_signo != SIGCHLD;
   }
   while (const auto message = notifications_.receive_message()) {
+    if (message->text.starts_with(status_prefix))
+      print_status(message->text.substr(status_prefix.size()));
     for (ChildProcess& process : processes_) {
       process.is_ready |= message->text == fmt::format("READY=1\nMAINPID={}", process.pid);
     }

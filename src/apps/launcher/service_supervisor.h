@@ -46,12 +46,14 @@ class ServiceSupervisor {
 
  private:
   void handle_events(Duration timeout);
+  void print_status(const std::string& text);
 
   std::filesystem::path log_directory_;
   posix::FileDescriptor signals_;
   posix::UnixSocket notifications_;
   posix::ProcessGroup group_{SIGTERM};
   std::vector<ChildProcess> processes_;
+  std::string last_status_;
   bool is_stop_requested_ = false;
 };
 

@@ -87,6 +87,7 @@ void add_encoder_controls(admin::AdminTarget& target,
         collect_others(status);
         for (std::size_t index = 0; ingest && index < status.tracks.size(); ++index) {
           status.tracks[index].encoders = ingest->list_encoders(index);
+          status.tracks[index].browser_limits = ingest->describe_browser_limits(index);
         }
       };
 }

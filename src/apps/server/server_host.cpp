@@ -155,6 +155,28 @@ void monitor_etcd(const etcd::EtcdOptions& options, posix::EventLoop& loop) {
   });
 }
 
+// Logs each change in what browsers cannot play, and tells the supervisor.
+void report_browser_limits(const std::vector<origin::TrackConfig>& tracks,
+                           const std::unique_ptr<ingest::Ingest>& ingest, posix::EventLoop& loop) {
+  loop.add_periodic_task(250ms, [&tracks, &ingest, previous = std::string{}](TimePoint) mutable {
+    std::map<std::string, std::vector<std::string>> names_by_limits;
+    for (std::size_t index = 0; ingest && index < tracks.size(); ++index) {
+      for (const std::string& limit : ingest->describe_browser_limits(index)) {
+        names_by_limits[limit].push_back(
+            fmt::format("{}/{}", tracks[index].stream_name, tracks[index].rendition_name));
+      }
+    }
+    std::string text;
+    for (const auto& [limits, names] : names_by_limits) {
+      text +=
+          fmt::format("{}Track {}: {}", text.empty() ? "" : " ", fmt::join(names, ", "), limits);
+    }
+    if (std::exchange(previous, text) == text) return;
+    if (!text.empty()) spdlog::warn("{}", text);
+    posix::send_service_status(text);
+  });
+}
+
 }  // namespace
 
 void run_origin(OriginFile file) {
@@ -192,6 +214,7 @@ void run_origin(OriginFile file) {
   loop.add_metric_source([&ingest](MetricSink& sink) {
     if (ingest) ingest->collect_metrics(sink);
   });
+  report_browser_limits(file.config.tracks, ingest, loop);
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
   add_encoder_controls(target, file.config.tracks, ingest);
   std::vector<Address> other_origins = file.config.origins;

@@ -60,6 +60,7 @@ ingest::IngestOptions read_input(const ConfigTable& root, const ConfigTable& tra
   }
   options.program_number = track.find_integer("input_program", 1, 65'535);
   options.loop_file = root.find_boolean("loop_input").value_or(false);
+  options.adds_aac_audio = root.find_boolean("add_aac_audio").value_or(false);
   return options;
 }
 

@@ -95,7 +95,7 @@ std::string PageOutput::find_unplayable_video() const {
 
 std::string PageOutput::find_unplayable_audio() const {
   for (const containers::ElementaryStream& stream : frame_source_.get_tracker().get_streams()) {
-    if (stream.kind == containers::StreamKind::audio && !can_convert_to_aac(stream.codec)) {
+    if (stream.kind == containers::StreamKind::audio && !can_carry_audio(stream.codec)) {
       return std::string(stream.format_name);
     }
   }

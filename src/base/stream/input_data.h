@@ -17,10 +17,11 @@ struct InputData {
   bool has_video = true;
   // The position of the first byte in the encoder's output. Only OriginObserver sees it.
   std::uint64_t offset = 0;
-  // At a keyframe, its PTS modulo 2^31. It is equal in all renditions of a stream.
+  // At a keyframe, its PTS modulo 2^31. Ingest makes it equal in all renditions of a stream.
   std::optional<std::uint32_t> switch_point;
   // The origin sets it to switch_point, which it then clears where players cannot switch.
   std::optional<std::uint32_t> keyframe_pts;
+  bool is_audio_only = false;  // The program has no video stream.
 };
 
 // A copy of InputData that owns its bytes.

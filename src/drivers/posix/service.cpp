@@ -29,6 +29,12 @@ bool notify_supervisor() {
          errno != EAGAIN;
 }
 
+void send_service_status(std::string_view text) {
+  if (const char* address = std::getenv("NOTIFY_SOCKET")) {
+    std::ignore = UnixSocket{}.send_message(address, fmt::format("STATUS={}", text));
+  }
+}
+
 void run_service(EventLoop& loop, Node& node, const std::function<void()>& handle_ready) {
   loop.add_periodic_task(250ms, [&node, &handle_ready, has_notified = false](TimePoint) mutable {
     if (has_notified || !node.is_ready() || !notify_supervisor()) return;

@@ -10,6 +10,8 @@ namespace fogrelay::posix {
 
 // Sends READY=1 to $NOTIFY_SOCKET. Returns false if the supervisor's queue is full.
 bool notify_supervisor();
+// Sends one line of `text` as STATUS, which `systemctl status` and `fogrelay up` show.
+void send_service_status(std::string_view text);
 
 // Calls loop.run_node(node). When the node first is ready, calls `handle_ready` and
 // sends READY=1 to $NOTIFY_SOCKET, as systemd's Type=notify and `fogrelay up` expect.

@@ -11,14 +11,16 @@ namespace fogrelay::containers {
 [[nodiscard]] std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec);
 
 // Without `pts`, the frame follows the previous one. A frame that cannot be decoded is ignored.
-using AacTranscoder =
-    std::function<std::vector<AacFrame>(ByteView bytes, std::optional<std::int64_t> pts)>;
+using FrameConverter =
+    std::function<std::vector<CodedAudioFrame>(ByteView bytes, std::optional<std::int64_t> pts)>;
 
-[[nodiscard]] bool can_convert_to_aac(Codec audio_codec);
-// `extradata` configures the decoder if the frames have no headers.
-[[nodiscard]] AacTranscoder create_aac_transcoder(Codec codec, ByteView extradata,
-                                                  AacConfig output_config);
-// Returns a raw data block of silence.
-[[nodiscard]] Bytes encode_silence(const AacConfig& config);
+[[nodiscard]] bool can_carry_audio(Codec audio_codec);
+// Native programs transcode to `output_config`. A browser turns AAC into silence of that
+// configuration, and keeps other frames in their own. `extradata` configures the decoder if the
+// frames have no headers.
+[[nodiscard]] FrameConverter create_frame_converter(Codec codec, ByteView extradata,
+                                                    AudioConfig output_config);
+// Returns one MP4 sample of silence.
+[[nodiscard]] Bytes encode_silence(const AudioConfig& config);
 
 }  // namespace fogrelay::containers

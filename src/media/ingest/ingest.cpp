@@ -7,8 +7,10 @@
 #include <thread>
 
 #include "drivers/posix/clock.h"
+#include "media/containers/ffmpeg/ffmpeg_api.h"
 #include "media/containers/splice/audio_overlap.h"
 #include "media/ingest/sources/source.h"
+#include "media/ingest/switch_point_aligner.h"
 #include "wire/coding/chunk.h"
 
 namespace fogrelay::ingest {
@@ -73,6 +75,7 @@ class ThreadedIngest final : public Ingest {
       for (const std::size_t index : track_indices) {
         pipelines_[index] = &reader.splitter.add_pipeline(create_input_handler(tracks, index),
                                                           tracks[index].program_number);
+        if (tracks[index].adds_aac_audio) pipelines_[index]->enable_aac_insertion();
       }
     }
     // All sources are open first, so that the files of a ladder start together.
@@ -97,6 +100,10 @@ class ThreadedIngest final : public Ingest {
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(std::size_t track_index) const override {
     return pipelines_.at(track_index)->list_encoders(posix::get_monotonic_time());
   }
+  [[nodiscard]] std::vector<std::string> describe_browser_limits(
+      std::size_t track_index) const override {
+    return pipelines_.at(track_index)->describe_browser_limits();
+  }
 
  private:
   struct Reader {
@@ -107,6 +114,7 @@ class ThreadedIngest final : public Ingest {
 
   struct Ladder {
     std::mutex mutex;  // Each source has its own thread.
+    SwitchPointAligner aligner;
     containers::AudioOverlap overlap{max_preamble_size};
   };
 
@@ -118,7 +126,8 @@ class ThreadedIngest final : public Ingest {
     }
     return [this, index, &ladder = ladders_[stream_name]](const InputData& input) {
       const std::scoped_lock lock(ladder.mutex);
-      callbacks_.handle_input(index, ladder.overlap.extend_preamble(index, input));
+      callbacks_.handle_input(index, ladder.overlap.extend_preamble(
+                                         index, ladder.aligner.align_switch_point(index, input)));
     };
   }
 
@@ -142,6 +151,7 @@ class ThreadedIngest final : public Ingest {
 };
 
 void validate_track(const IngestOptions& options) {
+  if (options.adds_aac_audio) std::ignore = containers::get_ffmpeg();
   if (options.source == match_clock_source) {
     const Bitrate rate = options.match_clock_rate;
     if (rate < min_match_clock_rate || rate > max_match_clock_rate) {

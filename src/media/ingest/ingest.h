@@ -27,6 +27,10 @@ struct IngestOptions {
   bool loop_file = false;
   std::optional<std::uint16_t> program_number;  // nullopt: the first program that is present.
   std::string stream_name;  // Tracks with the same name are renditions of one stream.
+  // Off by default, because the output is then no longer the encoder's bytes, and has 180 kbit/s
+  // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
+  // journal/page-formats.md.
+  bool adds_aac_audio = false;
 };
 
 // The callbacks run on one thread for each source, and must not block. Messages are logged by
@@ -43,9 +47,11 @@ class Ingest {
  public:
   virtual ~Ingest() = default;  // Joins the ingest threads. No callback runs afterwards.
   virtual void collect_metrics(MetricSink& sink) const = 0;  // Thread-safe.
-  // These two are thread-safe; see InputPipeline.
+  // These three are thread-safe; see InputPipeline.
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> describe_browser_limits(
+      std::size_t track_index) const = 0;
 };
 
 // Throws std::runtime_error, naming the source and the cause, if the options are invalid or the

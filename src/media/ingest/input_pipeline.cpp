@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "media/ingest/browser_limits.h"
+
 namespace fogrelay::ingest {
 namespace {
 
@@ -95,6 +97,11 @@ std::vector<EncoderStatus> InputPipeline::list_encoders(TimePoint now) const {
     }
   }
   return encoders;
+}
+
+std::vector<std::string> InputPipeline::describe_browser_limits() const {
+  const std::scoped_lock lock(mutex_);
+  return ingest::describe_browser_limits(scanner_.get_tracker().get_streams());
 }
 
 void InputPipeline::collect_metrics(MetricSink& sink) const {
@@ -220,6 +227,7 @@ void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
   active_sender_ = &named_sender;
   ++sender_change_count_;
   last_random_access_time_ = now;
+  if (aac_inserter_) aac_inserter_.emplace();
   scanner_.mark_discontinuity();
 }
 
@@ -228,7 +236,8 @@ void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
     last_random_access_time_ = now;
   }
   last_active_time_ = now;
-  scanner_.scan_packets(packets);
+  aac_inserter_ ? scanner_.scan_packets(aac_inserter_->insert_audio(packets))
+                : scanner_.scan_packets(packets);
   const TimePoint video_time = active_sender_->second.get_activity().video_time;
   if (video_time > infinite_past && now - video_time > video_timeout && can_log_problem(now)) {
     spdlog::error("input from {} continues, but has had no video for {:.0f} s",
@@ -244,6 +253,7 @@ void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
 void InputPipeline::deliver_input(InputData input) {
   const containers::Program& program = scanner_.get_tracker().get_program();
   expects_video_ |= program.video.has_value();
+  input.is_audio_only = !program.video;
   input.has_video = false;
   if (program.video || !expects_video_) {
     containers::for_each_packet(input.bytes, [&](ByteView packet) {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/stream/encoder_status.h"
+#include "media/ingest/aac_inserter.h"
 #include "media/ingest/input_sender.h"
 #include "media/ingest/ts_scanner.h"
 
@@ -24,6 +25,8 @@ class InputPipeline {
   explicit InputPipeline(std::function<void(const InputData&)> handle_input,
                          std::optional<std::uint16_t> program_number = std::nullopt);
 
+  void enable_aac_insertion() { aac_inserter_.emplace(); }  // Call it before any input.
+
   // `sender_name` identifies one connection or source address, and appears in the log. That of
   // a network encoder has its address as one word.
   void add_bytes(TimePoint now, const std::string& sender_name, ByteView bytes);
@@ -38,6 +41,8 @@ class InputPipeline {
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;
+  [[nodiscard]] std::vector<std::string> describe_browser_limits()
+      const;  // Of the relayed program.
   void collect_metrics(MetricSink& sink) const;
   [[nodiscard]] std::optional<std::uint16_t> get_program_number() const { return program_number_; }
 
@@ -60,6 +65,7 @@ class InputPipeline {
   mutable std::mutex mutex_;
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
+  std::optional<AacInserter> aac_inserter_;
   TsScanner scanner_;
   Senders senders_;
   NamedSender* active_sender_ = nullptr;  // In `senders_`.

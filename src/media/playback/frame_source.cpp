@@ -69,6 +69,12 @@ void FrameSource::add_cue(const containers::SpliceCue& cue) {
   }
 }
 
+void FrameSource::add_metadata(const containers::TimedMetadata& metadata) {
+  for (containers::FrameSink* sink : sinks_) {
+    sink->add_metadata(metadata);
+  }
+}
+
 void FrameSource::flush_frames() {
   for (containers::FrameSink* sink : sinks_) {
     sink->flush_frames();

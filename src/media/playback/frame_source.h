@@ -31,6 +31,7 @@ class FrameSource final : private containers::FrameSink {
   void start_period(const containers::TrackSet& tracks) override;
   void add_frames(const containers::FrameGroup& group) override;
   void add_cue(const containers::SpliceCue& cue) override;
+  void add_metadata(const containers::TimedMetadata& metadata) override;
   void flush_frames() override;
 
   void restart_on_failure(const std::function<void()>& operation);

@@ -4,6 +4,7 @@
 
 #include "media/containers/ts/nal_unit.h"
 #include "media/containers/ts/video_headers.h"
+#include "media/remux/audio_format.h"
 #include "media/remux/picture_reader.h"
 
 namespace fogrelay::remux {
@@ -65,16 +66,17 @@ class AccessUnitSplitter final : public containers::FrameSplitter {
   std::int64_t frame_offset_ = 0;
 };
 
-class AdtsSplitter final : public containers::FrameSplitter {
+class AudioSplitter final : public containers::FrameSplitter {
  public:
+  explicit AudioSplitter(const AudioFormat& format) : read_frame_size_(format.read_frame_size) {}
+
   void split_frames(Bytes& bytes, const FrameHandler& handle_frame) override {
-    constexpr std::size_t header_size = 7;
     containers::append_bytes(buffer_, bytes);
     end_offset_ += std::ssize(bytes);
     ByteView unread = buffer_;
-    while (unread.size() >= header_size) {
-      const std::size_t size = (read_big_endian<std::uint32_t>(&unread[2]) >> 5) & 0x1fff;
-      if (unread[0] != 0xff || (unread[1] & 0xf6) != 0xf0 || size <= header_size) {
+    while (unread.size() >= audio_header_size) {
+      const std::size_t size = read_frame_size_(unread);
+      if (size <= audio_header_size) {
         unread = unread.subspan(1);
         continue;
       }
@@ -86,6 +88,7 @@ class AdtsSplitter final : public containers::FrameSplitter {
   }
 
  private:
+  std::size_t (*read_frame_size_)(ByteView bytes);
   Bytes buffer_;
   std::int64_t end_offset_ = 0;
 };
@@ -99,7 +102,7 @@ class DiscardingSplitter final : public containers::FrameSplitter {
 
 std::unique_ptr<containers::FrameSplitter> create_splitter(Codec codec) {
   if (has_nal_units(codec)) return std::make_unique<AccessUnitSplitter>(codec);
-  if (codec == Codec::aac) return std::make_unique<AdtsSplitter>();
+  if (const auto format = find_audio_format(codec)) return std::make_unique<AudioSplitter>(*format);
   return std::make_unique<DiscardingSplitter>();
 }
 

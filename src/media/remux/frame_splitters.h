@@ -1,4 +1,4 @@
-// Finds the frames of H.264, HEVC and ADTS streams.
+// Finds the frames of H.264, of HEVC and of each AudioFormat.
 #pragma once
 
 #include "media/containers/ts/frame_parser.h"

@@ -24,10 +24,10 @@ void Mp4Fragment::add_video_frame(const containers::VideoFrame& frame) {
        .composition_offset = static_cast<std::uint32_t>(frame.pts - frame.dts)});
 }
 
-void Mp4Fragment::add_audio_frame(const containers::AudioFrame& frame) {
+void Mp4Fragment::add_audio_frame(const containers::AudioFrame& frame, int sample_count) {
   if (audio_.samples.empty()) audio_.start_time = frame.sample_index;
   audio_.data.write_bytes(frame.bytes);
-  audio_.samples.push_back({.duration = containers::aac_frame_sample_count,
+  audio_.samples.push_back({.duration = static_cast<std::uint32_t>(sample_count),
                             .size = static_cast<std::uint32_t>(frame.bytes.size()),
                             .flags = keyframe_flags,
                             .composition_offset = 0});

@@ -10,7 +10,7 @@ namespace fogrelay::remux {
 class Mp4Fragment {
  public:
   void add_video_frame(const containers::VideoFrame& frame);
-  void add_audio_frame(const containers::AudioFrame& frame);
+  void add_audio_frame(const containers::AudioFrame& frame, int sample_count);
   [[nodiscard]] bool is_empty() const { return video_.samples.empty() && audio_.samples.empty(); }
   // Returns a moof box and an mdat box, and leaves *this empty.
   [[nodiscard]] Bytes take_boxes(std::uint32_t sequence_number);

@@ -1,15 +1,18 @@
 #include "media/remux/mp4_initialization.h"
 
+#include <fmt/format.h>
+
 #include <bit>
 
 #include "media/containers/ts/nal_unit.h"
+#include "media/remux/ac3_frames.h"
 #include "media/remux/box_writer.h"
 #include "media/remux/picture_reader.h"
 
 namespace fogrelay::remux {
 namespace {
 
-using containers::AacConfig;
+using containers::AudioConfig;
 using containers::Codec;
 using containers::VideoTrack;
 
@@ -92,22 +95,43 @@ void write_sample_entry(BoxWriter& writer, const VideoTrack& track) {
   writer.write_zeros(32);  // The compressor's name.
   writer.write_integers<std::uint16_t>({24, 0xffff});
   is_h264 ? write_h264_configuration(writer, track) : write_hevc_configuration(writer, track);
+  writer.open_box("pasp");
+  writer.write_integers(
+      {track.format.sample_aspect_ratio.width, track.format.sample_aspect_ratio.height});
+  writer.close_box();
   writer.close_box();
 }
 
 // The descriptors are those of ISO/IEC 14496-1, section 7.2.6: a tag, a size and the content.
-void write_sample_entry(BoxWriter& writer, const AacConfig& config) {
-  const std::uint32_t rate = config.get_sample_rate() > UINT16_MAX ? 0 : config.get_sample_rate();
-  writer.open_box("mp4a", {0, 1, 0, 0, config.get_channel_count() * fixed_point_one + 16, 0,
-                           rate * fixed_point_one});
+void write_stream_descriptor(BoxWriter& writer, const AudioConfig& config) {
+  const bool is_aac = config.codec == Codec::aac;
+  const std::uint8_t object_type = is_aac ? 0x40 : 0x6b;  // MPEG-4 audio or MPEG-1 audio.
+  const std::uint8_t decoder_size = is_aac ? 17 : 13;
   writer.open_box("esds", {0});
-  writer.write_integers<std::uint8_t>({3, 25, 0, 0, 0});     // The elementary stream.
-  writer.write_integers<std::uint8_t>({4, 17, 0x40, 0x15});  // Its decoder: MPEG-4 audio.
-  writer.write_zeros(11);                                    // The buffer size and the rates.
-  writer.write_integers<std::uint8_t>({5});
-  writer.write_sized_bytes<std::uint8_t>(config.to_audio_specific_config());
+  writer.write_integers<std::uint8_t>({3, static_cast<std::uint8_t>(decoder_size + 8), 0, 0, 0});
+  writer.write_integers<std::uint8_t>({4, decoder_size, object_type, 0x15});
+  writer.write_zeros(11);  // The buffer size and the rates.
+  if (is_aac) {
+    writer.write_integers<std::uint8_t>({5});
+    writer.write_sized_bytes<std::uint8_t>(config.to_audio_specific_config());
+  }
   writer.write_integers<std::uint8_t>({6, 1, 2});  // The synchronization layer of MP4 files.
   writer.close_box();
+}
+
+void write_sample_entry(BoxWriter& writer, const AudioConfig& config) {
+  const bool is_ac3 = config.codec == Codec::ac3 || config.codec == Codec::eac3;
+  const std::uint32_t rate = config.get_sample_rate() > UINT16_MAX ? 0 : config.get_sample_rate();
+  writer.open_box(
+      is_ac3 ? format_audio_codec(config) : "mp4a",
+      {0, 1, 0, 0, config.get_channel_count() * fixed_point_one + 16, 0, rate * fixed_point_one});
+  if (is_ac3) {
+    writer.open_box(config.codec == Codec::ac3 ? "dac3" : "dec3");
+    writer.write_bytes(write_ac3_configuration(config));
+    writer.close_box();
+  } else {
+    write_stream_descriptor(writer, config);
+  }
   writer.close_box();
 }
 
@@ -121,7 +145,10 @@ void write_track(BoxWriter& writer, std::uint32_t id, std::uint32_t timescale,
   writer.open_box("trak");
   writer.open_box("tkhd", {enabled_flags, 0, 0, id, 0, 0, 0, 0, 0, is_video ? 0 : full_volume});
   write_identity_matrix(writer);
-  writer.write_integers({picture.width * fixed_point_one, picture.height * fixed_point_one});
+  const auto display_width =
+      static_cast<std::uint32_t>(std::int64_t{picture.width} * picture.sample_aspect_ratio.width /
+                                 picture.sample_aspect_ratio.height);
+  writer.write_integers({display_width * fixed_point_one, picture.height * fixed_point_one});
   writer.close_box();
   writer.open_box("mdia");
   writer.write_box("mdhd", {0, 0, 0, timescale, 0, undetermined_language});
@@ -150,8 +177,14 @@ void write_track(BoxWriter& writer, std::uint32_t id, std::uint32_t timescale,
 
 }  // namespace
 
+std::string format_audio_codec(const AudioConfig& config) {
+  if (config.codec == Codec::aac) return fmt::format("mp4a.40.{}", config.object_type);
+  if (config.codec == Codec::mpeg_audio) return "mp4a.6B";
+  return config.codec == Codec::ac3 ? "ac-3" : "ec-3";
+}
+
 Bytes write_mp4_initialization(const std::optional<VideoTrack>& video,
-                               const std::optional<AacConfig>& audio) {
+                               const std::optional<AudioConfig>& audio) {
   BoxWriter writer;
   writer.open_box("ftyp");
   writer.write_bytes(to_byte_view({"iso6\0\0\0\0iso6mp41", 16}));

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "media/containers/ts/nal_unit.h"
+#include "media/containers/ts/sequence_parameters.h"
 #include "media/containers/ts/video_headers.h"
 
 namespace fogrelay::remux {
@@ -11,7 +12,6 @@ namespace {
 using containers::BitReader;
 using containers::Codec;
 
-constexpr unsigned max_order_count_bit_count = 16;
 constexpr std::size_t max_hevc_slice_prefix_size = 32;
 
 }  // namespace
@@ -43,22 +43,15 @@ containers::ParsedFrame PictureReader::read_picture(ByteView access_unit) {
           .is_field = header && header->is_field};
 }
 
-// ITU-T H.265, sections 7.3.2.2 and 7.3.2.3.
+// ITU-T H.265, section 7.3.2.3.
 void PictureReader::add_hevc_parameter_set(ByteView unit) {
   const unsigned type = containers::get_nal_type(Codec::hevc, unit);
-  const Bytes bytes = containers::remove_emulation_prevention(unit);
-  BitReader reader(bytes);
   if (type == containers::hevc_sps) {
-    const unsigned profile = BitReader(bytes).read_bits(32) & 0x1f;
-    PictureHeader& sps = hevc_sps_by_id_[static_cast<std::uint8_t>(read_hevc_sps_id(reader))];
-    sps.layout = {.profile = profile, .chroma_format = reader.read_exp_golomb()};
-    reader.read_bits(sps.layout.chroma_format == 3 ? 1 : 0);  // No profile has colour planes.
-    sps.layout.width = reader.read_exp_golomb();
-    sps.layout.height = reader.read_exp_golomb();
-    sps.layout.read_cropping(reader);
-    sps.layout.read_bit_depths(reader);
-    sps.order_count_bit_count = std::min(reader.read_exp_golomb() + 4, max_order_count_bit_count);
+    const containers::HevcSps sps = containers::parse_hevc_sps(unit);
+    hevc_sps_by_id_[static_cast<std::uint8_t>(sps.id)] = {sps.layout, sps.order_count_bit_count};
   } else if (type == containers::hevc_sps + 1) {
+    const Bytes bytes = containers::remove_emulation_prevention(unit);
+    BitReader reader(bytes);
     reader.read_bits(16);
     HevcPps& pps = hevc_pps_by_id_[static_cast<std::uint8_t>(reader.read_exp_golomb())];
     pps.sps_id = static_cast<std::uint8_t>(reader.read_exp_golomb());

@@ -9,6 +9,11 @@
 
 namespace fogrelay::remux {
 
+void SegmentWriter::select_audio_track(std::size_t index) {
+  requested_audio_index_ = index;
+  requested_language_.reset();
+}
+
 void SegmentWriter::restart_output() {
   fragment_ = {};
   selection_ = {};
@@ -36,7 +41,9 @@ void SegmentWriter::add_frames(const containers::FrameGroup& group) {
     flush_frames();  // The next frame may not be contiguous.
   }
   if (selection_.audio) {
-    for (const auto& frame : group.audio.at(audio_index_)) fragment_.add_audio_frame(frame);
+    for (const auto& frame : group.audio.at(audio_index_)) {
+      fragment_.add_audio_frame(frame, selection_.audio->get_frame_sample_count());
+    }
   }
   next_segment_.decoding_time = containers::to_duration(group.video.dts);
   next_segment_.capture_time = group.capture_time;
@@ -48,8 +55,21 @@ void SegmentWriter::flush_frames() {
   handle_segment_(next_segment_);
 }
 
+// The requested language stays selected if a rendition or a new PMT has it at another index.
+std::size_t SegmentWriter::find_audio_index() {
+  const std::vector<containers::AudioTrack>& tracks = tracks_.audio;
+  if (requested_audio_index_ < tracks.size()) {
+    const std::string& language = tracks[requested_audio_index_].language;
+    if (!requested_language_ && !language.empty()) requested_language_ = language;
+    if (requested_language_.value_or(language) == language) return requested_audio_index_;
+  }
+  const auto track = std::ranges::find_if(
+      tracks, [this](const auto& other) { return other.language == requested_language_; });
+  return track == tracks.end() ? 0 : track - tracks.begin();
+}
+
 void SegmentWriter::select_tracks() {
-  audio_index_ = requested_audio_index_ < tracks_.audio.size() ? requested_audio_index_ : 0;
+  audio_index_ = find_audio_index();
   Selection selection{.video = tracks_.video};
   if (!tracks_.audio.empty()) selection.audio = tracks_.audio[audio_index_].config;
   if (selection == selection_) return;
@@ -58,7 +78,7 @@ void SegmentWriter::select_tracks() {
   const auto& [video, audio] = selection_;
   std::vector<std::string> codecs;
   if (video) codecs.push_back(format_video_codec(video->format.codec, video->parameter_sets));
-  if (audio) codecs.push_back(fmt::format("mp4a.40.{}", audio->object_type));
+  if (audio) codecs.push_back(format_audio_codec(*audio));
   handle_segment_({.bytes = write_mp4_initialization(video, audio),
                    .mime_type = fmt::format("{}/mp4; codecs=\"{}\"", video ? "video" : "audio",
                                             fmt::join(codecs, ","))});

@@ -23,7 +23,7 @@ class SegmentWriter final : public containers::FrameSink {
       : handle_segment_(std::move(handle_segment)) {}
 
   // From the next keyframe on. An `index` that the stream lacks selects the first track.
-  void select_audio_track(std::size_t index) { requested_audio_index_ = index; }
+  void select_audio_track(std::size_t index);
   // The output continues at the next keyframe, with an initialization segment.
   void restart_output();
   [[nodiscard]] const containers::TrackSet& get_tracks() const { return tracks_; }
@@ -36,15 +36,17 @@ class SegmentWriter final : public containers::FrameSink {
  private:
   struct Selection {
     std::optional<containers::VideoTrack> video;
-    std::optional<containers::AacConfig> audio;
+    std::optional<containers::AudioConfig> audio;
     bool operator==(const Selection&) const = default;
   };
 
+  [[nodiscard]] std::size_t find_audio_index();
   void select_tracks();
 
   SegmentHandler handle_segment_;
   containers::TrackSet tracks_;
   std::size_t requested_audio_index_ = 0;
+  std::optional<std::string> requested_language_;  // Of the first track at that index.
   std::size_t audio_index_ = 0;
   Selection selection_;                                    // Of the last initialization segment.
   std::optional<containers::StrictDecoderFilter> filter_;  // Unset until a keyframe.

@@ -12,7 +12,7 @@ constexpr std::array<std::uint64_t, 7> channel_masks = {
     AV_CH_LAYOUT_4POINT0, AV_CH_LAYOUT_5POINT0_BACK, AV_CH_LAYOUT_5POINT1_BACK,
     AV_CH_LAYOUT_7POINT1};
 
-CodecContextPointer open_encoder(const AacConfig& config) {
+CodecContextPointer open_encoder(const AudioConfig& config) {
   const FfmpegApi& ffmpeg = get_ffmpeg();
   const AVCodec* encoder = ffmpeg.avcodec_find_encoder_by_name("aac");
   CodecContextPointer context(ffmpeg.avcodec_alloc_context3(encoder));
@@ -52,7 +52,7 @@ PacketPointer encode_frame(AVCodecContext& encoder, const AVFrame& frame) {
 
 }  // namespace
 
-AudioTranscoder::AudioTranscoder(Codec codec, ByteView extradata, AacConfig output_config)
+AudioTranscoder::AudioTranscoder(Codec codec, ByteView extradata, AudioConfig output_config)
     : output_config_(output_config),
       decoder_(open_decoder(get_codec_id(codec), {}, extradata)),
       encoder_(open_encoder(output_config)),
@@ -61,8 +61,8 @@ AudioTranscoder::AudioTranscoder(Codec codec, ByteView extradata, AacConfig outp
                    encoder_->sample_fmt, output_config.get_channel_count(), aac_frame_sample_count),
                get_ffmpeg().av_audio_fifo_free) {}
 
-std::vector<AacFrame> AudioTranscoder::transcode_frame(ByteView bytes,
-                                                       std::optional<std::int64_t> pts) {
+std::vector<CodedAudioFrame> AudioTranscoder::transcode_frame(ByteView bytes,
+                                                              std::optional<std::int64_t> pts) {
   const FfmpegApi& ffmpeg = get_ffmpeg();
   const auto to_ticks = [this](std::int64_t sample_count) {
     return sample_count * ticks_per_second / encoder_->sample_rate;
@@ -76,7 +76,7 @@ std::vector<AacFrame> AudioTranscoder::transcode_frame(ByteView bytes,
     resample_frame(*decoded_frame);
   }
 
-  std::vector<AacFrame> output;
+  std::vector<CodedAudioFrame> output;
   while (ffmpeg.av_audio_fifo_size(samples_.get()) >= aac_frame_sample_count) {
     const FramePointer frame = create_frame(*encoder_, aac_frame_sample_count);
     frame->pts = encoded_sample_count_;
@@ -105,7 +105,7 @@ void AudioTranscoder::resample_frame(const AVFrame& input) {
   }
 }
 
-Bytes encode_silence(const AacConfig& config) {
+Bytes encode_silence(const AudioConfig& config) {
   const CodecContextPointer encoder = open_encoder(config);
   const FramePointer frame = create_frame(*encoder, aac_frame_sample_count);
   get_ffmpeg().av_samples_set_silence(frame->extended_data, 0, frame->nb_samples,

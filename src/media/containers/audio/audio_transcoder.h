@@ -10,16 +10,16 @@ namespace fogrelay::containers {
 class AudioTranscoder {
  public:
   // `extradata` configures the decoder if the frames have no headers.
-  AudioTranscoder(Codec codec, ByteView extradata, AacConfig output_config);
+  AudioTranscoder(Codec codec, ByteView extradata, AudioConfig output_config);
 
   // Without `pts`, the frame follows the previous one. A frame that cannot be decoded is ignored.
-  [[nodiscard]] std::vector<AacFrame> transcode_frame(ByteView bytes,
-                                                      std::optional<std::int64_t> pts);
+  [[nodiscard]] std::vector<CodedAudioFrame> transcode_frame(ByteView bytes,
+                                                             std::optional<std::int64_t> pts);
 
  private:
   void resample_frame(const AVFrame& input);
 
-  AacConfig output_config_;
+  AudioConfig output_config_;
   CodecContextPointer decoder_;
   CodecContextPointer encoder_;
   FfmpegPointer<SwrContext, &FfmpegApi::swr_free> resampler_;

@@ -58,9 +58,9 @@ std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec) {
   return is_pcm ? nullptr : std::make_unique<FfmpegSplitter>(codec);
 }
 
-bool can_convert_to_aac(Codec audio_codec) { return audio_codec != Codec::other_audio; }
+bool can_carry_audio(Codec audio_codec) { return audio_codec != Codec::other_audio; }
 
-AacTranscoder create_aac_transcoder(Codec codec, ByteView extradata, AacConfig output_config) {
+FrameConverter create_frame_converter(Codec codec, ByteView extradata, AudioConfig output_config) {
   return std::bind_front(&AudioTranscoder::transcode_frame,
                          std::make_shared<AudioTranscoder>(codec, extradata, output_config));
 }

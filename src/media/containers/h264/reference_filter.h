@@ -3,7 +3,7 @@
 // Chromium's decoder treats each mention of a missing picture as fatal: see journal/open-gop.md.
 #pragma once
 
-#include "media/containers/h264/slice_header.h"
+#include "media/containers/h264/reference_model.h"
 
 namespace fogrelay::containers {
 
@@ -11,18 +11,25 @@ namespace fogrelay::containers {
 // parameter sets. All bytes are in Annex B format.
 class ReferenceFilter {
  public:
-  // Removes the marking operations on pictures before the first frame or a lost picture. Unless
-  // `is_decodable`, a reference picture is replaced by a repetition of the previous one, and any
-  // other picture by no bytes. Returns nullopt if the frame stays as it is.
+  // Removes the marking operations on pictures that the decoder lacks. If the frame predicts from
+  // such a picture, or unless `is_decodable`, a reference picture is replaced by a repetition of
+  // the previous one, and any other picture by no bytes. Returns nullopt if the frame stays as it
+  // is.
   [[nodiscard]] std::optional<Bytes> filter_frame(ByteView bytes, bool is_decodable);
 
  private:
-  [[nodiscard]] bool remove_stale_operations(SliceHeader& header);
+  struct Unit {
+    ByteView bytes;
+    std::optional<SliceHeader> reference_header;  // For a non-IDR slice of a reference picture.
+    bool has_new_marking = false;
+    bool lacks_reference = false;
+  };
+
+  [[nodiscard]] std::vector<Unit> parse_units(ByteView bytes, bool is_decodable);
 
   SliceHeaderParser parser_;
-  std::optional<unsigned> last_frame_number_;
-  std::uint64_t first_picture_age_ = 0;  // Since the start or the last loss, in steps of frame_num.
-  Bytes parameter_sets_;                 // From removed frames, for the next frame.
+  ReferenceModel model_;
+  Bytes parameter_sets_;  // From removed frames, for the next frame.
 };
 
 }  // namespace fogrelay::containers

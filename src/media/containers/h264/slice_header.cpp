@@ -29,8 +29,9 @@ void skip_scaling_lists(BitReader& reader, unsigned list_count) {
   }
 }
 
-Sps parse_sps(BitReader& reader, unsigned profile) {
-  Sps sps{.layout = {.profile = profile}};
+Sps parse_sps(BitReader& reader) {
+  const unsigned profile = reader.read_bits(24) >> 16;
+  Sps sps{.id = reader.read_exp_golomb(), .layout = {.profile = profile}};
   if (std::ranges::binary_search(profiles_with_chroma_format, profile)) {
     const unsigned chroma_format = sps.layout.chroma_format = reader.read_exp_golomb();
     sps.has_colour_planes = chroma_format == 3 && reader.read_flag();
@@ -50,7 +51,7 @@ Sps parse_sps(BitReader& reader, unsigned profile) {
     reader.skip_exp_golombs(2);
     reader.skip_exp_golombs(reader.read_exp_golomb());
   }
-  reader.read_exp_golomb();  // max_num_ref_frames
+  sps.max_reference_frame_count = std::clamp(reader.read_exp_golomb(), 1U, max_reference_count);
   reader.read_flag();
   const unsigned column_count = reader.read_exp_golomb() + 1;
   const unsigned row_count = reader.read_exp_golomb() + 1;
@@ -62,6 +63,7 @@ Sps parse_sps(BitReader& reader, unsigned profile) {
   sps.layout.height = 16 * row_count;
   sps.layout.read_cropping(reader);
   sps.layout.height *= field_count;
+  sps.layout.read_aspect_ratio(reader);
   return sps;
 }
 
@@ -94,24 +96,41 @@ void skip_weights(BitReader& reader, const Sps& sps, unsigned reference_count) {
   }
 }
 
+// ITU-T H.264, sections 7.3.3.1 and 8.2.4.3.1. Returns the number of modified entries.
+unsigned parse_list_modifications(BitReader& reader, SliceHeader& header) {
+  const unsigned field_count = header.is_field ? 2 : 1;  // Each field has a picture number.
+  unsigned picture_number = (field_count * header.frame_number) + field_count - 1;
+  unsigned entry_count = 0;
+  for (; entry_count <= max_reference_count; ++entry_count) {
+    const unsigned type = reader.read_exp_golomb();
+    if (type >= 3) break;
+    const unsigned difference = reader.read_exp_golomb() + 1;
+    if (type == 2) continue;  // A long-term picture.
+    picture_number += type == 0 ? -difference : difference;
+    header.named_frame_numbers.push_back((picture_number / field_count) & header.frame_number_mask);
+  }
+  return entry_count;
+}
+
 // From direct_spatial_mv_pred_flag to pred_weight_table.
-void skip_prediction(BitReader& reader, const Sps& sps, const Pps& pps, bool is_b_slice) {
+void parse_prediction(BitReader& reader, const Sps& sps, const Pps& pps, bool is_b_slice,
+                      SliceHeader& header) {
   const unsigned list_count = is_b_slice ? 2 : 1;
   reader.read_bits(list_count - 1);
   const bool overrides_counts = reader.read_flag();
-  unsigned reference_count = 0;
+  std::array<unsigned, 2> list_sizes{};
   for (unsigned index = 0; index < list_count; ++index) {
-    reference_count +=
+    list_sizes.at(index) =
         overrides_counts ? reader.read_exp_golomb() + 1 : pps.reference_counts.at(index);
   }
-  for (unsigned index = 0; index < list_count; ++index) {
-    const bool has_modifications = reader.read_flag();
-    while (has_modifications && reader.read_exp_golomb() < 3) {
-      reader.read_exp_golomb();
-    }
+  for (const unsigned list_size : std::span(list_sizes).first(list_count)) {
+    const unsigned modified_count =
+        reader.read_flag() ? parse_list_modifications(reader, header) : 0;
+    if (modified_count < list_size)
+      header.default_list_size = std::max(header.default_list_size, list_size);
   }
   if (is_b_slice ? pps.has_b_weights : pps.has_p_weights) {
-    skip_weights(reader, sps, reference_count);
+    skip_weights(reader, sps, list_sizes[0] + list_sizes[1]);
   }
 }
 
@@ -124,6 +143,7 @@ void parse_marking(BitReader& reader, bool is_field, SliceHeader& header) {
     if (type == 0) {
       break;
     }
+    header.clears_references = header.clears_references || type == 5;
     if (type == 1 || type == 3) {  // Each field has a picture number of its own.
       operation.target_age = (reader.read_exp_golomb() + 1) / (is_field ? 2 : 1);
     }
@@ -136,13 +156,19 @@ void parse_marking(BitReader& reader, bool is_field, SliceHeader& header) {
 
 }  // namespace
 
+Sps parse_h264_sps(ByteView unit) {
+  const Bytes bytes = remove_emulation_prevention(unit);
+  BitReader reader(bytes);
+  reader.read_bits(8);
+  return parse_sps(reader);
+}
+
 void SliceHeaderParser::add_parameter_set(ByteView unit) {
   const Bytes bytes = remove_emulation_prevention(unit);
   BitReader reader(bytes);
   if ((reader.read_bits(8) & 0x1f) == h264_sps) {
-    const unsigned profile = reader.read_bits(24) >> 16;
-    Sps& sps = sps_by_id_[static_cast<std::uint8_t>(reader.read_exp_golomb())];
-    sps = parse_sps(reader, profile);
+    const Sps sps = parse_sps(reader);
+    sps_by_id_[static_cast<std::uint8_t>(sps.id)] = sps;
   } else {
     Pps& pps = pps_by_id_[static_cast<std::uint8_t>(reader.read_exp_golomb())];
     pps = parse_pps(reader);
@@ -181,12 +207,12 @@ std::optional<SliceHeader> SliceHeaderParser::parse_slice(ByteView unit) const {
   header.order_count_low_bits = reader.read_bits(sps.order_count_bit_count);
   skip_order_count_deltas(reader, sps, pps, is_field);
   header.picture_bits = {picture_bit_index, reader.get_bit_index()};
-  if (is_idr || !is_reference) {
-    return reader.is_past_end() ? std::nullopt : std::optional(header);
-  }
   reader.skip_exp_golombs(pps.has_redundant_count ? 1 : 0);
   if (type == p_slice || type == b_slice) {
-    skip_prediction(reader, sps, pps, type == b_slice);
+    parse_prediction(reader, sps, pps, type == b_slice, header);
+  }
+  if (is_idr || !is_reference) {
+    return reader.is_past_end() ? std::nullopt : std::optional(header);
   }
   parse_marking(reader, is_field, header);
   reader.skip_exp_golombs(pps.uses_cabac && type != i_slice ? 2 : 1);  // To slice_qp_delta.

@@ -4,15 +4,10 @@
 #include <map>
 #include <optional>
 
-#include "base/bytes.h"
+#include "media/containers/ts/bit_writer.h"
 #include "media/containers/ts/picture_layout.h"
 
 namespace fogrelay::containers {
-
-struct BitRange {
-  std::size_t begin = 0;
-  std::size_t end = 0;
-};
 
 // A memory management control operation.
 struct MarkingOperation {
@@ -31,9 +26,13 @@ struct SliceHeader {
   unsigned sps_id = 0;
   unsigned macroblock_count = 0;  // Of the frame or field.
   BitRange picture_bits;          // From frame_num to the end of the picture order count.
+  // The frame_num of each short-term picture that a modification of a reference list names.
+  std::vector<unsigned> named_frame_numbers;
+  unsigned default_list_size = 0;  // Of the longest reference list that has an unmodified entry.
   // The other members are set only for a non-IDR slice of a reference picture.
   BitRange marking_bits;  // From adaptive_ref_pic_marking_mode_flag to the terminating operation.
   std::vector<MarkingOperation> operations;
+  bool clears_references = false;  // One of the operations removes all reference pictures.
   std::size_t end_bit_index = 0;
   // If set, bits of this value fill the byte after `end_bit_index`.
   std::optional<bool> alignment_bit;
@@ -49,12 +48,14 @@ class SliceHeaderParser {
   [[nodiscard]] unsigned find_unused_pps_id() const;
 
   struct Sps {
+    unsigned id = 0;
     PictureLayout layout;
     bool has_colour_planes = false;
     bool has_chroma = true;
     unsigned frame_number_bit_count = 0;
     unsigned order_count_bit_count = 0;  // 0 unless pic_order_cnt_type is 0.
     bool has_order_count_deltas = false;
+    unsigned max_reference_frame_count = 1;
     bool has_fields = false;
     unsigned map_unit_count = 0;
   };
@@ -79,5 +80,7 @@ class SliceHeaderParser {
   std::map<std::uint8_t, Sps> sps_by_id_;
   std::map<std::uint8_t, Pps> pps_by_id_;
 };
+
+[[nodiscard]] SliceHeaderParser::Sps parse_h264_sps(ByteView unit);
 
 }  // namespace fogrelay::containers

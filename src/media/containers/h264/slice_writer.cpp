@@ -1,50 +1,18 @@
 #include "media/containers/h264/slice_writer.h"
 
-#include <bit>
-
 #include "media/containers/ts/nal_unit.h"
 
 namespace fogrelay::containers {
 namespace {
 
-class BitWriter {
- public:
-  void write_flag(bool flag) {
-    if (bit_count_ % 8 == 0) {
-      bytes_.push_back(0);
-    }
-    bytes_.back() |= (flag ? 0x80 : 0) >> (bit_count_++ % 8);
+// The stop bit must have been written.
+Bytes finish_nal_unit(BitWriter& writer) {
+  Bytes bytes = writer.take_bytes();
+  while (bytes.back() == 0) {  // Padding after the stop bit. The NAL unit header is not 0.
+    bytes.pop_back();
   }
-  void write_bits(std::uint64_t value, unsigned bit_count) {
-    while (bit_count-- > 0) {
-      write_flag(((value >> bit_count) & 1) != 0);
-    }
-  }
-  void write_exp_golombs(std::initializer_list<unsigned> values) {
-    for (const std::uint64_t value : values) {
-      const auto bit_count = static_cast<unsigned>(std::bit_width(value + 1));
-      write_bits(0, bit_count - 1);
-      write_bits(value + 1, bit_count);
-    }
-  }
-  void copy_bits(ByteView source, BitRange range) {
-    for (std::size_t index = range.begin; index < range.end; ++index) {
-      write_flag(((source[index / 8] << (index % 8)) & 0x80) != 0);
-    }
-  }
-  [[nodiscard]] bool is_aligned() const { return bit_count_ % 8 == 0; }
-  // The stop bit must have been written.
-  [[nodiscard]] Bytes finish_nal_unit() {
-    while (bytes_.back() == 0) {  // Padding after the stop bit. The NAL unit header is not 0.
-      bytes_.pop_back();
-    }
-    return add_emulation_prevention(bytes_);
-  }
-
- private:
-  Bytes bytes_;
-  std::size_t bit_count_ = 0;
-};
+  return add_emulation_prevention(bytes);
+}
 
 void write_marking(BitWriter& writer, ByteView slice, const SliceHeader& header) {
   writer.write_flag(!header.operations.empty());
@@ -67,7 +35,7 @@ Bytes write_minimal_pps(const SliceHeader& header, unsigned pps_id) {
   writer.write_bits(0, 3);              // Weighted prediction.
   writer.write_exp_golombs({0, 0, 0});  // The quantizers.
   writer.write_bits(1, 4);              // Three flags, and the stop bit.
-  return writer.finish_nal_unit();
+  return finish_nal_unit(writer);
 }
 
 }  // namespace
@@ -86,7 +54,7 @@ Bytes rewrite_marking(ByteView unit, const SliceHeader& header) {
     }
   }
   writer.copy_bits(slice, {data_bit_index, 8 * slice.size()});
-  return writer.finish_nal_unit();
+  return finish_nal_unit(writer);
 }
 
 Bytes write_repeated_picture(ByteView unit, const SliceHeader& header, unsigned pps_id) {
@@ -101,7 +69,7 @@ Bytes write_repeated_picture(ByteView unit, const SliceHeader& header, unsigned 
   writer.write_flag(true);
   Bytes output;
   append_nal_unit(output, write_minimal_pps(header, pps_id));
-  append_nal_unit(output, writer.finish_nal_unit());
+  append_nal_unit(output, finish_nal_unit(writer));
   return output;
 }
 

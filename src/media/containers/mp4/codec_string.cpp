@@ -30,12 +30,7 @@ std::string format_hevc_codec(BitReader& reader) {
 }  // namespace
 
 std::string format_video_codec(Codec codec, ByteView parameter_sets) {
-  const unsigned sps_type = codec == Codec::h264 ? h264_sps : hevc_sps;
-  ByteView unit = take_nal_unit(parameter_sets);
-  while (!unit.empty() && get_nal_type(codec, unit) != sps_type) {
-    unit = take_nal_unit(parameter_sets);
-  }
-  const Bytes sps = remove_emulation_prevention(unit);
+  const Bytes sps = remove_emulation_prevention(find_sps(codec, parameter_sets));
   BitReader reader(sps);
   if (codec == Codec::h264) {
     return fmt::format("avc1.{:06x}", reader.read_bits(32) & 0xffffff);

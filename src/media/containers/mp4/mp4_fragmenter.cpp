@@ -15,6 +15,8 @@ CodecParametersPointer create_parameters(const VideoTrack& track) {
       track.format.codec == Codec::h264 ? MKTAG('a', 'v', 'c', '1') : MKTAG('h', 'v', 'c', '1');
   parameters->width = track.format.width;
   parameters->height = track.format.height;
+  parameters->sample_aspect_ratio = {track.format.sample_aspect_ratio.width,
+                                     track.format.sample_aspect_ratio.height};
   set_extradata(*parameters, track.parameter_sets);
   return parameters;
 }

@@ -75,8 +75,14 @@ void ProgramRemapper::update_mapping() {
   const PmtSection previous = parse_pmt_section(previous_pmt).value_or(PmtSection{});
   input_pmt_ = input_tracker_->get_pmt().section;
   const PmtSection input = parse_pmt_section(input_pmt_).value_or(PmtSection{});
-  if (known_streams_.size() > max_known_stream_count) known_streams_.clear();
-  for (const ElementaryStream& stream : previous.streams) known_streams_[stream.pid] = stream;
+  if (pid_order_.size() > max_known_stream_count) {
+    known_streams_.clear();
+    pid_order_.clear();
+  }
+  for (const ElementaryStream& stream : previous.streams) {
+    if (known_streams_.insert_or_assign(stream.pid, stream).second)
+      pid_order_.push_back(stream.pid);
+  }
   for (const std::uint16_t pid : {pat_pid, output_tracker_.get_pmt().pid})
     known_streams_.erase(pid);
 
@@ -99,7 +105,7 @@ void ProgramRemapper::update_mapping() {
     output_pids_.try_emplace(input.pcr_pid, previous.pcr_pid);  // Both have a PID for the PCR.
   }
   assign_unused_pid(input.pcr_pid);
-  output_pmt_ = rewrite_pmt_section(input_pmt_, previous_pmt, output_pids_);
+  output_pmt_ = rewrite_pmt_section(input_pmt_, previous_pmt, output_pids_, pid_order_);
 }
 
 // No effect if `input_pid` is assigned.

@@ -1,4 +1,4 @@
-// Gives the program of each input the program number and the PIDs of the first input.
+// Gives the program of each input the first input's program number, PIDs and order of streams.
 #pragma once
 
 #include "media/containers/ts/program_tracker.h"
@@ -31,6 +31,8 @@ class ProgramRemapper {
   ProgramTracker output_tracker_;
   // By PID: each stream that the output has had, so that one which returns gets its PID again.
   std::map<std::uint16_t, ElementaryStream> known_streams_;
+  // Their PIDs in the order of appearance. Players select an audio track by its index in the PMT.
+  std::vector<std::uint16_t> pid_order_;
   std::map<std::uint16_t, std::uint16_t> output_pids_;  // By input PID.
   Bytes input_pmt_;                                     // The source of these two.
   Bytes output_pmt_;

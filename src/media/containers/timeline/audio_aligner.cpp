@@ -29,7 +29,7 @@ AudioAligner::AudioAligner(const VideoClock& clock)
 
 AudioAligner::~AudioAligner() = default;
 
-void AudioAligner::add_frame(AacFrame frame) {
+void AudioAligner::add_frame(CodedAudioFrame frame) {
   if (frame.config == std::exchange(last_config_, frame.config)) {
     repeated_config_ = frame.config;
   }
@@ -66,14 +66,16 @@ bool AudioAligner::has_reached(std::int64_t time) const {
 }
 
 bool AudioAligner::has_frame_near(std::int64_t stream_pts) const {
-  return std::ranges::any_of(queue_, [stream_pts](const AacFrame& frame) {
+  return std::ranges::any_of(queue_, [stream_pts](const CodedAudioFrame& frame) {
     return std::abs(subtract_timestamps(frame.pts, stream_pts)) <= 2 * max_sync_error;
   });
 }
 
-AacConfig AudioAligner::get_input_config() const { return repeated_config_.value_or(last_config_); }
+AudioConfig AudioAligner::get_input_config() const {
+  return repeated_config_.value_or(last_config_);
+}
 
-void AudioAligner::set_output_config(AacConfig config, std::int64_t time) {
+void AudioAligner::set_output_config(AudioConfig config, std::int64_t time) {
   if (config != output_config_) {
     end_sample_index_ =
         (output_config_ ? get_end_time() : time) * config.get_sample_rate() / ticks_per_second;
@@ -96,7 +98,7 @@ bool AudioAligner::align_frames(std::int64_t end_time, bool can_wait) {
       is_playing_ = is_aligned_;
       output_.push_back({.bytes = is_aligned_ ? std::move(queue_.front().bytes) : silence_,
                          .sample_index = end_sample_index_});
-      end_sample_index_ += aac_frame_sample_count;
+      end_sample_index_ += output_config_->get_frame_sample_count();
     }
     if (action != Action::output_silence) {
       queue_.pop_front();
@@ -118,11 +120,11 @@ void AudioAligner::transcode_first_frames() {
     const QueuedFrame input = std::move(queue_.front());
     queue_.pop_front();
     if (!transcoder_ || transcoder_config_ != input.config) {
-      transcoder_ = create_aac_transcoder(Codec::aac, input.config.to_audio_specific_config(),
-                                          *output_config_);
+      transcoder_ = create_frame_converter(Codec::aac, input.config.to_audio_specific_config(),
+                                           *output_config_);
       transcoder_config_ = input.config;
     }
-    std::vector<AacFrame> frames = transcoder_(input.bytes, input.pts);
+    std::vector<CodedAudioFrame> frames = transcoder_(input.bytes, input.pts);
     for (; !frames.empty(); frames.pop_back()) {
       queue_.push_front({std::move(frames.back()), input.arrival_time});
     }
@@ -135,8 +137,7 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
     return can_wait ? Action::wait : Action::output_silence;
   }
   const QueuedFrame& frame = queue_.front();
-  const std::int64_t half_frame_duration =
-      (aac_frame_sample_count / 2 * ticks_per_second / frame.config.get_sample_rate()) + 1;
+  const std::int64_t half_frame_duration = (frame.config.get_frame_duration() / 2) + 1;
   const std::int64_t tolerance = std::max(half_frame_duration, is_aligned_ ? max_sync_error : 0);
   // The gap before the frame with the video's offset, and with that of the previous audio frame.
   const std::int64_t gap = subtract_timestamps(frame.pts + clock_.get_offset(), get_end_time());
@@ -154,9 +155,10 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
     return Action::wait;
   }
   if (has_video_time_base(frame)) {
-    const bool is_outlier = std::ranges::any_of(queue_, [&frame](const AacFrame& later_frame) {
-      return subtract_timestamps(later_frame.pts, frame.pts) < 0;
-    });
+    const bool is_outlier =
+        std::ranges::any_of(queue_, [&frame](const CodedAudioFrame& later_frame) {
+          return subtract_timestamps(later_frame.pts, frame.pts) < 0;
+        });
     return gap < 0 || is_outlier ? Action::discard_frame : Action::output_silence;
   }
   if (has_video_time_base(queue_.back())) {
@@ -169,7 +171,7 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
   return Action::output_frame;
 }
 
-bool AudioAligner::has_video_time_base(const AacFrame& frame) const {
+bool AudioAligner::has_video_time_base(const CodedAudioFrame& frame) const {
   const std::int64_t time = frame.pts + clock_.get_offset();
   return subtract_timestamps(time, get_end_time()) >= -get_max_video_distance() &&
          subtract_timestamps(time, clock_.get_time()) <= get_max_video_distance();

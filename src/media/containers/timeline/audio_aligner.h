@@ -21,7 +21,7 @@ class AudioAligner {
   explicit AudioAligner(const VideoClock& clock);  // `clock` must outlive *this.
   ~AudioAligner();
 
-  void add_frame(AacFrame frame);
+  void add_frame(CodedAudioFrame frame);
   // Call it for each video frame that arrives, with the usual frame interval.
   void count_video_frame(std::int64_t duration);
 
@@ -31,40 +31,40 @@ class AudioAligner {
   [[nodiscard]] bool has_reached(std::int64_t time) const;
   [[nodiscard]] bool has_frame_near(std::int64_t stream_pts) const;
   // The configuration of the latest input.
-  [[nodiscard]] AacConfig get_input_config() const;
+  [[nodiscard]] AudioConfig get_input_config() const;
 
   // Input with another configuration is transcoded. The first call starts the output at `time`.
-  void set_output_config(AacConfig config, std::int64_t time);
+  void set_output_config(AudioConfig config, std::int64_t time);
   // Extends the output to `end_time`. Returns false if that needs further input and `can_wait`.
   [[nodiscard]] bool align_frames(std::int64_t end_time, bool can_wait);
   [[nodiscard]] std::vector<AudioFrame> take_frames();
   void discard_input();
 
  private:
-  struct QueuedFrame : AacFrame {
+  struct QueuedFrame : CodedAudioFrame {
     std::int64_t arrival_time;
   };
   enum class Action : std::uint8_t { wait, output_frame, output_silence, discard_frame };
 
   void transcode_first_frames();
   [[nodiscard]] Action select_action(bool can_wait);
-  [[nodiscard]] bool has_video_time_base(const AacFrame& frame) const;
+  [[nodiscard]] bool has_video_time_base(const CodedAudioFrame& frame) const;
   [[nodiscard]] std::int64_t get_max_video_distance() const;
   [[nodiscard]] std::int64_t get_end_time() const;
 
   const VideoClock& clock_;
   std::deque<QueuedFrame> queue_;
-  AacConfig last_config_;
-  std::optional<AacConfig> repeated_config_;  // A single frame can have a damaged header.
+  AudioConfig last_config_;
+  std::optional<AudioConfig> repeated_config_;  // A single frame can have a damaged header.
 
   bool has_new_frame_ = false;  // Since the last video frame.
   std::int64_t idle_duration_ = 0;
   std::int64_t peak_idle_duration_;
 
-  std::optional<AacConfig> output_config_;
+  std::optional<AudioConfig> output_config_;
   Bytes silence_;
-  AacTranscoder transcoder_;
-  AacConfig transcoder_config_;  // Of its input.
+  FrameConverter transcoder_;
+  AudioConfig transcoder_config_;  // Of its input.
   std::vector<AudioFrame> output_;
   std::int64_t end_sample_index_ = 0;
   std::int64_t offset_ = 0;  // The timeline's time minus the stream's.

@@ -28,7 +28,7 @@ struct VideoTrack {
 
 struct AudioTrack {
   std::uint16_t pid = 0;
-  AacConfig config;
+  AudioConfig config;
   std::string language;  // An ISO 639-2 code, or empty.
   bool operator==(const AudioTrack&) const = default;
 };
@@ -52,10 +52,10 @@ struct VideoFrame {
   bool is_damaged = false;   // Some of its transport packets were lost.
   bool follows_gap = false;  // A keyframe before which frames are missing.
   Bytes caption_data;  // The 3-byte entries of cc_data (ATSC A/53), which are also in `bytes`.
-  std::int64_t stream_pts = 0;  // The encoder's PTS, modulo 2^33. Equal in all renditions.
+  std::int64_t stream_pts = 0;  // The encoder's PTS, modulo 2^33. Within 15 ms in all renditions.
 };
 
-// A raw AAC frame. The frames of a track are contiguous within a period.
+// One MP4 sample. The frames of a track are contiguous within a period.
 struct AudioFrame {
   Bytes bytes;
   std::int64_t sample_index = 0;  // The presentation time, in units of the track's sample rate.
@@ -78,6 +78,8 @@ class FrameSink {
   virtual void add_frames(const FrameGroup& group) = 0;
   // `cue.pts` is set, on the timeline of the frames.
   virtual void add_cue(const SpliceCue& /*cue*/) {}
+  // `metadata.pts` is set in the same way.
+  virtual void add_metadata(const TimedMetadata& /*metadata*/) {}
   // The input has paused, so the sink should publish what it has buffered.
   virtual void flush_frames() {}
 };

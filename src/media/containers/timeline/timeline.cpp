@@ -72,32 +72,33 @@ void Timeline::handle_video_frame(const ParsedFrame& frame) {
 
 void Timeline::handle_audio_frame(std::uint16_t pid, const ParsedFrame& frame) {
   AudioStream& stream = audio_streams_.at(pid);
-  for (AacFrame& aac_frame : stream.converter->convert_frame(frame)) {
-    const std::int64_t duration =
-        aac_frame_sample_count * ticks_per_second / aac_frame.config.get_sample_rate();
+  for (CodedAudioFrame& coded_frame : stream.converter->convert_frame(frame)) {
+    const std::int64_t duration = coded_frame.config.get_frame_duration();
     stream.duration_since_video += duration;
     const bool is_video_absent =
         !streams_.video || stream.duration_since_video > video_start_timeout;
     if (has_keyframe_) {
-      fill_video_gap(stream, aac_frame.pts);
+      fill_video_gap(stream, coded_frame.pts);
     } else if (clock_pid_ ? clock_pid_ == pid : is_video_absent) {
-      queue_frame({.video = {.dts = aac_frame.pts,
-                             .pts = aac_frame.pts,
+      queue_frame({.video = {.dts = coded_frame.pts,
+                             .pts = coded_frame.pts,
                              .duration = duration,
                              .is_keyframe = true,
                              .follows_gap = !std::exchange(clock_pid_, pid)},
                    .capture_time = capture_time_});
       count_frame_arrival();
     }
-    stream.aligner.add_frame(std::move(aac_frame));
+    stream.aligner.add_frame(std::move(coded_frame));
   }
   output_frames(false);
 }
 
 void Timeline::handle_cue(const SpliceCue& cue) {
-  if (cues_.size() < max_cue_count_per_frame) {
-    cues_.push_back(cue);
-  }
+  if (cues_.size() < max_cue_count_per_frame) cues_.push_back(cue);
+}
+
+void Timeline::handle_metadata(const TimedMetadata& metadata) {
+  if (metadata_.size() < max_cue_count_per_frame) metadata_.push_back(metadata);
 }
 
 void Timeline::flush_frames() {
@@ -166,7 +167,7 @@ void Timeline::queue_frame(AssembledFrame frame) {
   }
   const bool is_encoder_restart = is_jump && frame.track && !video.is_open_gop;
   const bool starts_period = video.follows_gap || is_encoder_restart || frame.starts_rendition;
-  queue_.push_back({std::move(frame), starts_period, map_cues()});
+  queue_.push_back({std::move(frame), starts_period, map_cues(cues_), map_cues(metadata_)});
 }
 
 // Frames that the estimator releases together count once, since audio can have arrived among them.
@@ -177,12 +178,13 @@ void Timeline::count_frame_arrival() {
 }
 
 // Cues are mapped with the next frame, whose time base they share.
-std::vector<SpliceCue> Timeline::map_cues() {
-  for (SpliceCue& cue : cues_) {
+template <typename Cue>
+std::vector<Cue> Timeline::map_cues(std::vector<Cue>& cues) const {
+  for (Cue& cue : cues) {
     const std::int64_t distance = cue.pts ? clock_.get_step(*cue.pts) : 0;
     cue.pts = clock_.get_time() + (std::abs(distance) <= max_cue_distance ? distance : 0);
   }
-  return std::exchange(cues_, {});
+  return std::exchange(cues, {});
 }
 
 void Timeline::output_frames(bool is_flushing) {
@@ -190,20 +192,20 @@ void Timeline::output_frames(bool is_flushing) {
     QueuedFrame& frame = queue_.front();
     const bool can_wait = !is_flushing && queue_.size() < max_queue_size &&
                           clock_.get_time() - queue_[1].video.dts < max_queue_duration;
+    const bool precedes_keyframe = queue_.size() > 1 && queue_[1].video.is_keyframe;
     if ((frame.video.is_keyframe && !frame.has_tracks && !update_tracks(frame, can_wait)) ||
-        !align_audio(frame.video, can_wait)) {
+        !align_audio(get_audio_end_time(frame.video, precedes_keyframe), can_wait)) {
       return;
     }
     FrameGroup group{.video = std::move(frame.video),
-                     .precedes_keyframe = queue_.size() > 1 && queue_[1].video.is_keyframe,
+                     .precedes_keyframe = precedes_keyframe,
                      .capture_time = frame.capture_time};
     for (const AudioTrack& track : tracks_->audio) {
       group.audio.push_back(audio_streams_.at(track.pid).aligner.take_frames());
     }
     sink_.add_frames(group);
-    for (const SpliceCue& cue : frame.cues) {
-      sink_.add_cue(cue);
-    }
+    for (const SpliceCue& cue : frame.cues) sink_.add_cue(cue);
+    for (const TimedMetadata& metadata : frame.metadata) sink_.add_metadata(metadata);
   }
 }
 
@@ -235,12 +237,18 @@ bool Timeline::update_tracks(QueuedFrame& keyframe, bool can_wait) {
   return true;
 }
 
-// Returns false if some audio for `frame` has yet to arrive.
-bool Timeline::align_audio(const VideoFrame& frame, bool can_wait) {
+// At a keyframe that follows an initialization segment, Chromium removes the audio from that PTS
+// on, and closes the gap by playing all later audio early. So none may precede such a keyframe.
+std::int64_t Timeline::get_audio_end_time(const VideoFrame& frame, bool precedes_keyframe) const {
+  const std::int64_t end_time = frame.dts + frame.duration + audio_lead_;
+  return precedes_keyframe ? std::min(end_time, queue_[1].video.pts) : end_time;
+}
+
+// Returns false if some audio before `end_time` has yet to arrive.
+bool Timeline::align_audio(std::int64_t end_time, bool can_wait) {
   return std::ranges::all_of(tracks_->audio, [&](const AudioTrack& track) {
     AudioAligner& aligner = audio_streams_.at(track.pid).aligner;
-    return aligner.align_frames(frame.dts + frame.duration + audio_lead_,
-                                can_wait && !aligner.is_absent());
+    return aligner.align_frames(end_time, can_wait && !aligner.is_absent());
   });
 }
 

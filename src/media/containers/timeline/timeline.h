@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "media/containers/audio/aac_converter.h"
+#include "media/containers/audio/audio_converter.h"
 #include "media/containers/timeline/audio_aligner.h"
 #include "media/containers/timeline/mpeg2_assembler.h"
 #include "media/containers/timeline/timestamp_estimator.h"
@@ -22,6 +22,7 @@ class Timeline final : public DemuxerOutput {
   void handle_video_frame(const ParsedFrame& frame) override;
   void handle_audio_frame(std::uint16_t pid, const ParsedFrame& frame) override;
   void handle_cue(const SpliceCue& cue) override;
+  void handle_metadata(const TimedMetadata& metadata) override;
 
   // For the following frames, as the time since the Unix epoch.
   void set_capture_time(Duration capture_time) { capture_time_ = capture_time; }
@@ -39,13 +40,14 @@ class Timeline final : public DemuxerOutput {
         : codec(stream_codec), converter(codec), aligner(clock) {}
 
     Codec codec;
-    std::optional<AacConverter> converter;
+    std::optional<AudioConverter> converter;
     AudioAligner aligner;
     std::int64_t duration_since_video = 0;  // Of the frames that followed the last video frame.
   };
   struct QueuedFrame : AssembledFrame {
     bool starts_period;
     std::vector<SpliceCue> cues;
+    std::vector<TimedMetadata> metadata;
     bool has_tracks = false;  // update_tracks() has succeeded.
   };
 
@@ -53,10 +55,13 @@ class Timeline final : public DemuxerOutput {
   void queue_retained_frames();
   void queue_frame(AssembledFrame frame);
   void count_frame_arrival();
-  [[nodiscard]] std::vector<SpliceCue> map_cues();
+  template <typename Cue>
+  [[nodiscard]] std::vector<Cue> map_cues(std::vector<Cue>& cues) const;
   void output_frames(bool is_flushing);
   [[nodiscard]] bool update_tracks(QueuedFrame& keyframe, bool can_wait);
-  [[nodiscard]] bool align_audio(const VideoFrame& frame, bool can_wait);
+  [[nodiscard]] std::int64_t get_audio_end_time(const VideoFrame& frame,
+                                                bool precedes_keyframe) const;
+  [[nodiscard]] bool align_audio(std::int64_t end_time, bool can_wait);
 
   FrameSink& sink_;
   DemuxedStreams streams_;
@@ -71,7 +76,8 @@ class Timeline final : public DemuxerOutput {
   std::optional<std::uint16_t> clock_pid_;  // The audio stream that replaces the video.
   std::int64_t filled_duration_ = 0;        // Of the empty frames since the last video frame.
   std::deque<QueuedFrame> queue_;
-  std::vector<SpliceCue> cues_;  // Since the last queued frame.
+  std::vector<SpliceCue> cues_;  // These two have arrived since the last queued frame.
+  std::vector<TimedMetadata> metadata_;
 
   // By PID. A stream that leaves the PMT stays until the next keyframe.
   std::map<std::uint16_t, AudioStream> audio_streams_;

@@ -86,7 +86,8 @@ void TimestampEstimator::extrapolate_first_timestamps() {
 }
 
 void TimestampEstimator::estimate_timestamps(AssembledFrame& frame) {
-  const Timestamps prediction = predict_timestamps(advance_order(frame));
+  const std::int64_t order_step = advance_order(frame);
+  const Timestamps prediction = predict_timestamps(order_step);
   Timestamps result = prediction;
   ++history_.stamped_age;
   if (frame.timestamps) {
@@ -94,6 +95,8 @@ void TimestampEstimator::estimate_timestamps(AssembledFrame& frame) {
     result.pts += subtract_timestamps(frame.timestamps->pts, prediction.pts);
     result.dts = result.pts + subtract_timestamps(frame.timestamps->dts, frame.timestamps->pts);
     measure_rates(result);
+    if (order_step < 0) measure_dts_delay(result);
+    result.dts -= dts_delay_;
     if (is_dts_omitted()) {
       result.dts = estimate_dts(result.pts, prediction);
     } else if (history_.timestamps && result.dts <= history_.timestamps->dts &&
@@ -141,6 +144,13 @@ void TimestampEstimator::measure_rates(Timestamps timestamps) {
   history_.stamped_timestamps = timestamps;
   history_.stamped_order = history_.order;
   history_.stamped_age = 0;
+}
+
+// Some muxers do not start the DTS early enough for the B-frames, whose PTS then precedes it.
+void TimestampEstimator::measure_dts_delay(Timestamps timestamps) {
+  const std::int64_t delay = timestamps.dts - timestamps.pts;
+  if (delay <= assumed_reorder_depth * get_frame_interval())
+    dts_delay_ = std::max(dts_delay_, delay);
 }
 
 Timestamps TimestampEstimator::predict_timestamps(std::int64_t order_step) const {

@@ -42,6 +42,7 @@ class TimestampEstimator {
   void estimate_timestamps(AssembledFrame& frame);
   [[nodiscard]] std::int64_t advance_order(const AssembledFrame& frame);
   void measure_rates(Timestamps timestamps);
+  void measure_dts_delay(Timestamps timestamps);
   [[nodiscard]] Timestamps predict_timestamps(std::int64_t order_step) const;
   [[nodiscard]] std::int64_t estimate_dts(std::int64_t pts, Timestamps prediction) const;
   [[nodiscard]] bool is_dts_omitted() const;
@@ -52,6 +53,7 @@ class TimestampEstimator {
   RecentMedian dts_interval_;
   RecentMedian ticks_per_order_;
   std::int64_t orders_per_frame_ = 0;
+  std::int64_t dts_delay_ = 0;  // The most by which a B-frame's DTS has exceeded its PTS.
   bool is_reordered_ = false;
   int dts_validity_count_ = 0;  // For this many more PES headers, a missing DTS equals the PTS.
 };

@@ -1,5 +1,7 @@
 #include "media/containers/timeline/video_assembler.h"
 
+#include "media/containers/ts/sequence_parameters.h"
+
 namespace fogrelay::containers {
 
 std::vector<AssembledFrame> VideoAssembler::add_access_unit(const ParsedFrame& unit) {
@@ -51,6 +53,8 @@ AssembledFrame VideoAssembler::create_frame(const ParsedFrame& unit, const Acces
   frame.video.is_keyframe = true;
   frame.video.is_open_gop = start.is_open_gop;
   frame.track = {.format = unit.format, .parameter_sets = parameter_sets_->to_annex_b()};
+  frame.track->format.sample_aspect_ratio =
+      read_sample_aspect_ratio(unit.format.codec, frame.track->parameter_sets);
   ParameterSetStore inline_parameter_sets(unit.format.codec);
   inline_parameter_sets.add_parameter_sets(start.parameter_sets);
   if (inline_parameter_sets.get_count() < parameter_sets_->get_count()) {

@@ -13,7 +13,8 @@ constexpr std::size_t max_entry_count = 256;
 }  // namespace
 
 FrameParser::FrameParser(Codec codec, FrameHandler handle_frame)
-    : handle_frame_(std::move(handle_frame)), splitter_(create_frame_splitter(codec)) {}
+    : handle_frame_(std::move(handle_frame)),
+      splitter_(codec == Codec::timed_metadata ? nullptr : create_frame_splitter(codec)) {}
 
 void FrameParser::add_timestamps(Timestamps timestamps) {
   // A preamble, and some muxers, repeat the timestamps in each PES packet of a frame.

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "media/containers/ts/picture_layout.h"
 #include "media/containers/ts/stream_format.h"
 
 namespace fogrelay::containers {
@@ -16,6 +17,7 @@ struct VideoFormat {
   int height = 0;
   int profile = 0;
   int pixel_format = 0;
+  SampleAspectRatio sample_aspect_ratio;  // Set only in a VideoTrack.
   bool operator==(const VideoFormat&) const = default;
 };
 
@@ -34,6 +36,12 @@ struct ParsedFrame {
   VideoFormat format;
   int picture_order_count = 0;
   bool is_field = false;
+};
+
+// The ID3 tags of one PES packet of a timed metadata stream.
+struct TimedMetadata {
+  Bytes bytes;
+  std::optional<std::int64_t> pts;  // In ticks.
 };
 
 // Finds the frame boundaries of one codec.

@@ -1,6 +1,7 @@
 #include "media/containers/ts/program_tables.h"
 
 #include <boost/crc.hpp>
+#include <utility>
 
 namespace fogrelay::containers {
 namespace {
@@ -183,18 +184,43 @@ Bytes serialize_pmt_section(const PmtSection& pmt) {
   return finish_section(std::move(section));
 }
 
-Bytes rewrite_pmt_section(ByteView section, ByteView previous_section,
-                          const std::map<std::uint16_t, std::uint16_t>& new_pids) {
-  Bytes body;
-  append_bytes(body, *get_section_body(section, pmt_table_id));
-  const auto replace_pid = [&](std::size_t offset) {
-    write_pid(&body[offset], new_pids.at(read_pid(&body[offset])));
-  };
-  replace_pid(0);
-  for (std::size_t offset = 4 + read_length(&body[2]); offset + 5 <= body.size();
-       offset += 5 + read_length(&body[offset + 3])) {
-    replace_pid(offset + 1);
+Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language) {
+  Bytes descriptors;
+  if (!language.empty()) {
+    descriptors = {0x0a, 4, 0, 0, 0, 0};  // ISO 639, with an undefined audio type.
+    copy_bytes(to_byte_view(language.substr(0, 3)), &descriptors[2]);
   }
+  Bytes result(section.begin(), section.end() - crc_size);
+  result.push_back(get_stream_type("AAC audio"));
+  append_bytes(result, to_big_endian<std::uint16_t>(0xe000 | pid));
+  append_bytes(result, to_big_endian(static_cast<std::uint16_t>(0xf000 | descriptors.size())));
+  append_bytes(result, descriptors);
+  if (result.size() + crc_size > max_table_section_size) return {section.begin(), section.end()};
+  return finish_section(std::move(result));
+}
+
+Bytes rewrite_pmt_section(ByteView section, ByteView previous_section,
+                          const std::map<std::uint16_t, std::uint16_t>& new_pids,
+                          std::span<const std::uint16_t> pid_order) {
+  ByteView unread = *get_section_body(section, pmt_table_id);
+  // Removes an entry whose `header_size` bytes end with the length of its descriptors.
+  const auto take_entry = [&](std::size_t header_size, std::size_t pid_offset) {
+    if (unread.size() < header_size) return Bytes{};
+    const std::size_t size =
+        std::min(header_size + read_length(&unread[header_size - 2]), unread.size());
+    Bytes entry;
+    append_bytes(entry, std::exchange(unread, unread.subspan(size)).first(size));
+    write_pid(&entry[pid_offset], new_pids.at(read_pid(&entry[pid_offset])));
+    return entry;
+  };
+  Bytes body = take_entry(4, 0);
+  std::vector<Bytes> entries;
+  for (Bytes entry = take_entry(5, 1); !entry.empty(); entry = take_entry(5, 1))
+    entries.push_back(entry);
+  std::ranges::stable_sort(entries, {}, [pid_order](const Bytes& entry) {
+    return std::ranges::find(pid_order, read_pid(&entry[1]));
+  });
+  for (const Bytes& entry : entries) append_bytes(body, entry);
   const bool is_changed =
       !std::ranges::equal(body, *get_section_body(previous_section, pmt_table_id));
   Bytes result = start_section(pmt_table_id, read_big_endian<std::uint16_t>(&previous_section[3]),

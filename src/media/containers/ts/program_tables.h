@@ -65,10 +65,15 @@ struct PmtSection {
 [[nodiscard]] Bytes serialize_pat_section(const PatSection& pat);
 // Writes no descriptors.
 [[nodiscard]] Bytes serialize_pmt_section(const PmtSection& pmt);
+// Returns the valid PMT section `section` with a further entry, if that fits. `language` can be
+// empty.
+[[nodiscard]] Bytes add_aac_stream(ByteView section, std::uint16_t pid, std::string_view language);
 // Returns `section` with its PIDs replaced, as the successor of `previous_section`: with that
 // program number, and the next version if anything differs. Both must be valid PMT sections, and
-// `new_pids` must have each PID of the first.
+// `new_pids` must have each PID of the first. The streams follow `pid_order`, and those whose
+// new PID it lacks are last.
 [[nodiscard]] Bytes rewrite_pmt_section(ByteView section, ByteView previous_section,
-                                        const std::map<std::uint16_t, std::uint16_t>& new_pids);
+                                        const std::map<std::uint16_t, std::uint16_t>& new_pids,
+                                        std::span<const std::uint16_t> pid_order);
 
 }  // namespace fogrelay::containers

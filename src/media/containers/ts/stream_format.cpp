@@ -39,7 +39,7 @@ constexpr auto stream_types = std::to_array<TypeEntry>({
     {0x0f, aac_format},
     {0x10, define_video("MPEG-4 part 2 video", "\xb0")},
     {0x11, latm_format},
-    {0x15, {.name = "timed metadata"}},
+    {0x15, {StreamKind::data, Codec::timed_metadata, "timed metadata"}},
     {0x1b, h264_format},
     {0x1c, define_audio("raw MPEG-4 audio")},
     {0x21, define_video("JPEG 2000 video")},

@@ -24,6 +24,7 @@ enum class Codec : std::uint8_t {
   smpte_302m,
   other_audio,
   scte35,
+  timed_metadata,
   other_data
 };
 

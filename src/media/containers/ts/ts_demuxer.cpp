@@ -49,16 +49,17 @@ void TsDemuxer::select_streams() {
     }
     const bool is_video =
         stream == tracker_.get_program().video && stream.codec != Codec::other_video;
-    const bool is_audio = stream.kind == StreamKind::audio && can_convert_to_aac(stream.codec) &&
+    const bool is_audio = stream.kind == StreamKind::audio && can_carry_audio(stream.codec) &&
                           selection.audio.size() < max_carried_audio_stream_count;
-    if ((!is_video && !is_audio) || pes_streams_.contains(stream.pid)) {
+    const bool is_metadata = stream.codec == Codec::timed_metadata;
+    if ((!is_video && !is_audio && !is_metadata) || pes_streams_.contains(stream.pid)) {
       continue;
     }
     pes_streams_.insert(previous_streams.extract(stream.pid));
     pes_streams_[stream.pid].description = stream;
     if (is_video) {
       selection.video = stream;
-    } else {
+    } else if (is_audio) {
       selection.audio.push_back(stream);
     }
   }
@@ -99,14 +100,22 @@ void TsDemuxer::read_pes_packet(PesStream& stream, const TsPacket& packet) {
   }
 }
 
+FrameParser::FrameHandler TsDemuxer::create_frame_handler(const ElementaryStream& stream) const {
+  return [output = output_, kind = stream.kind, pid = stream.pid](const ParsedFrame& frame) {
+    if (kind == StreamKind::video) return output->handle_video_frame(frame);
+    if (kind == StreamKind::audio) return output->handle_audio_frame(pid, frame);
+    if (!to_string_view(frame.bytes).starts_with("ID3")) return;
+    output->handle_metadata(
+        {.bytes = Bytes(frame.bytes.begin(), frame.bytes.end()),
+         .pts = frame.timestamps ? std::optional(frame.timestamps->pts) : std::nullopt});
+  };
+}
+
 void TsDemuxer::start_pes_packet(PesStream& stream, const PesHeader& header) {
   const bool is_video = stream.description.kind == StreamKind::video;
   if (!stream.parser) {
-    stream.parser = std::make_unique<FrameParser>(
-        stream.description.codec,
-        [output = output_, is_video, pid = stream.description.pid](const ParsedFrame& frame) {
-          is_video ? output->handle_video_frame(frame) : output->handle_audio_frame(pid, frame);
-        });
+    stream.parser = std::make_unique<FrameParser>(stream.description.codec,
+                                                  create_frame_handler(stream.description));
   }
   stream.parser->parse_frames();
   if (header.pts) {

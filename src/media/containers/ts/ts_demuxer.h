@@ -1,4 +1,4 @@
-// Extracts the video frames, audio frames and splice cues of a transport stream.
+// Extracts the video frames, audio frames, splice cues and ID3 tags of a transport stream.
 #pragma once
 
 #include <map>
@@ -24,6 +24,7 @@ class DemuxerOutput {
   virtual void handle_video_frame(const ParsedFrame& frame) = 0;
   virtual void handle_audio_frame(std::uint16_t pid, const ParsedFrame& frame) = 0;
   virtual void handle_cue(const SpliceCue& /*cue*/) {}
+  virtual void handle_metadata(const TimedMetadata& /*metadata*/) {}
 };
 
 // A video frame with lost packets is reported as damaged. Audio resumes at the next PES packet.
@@ -38,12 +39,14 @@ class TsDemuxer {
     ElementaryStream description;
     PesReader reader;
     std::unique_ptr<FrameParser> parser;        // Null until a PES packet starts.
-    std::optional<std::size_t> remaining_size;  // Of the payload of an audio PES packet.
+    std::optional<std::size_t> remaining_size;  // Of the PES packet's payload, except for video.
   };
 
   void demux_packet(const TsPacket& packet);
   void select_streams();
   void read_pes_packet(PesStream& stream, const TsPacket& packet);
+  [[nodiscard]] FrameParser::FrameHandler create_frame_handler(
+      const ElementaryStream& stream) const;
   void start_pes_packet(PesStream& stream, const PesHeader& header);
 
   DemuxerOutput* output_;

@@ -97,9 +97,13 @@ std::int64_t subtract_timestamps(std::int64_t timestamp, std::int64_t reference)
   return ((timestamp - reference + half_range) & (2 * half_range - 1)) - half_range;
 }
 
+std::size_t count_pes_packets(ByteView pes_packet) {
+  return (pes_packet.size() + max_payload_size - 1) / max_payload_size;
+}
+
 void append_pes_packets(Bytes& output, std::uint16_t pid, std::uint8_t last_continuity_counter,
                         ByteView unit) {
-  std::size_t remaining_count = (unit.size() + max_payload_size - 1) / max_payload_size;
+  std::size_t remaining_count = count_pes_packets(unit);
   for (bool is_first = true; remaining_count-- > 0; is_first = false) {
     const ByteView payload = unit.first(std::min(unit.size(), max_payload_size));
     unit = unit.subspan(payload.size());

@@ -66,6 +66,7 @@ void write_dts(MutableByteView header, std::int64_t dts);
 }
 
 [[nodiscard]] std::size_t count_section_packets(ByteView section);
+[[nodiscard]] std::size_t count_pes_packets(ByteView pes_packet);
 // Each appends `unit` as packets of `pid`, of which the last has `last_continuity_counter`.
 void append_section_packets(Bytes& output, std::uint16_t pid, std::uint8_t last_continuity_counter,
                             ByteView unit);

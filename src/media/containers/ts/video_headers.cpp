@@ -135,6 +135,15 @@ unsigned get_nal_type(Codec codec, ByteView unit) {
   return codec == Codec::h264 ? unit[0] & 0x1f : (unit[0] >> 1) & 0x3f;
 }
 
+ByteView find_sps(Codec codec, ByteView parameter_sets) {
+  const unsigned sps_type = codec == Codec::h264 ? h264_sps : hevc_sps;
+  ByteView unit = take_nal_unit(parameter_sets);
+  while (!unit.empty() && get_nal_type(codec, unit) != sps_type) {
+    unit = take_nal_unit(parameter_sets);
+  }
+  return unit;
+}
+
 AccessUnitStart parse_access_unit_start(Codec codec, ByteView bytes) {
   const bool is_h264 = codec == Codec::h264;
   AccessUnitStart result;

@@ -32,6 +32,8 @@ struct AccessUnitStart {
 [[nodiscard]] ByteView get_caption_data(ByteView user_data, std::string_view prefix);
 [[nodiscard]] CaptionServices find_caption_services(ByteView caption_data);
 [[nodiscard]] unsigned get_nal_type(Codec codec, ByteView unit);
+// Returns the first SPS of `parameter_sets`, which is in Annex B format, or no bytes.
+[[nodiscard]] ByteView find_sps(Codec codec, ByteView parameter_sets);
 // `reader` is at the NAL unit header of an SPS.
 [[nodiscard]] unsigned read_hevc_sps_id(BitReader& reader);
 

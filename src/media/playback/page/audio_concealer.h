@@ -8,7 +8,7 @@ namespace fogrelay::playback {
 class AudioConcealer {
  public:
   // Throws std::runtime_error if FFmpeg does not support `config`.
-  explicit AudioConcealer(const containers::AacConfig& config)
+  explicit AudioConcealer(const containers::AudioConfig& config)
       : decoder_(containers::open_decoder(AV_CODEC_ID_AAC, {}, config.to_audio_specific_config())),
         silence_(containers::encode_silence(config)) {}
 

@@ -6,6 +6,8 @@ extern "C" {
 
 #include <utility>
 
+#include "media/containers/ts/sequence_parameters.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -87,6 +89,8 @@ std::optional<containers::VideoFrame> VideoTranscoder::encode_frame() {
         containers::parse_access_unit_start(containers::Codec::h264, frame.bytes).parameter_sets);
     output_track_ = {.format = {.width = encoder_->width, .height = encoder_->height},
                      .parameter_sets = store.to_annex_b()};
+    output_track_.format.sample_aspect_ratio =
+        containers::read_sample_aspect_ratio(containers::Codec::h264, output_track_.parameter_sets);
   }
   return frame;
 }

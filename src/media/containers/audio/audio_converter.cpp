@@ -1,4 +1,4 @@
-#include "media/containers/audio/aac_converter.h"
+#include "media/containers/audio/audio_converter.h"
 
 #include "media/containers/ts/ts_packet.h"
 
@@ -10,8 +10,8 @@ constexpr std::size_t max_untimed_frame_count = 48;
 
 }  // namespace
 
-std::vector<AacFrame> AacConverter::convert_frame(const ParsedFrame& frame) {
-  std::vector<AacFrame> frames = convert_timed_frame(frame);
+std::vector<CodedAudioFrame> AudioConverter::convert_frame(const ParsedFrame& frame) {
+  std::vector<CodedAudioFrame> frames = convert_timed_frame(frame);
   if (!untimed_frames_ || frames.empty()) {
     return frames;
   }
@@ -20,9 +20,8 @@ std::vector<AacFrame> AacConverter::convert_frame(const ParsedFrame& frame) {
     return {};
   }
   for (; !untimed_frames_->empty(); untimed_frames_->pop_back()) {
-    AacFrame& previous = untimed_frames_->back();
-    previous.pts = frames.front().pts -
-                   (aac_frame_sample_count * ticks_per_second / previous.config.get_sample_rate());
+    CodedAudioFrame& previous = untimed_frames_->back();
+    previous.pts = frames.front().pts - previous.config.get_frame_duration();
     frames.insert(frames.begin(), std::move(previous));
   }
   untimed_frames_.reset();
@@ -30,21 +29,22 @@ std::vector<AacFrame> AacConverter::convert_frame(const ParsedFrame& frame) {
 }
 
 // Before the first timestamp, times count from 0.
-std::vector<AacFrame> AacConverter::convert_timed_frame(const ParsedFrame& frame) {
+std::vector<CodedAudioFrame> AudioConverter::convert_timed_frame(const ParsedFrame& frame) {
   if (frame.timestamps) {
     last_pts_ = frame.timestamps->pts;
     sample_count_ = 0;
   }
   const std::int64_t pts = last_pts_.value_or(0);
-  if (auto aac_frame = codec_ == Codec::aac ? parse_adts_frame(frame.bytes) : std::nullopt) {
-    aac_frame->pts = pts + (sample_count_ * ticks_per_second / aac_frame->config.get_sample_rate());
+  if (auto coded_frame = codec_ == Codec::aac ? parse_adts_frame(frame.bytes) : std::nullopt) {
+    coded_frame->pts =
+        pts + (sample_count_ * ticks_per_second / coded_frame->config.get_sample_rate());
     sample_count_ += aac_frame_sample_count;
     transcoder_ = nullptr;
-    return {std::move(*aac_frame)};
+    return {std::move(*coded_frame)};
   }
   const bool needs_pts = frame.timestamps || !transcoder_;
   if (!transcoder_) {
-    transcoder_ = create_aac_transcoder(codec_, ByteView{}, AacConfig{});
+    transcoder_ = create_frame_converter(codec_, ByteView{}, AudioConfig{});
   }
   return transcoder_(frame.bytes, needs_pts ? std::optional(pts) : std::nullopt);
 }
