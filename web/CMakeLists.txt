@@ -12,7 +12,8 @@ file(MAKE_DIRECTORY ${site_directory})
 include(webassembly.cmake)
 
 find_program(ESBUILD_EXECUTABLE esbuild REQUIRED)
-set(bundle ${ESBUILD_EXECUTABLE} --bundle --format=esm --log-level=warning --entry-names=[name])
+set(bundle ${CMAKE_COMMAND} -E env NODE_PATH=${npm_directory}/node_modules
+           ${ESBUILD_EXECUTABLE} --bundle --format=esm --log-level=warning --entry-names=[name])
 file(GLOB web_sources CONFIGURE_DEPENDS watch/* player/* package/*.* package/src/*)
 set(hls_directory ${npm_directory}/node_modules/hls.js)
 
@@ -49,7 +50,8 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E copy package/index.d.ts package/README.md ../LICENSE
           ${site_directory}/player.wasm ${package_directory}
   COMMAND ${CMAKE_COMMAND} -E cat ${debian_sources}/libsodium/LICENSE ${debian_sources}/libisal/LICENSE
-          ${debian_sources}/mbedtls/LICENSE > ${package_directory}/LICENSE.third-party
+          ${debian_sources}/mbedtls/LICENSE ${npm_directory}/node_modules/@svta/cml-608/LICENSE
+          > ${package_directory}/LICENSE.third-party
   COMMAND ${NPM_EXECUTABLE} pack ${package_directory} --pack-destination ${PROJECT_BINARY_DIR}
           --offline --loglevel=error
   DEPENDS ${web_sources} ${site_directory}/player.wasm

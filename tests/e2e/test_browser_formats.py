@@ -1,14 +1,17 @@
-"""What the origin says and does about input that browsers cannot play."""
+"""Input that browsers cannot play as it is: what the origin and the page do about it."""
 
 import re
 import shlex
 
 import pytest
 from cluster import wait_for_log
-from media_streams import FFMPEG, SMALL_CLUSTER, encode_stream
-from processes import run_command, run_fogrelay, wait_until
+from media_streams import FFMPEG, H264, HEVC, SMALL_CLUSTER, encode_stream
+from operator_commands import find_free_port
+from processes import REPOSITORY, run_command, run_fogrelay, stop_process, wait_until
 from repackaging import decode_frames, probe_stream
+from test_player_page import wait_for_text
 from test_repackaging import list_audible_intervals
+from test_web_page import wait_for_width
 from ts_remuxer import VIDEO_PID, get_pid, split_packets
 
 SECOND_LANGUAGE = """-map 0 -map 1 -map 1 -c:a:0 ac3 -c:a:1 mp2 -filter:a:0 volume=0
@@ -58,3 +61,51 @@ def test_origin_adds_aac_for_each_language_and_keeps_the_other_packets(start_clu
     assert [bool(list_audible_intervals(track)) for track in tracks] == [False, True] * 2
     original_end, added_end = (decode_frames(tracks[index], "a")[-1].pts for index in (1, 3))
     assert added_end == pytest.approx(original_end, abs=9000)
+
+
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_page_avoids_hevc_and_returns_from_a_rendition_without_video(start_cluster, browser, pool):
+    """The three outputs of one FFmpeg have timestamps that differ by 2 ms."""
+    urls = [f"udp://127.0.0.1:{find_free_port()}" for _ in range(3)]
+    inputs = [argument for url in urls for argument in ("--input", url)]
+    rates = ["--mean-rate-kbps", 1000, "--lower-renditions-kbps", "600,200"]
+    cluster = start_cluster(*SMALL_CLUSTER, *inputs, *rates)
+    video = "-tune zerolatency -bf 0 -g 10 -sc_threshold 0 -b:v 200k"
+    outputs = [f"{HEVC}:scenecut=0 {video}", f"{H264} {video} -s 96x64 -ar 44100", "-vn"]
+    command = "-re -f lavfi -i testsrc2=s=160x96:r=25 -f lavfi -i sine=r=48000"
+    for options, url in zip(outputs, urls, strict=True):
+        command += f" {options} -c:a aac -pes_payload_size 0 -f mpegts {url}?pkt_size=1316"
+    pool.start_process("encoder", [*FFMPEG, *command.split()])
+    browser.open_player_page(cluster.description["web_player_url"])
+    wait_for_width(browser, 96)
+    browser.execute_script("window.fogrelayPlayer.setMaxBitrate(200)")
+    wait_for_text(browser, "message", "Sound only")
+    browser.execute_script("window.fogrelayPlayer.setMaxBitrate(0)")
+    wait_for_width(browser, 96)
+
+
+def test_documented_ladder_command_feeds_several_origins(start_cluster, pool, tmp_path):
+    """Two origins start after the encoder, and the third never does."""
+    ladder_page, deployment_page = (
+        (REPOSITORY / "docs" / name).read_text() for name in ("ingest.md", "deployment.md")
+    )
+    ladder = re.search(
+        r"(?s)ffmpeg -re -i match.mp4 \\\n  -filter_complex.*?-f mpegts ", ladder_page
+    )[0]
+    fan_out = re.search(r"(?s)\n(send_to_origins\(\) .*?\n}\n)", deployment_page)[1]
+    addresses = [f"127.0.0.1:{find_free_port()}" for _ in range(3)]
+    ladder = ladder.replace("-re", "-nostdin -v error -stream_loop -1 -re", 1)
+    encode_stream(tmp_path / "input.ts", width=256, options="-t 4").rename(tmp_path / "match.mp4")
+    passphrase_path = tmp_path / "keys/input_passphrase"
+    passphrase_path.parent.mkdir()
+    passphrase_path.write_text("0123456789abcdef")
+    script = f"cd {tmp_path}; {fan_out} {ladder} - | send_to_origins {' '.join(addresses)}"
+    encoder = pool.start_process("encoder", ["timeout", "120", "bash", "-c", script])
+    rates = ["--mean-rate-kbps", 4000, "--lower-renditions-kbps", "2400,500"]
+    passphrase = ["--input-passphrase-file", passphrase_path]
+    for address in addresses[:2]:
+        cluster = start_cluster(*SMALL_CLUSTER, "--input", f"srt://{address}", *passphrase, *rates)
+        player = cluster.start_player(max_bitrate_kbps=500)
+        wait_until(lambda player=player: player.get_played_size() > 20_000, "the lowest rendition")
+        assert probe_stream(player.output_path.read_bytes(), "v", "width") == "64"
+    stop_process(encoder)

@@ -93,10 +93,10 @@ def test_a_new_audio_configuration_does_not_hold_the_video_back():
     ("options", "codec"),
     [
         ("-c:a aac -mpegts_flags latm", "mp4a.40.2"),
-        ("-c:a mp2", "mp4a.6B"),
-        ("-c:a mp2 -ac 1 -ar 24000 -b:a 64k", "mp4a.6B"),
-        ("-c:a libmp3lame -ar 44100", "mp4a.6B"),
-        ("-c:a libmp3lame -ar 22050", "mp4a.6B"),
+        ("-c:a mp2", "mp3"),
+        ("-c:a mp2 -ac 1 -ar 24000 -b:a 64k", "mp3"),
+        ("-c:a libmp3lame -ar 44100", "mp3"),
+        ("-c:a libmp3lame -ar 22050", "mp3"),
         *itertools.chain.from_iterable(
             [(f"-c:a ac3 {layout}", "ac-3"), (f"-c:a eac3 {layout}", "ec-3")]
             for layout in ["-ac 1 -ar 44100", "-ac 2", "-ac 4 -ar 32000", "-ac 6"]
@@ -113,7 +113,7 @@ def test_audio_that_the_browser_decodes_is_carried_and_continued_by_silence(opti
     options = ["-xerror", "-err_detect", "explode+crccheck"]
     frames = decode_frames(output, "a", options)
     assert frames[-1].pts - frames[0].pts > 3.8 * 90000
-    decoder = ["-c:a", "mp3float"] if codec == "mp4a.6B" else []  # As for MP2 in MP4.
+    decoder = ["-c:a", "mp3float"] if codec == "mp3" else []  # As for MP2 in MP4.
     expected_hashes = decode_hashes(source, kind="a", input_options=decoder)[5 : len(packets) - 2]
     assert "".join(expected_hashes) in "".join(frame.hash for frame in frames)
     assert list_audible_intervals(output) == pytest.approx([0, 20], abs=1)

@@ -155,9 +155,13 @@ def test_languages_keep_their_order_across_switches(tmp_path):
         options = "-map 0 -map 1 -map 1"
         for index, language in enumerate(languages):
             volume = int(language == "eng")
-            options += f" -metadata:s:a:{index} language={language} -filter:a:{index} volume={volume}"
+            options += (
+                f" -metadata:s:a:{index} language={language} -filter:a:{index} volume={volume}"
+            )
         return encode_rendition("h264", options)
 
-    output = switch_renditions(tmp_path, [encode_languages("eng", "ger"), encode_languages("ger", "eng")])
+    output = switch_renditions(
+        tmp_path, [encode_languages("eng", "ger"), encode_languages("ger", "eng")]
+    )
     assert all(list_audible_intervals(period) for period in output.read_hls(rendition="audio0"))
     assert list_audible_intervals(*output.read_hls(rendition="audio1")) == []

@@ -12,6 +12,7 @@ import pytest
 from cluster import wait_for_log
 from media_streams import FFMPEG, H264, HEVC, SMALL_CLUSTER, encode_stream, open_url
 from namespaces import SERVER_IPV4
+from operator_commands import find_free_port
 from processes import (
     BUILD_DIRECTORY,
     LOW_PRIORITY,
@@ -22,7 +23,7 @@ from processes import (
     wait_until,
 )
 from test_home_networks import get_metrics
-from test_player_page import wait_for_frames
+from test_player_page import wait_for_frames, wait_for_text
 from viewer_tokens import read_token_key, sign_token
 from web_viewer import WebViewer, send_control
 
@@ -98,7 +99,7 @@ def test_ceiling_switches_renditions_in_one_media_source(internet, start_cluster
         assert viewer.count_restarts() == viewer.get_statistics()["skippedCount"] == 0
 
         viewer.get(url + "?stream=<b>")
-        viewer.wait_for_text("message", '"<b>" is not a stream name')
+        viewer.wait_for_text("cause", '"<b>" is not a stream name')
         viewer.get(url + "?stream=other")
         viewer.wait_for_text("message", "does not exist")
 
@@ -113,11 +114,12 @@ def test_page_names_each_cause_and_recovers(internet, start_cluster, pool):
         for options, state, text in [
             (f"{HEVC} -c:a aac", "unsupported", "no decoder for the stream (hvc1."),
             ("-c:v mpeg2video -c:a aac", "unsupported", "MPEG-2"),
-            (f"{H264} -c:a ac3", "playing", "No sound"),
+            (f"{H264} -c:a ac3", "playing", "no decoder for AC-3"),
+            ("-vn -c:a eac3", "unsupported", "no decoder for E-AC-3"),
         ]:
             command = [*FFMPEG, *f"{source} {options} -f mpegts {url}".split()]
             encoder = pool.start_process("encoder", [*internet.prefix, *command])
-            viewer.wait_for_text("message", text)
+            viewer.wait_for_text("cause", text)
             viewer.wait_for_state(state)
             stop_process(encoder)
         viewer.wait_for_text("message", "interrupted at its source")
@@ -155,14 +157,14 @@ def example_site(tmp_path_factory):
     options = "--no-save --prefer-offline --ignore-scripts --no-audit --no-fund".split()
     run_command("npm", "install", *options, package_path, cwd=directory, timeout_s=300)
     run_command(*LOW_PRIORITY, "npm", "run", "build", cwd=directory, timeout_s=600)
-    return directory / "dist"
+    return directory
 
 
 def test_example_reports_errors_renews_its_token_and_leaves(
     example_site, internet, start_servers, tmp_path
 ):
     cluster = start_servers("--site-count", 1)
-    site = shutil.copytree(example_site, tmp_path / "example")
+    site = shutil.copytree(example_site / "dist", tmp_path / "example")
     serve_directory(cluster, site)
     with WebViewer(internet.add_home(), "chromium") as viewer:
         publish_file(site / "token", sign_token(read_token_key(cluster), exp=time.time() - 600))
@@ -186,3 +188,17 @@ def test_example_reports_errors_renews_its_token_and_leaves(
         viewer.execute_script("document.getElementById('leave').click()")
         viewer.wait_for_text("state", "destroyed")
         wait_until(lambda: count_players() == 1, "the session's end within the grace period", 10)
+
+
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_example_plays_from_fogrelay_web_under_the_development_server(
+    example_site, start_cluster, stream_path, pool, browser
+):
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", stream_path)
+    port = find_free_port()
+    command = ["node", example_site / "node_modules/vite/bin/vite.js", example_site]
+    wait_for_log(
+        pool.start_process("vite", [*command, "--host", "127.0.0.1", "--port", port]), "ready"
+    )
+    browser.get(f"http://127.0.0.1:{port}/?site={cluster.description['web_player_url']}")
+    wait_for_text(browser, "state", "playing")

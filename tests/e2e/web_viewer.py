@@ -60,7 +60,7 @@ class WebViewer:
         return self.execute_script("return window.fogrelayPlayer.getState().name")
 
     def get_text(self, element_id):
-        return self.execute_script(f"return document.getElementById('{element_id}').innerText")
+        return self.execute_script(f"return document.getElementById('{element_id}').textContent")
 
     def wait_for_text(self, element_id, text):
         wait_for_substring(self.get_text, element_id, text, 45, 0.2)

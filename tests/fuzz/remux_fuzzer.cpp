@@ -6,7 +6,7 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fogrelay;
-  wasm_player::set_decodable_audio({"mp4a.6B", "ac-3", "ec-3"});
+  wasm_player::set_decodable_audio({"mp3", "ac-3", "ec-3"});
   remux::SegmentWriter writer([](const remux::MediaSegment&) {});
   playback::FrameSource source;
   source.add_sink(writer);

@@ -36,11 +36,45 @@ export type StateName =
 
 export interface PlayerState {
   name: StateName;
-  /** For the viewer, as plain text in English. Empty if there is nothing to explain. */
+  /** What the viewer can do, as plain text in English. Empty if there is nothing to explain. */
   message: string;
+  /** The technical cause, for a log or a statistics panel. It can be empty. */
+  detail: string;
 }
 
+export interface Rendition {
+  trackId: number;
+  /** The declared mean rate. */
+  bitrateKbps: number;
+}
+
+export interface Stream {
+  name: string;
+  /** Those that have input, highest rate first. */
+  renditions: Rendition[];
+}
+
+/** `timeSeconds` is on the timeline of the video's `currentTime`, and is usually still ahead. */
+export type Cue = { timeSeconds: number; bytes: Uint8Array } & (
+  | {
+      /** `bytes` is a splice_info_section. */
+      format: "scte35";
+      /** "out" starts a break, and "in" ends it. */
+      kind: "out" | "in" | "other";
+      eventId: number;
+      durationSeconds?: number;
+    }
+  /** `bytes` has one or more ID3 tags. */
+  | { format: "id3" }
+);
+
+/** The counts and the times cover the player's whole lifetime, over all matches. */
 export interface PlayerStatistics {
+  /** From the player's creation to the first picture. Null until then. */
+  startupMs: number | null;
+  /** How often and how long playback has waited for media since, except in seeks and after a match. */
+  stallCount: number;
+  stallMs: number;
   /** Chunks that were verified and released. */
   playedCount: number;
   /** Chunks that missed their deadline. */
@@ -77,23 +111,36 @@ export interface PlayerEventDetails {
   notice: { name: string; detail: string; message: string };
   /** An ISO 639-2 code, or an empty text, for each audio track. */
   audiotracks: { languages: string[] };
+  /** The result of getStreams() has changed. */
+  streams: { streams: Stream[] };
+  cue: Cue;
 }
 
 export type PlayerEventListener<Name extends keyof PlayerEventDetails> = (
   event: CustomEvent<PlayerEventDetails[Name]>,
 ) => void;
 
-/** Joins the stream as one viewer. */
+/** Joins the stream as one viewer. CEA-608 captions become text tracks of the video element. */
 export class FogrelayPlayer extends EventTarget {
   /** Throws a TypeError if an option is invalid. Later problems change the state. */
   constructor(options: PlayerOptions);
   getState(): PlayerState;
   /** The counters are at most 250 ms old. */
   getStatistics(): PlayerStatistics;
+  /** The cluster's streams, of which the first is the default. Empty until an edge has answered. */
+  getStreams(): Stream[];
+  /** The renditions of this player's stream, without those that the browser has failed to decode. */
+  getRenditions(): Rendition[];
   /** Takes effect at one of the next keyframes. 0 removes the ceiling. */
   setMaxBitrate(maxBitrateKbps: number): void;
   /** Takes effect at the next keyframe. `index` refers to the event "audiotracks". */
   selectAudioTrack(index: number): void;
+  /** False after a seek into the last 60 s, which replays them from the browser's buffer. */
+  isLive(): boolean;
+  /** Ends a replay or a pause. */
+  seekToLive(): void;
+  /** Calls `getToken` now, as after a new sign-in. */
+  refreshToken(): void;
   /** Leaves the stream, which frees the viewer's bandwidth, and detaches from the video element. */
   destroy(): void;
 

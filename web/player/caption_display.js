@@ -1,13 +1,12 @@
 // Shows the captions that fogrelay play decodes, at the origin time of the current picture.
 import { fetchCaptions } from "./api.js";
+import { connectCaptionMenu } from "./caption_menu.js";
 
 const POLL_INTERVAL_MS = 200;
 const CUE_END_SECONDS = 1e9; // A cue is active until it is removed.
 
-/** Keeps a menu in step with the video's text tracks, which the native controls can also select. */
 export class CaptionDisplay {
   #video;
-  #menu;
   /** @type {Map<string, TextTrack>} */
   #tracks = new Map();
   /** @type {import("./api.js").Captions} */
@@ -19,13 +18,7 @@ export class CaptionDisplay {
    */
   constructor(video, menu) {
     this.#video = video;
-    this.#menu = menu;
-    menu.addEventListener("change", () => {
-      this.#tracks.forEach((track, name) => (track.mode = name === menu.value ? "showing" : "hidden"));
-    });
-    video.textTracks.addEventListener("change", () => {
-      menu.value = this.#findShowingTrack()?.label ?? "";
-    });
+    connectCaptionMenu(video, menu);
     this.#pollCaptions();
   }
 
@@ -33,8 +26,6 @@ export class CaptionDisplay {
   addChannels(names) {
     for (const name of names.filter((name) => !this.#tracks.has(name))) {
       this.#tracks.set(name, this.#video.addTextTrack("captions", name));
-      this.#menu.add(new Option(`Captions: ${name}`, name));
-      this.#menu.hidden = false;
     }
   }
 

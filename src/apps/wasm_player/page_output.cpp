@@ -7,6 +7,9 @@
 namespace fogrelay::wasm_player {
 namespace {
 
+// For this long after a switch, the known format can be that of the previous rendition.
+constexpr Duration format_detection_delay = 1s;
+
 void post_event(std::string_view name, const nlohmann::json& detail) {
   post_message({{"type", "event"}, {"name", name}, {"detail", detail}});
 }
@@ -14,6 +17,10 @@ void post_event(std::string_view name, const nlohmann::json& detail) {
 void post_segment(const remux::MediaSegment& segment) {
   post_message({{"type", "segment"},
                 {"mimeType", segment.mime_type},
+                {"hasRawAudio", segment.has_raw_audio},
+                {"rawAudioSeconds", segment.raw_audio_time
+                                        ? nlohmann::json(to_seconds(*segment.raw_audio_time))
+                                        : nlohmann::json()},
                 {"timeSeconds", to_seconds(segment.decoding_time)},
                 {"originTimeMs", to_milliseconds(segment.capture_time)},
                 {"isReordered", segment.is_reordered}},
@@ -27,6 +34,7 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
       segment_writer_(post_segment),
       splicer_(std::bind_front(&PageOutput::remux_chunk, this)) {
   frame_source_.add_sink(segment_writer_);
+  frame_source_.add_sink(cues_);
 }
 
 // A sequence number is text, because a JavaScript number has only 53 bits.
@@ -65,6 +73,7 @@ void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
 }
 
 void PageOutput::report_rendition(const RenditionChange& change) {
+  if (change.reason != SwitchReason::admission) switch_time_ = now_;
   post_event("rendition", {{"trackId", change.track_id.value},
                            {"bitrateKbps", change.bitrate.bits_per_second / 1000},
                            {"reason", get_switch_reason_name(change.reason)}});
@@ -84,13 +93,21 @@ nlohmann::json PageOutput::describe_status() const {
           {"overflowUrl", overflow_url ? nlohmann::json(*overflow_url) : nlohmann::json()},
           {"unplayableVideo", find_unplayable_video()},
           {"unplayableAudio", find_unplayable_audio()},
+          {"hasPlayableStream", has_playable_stream()},
           {"audioLanguages", languages}};
 }
 
 std::string PageOutput::find_unplayable_video() const {
+  if (now_ < switch_time_ + format_detection_delay) return "";
   if (frame_source_.is_intra_refresh()) return "H.264 with intra refresh";
   const auto& video = frame_source_.get_tracker().get_program().video;
   return video && !has_nal_units(video->codec) ? std::string(video->format_name) : "";
+}
+
+bool PageOutput::has_playable_stream() const {
+  return std::ranges::any_of(frame_source_.get_tracker().get_streams(), [](const auto& stream) {
+    return stream.kind == containers::StreamKind::video || can_carry_audio(stream.codec);
+  });
 }
 
 std::string PageOutput::find_unplayable_audio() const {

@@ -1,6 +1,7 @@
 // Turns the player's output into the page's media segments, events and status.
 #pragma once
 
+#include "apps/wasm_player/page_cues.h"
 #include "apps/wasm_player/page_host.h"
 #include "media/containers/splice/rendition_splicer.h"
 #include "media/playback/frame_source.h"
@@ -26,11 +27,14 @@ class PageOutput final : public PlayerOutput {
  private:
   void remux_chunk(const PlayedChunk& chunk);
   [[nodiscard]] std::string find_unplayable_video() const;
+  [[nodiscard]] bool has_playable_stream() const;
   [[nodiscard]] std::string find_unplayable_audio() const;
 
   TimePoint now_;
+  TimePoint switch_time_ = infinite_past;
   playback::ViewerMessages messages_;
   remux::SegmentWriter segment_writer_;
+  PageCues cues_;
   playback::FrameSource frame_source_;
   containers::RenditionSplicer splicer_;
   bool follows_skip_ = false;

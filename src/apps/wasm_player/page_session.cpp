@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "apps/wasm_player/decodable_audio.h"
 #include "base/random.h"
 #include "base/warning_log.h"
 #include "wire/catalog.h"
@@ -42,6 +43,18 @@ std::vector<std::string> list_edge_names(const ClusterInfo& cluster) {
   return names;
 }
 
+nlohmann::json describe_streams(const Catalog& catalog) {
+  nlohmann::json streams = nlohmann::json::array();
+  for (const CatalogStream& stream : catalog.streams) {
+    streams.push_back({{"name", stream.name}});
+    for (const CatalogTrack& track : stream.renditions) {
+      streams.back()["renditions"].push_back(
+          {{"trackId", track.id.value}, {"bitrateKbps", track.mean_rate.bits_per_second / 1000}});
+    }
+  }
+  return streams;
+}
+
 }  // namespace
 
 PageSession::PageSession(TimePoint now, const nlohmann::json& options)
@@ -66,6 +79,8 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
     throw std::invalid_argument(fmt::format("\"{:.64}\" is not a stream name", config.stream_name));
   }
   config.max_rate = read_max_rate(options);
+  set_decodable_audio(options.at("audioCodecs"));
+  if (options.at("usesRawMpegAudio")) output_.get_segment_writer().enable_raw_mpeg_audio();
   network_.set_time(now);
   player_ = player::create_player(std::move(config), network_, output_, now);
 }
@@ -163,6 +178,7 @@ void PageSession::update_addresses(std::string_view description_text) {
 void PageSession::post_status() {
   nlohmann::json status = output_.describe_status();
   status["type"] = "status";
+  status["streams"] = describe_streams(player_->get_catalog());
   status["hasUnknownHost"] = std::exchange(has_unknown_host_, false);
   status["connectionCount"] = network_.get_open_count();
   status["connectionAttemptCount"] = network_.get_attempt_count();

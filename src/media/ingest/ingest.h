@@ -27,7 +27,7 @@ struct IngestOptions {
   bool loop_file = false;
   std::optional<std::uint16_t> program_number;  // nullopt: the first program that is present.
   std::string stream_name;  // Tracks with the same name are renditions of one stream.
-  // Off by default, because the output is then no longer the encoder's bytes, and has 180 kbit/s
+  // Off by default, because the output is then no longer the encoder's bytes, and has 220 kbit/s
   // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
   // journal/page-formats.md.
   bool adds_aac_audio = false;

@@ -169,8 +169,8 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
     } else if (is_switch_due(now, named_sender)) {
       sender.discard_earlier_packets();
     } else {
-      if (has_discarded && can_log_problem(now)) {
-        spdlog::warn("input from {} is ignored while {} is active", name, active_sender_->first);
+      if (has_discarded && !std::exchange(sender.is_logged_as_backup, true)) {
+        spdlog::info("input from {} is a backup while {} is active", name, active_sender_->first);
       }
       return;
     }
@@ -216,7 +216,8 @@ bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
 }
 
 void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
-  const auto& [name, sender] = named_sender;
+  auto& [name, sender] = named_sender;
+  sender.is_logged_as_backup = false;
   spdlog::info("receiving input from {}", name);
   const containers::ProgramFilter& filter = sender.get_filter();
   if (const auto numbers = filter.get_listed_numbers();

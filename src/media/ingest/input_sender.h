@@ -47,6 +47,8 @@ class InputSender {
   // Says why the sender's input yields no packets, if that has lasted.
   [[nodiscard]] std::optional<std::string> explain_unusable_input(TimePoint now) const;
 
+  bool is_logged_as_backup = false;  // Since it was last active.
+
  private:
   struct RtpStream {
     std::uint32_t ssrc;

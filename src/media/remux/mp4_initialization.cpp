@@ -179,7 +179,7 @@ void write_track(BoxWriter& writer, std::uint32_t id, std::uint32_t timescale,
 
 std::string format_audio_codec(const AudioConfig& config) {
   if (config.codec == Codec::aac) return fmt::format("mp4a.40.{}", config.object_type);
-  if (config.codec == Codec::mpeg_audio) return "mp4a.6B";
+  if (config.codec == Codec::mpeg_audio) return "mp3";
   return config.codec == Codec::ac3 ? "ac-3" : "ec-3";
 }
 

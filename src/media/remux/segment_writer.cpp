@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "media/containers/mp4/codec_string.h"
+#include "media/containers/ts/ts_packet.h"
 #include "media/remux/mp4_initialization.h"
 
 namespace fogrelay::remux {
@@ -16,6 +17,7 @@ void SegmentWriter::select_audio_track(std::size_t index) {
 
 void SegmentWriter::restart_output() {
   fragment_ = {};
+  raw_audio_ = {};
   selection_ = {};
   filter_.reset();
 }
@@ -41,15 +43,32 @@ void SegmentWriter::add_frames(const containers::FrameGroup& group) {
     flush_frames();  // The next frame may not be contiguous.
   }
   if (selection_.audio) {
-    for (const auto& frame : group.audio.at(audio_index_)) {
-      fragment_.add_audio_frame(frame, selection_.audio->get_frame_sample_count());
-    }
+    for (const auto& frame : group.audio.at(audio_index_)) add_audio_frame(frame);
   }
   next_segment_.decoding_time = containers::to_duration(group.video.dts);
   next_segment_.capture_time = group.capture_time;
 }
 
+void SegmentWriter::add_audio_frame(const containers::AudioFrame& frame) {
+  const containers::AudioConfig& config = *selection_.audio;
+  if (!has_raw_audio()) return fragment_.add_audio_frame(frame, config.get_frame_sample_count());
+  if (!raw_audio_.raw_audio_time)
+    raw_audio_.raw_audio_time = Duration{1s} * frame.sample_index / config.get_sample_rate();
+  append_bytes(raw_audio_.bytes, frame.bytes);
+}
+
+bool SegmentWriter::has_raw_audio() const {
+  return uses_raw_mpeg_audio_ && selection_.audio &&
+         selection_.audio->codec == containers::Codec::mpeg_audio;
+}
+
 void SegmentWriter::flush_frames() {
+  if (raw_audio_.raw_audio_time) {
+    raw_audio_.decoding_time = next_segment_.decoding_time;
+    raw_audio_.capture_time = next_segment_.capture_time;
+    raw_audio_.is_reordered = next_segment_.is_reordered;
+    handle_segment_(std::exchange(raw_audio_, {}));
+  }
   if (fragment_.is_empty()) return;
   next_segment_.bytes = fragment_.take_boxes(++fragment_count_);
   handle_segment_(next_segment_);
@@ -75,13 +94,17 @@ void SegmentWriter::select_tracks() {
   if (selection == selection_) return;
   selection_ = std::move(selection);
   next_segment_.is_reordered = false;
-  const auto& [video, audio] = selection_;
+  const auto& video = selection_.video;
+  const auto audio = has_raw_audio() ? std::nullopt : selection_.audio;
+  if (!video && has_raw_audio())
+    return handle_segment_({.mime_type = "audio/mpeg", .has_raw_audio = true});
   std::vector<std::string> codecs;
   if (video) codecs.push_back(format_video_codec(video->format.codec, video->parameter_sets));
   if (audio) codecs.push_back(format_audio_codec(*audio));
   handle_segment_({.bytes = write_mp4_initialization(video, audio),
                    .mime_type = fmt::format("{}/mp4; codecs=\"{}\"", video ? "video" : "audio",
-                                            fmt::join(codecs, ","))});
+                                            fmt::join(codecs, ",")),
+                   .has_raw_audio = has_raw_audio()});
 }
 
 }  // namespace fogrelay::remux

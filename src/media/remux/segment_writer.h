@@ -1,4 +1,4 @@
-// Turns the timeline's frames into segments for one SourceBuffer of Media Source Extensions.
+// Turns the timeline's frames into segments for Media Source Extensions.
 #pragma once
 
 #include "media/containers/timeline/strict_decoder_filter.h"
@@ -9,6 +9,11 @@ namespace fogrelay::remux {
 struct MediaSegment {
   Bytes bytes;
   std::string mime_type;  // With the codecs. Not empty only for an initialization segment.
+  // For an initialization segment: a second SourceBuffer takes the audio as bare MPEG frames.
+  // `mime_type` and `bytes` then describe only the video, or without video, are "audio/mpeg" and
+  // empty.
+  bool has_raw_audio = false;
+  std::optional<Duration> raw_audio_time;  // Set if `bytes` has such frames: that of the first.
   // Of a fragment's last frame.
   Duration decoding_time{};
   Duration capture_time{};
@@ -24,6 +29,8 @@ class SegmentWriter final : public containers::FrameSink {
 
   // From the next keyframe on. An `index` that the stream lacks selects the first track.
   void select_audio_track(std::size_t index);
+  // Chromium takes MP2 and MP3 only outside MP4. Call it before any frame.
+  void enable_raw_mpeg_audio() { uses_raw_mpeg_audio_ = true; }
   // The output continues at the next keyframe, with an initialization segment.
   void restart_output();
   [[nodiscard]] const containers::TrackSet& get_tracks() const { return tracks_; }
@@ -42,6 +49,8 @@ class SegmentWriter final : public containers::FrameSink {
 
   [[nodiscard]] std::size_t find_audio_index();
   void select_tracks();
+  void add_audio_frame(const containers::AudioFrame& frame);
+  [[nodiscard]] bool has_raw_audio() const;
 
   SegmentHandler handle_segment_;
   containers::TrackSet tracks_;
@@ -50,7 +59,9 @@ class SegmentWriter final : public containers::FrameSink {
   std::size_t audio_index_ = 0;
   Selection selection_;                                    // Of the last initialization segment.
   std::optional<containers::StrictDecoderFilter> filter_;  // Unset until a keyframe.
+  bool uses_raw_mpeg_audio_ = false;
   Mp4Fragment fragment_;
+  MediaSegment raw_audio_;
   MediaSegment next_segment_;
   std::uint32_t fragment_count_ = 0;
   std::int64_t last_pts_ = 0;

@@ -1,14 +1,19 @@
 // The package's entry point. ../index.d.ts documents it.
 import { AddressRefresh } from "./address_refresh.js";
-import { MediaSourceClass } from "./media_buffer.js";
+import { CaptionTracks } from "./caption_tracks.js";
+import { describeAudioSupport, MediaSourceClass } from "./media_buffer.js";
 import { MediaElement } from "./media_element.js";
 import { PeerConnections } from "./peer_connections.js";
-import { createState, deriveState } from "./player_state.js";
-import { describeError, fetchResource, retryOperation } from "./resource_loading.js";
+import { PlaybackCounters } from "./playback_counters.js";
+import * as states from "./player_state.js";
+import { RenditionCeiling } from "./rendition_ceiling.js";
+import { describeError, retryOperation } from "./resource_loading.js";
 import { TokenRenewal } from "./token_renewal.js";
+import { fetchModule, startWorker } from "./worker_loading.js";
 
 /** @import * as api from "../index.js" */
 /** @import {ModuleEvent, ModuleMessage, PageMessage, Status} from "./messages.js" */
+/** @typedef {(detail: string) => api.PlayerState} StateFactory */
 
 const CLOSE_DELAY_MS = 500; // The messages that end the session must leave first.
 const UNLOAD_DELAY_MS = 30;
@@ -31,12 +36,18 @@ function checkMaxBitrate(value) {
 
 /** @implements {Omit<api.FogrelayPlayer, keyof EventTarget>} */
 export class FogrelayPlayer extends EventTarget {
-  #state = createState("connecting", "Connecting.");
+  #state = states.CONNECTING_STATE;
   #lifetime = new AbortController();
+  #retryTrigger = new EventTarget();
   #media;
   #tokens;
   #addresses;
-  #maxBitrateKbps;
+  #captions;
+  #counters;
+  #streamName;
+  #ceiling = new RenditionCeiling();
+  /** @type {api.Stream[]} */
+  #streams = [];
   #audioIndex = 0;
   #hasStarted = false;
   /** @type {Worker | undefined} */
@@ -57,12 +68,16 @@ export class FogrelayPlayer extends EventTarget {
     checkArgument(typeof getToken === "function", "getToken must be a function");
     checkArgument(typeof stream === "string", `stream must be a string, not ${stream}`);
     checkArgument(typeof edgeOnly === "boolean", `edgeOnly must be a boolean, not ${edgeOnly}`);
-    this.#maxBitrateKbps = checkMaxBitrate(maxBitrateKbps);
+    this.#ceiling.maxBitrateKbps = checkMaxBitrate(maxBitrateKbps);
+    this.#streamName = stream;
     this.#tokens = new TokenRenewal(getToken);
     this.#addresses = new AddressRefresh(clusterUrl);
     this.#media = new MediaElement(video, () => this.#postMessage({ type: "restartMedia" }));
+    this.#captions = new CaptionTracks(video);
+    this.#counters = new PlaybackCounters(video, this.#lifetime.signal);
     addEventListener("pagehide", (event) => this.#handlePageHide(event), this.#lifetime);
-    this.#startPlayer(stream, edgeOnly).catch((error) => this.#reportError(error));
+    addEventListener("securitypolicyviolation", (event) => this.#handleViolation(event), this.#lifetime);
+    this.#startPlayer(edgeOnly).catch((error) => this.#reportError(error));
   }
 
   getState() {
@@ -71,15 +86,10 @@ export class FogrelayPlayer extends EventTarget {
 
   getStatistics() {
     const status = this.#status;
-    const getMetric = (/** @type {string} */ name) => status?.metrics[`player_${name}`] ?? 0;
     const originTime = this.#state.name === "playing" ? this.#media.getOriginTime() : undefined;
     return {
-      playedCount: getMetric("played_chunks_total"),
-      skippedCount: getMetric("skipped_chunks_total"),
-      fogBytes: getMetric("fog_bytes_total"),
-      edgeBytes: getMetric("edge_bytes_total"),
-      corruptCount: getMetric("corrupt_chunks_total"),
-      fogStripeCount: getMetric("fog_stripes"),
+      ...this.#counters.getValues(),
+      fogStripeCount: status?.metrics.player_fog_stripes ?? 0,
       connectionCount: status?.connectionCount ?? 0,
       connectionAttemptCount: status?.connectionAttemptCount ?? 0,
       delayMs: status && originTime ? Date.now() - status.clockOffsetMs - originTime : null,
@@ -88,10 +98,19 @@ export class FogrelayPlayer extends EventTarget {
     };
   }
 
+  getStreams() {
+    return structuredClone(this.#streams);
+  }
+
+  getRenditions() {
+    const stream = this.getStreams().find(({ name }) => !this.#streamName || name === this.#streamName);
+    return this.#ceiling.selectDecodable(stream?.renditions ?? []);
+  }
+
   /** @param {number} maxBitrateKbps */
   setMaxBitrate(maxBitrateKbps) {
-    this.#maxBitrateKbps = checkMaxBitrate(maxBitrateKbps);
-    this.#postMessage({ type: "setMaxBitrate", maxBitrateKbps });
+    this.#ceiling.maxBitrateKbps = checkMaxBitrate(maxBitrateKbps);
+    this.#postCeiling();
   }
 
   /** @param {number} index */
@@ -101,43 +120,66 @@ export class FogrelayPlayer extends EventTarget {
     this.#postMessage({ type: "selectAudio", index });
   }
 
-  destroy() {
-    this.#stopPlayer(createState("destroyed"));
+  isLive() {
+    return this.#media.isLive;
   }
 
-  /**
-   * @param {string} stream
-   * @param {boolean} isEdgeOnly
-   */
-  async #startPlayer(stream, isEdgeOnly) {
+  seekToLive() {
+    this.#media.seekToLive();
+  }
+
+  refreshToken() {
+    this.#tokens.expireToken();
+    this.#retryTrigger.dispatchEvent(new Event("retry"));
+  }
+
+  destroy() {
+    this.#stopPlayer(states.createState("destroyed"));
+  }
+
+  /** @param {boolean} isEdgeOnly */
+  async #startPlayer(isEdgeOnly) {
     if (!MediaSourceClass) throw new Error("this browser has no Media Source Extensions");
-    const worker = new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
-    worker.onerror = (event) => this.#reportError(event.message ?? "worker.js did not load");
-    worker.onmessage = ({ data }) => data.forEach(this.#handleMessage, this);
-    this.#worker = worker;
-    /** @type {<T>(operation: () => Promise<T>, name: api.StateName, text: string) => Promise<T>} */
-    const loadResource = (operation, name, text) =>
+    /** @type {<T>(load: () => Promise<T>, text: string, createState?: StateFactory) => Promise<T>} */
+    const loadResource = (load, text, createState = states.createLoadingState) =>
       retryOperation(
-        operation,
-        (cause) => this.#setState(createState(name, `${text} (${cause}). Trying again.`)),
+        load,
+        (cause) => this.#setState(createState(`${text} (${cause})`)),
         this.#lifetime.signal,
+        this.#retryTrigger,
       );
-    const fetchModule = async () =>
-      (await fetchResource(new URL("./player.wasm", import.meta.url), "default")).arrayBuffer();
-    const fetchCluster = () => this.#addresses.fetchDescription();
-    const resources = Promise.all([
-      loadResource(fetchModule, "connecting", "Cannot load the player").then(WebAssembly.compile),
-      loadResource(fetchCluster, "connecting", "Cannot load the cluster description"),
-      loadResource(() => this.#tokens.requestToken(), "denied", "Cannot get a viewer token"),
+    const [worker, module, cluster, token] = await Promise.all([
+      loadResource(startWorker, "Cannot load the player").then((worker) => this.#attachWorker(worker)),
+      loadResource(fetchModule, "Cannot load the player").then(WebAssembly.compile),
+      loadResource(() => this.#addresses.fetchDescription(), "Cannot load the cluster description"),
+      loadResource(
+        () => this.#tokens.requestToken(),
+        "Cannot get a viewer token",
+        states.createSignInState,
+      ),
     ]);
-    this.#peers = new PeerConnections(worker);
-    const [module, cluster, token] = await resources;
     if (this.#lifetime.signal.aborted) return;
     worker.postMessage(module);
     this.#hasStarted = true;
-    const maxBitrateKbps = this.#maxBitrateKbps;
-    this.#postMessage({ type: "start", cluster, token, stream, maxBitrateKbps, isEdgeOnly });
+    this.#postMessage({
+      type: "start",
+      cluster,
+      token,
+      stream: this.#streamName,
+      maxBitrateKbps: this.#ceiling.getLimitKbps(),
+      isEdgeOnly,
+      ...describeAudioSupport(),
+    });
     this.selectAudioTrack(this.#audioIndex);
+  }
+
+  /** @param {Worker} worker */
+  #attachWorker(worker) {
+    if (this.#lifetime.signal.aborted) worker.terminate();
+    worker.onerror = (event) => this.#reportError(event.message);
+    worker.onmessage = ({ data }) => data.forEach(this.#handleMessage, this);
+    this.#peers = new PeerConnections(worker);
+    return (this.#worker = worker);
   }
 
   /** @param {ModuleMessage} message */
@@ -152,6 +194,10 @@ export class FogrelayPlayer extends EventTarget {
         return this.#peers?.closeConnection(message.id);
       case "segment":
         return this.#media.appendSegment(message);
+      case "captionData":
+        return this.#captions.addFrame(message);
+      case "cue":
+        return this.#emitEvent("cue", { ...message.detail, bytes: message.bytes });
       case "event":
         return this.#handleEvent(message);
       case "status":
@@ -164,9 +210,13 @@ export class FogrelayPlayer extends EventTarget {
   }
 
   /** @param {ModuleEvent} event */
-  #handleEvent({ name, detail }) {
-    if (name === "rendition") this.#bitrateKbps = detail.bitrateKbps;
-    this.dispatchEvent(new CustomEvent(name, { detail }));
+  #handleEvent(event) {
+    this.#counters.handleEvent(event);
+    if (event.name === "rendition") {
+      this.#bitrateKbps = event.detail.bitrateKbps;
+      this.#media.clearDecodingErrors();
+    }
+    this.#emitEvent(event.name, event.detail);
   }
 
   /** @param {Status} status */
@@ -174,6 +224,7 @@ export class FogrelayPlayer extends EventTarget {
     const languages = status.audioLanguages;
     const previousLanguages = this.#status?.audioLanguages ?? [];
     this.#status = status;
+    this.#counters.handleStatus(status);
     // After admission the overflow continues until the player's own first segment.
     if (["denied", "ended"].includes(status.interruptionCause)) {
       this.#media.setOverflowUrl("");
@@ -188,9 +239,36 @@ export class FogrelayPlayer extends EventTarget {
       if (cluster) this.#postMessage({ type: "updateAddresses", cluster });
     });
     if (JSON.stringify(languages) !== JSON.stringify(previousLanguages)) {
-      this.dispatchEvent(new CustomEvent("audiotracks", { detail: { languages } }));
+      this.#emitEvent("audiotracks", { languages });
     }
-    this.#setState(deriveState(status, this.#media));
+    // Between two matches the module has no catalog.
+    if (status.streams.length > 0 && JSON.stringify(status.streams) !== JSON.stringify(this.#streams)) {
+      this.#streams = status.streams;
+      this.#emitEvent("streams", { streams: this.getStreams() });
+    }
+    this.#setState(
+      this.#avoidUndecodableRendition(states.deriveState(status, this.#media, this.#streamName)),
+    );
+  }
+
+  /**
+   * Returns the state to report.
+   * @param {api.PlayerState} state
+   */
+  #avoidUndecodableRendition(state) {
+    const limitKbps = this.#ceiling.getLimitKbps();
+    const triesLowerRendition =
+      state.name === "unsupported" &&
+      this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.getRenditions());
+    if (state.name === "ended") this.#ceiling.clearExclusions();
+    if (this.#ceiling.getLimitKbps() !== limitKbps) this.#postCeiling();
+    return triesLowerRendition ? { ...states.CONNECTING_STATE, detail: state.detail } : state;
+  }
+
+  /** @param {SecurityPolicyViolationEvent} event */
+  #handleViolation(event) {
+    const state = states.explainPolicyViolation(event);
+    if (state) this.#stopPlayer(state);
   }
 
   /** @param {PageTransitionEvent} event */
@@ -199,7 +277,20 @@ export class FogrelayPlayer extends EventTarget {
     this.destroy();
     // The worker ends with this task. If it has not left by then, the viewer's bandwidth stays
     // reserved for the grace period.
-    for (const endTime = performance.now() + UNLOAD_DELAY_MS; performance.now() < endTime; );
+    for (const endTime = performance.now() + UNLOAD_DELAY_MS; performance.now() < endTime;);
+  }
+
+  /**
+   * @template {keyof api.PlayerEventDetails} Name
+   * @param {Name} name
+   * @param {api.PlayerEventDetails[Name]} detail
+   */
+  #emitEvent(name, detail) {
+    this.dispatchEvent(new CustomEvent(name, { detail }));
+  }
+
+  #postCeiling() {
+    this.#postMessage({ type: "setMaxBitrate", maxBitrateKbps: this.#ceiling.getLimitKbps() });
   }
 
   /** @param {PageMessage} message */
@@ -209,16 +300,15 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {api.PlayerState} state */
   #setState(state) {
-    const { name, message } = this.#state;
-    const isFinal = name === "failed" || name === "destroyed";
-    if (isFinal || (state.name === name && state.message === message)) return;
+    const isFinal = this.#state.name === "failed" || this.#state.name === "destroyed";
+    if (isFinal || JSON.stringify(state) === JSON.stringify(this.#state)) return;
     this.#state = state;
-    this.dispatchEvent(new CustomEvent("statechange", { detail: this.getState() }));
+    this.#emitEvent("statechange", this.getState());
   }
 
   /** @param {unknown} error */
   #reportError(error) {
-    this.#stopPlayer(createState("failed", `The player has stopped: ${describeError(error)}.`));
+    this.#stopPlayer(states.createFailureState(describeError(error)));
   }
 
   /** @param {api.PlayerState} state */
@@ -227,6 +317,7 @@ export class FogrelayPlayer extends EventTarget {
     this.#lifetime.abort();
     this.#postMessage({ type: "stop" });
     this.#media.destroy();
+    this.#captions.destroy();
     setTimeout(() => {
       this.#peers?.closeConnections();
       this.#worker?.terminate();

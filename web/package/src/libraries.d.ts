@@ -1,1 +1,2 @@
 declare module "hls.js";
+declare module "@svta/cml-608";

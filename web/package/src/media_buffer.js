@@ -1,42 +1,61 @@
-// One MediaSource of the video element, which it keeps at the live position.
+// One MediaSource of the video element, which it keeps at the live position or in a replay.
 import { LivePositionController, MIN_TARGET_SECONDS } from "../../player/live_position.js";
 
 /** @import {Segment} from "./messages.js" */
 
-const BACK_BUFFER_SECONDS = 20; // Longer than a keyframe interval.
+export const REPLAY_SECONDS = 60;
+const BACK_BUFFER_SECONDS = REPLAY_SECONDS + 10; // A removal extends to the next keyframe.
+const MIN_REPLAY_DELAY_SECONDS = 2; // A seek to a later time returns to the live position.
+const SEEK_TOLERANCE_SECONDS = 0.1;
 const EVICTION_INTERVAL_SECONDS = 5;
 // A browser may not open the MediaSource of a tab that has never been visible.
 const MAX_QUEUED_COUNT = 512;
+const RAW_AUDIO_TYPE = "audio/mpeg";
+const MAX_RAW_AUDIO_ERROR_SECONDS = 0.001;
 
 export const MediaSourceClass = globalThis.MediaSource ?? globalThis.window?.ManagedMediaSource;
 
-/** A SourceBuffer cannot add or remove a track. */
-const getTrackLayout = (/** @type {string} */ mimeType) =>
-  `${mimeType.split("/")[0]} ${mimeType.split(",").length}`;
+export function describeAudioSupport() {
+  const usesRawMpegAudio = MediaSourceClass.isTypeSupported(RAW_AUDIO_TYPE);
+  const audioCodecs = ["mp3", "ac-3", "ec-3"].filter(
+    (codec) =>
+      (codec === "mp3" && usesRawMpegAudio) ||
+      MediaSourceClass.isTypeSupported(`audio/mp4; codecs="${codec}"`),
+  );
+  return { audioCodecs, usesRawMpegAudio };
+}
+
+/** A MediaSource cannot add or remove a track. */
+const getTrackLayout = (/** @type {Segment} */ { mimeType, hasRawAudio }) =>
+  `${mimeType.split("/")[0]} ${mimeType.split(",").length} ${hasRawAudio}`;
 
 export class MediaBuffer {
+  isLive = true;
   #video;
+  #firstSegment;
   #mimeType;
   #handleFailure;
   #positionController;
   #mediaSource = new MediaSourceClass();
-  /** @type {SourceBuffer | undefined} */
-  #sourceBuffer;
+  /** @type {SourceBuffer[]} That for MP4 is first, and that for raw audio is last. */
+  #sourceBuffers = [];
   /** @type {Segment[]} */
   #queue = [];
-  /** @type {{timeSeconds: number, originTimeMs: number}[]} From the current picture on. */
+  /** @type {{timeSeconds: number, originTimeMs: number}[]} For the back buffer. */
   #timeMappings = [];
   /** @type {number | undefined} */
   #firstPictureSeconds;
+  #seekSeconds = NaN; // The target of the seek in progress, if it has been handled.
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {string} mimeType Of the first segment.
+   * @param {Segment} firstSegment An initialization segment, which is still to be appended.
    * @param {() => void} handleFailure After it, this object is unusable.
    */
-  constructor(video, mimeType, handleFailure) {
+  constructor(video, firstSegment, handleFailure) {
     this.#video = video;
-    this.#mimeType = mimeType;
+    this.#firstSegment = firstSegment;
+    this.#mimeType = firstSegment.mimeType;
     this.#handleFailure = handleFailure;
     this.#positionController = new LivePositionController(video);
     const url = URL.createObjectURL(this.#mediaSource);
@@ -49,9 +68,9 @@ export class MediaBuffer {
     video.src = url;
   }
 
-  /** @param {string} mimeType */
-  canAppend(mimeType) {
-    return getTrackLayout(mimeType) === getTrackLayout(this.#mimeType);
+  /** @param {Segment} segment An initialization segment. */
+  canAppend(segment) {
+    return getTrackLayout(segment) === getTrackLayout(this.#firstSegment);
   }
 
   /** @param {Segment} segment */
@@ -62,37 +81,81 @@ export class MediaBuffer {
 
   /** When the current picture reached the origin, by the module's clock. */
   getOriginTime() {
-    const mapping = this.#timeMappings[0];
+    const mappings = this.#timeMappings;
+    const mapping = mappings.findLast((item) => item.timeSeconds <= this.#video.currentTime) ?? mappings[0];
     return mapping && mapping.originTimeMs + 1000 * (this.#video.currentTime - mapping.timeSeconds);
   }
 
+  /** A seek that this object has not made starts or ends a replay. */
+  handleSeek() {
+    const { currentTime } = this.#video;
+    if (Math.abs(currentTime - this.#seekSeconds) < SEEK_TOLERANCE_SECONDS) return;
+    this.#seekSeconds = currentTime;
+    this.isLive = this.#endSeconds - currentTime < MIN_REPLAY_DELAY_SECONDS;
+    this.#video.playbackRate = 1;
+  }
+
+  get #endSeconds() {
+    return this.#timeMappings.at(-1)?.timeSeconds ?? 0;
+  }
+
   #processQueue() {
-    const isReady = this.#mediaSource.readyState === "open" && !this.#sourceBuffer?.updating;
+    const isReady =
+      this.#mediaSource.readyState === "open" && !this.#sourceBuffers.some((buffer) => buffer.updating);
     if (!isReady || this.#video.error) return;
     try {
-      this.#followLivePosition();
-      this.#updateBuffer((this.#sourceBuffer ??= this.#createSourceBuffer()));
+      this.#updatePosition();
+      if (this.#sourceBuffers.length === 0) this.#createSourceBuffers();
+      if (!this.#removeExpiredMedia()) this.#appendNextSegment();
     } catch (error) {
       console.warn(`fogrelay: the media buffer failed: ${error}`);
       this.#handleFailure();
     }
   }
 
-  #createSourceBuffer() {
+  #createSourceBuffers() {
     this.#mediaSource.duration = Infinity;
-    const buffer = this.#mediaSource.addSourceBuffer(this.#mimeType);
-    buffer.addEventListener("updateend", () => this.#processQueue());
-    return buffer;
+    for (const mimeType of new Set([
+      this.#mimeType,
+      ...(this.#firstSegment.hasRawAudio ? [RAW_AUDIO_TYPE] : []),
+    ])) {
+      const buffer = this.#mediaSource.addSourceBuffer(mimeType);
+      buffer.addEventListener("updateend", () => this.#processQueue());
+      this.#sourceBuffers.push(buffer);
+    }
   }
 
   /** Runs before and after each append, because a hidden tab has no accurate timer. */
-  #followLivePosition() {
+  #updatePosition() {
     const mappings = this.#timeMappings;
-    const endSeconds = mappings.at(-1)?.timeSeconds ?? 0;
-    const startSeconds = Math.max(this.#video.currentTime, endSeconds - BACK_BUFFER_SECONDS);
+    const startSeconds = this.#endSeconds - BACK_BUFFER_SECONDS;
     while ((mappings[1]?.timeSeconds ?? Infinity) <= startSeconds) mappings.shift();
     const video = this.#video;
     if (video.buffered.length === 0 || video.readyState === video.HAVE_NOTHING) return;
+    this.#mediaSource.setLiveSeekableRange(video.buffered.start(0), video.buffered.end(0));
+    if (video.seeking) this.handleSeek();
+    if (this.isLive) this.#followLivePosition();
+    else if (!video.paused) this.#continueReplay();
+    this.#seekSeconds = video.seeking ? video.currentTime : NaN;
+  }
+
+  /** Moves on from media that has expired, and over each gap. */
+  #continueReplay() {
+    const { buffered, currentTime } = this.#video;
+    const oldestSeconds = this.#endSeconds - REPLAY_SECONDS;
+    let targetSeconds =
+      currentTime < oldestSeconds - MIN_REPLAY_DELAY_SECONDS ? oldestSeconds : currentTime;
+    for (let index = 0; index < buffered.length; index++) {
+      if (buffered.end(index) - SEEK_TOLERANCE_SECONDS <= targetSeconds) continue;
+      targetSeconds = Math.max(targetSeconds, buffered.start(index));
+      break;
+    }
+    if (targetSeconds > currentTime + SEEK_TOLERANCE_SECONDS) this.#video.currentTime = targetSeconds;
+  }
+
+  #followLivePosition() {
+    const video = this.#video;
+    const endSeconds = this.#endSeconds;
     if (this.#firstPictureSeconds === undefined) {
       // The first picture appears at once, and holds until the buffer has filled.
       video.currentTime = this.#firstPictureSeconds = video.buffered.start(0);
@@ -103,21 +166,33 @@ export class MediaBuffer {
     if (!video.paused) this.#positionController.updatePosition(endSeconds);
   }
 
-  /** @param {SourceBuffer} buffer */
-  #updateBuffer(buffer) {
-    const end = (this.#timeMappings.at(-1)?.timeSeconds ?? 0) - BACK_BUFFER_SECONDS;
-    const { buffered } = buffer;
-    if (buffered.length > 0 && end - buffered.start(0) > EVICTION_INTERVAL_SECONDS) {
-      return buffer.remove(0, end);
-    }
+  /** Returns true if it has started a removal. */
+  #removeExpiredMedia() {
+    const end = this.#endSeconds - BACK_BUFFER_SECONDS;
+    const buffer = this.#sourceBuffers.find(
+      ({ buffered }) => buffered.length > 0 && end - buffered.start(0) > EVICTION_INTERVAL_SECONDS,
+    );
+    buffer?.remove(0, end);
+    return buffer !== undefined;
+  }
+
+  #appendNextSegment() {
     const segment = this.#queue.shift();
-    if (!segment) return;
-    const { mimeType, timeSeconds, originTimeMs } = segment;
+    const buffer = this.#sourceBuffers.at(segment?.rawAudioSeconds === null ? 0 : -1);
+    if (!segment || !buffer) return;
+    const { mimeType, rawAudioSeconds, timeSeconds, originTimeMs } = segment;
     if (!mimeType) {
       this.#timeMappings.push({ timeSeconds, originTimeMs });
       this.#positionController.isReordered = segment.isReordered;
     } else if (mimeType !== this.#mimeType) {
       buffer.changeType((this.#mimeType = mimeType));
+    }
+    // Raw frames have no timestamps, and the browser advances the offset by their duration.
+    if (
+      rawAudioSeconds !== null &&
+      Math.abs(buffer.timestampOffset - rawAudioSeconds) > MAX_RAW_AUDIO_ERROR_SECONDS
+    ) {
+      buffer.timestampOffset = rawAudioSeconds;
     }
     buffer.appendBuffer(segment.bytes);
   }

@@ -54,6 +54,7 @@ export class MediaElement {
       this.isPaused = video.paused && !isPausedByBrowser;
     });
     addListener(video, "play", () => (this.isPaused = false));
+    addListener(video, "seeking", () => this.#buffer?.handleSeek());
     addListener(video, "loadstart", () => this.#playVideo());
     addListener(document, "resume", () => this.#playVideo());
     addListener(document, "visibilitychange", () => this.#playVideo());
@@ -70,6 +71,26 @@ export class MediaElement {
 
   get hasOverflowSource() {
     return this.#overflow !== undefined;
+  }
+
+  get hasPicture() {
+    return this.#video.videoWidth > 0;
+  }
+
+  get isLive() {
+    return this.#buffer?.isLive ?? true;
+  }
+
+  seekToLive() {
+    if (this.#buffer) this.#buffer.isLive = true;
+    this.isPaused = false;
+    this.#playVideo();
+  }
+
+  /** Call it when the rendition changes. */
+  clearDecodingErrors() {
+    this.unsupportedCodecs = "";
+    this.decodingErrorCount = 0;
   }
 
   getOriginTime() {
@@ -109,9 +130,9 @@ export class MediaElement {
     if (mimeType) {
       const isSupported = MediaSourceClass.isTypeSupported(mimeType);
       this.unsupportedCodecs = isSupported ? "" : (mimeType.split('"')[1] ?? mimeType);
-      if (!isSupported || !this.#buffer?.canAppend(mimeType)) this.#removeSource();
+      if (!isSupported || !this.#buffer?.canAppend(segment)) this.#removeSource();
       if (isSupported) {
-        this.#buffer ??= new MediaBuffer(this.#video, mimeType, () => this.#handleFailure());
+        this.#buffer ??= new MediaBuffer(this.#video, segment, () => this.#handleFailure());
       }
     }
     if (!this.#overflow) this.#overflowUrl = "";

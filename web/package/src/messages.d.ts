@@ -1,5 +1,5 @@
 // The messages between the page and the WebAssembly module in src/apps/wasm_player.
-import type { PlayerEventDetails } from "../index.js";
+import type { Cue, PlayerEventDetails, Stream } from "../index.js";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -11,6 +11,9 @@ export type PageMessage =
       stream: string;
       maxBitrateKbps: number;
       isEdgeOnly: boolean;
+      // The audio codecs besides AAC that the browser decodes.
+      audioCodecs: string[];
+      usesRawMpegAudio: boolean;
     }
   | { type: "iceSucceeded" | "opened" | "failed"; id: number }
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
@@ -27,10 +30,23 @@ export interface Segment {
   bytes: Bytes;
   // Not empty only for an initialization segment.
   mimeType: string;
+  // For an initialization segment: a second SourceBuffer takes the audio as bare MPEG frames.
+  hasRawAudio: boolean;
+  // Unless it is null, `bytes` has such frames, from this time on.
+  rawAudioSeconds: number | null;
   // The decoding time of the last frame, and when it reached the origin by the module's clock.
   timeSeconds: number;
   originTimeMs: number;
   isReordered: boolean;
+}
+
+// The cc_data of one frame (ATSC A/53). Frames arrive in decoding order.
+export interface CaptionData {
+  type: "captionData";
+  bytes: Bytes;
+  timeSeconds: number;
+  // No later frame is presented before this time.
+  nextDecodingSeconds: number;
 }
 
 export interface Status {
@@ -42,7 +58,10 @@ export interface Status {
   // The name of a format that needs transcoding, or an empty text.
   unplayableVideo: string;
   unplayableAudio: string;
+  // The program has video, or audio that the browser decodes.
+  hasPlayableStream: boolean;
   audioLanguages: string[];
+  streams: Stream[];
   // A site has a host name for which the cluster description has no address.
   hasUnknownHost: boolean;
   connectionCount: number;
@@ -75,6 +94,8 @@ export type ModuleEvent = {
 
 export type ModuleMessage =
   | Segment
+  | CaptionData
+  | { type: "cue"; detail: Cue; bytes: Bytes }
   | Status
   | PeerRequest
   | NatProbeRequest

@@ -29,7 +29,7 @@ export class PlayerModule {
     /** @type {(json: number, jsonSize: number, bytes: number, size: number) => void} */
     const postMessage = (json, jsonSize, bytes, size) => {
       const message = JSON.parse(decoder.decode(this.#viewMemory(json, jsonSize)));
-      if (size > 0) message.bytes = this.#viewMemory(bytes, size).slice();
+      message.bytes = this.#viewMemory(bytes, size).slice();
       handleMessage(message);
     };
     /** @type {Record<string, (address: number, size: number) => number>} */

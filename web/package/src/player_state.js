@@ -5,48 +5,146 @@
 /** @import {Status} from "./messages.js" */
 
 const MAX_DECODING_ERROR_COUNT = 2;
+const WAITING_ADVICE = "Keep this page open, and the video starts by itself.";
+const PROVIDER_ADVICE = "Please tell the stream's provider.";
+const BROWSER_ADVICE = "Try another browser or device.";
 
-/** @type {(name: StateName, message?: string) => PlayerState} */
-export const createState = (name, message = "") => ({ name, message });
+/** @type {Record<string, [StateName, string]>} By the module's cause of an interruption. */
+const INTERRUPTIONS = {
+  waiting: [
+    "waiting",
+    `Waiting for admission: the service is full, or the match has not started. ${WAITING_ADVICE}`,
+  ],
+  ended: ["ended", "The match has ended. Keep this page open for the next one."],
+  unreachable: [
+    "interrupted",
+    `The stream's servers do not answer. Check your internet connection. ${WAITING_ADVICE}`,
+  ],
+  starved: ["interrupted", `The service is overloaded. ${WAITING_ADVICE}`],
+  slow: [
+    "interrupted",
+    "Your connection is too slow for this match. Stop other downloads, or try another network.",
+  ],
+  silence: ["interrupted", `The broadcast is interrupted at its source. ${WAITING_ADVICE}`],
+};
+
+/** @type {(name: StateName, message?: string, detail?: string) => PlayerState} */
+export const createState = (name, message = "", detail = "") => ({ name, message, detail });
+
+export const CONNECTING_STATE = createState("connecting", "Connecting.");
+
+/** @type {(detail: string) => PlayerState} */
+export const createLoadingState = (detail) =>
+  createState(
+    "connecting",
+    `The player cannot load. Check your internet connection. ${WAITING_ADVICE}`,
+    detail,
+  );
+
+/** @type {(detail: string) => PlayerState} */
+export const createSignInState = (detail) =>
+  createState(
+    "denied",
+    "Your access could not be checked. Sign in again, or check your internet connection.",
+    detail,
+  );
+
+/** @type {(detail: string) => PlayerState} */
+export const createFailureState = (detail) =>
+  createState(
+    "failed",
+    "The player has stopped. Check the link and reload the page, or try another browser.",
+    detail,
+  );
 
 /**
+ * Returns a state if the site's Content Security Policy has blocked the player.
+ * @param {SecurityPolicyViolationEvent} event
+ */
+export function explainPolicyViolation({ blockedURI, disposition, effectiveDirective }) {
+  const blocksMedia = effectiveDirective === "media-src" && blockedURI.startsWith("blob");
+  if (disposition !== "enforce" || !(blocksMedia || blockedURI === "wasm-eval")) return undefined;
+  const source = blocksMedia ? "media-src blob:" : "script-src 'wasm-unsafe-eval'";
+  const message = `This site's security policy blocks the video. ${PROVIDER_ADVICE}`;
+  return createState("failed", message, `The Content Security Policy lacks ${source}`);
+}
+
+/**
+ * Returns the state "unsupported" if the current rendition's picture, or its only sound, is unplayable.
  * @param {Status} status
  * @param {MediaElement} media
  */
 function explainUnsupportedMedia(status, media) {
+  /** @type {(message: string, detail: string) => PlayerState} */
+  const createUnsupported = (message, detail) => createState("unsupported", message, detail);
+  if (media.hasOverflowSource || (media.isAdvancing && media.hasPicture)) return undefined;
   if (status.unplayableVideo) {
-    return `Browsers cannot play this stream's video (${status.unplayableVideo}). It needs the native player.`;
+    const message = `Browsers cannot show this match's picture. ${PROVIDER_ADVICE}`;
+    return createUnsupported(message, `The video needs transcoding (${status.unplayableVideo})`);
   }
+  const message = `This browser cannot play this match. ${BROWSER_ADVICE}`;
   if (media.unsupportedCodecs) {
-    return `This browser has no decoder for the stream (${media.unsupportedCodecs}). Try another browser.`;
+    return createUnsupported(message, `It has no decoder for the stream (${media.unsupportedCodecs})`);
+  }
+  if (status.unplayableAudio && !status.hasPlayableStream) {
+    return createUnsupported(message, `It has no decoder for ${status.unplayableAudio}`);
   }
   return media.decodingErrorCount > MAX_DECODING_ERROR_COUNT
-    ? "This browser's decoder fails on the stream, which may be damaged at its source. Try another browser."
-    : "";
+    ? createUnsupported(message, "Its decoder fails on the stream, which may be damaged at its source")
+    : undefined;
 }
 
 /**
  * @param {Status} status
  * @param {MediaElement} media
  */
-export function deriveState(status, media) {
-  const { interruption, interruptionCause: cause, unplayableAudio } = status;
-  if (media.isAdvancing && !media.isPaused) {
-    if (media.hasOverflowSource) {
-      const message = "Playing a backup stream with more delay until the service has room.";
-      return createState("overflow", message);
-    }
-    const isSilent = unplayableAudio && status.audioLanguages.length === 0;
-    const message = `No sound: this player needs AAC, and the stream has ${unplayableAudio}.`;
-    return createState("playing", isSilent ? message : "");
+function explainPlayback(status, media) {
+  if (media.hasOverflowSource) {
+    const message =
+      "The service is full, so this video is a few seconds behind. It catches up when there is room.";
+    return createState("overflow", message);
   }
-  if (interruption) {
-    const hasOwnState = cause === "denied" || cause === "waiting" || cause === "ended";
-    return createState(hasOwnState ? cause : "interrupted", interruption);
+  if (!media.hasPicture)
+    return createState("playing", "Sound only. The picture appears when it is available.");
+  if (!status.unplayableAudio || status.audioLanguages.length > 0) return createState("playing");
+  const message = `No sound: this browser cannot play this match's audio. ${BROWSER_ADVICE}`;
+  return createState("playing", message, `It has no decoder for ${status.unplayableAudio}`);
+}
+
+/**
+ * @param {Status} status
+ * @param {string} streamName
+ */
+function explainInterruption({ interruption, interruptionCause: cause, streams }, streamName) {
+  if (
+    cause === "waiting" &&
+    streamName &&
+    streams.length > 0 &&
+    !streams.some(({ name }) => name === streamName)
+  ) {
+    const message =
+      "This match does not exist, or has not started. Check the link, or choose another match.";
+    return createState("waiting", message, interruption);
   }
-  const explanation = explainUnsupportedMedia(status, media);
-  if (explanation) return createState("unsupported", explanation);
+  const [name, message] = INTERRUPTIONS[cause] ?? [
+    cause === "denied" ? cause : "interrupted",
+    interruption,
+  ];
+  return createState(name, message, interruption);
+}
+
+/**
+ * @param {Status} status
+ * @param {MediaElement} media
+ * @param {string} streamName As requested.
+ */
+export function deriveState(status, media, streamName) {
+  const unsupportedState = explainUnsupportedMedia(status, media);
+  if (media.isAdvancing && !media.isPaused) return unsupportedState ?? explainPlayback(status, media);
+  if (status.interruption) return explainInterruption(status, streamName);
+  if (unsupportedState) return unsupportedState;
   if (media.isPaused || (media.hasPlayed && media.isSuspended)) return createState("paused");
-  if (media.hasPlayed) return createState("interrupted", "Waiting for video.");
-  return createState("connecting", "Connecting.");
+  return media.hasPlayed
+    ? createState("interrupted", `Waiting for video. ${WAITING_ADVICE}`)
+    : CONNECTING_STATE;
 }

@@ -30,8 +30,9 @@ export async function fetchResource(url, cache = "no-store") {
  * @param {() => Promise<Result>} operation
  * @param {(cause: string) => void} reportFailure
  * @param {AbortSignal} signal
+ * @param {EventTarget} retryTrigger Its event "retry" ends the delay before the next attempt.
  */
-export async function retryOperation(operation, reportFailure, signal) {
+export async function retryOperation(operation, reportFailure, signal, retryTrigger) {
   for (let failureCount = 0; ; failureCount++) {
     signal.throwIfAborted();
     try {
@@ -39,6 +40,9 @@ export async function retryOperation(operation, reportFailure, signal) {
     } catch (error) {
       reportFailure(describeError(error));
     }
-    await new Promise((resolve) => setTimeout(resolve, getRetryDelay(failureCount)));
+    await new Promise((resolve) => {
+      setTimeout(resolve, getRetryDelay(failureCount));
+      retryTrigger.addEventListener("retry", resolve, { once: true });
+    });
   }
 }

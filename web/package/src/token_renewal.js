@@ -39,6 +39,11 @@ export class TokenRenewal {
     return token.trim();
   }
 
+  /** The next call of renewToken requests a token. */
+  expireToken() {
+    this.#renewalTime = this.#retryTime = 0;
+  }
+
   /**
    * Call it several times a second. Returns a token if one was due.
    * @param {boolean} isDenied

@@ -85,3 +85,4 @@ addEventListener("message", ({ data }) => {
   else if (sockets.has(data.id)) addSocket(data.id, data.channel);
 });
 addEventListener("rtctransform", (event) => readRtpPackets(Reflect.get(event, "transformer")));
+postMessage([]); // Tells the page that this script has loaded.

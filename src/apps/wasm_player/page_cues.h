@@ -1,0 +1,19 @@
+// Passes splice cues, ID3 tags and caption data to the page, with times on the media timeline.
+#pragma once
+
+#include "media/containers/timeline/frame_sink.h"
+
+namespace fogrelay::wasm_player {
+
+class PageCues final : public containers::FrameSink {
+ public:
+  void start_period(const containers::TrackSet& /*tracks*/) override {}
+  void add_frames(const containers::FrameGroup& group) override;
+  void add_cue(const containers::SpliceCue& cue) override;
+  void add_metadata(const containers::TimedMetadata& metadata) override;
+
+ private:
+  containers::SpliceCue last_cue_;
+};
+
+}  // namespace fogrelay::wasm_player

@@ -1,0 +1,93 @@
+// Decodes CEA-608 captions into text tracks of the video element.
+import { Cta608Parser } from "@svta/cml-608";
+import { REPLAY_SECONDS } from "./media_buffer.js";
+
+/** @import {CaptionData} from "./messages.js" */
+
+const MAX_QUEUED_COUNT = 64;
+const MAX_CUE_GAP_SECONDS = 0.1;
+const VALID_FLAG = 0x04;
+
+/** Receives the parser's cues for one channel, and creates its track with the first text. */
+class CaptionChannel {
+  #video;
+  #name;
+  /** @type {TextTrack | undefined} */
+  #track;
+  /** @type {VTTCue[]} A disabled track does not list its own. */
+  #cues = [];
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {string} name
+   */
+  constructor(video, name) {
+    this.#video = video;
+    this.#name = name;
+  }
+
+  /** @type {(startSeconds: number | null, endSeconds: number, screen: {getDisplayText(): string}) => void} */
+  newCue(startSeconds, endSeconds, screen) {
+    const text = screen.getDisplayText().replaceAll("&", "&amp;").replaceAll("<", "&lt;");
+    if (!text || startSeconds === null) return;
+    const lastCue = this.#cues.at(-1);
+    if (lastCue?.text === text && startSeconds - lastCue.endTime < MAX_CUE_GAP_SECONDS) {
+      lastCue.endTime = endSeconds;
+      return;
+    }
+    // A track cannot be removed, so an earlier player may have left one.
+    this.#track ??=
+      [...this.#video.textTracks].find(({ label }) => label === this.#name) ??
+      this.#video.addTextTrack("captions", this.#name);
+    const cue = new VTTCue(startSeconds, endSeconds, text);
+    this.#cues.push(cue);
+    this.#track.addCue(cue);
+    this.removeCues(startSeconds - REPLAY_SECONDS);
+  }
+
+  /** @param {number} endSeconds Later cues stay. */
+  removeCues(endSeconds) {
+    const expiredCount = this.#cues.findLastIndex((cue) => cue.endTime < endSeconds) + 1;
+    for (const cue of this.#cues.splice(0, expiredCount)) cue.track?.removeCue(cue);
+  }
+}
+
+export class CaptionTracks {
+  #channels;
+  #fieldParsers;
+  /** @type {CaptionData[]} In presentation order, which is that of the captions. */
+  #queue = [];
+
+  /** @param {HTMLVideoElement} video */
+  constructor(video) {
+    this.#channels = ["CC1", "CC2", "CC3", "CC4"].map((name) => new CaptionChannel(video, name));
+    this.#fieldParsers = [1, 3].map(
+      (number) => new Cta608Parser(number, ...this.#channels.slice(number - 1)),
+    );
+  }
+
+  /** @param {CaptionData} data */
+  addFrame(data) {
+    const queue = this.#queue;
+    queue.push(data);
+    queue.sort((first, second) => first.timeSeconds - second.timeSeconds);
+    const dueCount = queue.findLastIndex((frame) => frame.timeSeconds <= data.nextDecodingSeconds) + 1;
+    for (const frame of queue.splice(0, Math.max(dueCount, queue.length - MAX_QUEUED_COUNT))) {
+      this.#decodeFrame(frame);
+    }
+  }
+
+  destroy() {
+    for (const channel of this.#channels) channel.removeCues(Infinity);
+  }
+
+  /** @param {CaptionData} frame */
+  #decodeFrame({ bytes, timeSeconds }) {
+    for (let offset = 0; offset + 3 <= bytes.length; offset += 3) {
+      const [flags = 0, ...bytePair] = bytes.subarray(offset, offset + 3);
+      if (flags & VALID_FLAG) this.#fieldParsers[flags & 0x03]?.addData(timeSeconds, bytePair);
+    }
+    // Otherwise the parser reports a caption only when it disappears.
+    for (const parser of this.#fieldParsers) parser.cueSplitAtTime(timeSeconds);
+  }
+}

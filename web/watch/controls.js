@@ -1,0 +1,105 @@
+// The menus and buttons around the video.
+import { AudioMenu } from "../player/audio_menu.js";
+import { connectCaptionMenu } from "../player/caption_menu.js";
+import { getElement, setText } from "../player/status_view.js";
+import { formatBitrate } from "./statistics_panel.js";
+
+/** @import {FogrelayPlayer} from "../package/index.js" */
+
+const REWIND_SECONDS = 10;
+const DEFAULT_STREAM_NAME = "main"; // An origin's default, which tells a viewer nothing.
+
+const getMenu = (/** @type {string} */ id) => /** @type {HTMLSelectElement} */ (getElement(id));
+
+/**
+ * Leaves equal options untouched, so that an open menu stays open.
+ * @param {HTMLSelectElement} menu
+ * @param {[text: string, value: string][]} options
+ * @param {string} value
+ */
+function setOptions(menu, options, value) {
+  const currentOptions = [...menu.options].map((option) => [option.text, option.value]);
+  if (JSON.stringify(options) === JSON.stringify(currentOptions)) return;
+  menu.replaceChildren(...options.map((option) => new Option(...option)));
+  menu.value = value;
+}
+
+/** @param {string} streamName Such as "cup_final". */
+function formatMatchName(streamName) {
+  const words = streamName.replaceAll("_", " ");
+  return words.charAt(0).toUpperCase() + words.slice(1);
+}
+
+/**
+ * @param {FogrelayPlayer} player
+ * @param {string} requestedName
+ */
+export function connectMatchMenu(player, requestedName) {
+  const menu = getMenu("match");
+  menu.onchange = () => {
+    const url = new URL(location.href);
+    url.searchParams.set("stream", menu.value);
+    location.assign(url);
+  };
+  player.addEventListener("streams", ({ detail: { streams } }) => {
+    const names = streams.map(({ name }) => name);
+    const name = requestedName || (names[0] ?? "");
+    setOptions(
+      menu,
+      names.map((item) => [formatMatchName(item), item]),
+      name,
+    );
+    menu.hidden = names.every((item) => item === name);
+    if (!names.includes(name) || name === DEFAULT_STREAM_NAME) return;
+    setText("title", (document.title = formatMatchName(name)));
+  });
+}
+
+/**
+ * Each choice is a ceiling, because the service may have no room for a rendition.
+ * @param {FogrelayPlayer} player
+ * @param {number} maxBitrateKbps
+ */
+export function connectQualityMenu(player, maxBitrateKbps) {
+  const menu = getMenu("quality");
+  menu.onchange = () => player.setMaxBitrate((maxBitrateKbps = Number(menu.value)));
+  const updateMenu = () => {
+    const rates = player.getRenditions().map(({ bitrateKbps }) => bitrateKbps);
+    const selectedRate = maxBitrateKbps && (rates.find((rate) => rate <= maxBitrateKbps) ?? rates.at(-1));
+    /** @type {[string, string][]} */
+    const options = rates.map((rate) => [`Quality: up to ${formatBitrate(rate)}`, String(rate)]);
+    setOptions(menu, [["Quality: automatic", "0"], ...options], String(selectedRate));
+    menu.hidden = rates.length < 2;
+  };
+  player.addEventListener("streams", updateMenu);
+  player.addEventListener("rendition", updateMenu);
+}
+
+/**
+ * @param {FogrelayPlayer} player
+ * @param {HTMLVideoElement} video
+ */
+export function connectTrackMenus(player, video) {
+  const audioMenu = new AudioMenu(getMenu("audio"), (index) => player.selectAudioTrack(index));
+  player.addEventListener("audiotracks", ({ detail }) => audioMenu.setLanguages(detail.languages));
+  connectCaptionMenu(video, getMenu("captions"));
+  getElement("unmute").onclick = () => (video.muted = false);
+  video.onvolumechange = () => (getElement("unmute").hidden ||= !video.muted);
+}
+
+/**
+ * @param {FogrelayPlayer} player
+ * @param {HTMLVideoElement} video
+ */
+export function connectReplayButtons(player, video) {
+  getElement("rewind").onclick = () => (video.currentTime -= REWIND_SECONDS);
+  getElement("live").onclick = () => player.seekToLive();
+  const updateButtons = () => {
+    const { name } = player.getState();
+    const canSeek = video.seekable.length > 0 && name !== "overflow";
+    getElement("rewind").toggleAttribute("disabled", !canSeek);
+    getElement("live").toggleAttribute("disabled", player.isLive() && name !== "paused");
+  };
+  video.addEventListener("timeupdate", updateButtons);
+  player.addEventListener("statechange", updateButtons);
+}
