@@ -21,14 +21,15 @@ InputData SwitchPointAligner::align_switch_point(std::size_t rendition_id, Input
     return distance >= -max_keyframe_distance &&
            distance <= (input.is_audio_only ? max_audio_distance : max_keyframe_distance);
   });
-  std::optional<std::uint32_t>& matched_point = matched_points_[rendition_id];
-  if (match != keyframe_points_.end() && *match != matched_point) {
-    input.switch_point = matched_point = *match;
+  std::optional<std::uint32_t>& last_point = last_points_[rendition_id];
+  if (match != keyframe_points_.end() &&
+      subtract_points(*match, last_point.value_or(*match - 1)) > 0) {
+    input.switch_point = *match;
   } else if (!input.is_audio_only) {
-    matched_point = input.switch_point;
     keyframe_points_.push_front(*input.switch_point);
     if (keyframe_points_.size() > max_point_count) keyframe_points_.pop_back();
   }
+  last_point = input.switch_point;
   return input;
 }
 

@@ -24,8 +24,8 @@ class SwitchPointAligner {
 
  private:
   std::deque<std::uint32_t> keyframe_points_;  // The newest is first.
-  // Of those, the one that each rendition has used last.
-  std::map<std::size_t, std::optional<std::uint32_t>> matched_points_;
+  // Of each rendition. A match must be later, because a step back starts another time base.
+  std::map<std::size_t, std::optional<std::uint32_t>> last_points_;
 };
 
 }  // namespace fogrelay::ingest

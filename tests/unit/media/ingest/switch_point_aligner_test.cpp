@@ -41,6 +41,8 @@ TEST_F(SwitchPointAlignerTest, AudioTakesEachKeyframeOnceAndChangesNoKeyframe) {
   EXPECT_EQ(align_audio(146'000), 146'000);
   EXPECT_EQ(align_keyframe(0, 180'000), 180'000);
   EXPECT_EQ(align_audio(300'000), 300'000);
+  EXPECT_EQ(align_keyframe(0, 290'000), 290'000);
+  EXPECT_EQ(align_audio(346'000), 346'000);  // Its points never step back.
 }
 
 }  // namespace
