@@ -23,6 +23,9 @@ TEST_F(SwitchPointAlignerTest, KeyframesWithin15MillisecondsTakeThePointOfTheFir
   EXPECT_EQ(align_keyframe(1, 90'170), 90'000);
   EXPECT_EQ(align_keyframe(1, 180'170), 180'170);
   EXPECT_EQ(align_keyframe(0, 180'000), 180'170);
+}
+
+TEST_F(SwitchPointAlignerTest, KeyframesMatchAcrossAWraparound) {
   EXPECT_EQ(align_keyframe(0, 0x7fff'fff0), 0x7fff'fff0);
   EXPECT_EQ(align_keyframe(1, 0x10), 0x7fff'fff0);
 }
