@@ -5,41 +5,45 @@
 
 namespace fogrelay::inline policy {
 
-// By descending priority. Feeds and standing grants come before all of them.
+// By descending priority.
 enum class Demand : std::uint8_t {
+  feed,
   small_repair,  // Of a few stripes, or of stripes that the edge has granted.
   large_repair,
-  initial_grant,  // Direct stripes for which admission has set capacity aside.
-  urgent_grant,   // Direct stripes that every other edge has declined.
+  urgent_grant,  // Direct stripes that admission has set aside, or every other edge has declined.
   ordinary_grant,
-  drain,             // Stripes that fog nodes omit to shorten their backlog.
-  replacement_join,  // In place of a viewer who has left. It may take the reserve for a cut.
-  optional_grant,    // In place of a poor source that still works.
+  restore,         // What a switch back to the entitlement takes from the edge for a moment.
+  drain,           // Stripes that fog nodes omit to shorten their backlog.
+  raise,           // What a switch above the entitlement takes for a moment.
+  restart,         // The join of a viewer that was admitted, and has restarted its player.
+  successor_join,  // In place of a viewer who has left. It may take the reserve for a cut.
+  optional_grant,  // In place of a poor source that still works.
   join,
 };
 
-struct LoadSnapshot {
-  ByteRate capacity;
-  ByteRate load;              // Feeds, direct stripes and steady repairs.
-  ByteRate committed;         // Everything that admitted players may call on.
-  ByteRate cut_reserve;       // The part of `committed` for a power cut.
+struct EdgeConditions {
   ByteRate foreign_rate;      // Kept free for other edges' players.
   Duration backlog{};         // Of the stripes that are queued for players.
   Duration stream_backlog{};  // Up to this much of it is a peak, which drains by itself.
   bool is_available = true;   // Current with the origin, and not draining.
   bool is_warm = true;        // Its players and the other edges have reported since it was not.
   bool are_joins_frozen = false;
-  bool has_shortage = false;  // Admitted players, here or at another edge, lack bandwidth.
+  bool has_debt = false;  // An admitted player, here or at another edge, lacks what it may claim.
 };
 
-enum class BudgetReason : std::uint8_t {
-  capacity,
-  backlog,
-  unavailable,
-  warming_up,
-  frozen,
-  shortage
+struct LoadSnapshot {
+  EdgeConditions conditions;
+  ByteRate capacity;
+  ByteRate standing_rate;        // Feeds and direct stripes.
+  ByteRate grant_repair_rate;    // The repairs for which a grant must leave room.
+  ByteRate committed;            // Everything that admitted players may call on.
+  ByteRate cut_reserve;          // The part of `committed` for a power cut.
+  ByteRate switching_rate;       // Beyond `committed`: what switches take for a moment.
+  ByteRate entitlement_reserve;  // For the return of players that are below their entitlement.
+  ByteRate uncertain_rate;       // That may turn out to be committed too.
 };
+
+enum class BudgetReason : std::uint8_t { capacity, backlog, unavailable, warming_up, frozen, debt };
 
 struct Budget {
   ByteRate rate;          // Never negative.

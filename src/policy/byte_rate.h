@@ -25,4 +25,8 @@ struct ByteRate {
   auto operator<=>(const ByteRate&) const = default;
 };
 
+[[nodiscard]] inline ByteRate clamp_to_positive(ByteRate rate) {
+  return std::max(ByteRate{}, rate);
+}
+
 }  // namespace fogrelay::inline policy

@@ -21,6 +21,7 @@ class LadderModel {
       ladder_.push_back(get_planned_cost(supply, rate_kbps).rate * data_stripe_count);
     }
     counts_.resize(ladder_.size());
+    audience_.expected_count = supply.settings.expected_viewers;
   }
 
   // Edges choose each rendition by their estimate of the capacity, and admit until the true
@@ -37,8 +38,7 @@ class LadderModel {
             supply_, get_feed_ratio(0),
             std::min(get_capacity(0), ladder_.front() * audience_.player_count));
       }
-      const ByteRate budget =
-          get_join_budget(ladder_, audience_, supply_.settings.expected_viewers);
+      const ByteRate budget = get_join_budget(ladder_, audience_);
       const std::size_t index = choose_join_rendition(ladder_, budget, credit);
       const double join_count =
           std::min({batch_size, supply_.viewer_count - audience_.player_count,

@@ -5,12 +5,14 @@
 namespace fogrelay::inline policy {
 namespace {
 
-constexpr double forecast_margin = 1.005;  // Covers the error of the estimates.
-// A forecast that the audience has exceeded is multiplied by this.
-constexpr double forecast_step = 1.5;
+// The estimate of the capacity counts fog slots that this audience may be unable to reach, and the
+// supply may shrink. Raises fill the rest, so the margin costs no picture.
+constexpr double entitled_capacity_share = 0.75;
+// Viewers who leave without notice count until their grace period ends.
+constexpr double forecast_margin = 1.02;
 // Raises leave room for the joins of the longer time, and are revoked for those of the shorter one,
 // so that no join waits for a keyframe.
-constexpr double raise_horizon_seconds = 12;
+constexpr double raise_horizon_seconds = 24;
 constexpr double revocation_horizon_seconds = 6;
 
 }  // namespace
@@ -28,36 +30,36 @@ std::size_t find_rendition(LadderRates ladder, ByteRate budget) {
   return index;
 }
 
-ByteRate get_join_budget(LadderRates ladder, const Audience& audience, double expected_count) {
-  if (expected_count <= 0) return ladder.front();
-  const ByteRate free_rate = audience.capacity - audience.admitted_rate;
-  double planned_count = expected_count * forecast_margin;
+ByteRate get_join_budget(LadderRates ladder, const Audience& audience) {
+  if (audience.expected_count <= 0) return ladder.front();
+  const double planned_count = audience.expected_count * forecast_margin;
+  if (planned_count < audience.player_count + 1) return ladder.back();
+  const ByteRate capacity = audience.capacity * entitled_capacity_share;
   // The last expected joins magnify any error, so they stay within the planned pair of renditions.
-  ByteRate min_rate = ladder[find_rendition(ladder, audience.capacity / planned_count)];
-  while (planned_count < audience.player_count + 1) {
-    planned_count *= forecast_step;
-    min_rate = ladder.back();
-  }
-  return std::min(ladder.front(),
-                  std::max(min_rate, free_rate / (planned_count - audience.player_count)));
+  const std::size_t index = find_rendition(ladder, capacity / planned_count);
+  return std::clamp((capacity - audience.admitted_rate) / (planned_count - audience.player_count),
+                    ladder[index], ladder[index - std::min<std::size_t>(index, 1)]);
 }
 
 std::size_t choose_join_rendition(LadderRates ladder, ByteRate budget, ByteRate credit) {
   const std::size_t index = find_rendition(ladder, budget);
-  return index > 0 && ladder[index - 1] <= budget + credit ? index - 1 : index;
+  if (index == 0 || ladder[index] >= budget) return index;
+  return (ladder[index - 1] + ladder[index]) / 2 <= budget + credit ? index - 1 : index;
 }
 
-ByteRate get_raise_budget(const Audience& audience) {
-  const double blocked_count = audience.waiting_count + audience.lowered_count;
-  // Blocked players prove that nothing is free, whatever the estimate of the capacity.
-  if (blocked_count > 0) {
-    const ByteRate mean_rate = audience.admitted_rate / std::max(1.0, audience.player_count);
-    return ByteRate{} - std::max(mean_rate, mean_rate * blocked_count - audience.lowered_rate);
-  }
-  const ByteRate free_rate = std::max(ByteRate{}, audience.capacity - audience.playing_rate);
-  const ByteRate growth_rate = std::max(ByteRate{}, audience.growth_rate);
-  return std::clamp(ByteRate{}, free_rate - growth_rate * raise_horizon_seconds,
-                    free_rate - growth_rate * revocation_horizon_seconds);
+ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate) {
+  const auto get_join_demand = [&](double seconds) {
+    const double count = std::max(0.0, audience.join_rate) * seconds;
+    const double expected_count =
+        audience.expected_count <= 0
+            ? count
+            : std::clamp(audience.expected_count - audience.player_count, 0.0, count);
+    return audience.get_mean_entitlement() * expected_count +
+           lowest_rate * (count - expected_count);
+  };
+  const ByteRate free_rate = clamp_to_positive(audience.capacity - audience.playing_rate);
+  return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds),
+                    free_rate - get_join_demand(revocation_horizon_seconds));
 }
 
 ByteRate get_restore_level(const Audience& audience) {

@@ -1,5 +1,5 @@
 // How a cluster's capacity is divided among the renditions of its viewers. See
-// journal/rendition-mix.md.
+// journal/entitlements.md.
 #pragma once
 
 #include <span>
@@ -17,13 +17,18 @@ using LadderRates = std::span<const ByteRate>;
 // Estimates for the whole cluster and all its streams.
 struct Audience {
   ByteRate capacity;       // From get_viewer_capacity.
-  ByteRate admitted_rate;  // Of the renditions that the players were admitted to.
-  ByteRate playing_rate;   // Of those that they play or are switching to.
+  ByteRate admitted_rate;  // Of the players' entitlements.
+  ByteRate playing_rate;   // Of the renditions that they play or are switching to.
   ByteRate lowered_rate;   // The lowered players' part of playing_rate.
-  ByteRate growth_rate;    // The recent increase of admitted_rate in one second.
+  double join_rate = 0;    // The recent increase of player_count in one second.
   double player_count = 0;
-  double lowered_count = 0;  // They wait for capacity to return to their admitted rendition.
-  double waiting_count = 0;  // They wait for capacity to be admitted.
+  double expected_count = 0;  // The forecast, or 0.
+  double lowered_count = 0;   // They wait for capacity to return to their entitlement.
+  double waiting_count = 0;   // They wait for capacity to be admitted.
+
+  [[nodiscard]] ByteRate get_mean_entitlement() const {
+    return admitted_rate / std::max(1.0, player_count);
+  }
 };
 
 // The rate that players can receive while edges keep their reserves. `edge_rate` excludes feeds.
@@ -34,19 +39,18 @@ struct Audience {
 // The index of the highest rendition within `budget`, or of the lowest.
 [[nodiscard]] std::size_t find_rendition(LadderRates ladder, ByteRate budget);
 
-// The mean rate of further joins, between the lowest and the highest of `ladder`, with which
-// `expected_count` players fit. Without a forecast, which is 0, it is the highest.
-[[nodiscard]] ByteRate get_join_budget(LadderRates ladder, const Audience& audience,
-                                       double expected_count);
+// The mean entitlement of further joins, between the lowest and the highest of `ladder`. Without a
+// forecast it is the highest, and beyond the forecast the lowest.
+[[nodiscard]] ByteRate get_join_budget(LadderRates ladder, const Audience& audience);
 
 // The rendition of the next join: one of the two around `budget`. `credit` is what earlier joins
 // have left of their budgets.
 [[nodiscard]] std::size_t choose_join_rendition(LadderRates ladder, ByteRate budget,
                                                 ByteRate credit);
 
-// By how much players may be raised above their admitted renditions. If it is negative, that much
-// is to be revoked.
-[[nodiscard]] ByteRate get_raise_budget(const Audience& audience);
+// By how much players may be raised above their entitlements, with room for the next joins. If it
+// is negative, that much is to be revoked. Joins beyond the forecast take `lowest_rate`.
+[[nodiscard]] ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate);
 
 // The rate that each lowered player gets if they share what is free.
 [[nodiscard]] ByteRate get_restore_level(const Audience& audience);

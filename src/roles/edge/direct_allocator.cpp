@@ -10,20 +10,11 @@ namespace {
 
 constexpr Duration refusal_duration = 800ms;
 constexpr Duration optional_refusal_duration = 4s;
-constexpr Duration admission_pause = 2s;  // After the last refusal.
 constexpr Duration move_duration = 3s;
 constexpr Duration sample_window = 1100ms;
 constexpr double feed_gain = 0.15;
 constexpr double shed_fraction = 0.03;
 constexpr double lowest_margin_share = 0.75;  // Of Settings::edge_margin.
-
-bool is_in_ladder(const EdgeTrack& track) {
-  return track.stream != nullptr && track.stream->renditions.size() > 1;
-}
-
-bool is_lowest_of_ladder(const EdgeTrack& track) {
-  return is_in_ladder(track) && &track == track.stream->renditions.back();
-}
 
 }  // namespace
 
@@ -31,45 +22,45 @@ void DirectAllocator::request_stripes(TimePoint now, PeerIndex peer, StripeMask 
                                       Demand demand) {
   EdgeSession& session = sessions_.get_session(peer);
   if (mask == session.direct_mask) return;
-  const double increase = 1.0 * count_stripes(mask) - count_stripes(session.direct_mask);
-  if (increase > 0) {
-    const ByteRate rate = context_.get_stripe_rate(session.track->id, peer) * increase;
-    lowest_refusals_.erase(peer);
-    if (rate > get_free_rate(peer, demand)) {
-      if (demand == Demand::urgent_grant && is_lowest_of_ladder(*session.track))
-        lowest_refusals_[peer] = {now, rate};
-      return refuse_player(now, peer, demand);
-    }
-    session.refusal_end_time.reset();
-  }
-  sessions_.set_direct_mask(now, peer, mask);
+  const bool is_increase = count_stripes(mask) > count_stripes(session.direct_mask);
+  if (!sessions_.try_grant_stripes(now, peer, mask, demand, get_kept_rate(peer)))
+    return refuse_player(now, peer, demand);
+  if (is_increase) session.refusal_end_time.reset();
+}
+
+std::uint32_t DirectAllocator::count_free_stripes(PeerIndex peer) {
+  const ByteRate rate = context_.ledger.get_budget(Demand::urgent_grant).rate - get_kept_rate(peer);
+  return static_cast<std::uint32_t>(std::clamp<double>(
+      rate / context_.get_stripe_rate(sessions_.get_session(peer).track->id, peer), 0,
+      data_stripe_count));
 }
 
 // A refused player can switch down, unless it is on the lowest rendition. Without a priority, the
 // others would take all that its switch has freed.
-ByteRate DirectAllocator::get_free_rate(PeerIndex peer, Demand demand) const {
-  ByteRate rate = context_.get_budget(demand).rate;
-  const EdgeTrack& track = *sessions_.get_session(peer).track;
-  if (demand == Demand::initial_grant || !is_in_ladder(track) || is_lowest_of_ladder(track))
-    return rate;
-  rate -= context_.ledger.get_capacity() * (context_.settings.edge_margin * lowest_margin_share);
-  for (const auto& [other_peer, refusal] : lowest_refusals_) rate -= refusal.rate;
-  return std::max(rate, ByteRate{});
+ByteRate DirectAllocator::get_kept_rate(PeerIndex peer) {
+  const EdgeSession& session = sessions_.get_session(peer);
+  if (!session.is_streaming() || !session.track->has_live_stream()) return {};
+  const EdgeTrack& lowest_track = *session.track->stream->renditions.back();
+  if (session.track == &lowest_track) return {};
+  return context_.ledger.get_margin() * lowest_margin_share +
+         context_.ledger.get_owed_rate(lowest_track.id);
 }
 
 void DirectAllocator::refuse_player(TimePoint now, PeerIndex peer, Demand demand) {
+  EdgeSession& session = sessions_.get_session(peer);
   const Duration duration =
       demand == Demand::optional_grant ? optional_refusal_duration : refusal_duration;
-  sessions_.get_session(peer).refusal_end_time = now + context_.random.add_jitter(duration);
-  sessions_.update_commitment(now, peer);
-  if (demand != Demand::urgent_grant) return;
-  refusal_end_time_ = now + admission_pause;
-  ++refusal_count_;
+  session.refusal_end_time = now + context_.random.add_jitter(duration);
+  // The home edge hears when the player is whole again, and its reports stop the others' joins.
+  const bool is_urgent = demand == Demand::urgent_grant && session.is_streaming();
+  if (session.debt || (is_urgent && session.is_home)) session.debt = Debt{now};
+  refusal_count_ += is_urgent ? 1 : 0;
+  sessions_.update_reservations(now, peer);
 }
 
 void DirectAllocator::revoke_stripes(TimePoint now, PeerIndex peer) {
-  if (const auto key = sessions_.get_session(peer).key) revoked_players_[*key] = now;
-  sessions_.set_direct_mask(now, peer, 0);
+  sessions_.release_direct_stripes(now, peer);
+  sessions_.get_session(peer).debt = Debt{now};
   refuse_player(now, peer, Demand::urgent_grant);
   context_.queue.cancel_all(peer);
   context_.send_message(peer, sessions_.make_status(now, peer));
@@ -84,7 +75,7 @@ ByteRate DirectAllocator::get_revocable_rate(TimePoint now,
   if (!context_.has_lost_capacity || context_.is_unavailable ||
       context_.get_excess_backlog() <= max_backlog)
     return {};
-  const CapacityLedger& ledger = context_.ledger;
+  const Ledger& ledger = context_.ledger;
   // Feeds that the queue discards take no egress.
   const ByteRate sent_feed_rate{
       static_cast<double>(samples_.back().feed_wire_size - samples_.front().feed_wire_size) /
@@ -94,7 +85,7 @@ ByteRate DirectAllocator::get_revocable_rate(TimePoint now,
   for (const PeerIndex peer : peers) {
     const EdgeSession& session = sessions_.get_session(peer);
     if (now - session.renewal_time >= renewal_timeout) continue;
-    load += ledger.get_direct_rate(session.commitment);
+    load += ledger.get_egress_rate(session.supply.get_usage());
     // A player that has not renewed since may have moved.
     const TimePoint time = context_.queue.get_enqueue_time(peer, session.direct_mask);
     const TimePoint due_time = time + session.track->meter.get_chunk_interval();
@@ -110,11 +101,6 @@ ByteRate DirectAllocator::get_revocable_rate(TimePoint now,
 
 // An overloaded edge asks its largest users to move, before it revokes their stripes.
 void DirectAllocator::shed_load(TimePoint now) {
-  std::erase_if(revoked_players_, [&](const auto& entry) {
-    return now - entry.second > get_hold_duration(context_.settings);
-  });
-  std::erase_if(lowest_refusals_,
-                [&](const auto& entry) { return now - entry.second.time > refusal_duration; });
   const ByteRate feed_rate = context_.ledger.get_rates().feed;
   steady_feed_rate_ =
       std::min(feed_rate, steady_feed_rate_ + (feed_rate - steady_feed_rate_) * feed_gain);
@@ -122,7 +108,7 @@ void DirectAllocator::shed_load(TimePoint now) {
   samples_.push_back(
       {now, context_.queue.get_counters().feed_wire_size, context_.ledger.get_capacity()});
   while (now - samples_.front().time > sample_window) samples_.pop_front();
-  if (context_.queue.has_urgent_stripes(now)) {
+  if (context_.get_excess_backlog() > get_backlog_budget(context_.settings)) {
     // Stripes that were released, or whose player has long been silent, must not make the remaining
     // grants expire.
     const std::vector<DirectGrant>& grants = sessions_.get_direct_grants();
@@ -135,12 +121,12 @@ void DirectAllocator::shed_load(TimePoint now) {
   if (excess_rate <= ByteRate{}) return;
   std::vector<PeerIndex> peers = sessions_.list_direct_peers();
   std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) {
-    return count_stripes(sessions_.get_session(peer).direct_mask);
+    return context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
   });
   ByteRate revocable_rate = get_revocable_rate(now, peers);
   for (const PeerIndex peer : peers) {
     EdgeSession& session = sessions_.get_session(peer);
-    const ByteRate direct_rate = context_.ledger.get_direct_rate(session.commitment);
+    const ByteRate direct_rate = context_.ledger.get_egress_rate(session.supply.get_usage());
     if (revocable_rate > ByteRate{} && now - session.renewal_time < renewal_timeout) {
       revoke_stripes(now, peer);
       revocable_rate -= direct_rate;

@@ -95,7 +95,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void collect_metrics(MetricSink& sink) const override {
-    const CapacityLedger& ledger = context_.ledger;
+    const Ledger& ledger = context_.ledger;
     const EgressCounters& counters = context_.queue.get_counters();
     players_.collect_metrics(sink);
     sink.add_count("edge_fog_feeds", "Fog nodes being fed.", feeds_.get_feed_count());
@@ -123,7 +123,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     sink.add_metric("edge_reserve_bytes_per_second", "Egress that the configured fog loss needs.",
                     ledger.get_reserve().bytes_per_second);
     sink.add_metric("edge_spare_bytes_per_second", "Egress that is not in continuous use.",
-                    std::max(0.0, ledger.get_spare_rate().bytes_per_second));
+                    clamp_to_positive(ledger.get_capacity() - ledger.get_load()).bytes_per_second);
     sink.add_metric("edge_queue_delay_seconds", "Time to send the stripes queued for players.",
                     to_seconds(context_.get_backlog()));
     sink.add_count("edge_origin_current", "1 if the edge is current with the origin.",
@@ -131,7 +131,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void set_joins_frozen(bool is_frozen) override {
-    context_.conditions.are_joins_frozen = is_frozen;
+    are_joins_frozen_ = is_frozen;
+    update_conditions();
   }
   void set_fog_loss_reserve(double fraction) override {
     context_.ledger.set_fog_loss_reserve(fraction);
@@ -267,14 +268,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         exchange_.choose_referral(now_, context_.is_unavailable, context_.random);
     exchange_.update_detector(now_, make_report(), overload_);
     follower_.set_local_overload(overload_.get_history());
-    const bool is_overloaded = overload_.is_overloaded(now_, exchange_.has_silent_neighbor(now_)
-                                                                 ? follower_.get_cluster_overload()
-                                                                 : OverloadHistory{});
-    context_.conditions.is_warm = now_ >= warm_time_;
-    context_.conditions.has_shortage =
-        players_.is_refusing(now_) || exchange_.has_starved_players(now_) || is_overloaded;
-    context_.conditions.foreign_rate = exchange_.get_deficit_share(now_);
-    renditions_.set_remote_audience(estimate_remote_audience(now_, exchange_));
+    renditions_.set_remote_audience(exchange_.estimate_audience(now_));
+    update_conditions();
     players_.admit_players(now_);
     streams_.send_claims(now_, players_.take_stream_claims());
     if (now_ >= maintenance_time_) {
@@ -285,14 +280,28 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (now_ >= report_time_) {
       report_time_ = now_ + report_interval;
       measure_population();
-      context_.ledger.age_recent_rates();
       exchange_.send_reports(now_, make_report());
     }
     if (now_ - sweep_time_ >= sweep_interval) run_sweep();
   }
 
+  void update_conditions() {
+    const OverloadHistory remote_history =
+        exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
+    context_.ledger.set_conditions(
+        now_,
+        {.foreign_rate = exchange_.get_deficit_share(now_),
+         .backlog = context_.get_excess_backlog(),
+         .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
+         .is_available = !context_.is_unavailable,
+         .is_warm = now_ >= warm_time_,
+         .are_joins_frozen = are_joins_frozen_,
+         .has_debt = renditions_.has_lowered_players() || exchange_.has_starved_players(now_) ||
+                     overload_.is_overloaded(now_, remote_history)});
+  }
+
   void measure_population() {
-    CapacityLedger& ledger = context_.ledger;
+    Ledger& ledger = context_.ledger;
     const auto [node_count, size_variation, load_variation] = feeds_.measure_population();
     feed_count_ = node_count;
     const double other_node_count = exchange_.estimate_sum(now_, &HeadroomReport::feed_count);
@@ -367,14 +376,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.ledger.set_capacity(ByteRate{get_sustained_rate(egress_.get_capacity())} -
                                  control_rate_);
     context_.queue.set_capacity_lost(context_.has_lost_capacity);
-    context_.queue.set_player_rate(context_.ledger.get_capacity() -
-                                   context_.ledger.get_rates().feed);
   }
 
   [[nodiscard]] bool has_stream() const { return context_.tracks.get_largest_track().is_live; }
 
   [[nodiscard]] HeadroomReport make_report() const {
-    const CapacityLedger& ledger = context_.ledger;
+    const Ledger& ledger = context_.ledger;
     // Silent players and a silent neighbor are each only a suspicion, and stop no joins together.
     const std::size_t silent_count =
         overload_.is_any_edge_saturated(now_) ? players_.get_silent_count() : 0;
@@ -384,7 +391,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     HeadroomReport report{
         .committed_rate = ledger.get_committed().to_bitrate(),
         .capacity = context_.is_unavailable ? Bitrate{} : capacity.to_bitrate(),
-        .has_starved_players = players_.is_refusing(now_),
+        .has_starved_players = ledger.get_starved_count() > 0,
         .feed_count = feed_count_,
         .player_count = static_cast<std::uint32_t>(ledger.get_lease_count()),
         .skipping_count = static_cast<std::uint32_t>(players_.get_skipping_count() + silent_count),
@@ -413,6 +420,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   OverloadDetector overload_;
   std::set<std::uint64_t> revoked_nodes_;
   bool is_draining_ = false;
+  bool are_joins_frozen_ = false;
   std::uint32_t feed_count_ = 0;
   std::optional<std::uint32_t> spare_neighbor_id_;
   std::deque<std::pair<TimePoint, std::uint64_t>> sent_byte_counts_;

@@ -1,10 +1,9 @@
 // The parts of an edge that its services for fog nodes and for players share.
 #pragma once
 
-#include "policy/admission.h"
-#include "roles/edge/capacity_ledger.h"
 #include "roles/edge/edge.h"
 #include "roles/edge/egress_queue.h"
+#include "roles/edge/ledger.h"
 #include "roles/edge/track_set.h"
 #include "wire/messages.h"
 
@@ -57,21 +56,6 @@ struct EdgeContext {
     }
     return excess;
   }
-  [[nodiscard]] Budget get_budget(Demand demand, bool ignores_freeze = false) const {
-    LoadSnapshot snapshot = conditions;
-    snapshot.are_joins_frozen &= !ignores_freeze;
-    snapshot.capacity = ledger.get_capacity();
-    snapshot.load = ledger.get_load();
-    if (demand == Demand::urgent_grant || demand == Demand::ordinary_grant)
-      snapshot.load -= ledger.get_excess_repair_rate();
-    snapshot.committed = ledger.get_committed();
-    snapshot.cut_reserve = ledger.get_reserve();
-    snapshot.foreign_rate += ledger.get_released_rate() + ledger.get_concentration_reserve();
-    snapshot.backlog = get_excess_backlog();
-    snapshot.stream_backlog = tracks.get_largest_track().meter.get_backlog();
-    snapshot.is_available = !is_unavailable;
-    return policy.get_budget(demand, snapshot);
-  }
 
   EdgeConfig config;
   const Settings& settings;
@@ -81,10 +65,8 @@ struct EdgeContext {
   ChannelServer server;
   TrackSet tracks;
   EgressQueue queue;
-  CapacityLedger ledger;
-  AdmissionPolicy policy{settings};
-  LoadSnapshot conditions{.is_warm = false};  // The members that get_budget does not derive.
-  TimePoint origin_answer_time;               // When an origin last confirmed the latest chunks.
+  Ledger ledger;
+  TimePoint origin_answer_time;    // When an origin last confirmed the latest chunks.
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.
   // The measured egress is below the cap, or the stream is above its declared rate.
   bool has_lost_capacity = false;

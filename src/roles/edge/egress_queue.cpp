@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "policy/capacity.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_feed_job_count = 1 << 20;
-// Direct stripes precede all repairs if one would leave after this share of the playout deadline.
-constexpr double urgent_age_ratio = 0.75;
 
 }  // namespace
 
@@ -56,9 +55,6 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
   }
   TrackQueue& queue = get_queue(chunk_id.track_id);
   queue.backlog_count += pending->get_backlog_count() - before.get_backlog_count();
-  if (pending->direct_mask != before.direct_mask) {
-    queue.direct_jobs[chunk_id.sequence].stripe_count += count_stripes(new_mask);
-  }
   if (before.direct_mask == 0 && pending->direct_mask != 0) {
     queue.direct_jobs[chunk_id.sequence].peers.push_back(peer);
   } else if (pending->repair_mask != 0 &&
@@ -97,10 +93,7 @@ void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
 }
 
 void EgressQueue::remove_direct_stripes(PendingChunk& pending, StripeMask mask) {
-  if (mask == 0) return;
-  TrackQueue& queue = get_queue(pending.id.track_id);
-  queue.backlog_count -= count_stripes(mask);
-  queue.direct_jobs.at(pending.id.sequence).stripe_count -= count_stripes(mask);
+  get_queue(pending.id.track_id).backlog_count -= count_stripes(mask);
   pending.direct_mask &= ~mask;
 }
 
@@ -126,110 +119,46 @@ std::size_t EgressQueue::get_backlog_count(TrackId track_id) const {
   return entry == queues_.end() ? 0 : entry->second.backlog_count;
 }
 
-Duration EgressQueue::get_direct_delay(TimePoint now) const {
-  TimePoint start_time = now;
-  for (const auto& [track_id, queue] : queues_) {
-    if (queue.direct_jobs.empty()) continue;
-    start_time = std::min(start_time, queue.direct_jobs.begin()->second.start_time);
-  }
-  return now - start_time;
-}
-
 void EgressQueue::send_stripes(TimePoint now) {
   for (auto& [track_id, queue] : queues_) {
     for (auto& [sequence, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
-  remove_expired_jobs();
-  bool can_continue = send_expiring_stripes(now) && send_feeds(now);
-  const bool is_direct_urgent = has_urgent_stripes(now);
-  while (can_continue) {
-    const std::optional<JobChoice> choice = choose_job(is_direct_urgent);
-    if (!choice) break;
-    can_continue = send_oldest_job(*choice->queue, choice->delivery);
+  bool is_limited = false;
+  for (bool can_continue = true; can_continue;) {
+    const std::optional<JobChoice> choice = choose_job(now);
+    // Feeds can wait a moment, and an edge whose capacity is intact must not withdraw a grant.
+    const bool precedes_feeds = choice && choice->is_expiring && !has_lost_capacity_;
+    is_limited = (!precedes_feeds && !send_feeds(now)) ||
+                 (choice && !send_oldest_job(*choice->queue, choice->delivery));
+    can_continue = choice && !is_limited;
   }
   batch_.flush_stripes();
-  next_timeout_ = can_continue ? infinite_future : network_.get_batch_time();
+  next_timeout_ = is_limited ? network_.get_batch_time() : infinite_future;
 }
 
-// Feeds can wait a moment, and an edge whose capacity is intact must not withdraw a direct stripe.
-bool EgressQueue::send_expiring_stripes(TimePoint now) {
-  if (!feed_jobs_.empty()) feed_busy_time_ = std::min(feed_busy_time_, now);
-  if (feed_jobs_.empty() ||
-      (has_lost_capacity_ && now - feed_busy_time_ > settings_.playout_deadline / 4))
-    return true;
-  const TimePoint max_origin_time =
-      now - scale_duration(settings_.playout_deadline, urgent_age_ratio);
-  for (const DirectJob& job : list_direct_jobs()) {
-    if (job.origin_time >= max_origin_time) break;
-    if (!send_oldest_job(queues_.at(job.track_id), Delivery::direct)) return false;
-  }
-  return true;
-}
-
-void EgressQueue::remove_expired_jobs() {
-  for (auto& [track_id, queue] : queues_) {
-    for (const Delivery delivery : {Delivery::direct, Delivery::repair, Delivery::catch_up}) {
-      const JobMap& jobs = queue.get_jobs(delivery);
-      while (!jobs.empty() && queue.get_origin_time(jobs) == infinite_past &&
-             send_oldest_job(queue, delivery)) {
-      }
-    }
-  }
-}
-
-EgressQueue::DirectJobs EgressQueue::list_direct_jobs() const {
-  DirectJobs jobs;
-  for (const auto& [track_id, queue] : queues_) {
-    for (const auto& [sequence, job] : queue.direct_jobs) {
-      DirectJob& entry = jobs.emplace_back(DirectJob{.track_id = track_id});
-      const StoredChunk* chunk = queue.track.store.find_chunk(sequence);
-      if (chunk == nullptr) continue;
-      entry.origin_time = chunk->get_origin_time();
-      entry.wire_size =
-          job.stripe_count *
-          get_stripe_wire_size(settings_, sequence, chunk->get_stripe_size(), ipv4_udp_overhead);
-    }
-  }
-  std::ranges::sort(jobs);
-  return jobs;
-}
-
-bool EgressQueue::has_urgent_stripes(TimePoint now) const {
-  TimePoint finish_time = now;
-  for (const auto& [origin_time, wire_size, track_id] : list_direct_jobs()) {
-    finish_time += from_seconds(static_cast<double>(wire_size) / player_rate_.bytes_per_second);
-    if (finish_time - origin_time > scale_duration(settings_.playout_deadline, urgent_age_ratio))
-      return true;
-  }
-  return false;
-}
-
-std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(bool is_direct_urgent) {
+// The oldest chunk goes first, and catch-up last. Repairs cannot overtake a direct stripe that is
+// about to expire, so they cannot stop a grant.
+std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
+  const TimePoint expiring_time = now - get_discard_backlog(settings_);
   std::optional<JobChoice> choice;
-  std::pair<bool, TimePoint> best_rank;
+  std::tuple<bool, bool, TimePoint> best_rank;
   for (auto& [track_id, queue] : queues_) {
-    const std::optional<Delivery> delivery = choose_delivery(queue, is_direct_urgent);
-    if (!delivery) continue;
-    const std::pair rank{delivery == Delivery::catch_up,
-                         queue.get_origin_time(queue.get_jobs(*delivery))};
-    if (choice && rank >= best_rank) continue;
-    choice = {&queue, *delivery};
-    best_rank = rank;
+    for (const Delivery delivery : {Delivery::repair, Delivery::direct, Delivery::catch_up}) {
+      const JobMap& jobs = queue.get_jobs(delivery);
+      if (jobs.empty()) continue;
+      const TimePoint origin_time = queue.get_origin_time(jobs);
+      // A job whose chunk has expired is discarded without egress.
+      const bool is_expiring = origin_time == infinite_past ||
+                               (delivery == Delivery::direct && origin_time < expiring_time);
+      const std::tuple rank{!is_expiring, !is_expiring && delivery == Delivery::catch_up,
+                            origin_time};
+      if (choice && rank >= best_rank) continue;
+      choice = {&queue, delivery, is_expiring};
+      best_rank = rank;
+    }
   }
   return choice;
-}
-
-std::optional<Delivery> EgressQueue::choose_delivery(const TrackQueue& queue,
-                                                     bool is_direct_urgent) {
-  if (queue.direct_jobs.empty()) {
-    if (!queue.repair_jobs.empty()) return Delivery::repair;
-    return queue.catch_up_jobs.empty() ? std::nullopt : std::optional{Delivery::catch_up};
-  }
-  const SequenceNumber sequence = queue.direct_jobs.begin()->first;
-  if (queue.repair_jobs.empty() || sequence < queue.repair_jobs.begin()->first)
-    return Delivery::direct;
-  return is_direct_urgent ? Delivery::direct : Delivery::repair;
 }
 
 EgressQueue::JobMap& EgressQueue::TrackQueue::get_jobs(Delivery delivery) {
@@ -293,10 +222,7 @@ bool EgressQueue::send_oldest_job(TrackQueue& queue, Delivery delivery) {
     const StripeMask done_mask =
         chunk == nullptr || mask == 0 ? mask : send_run(peer, *chunk, {0, !is_direct, mask});
     counter += count_stripes(done_mask);
-    if (&counter == &counters_.repair_count)
-      queue.track.sample_repair_count += count_stripes(done_mask);
     if (!is_catch_up) queue.backlog_count -= count_stripes(done_mask);
-    if (is_direct) job.stripe_count -= count_stripes(done_mask);
     mask &= ~done_mask;
     if (mask != 0) return false;
     if ((pending->direct_mask | pending->repair_mask) == 0) pending_chunks.erase(pending);

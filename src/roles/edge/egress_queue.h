@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/stripes.h"
-#include "policy/byte_rate.h"
 #include "roles/edge/stripe_batch.h"
 #include "roles/edge/track_set.h"
 #include "transport/channel.h"
@@ -44,20 +43,14 @@ class EgressQueue {
   void keep_direct_stripes(PeerIndex peer, StripeMask mask);
   [[nodiscard]] StripeMask get_queued_mask(PeerIndex peer, ChunkId chunk_id) const;
 
-  // The egress that feeds leave for players.
-  void set_player_rate(ByteRate rate) { player_rate_ = std::max(ByteRate{1}, rate); }
   void set_capacity_lost(bool has_lost_capacity) { has_lost_capacity_ = has_lost_capacity; }
   // Sends what the egress limit allows.
   void send_stripes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // Queued stripes for players, without catch-up.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
-  // How long the oldest queued direct stripe has waited.
-  [[nodiscard]] Duration get_direct_delay(TimePoint now) const;
   // Since when a direct stripe in `mask` has waited for `peer`, or infinite_future.
   [[nodiscard]] TimePoint get_enqueue_time(PeerIndex peer, StripeMask mask);
-  // True if a queued direct stripe will leave near its deadline, even if no repair precedes it.
-  [[nodiscard]] bool has_urgent_stripes(TimePoint now) const;
   [[nodiscard]] bool has_queued_feed(PeerIndex peer) const {
     return peer < peers_.size() && peers_[peer].feed_job_count > 0;
   }
@@ -92,7 +85,6 @@ class EgressQueue {
   };
   struct Job {
     std::deque<PeerIndex> peers;
-    std::size_t stripe_count = 0;            // Only of a direct job.
     TimePoint start_time = infinite_future;  // Of the first call of send_stripes that found it.
   };
   using JobMap = std::map<SequenceNumber, Job>;
@@ -107,31 +99,19 @@ class EgressQueue {
     // The origin time of the oldest chunk in `jobs`, or infinite_past if that has expired.
     [[nodiscard]] TimePoint get_origin_time(const JobMap& jobs) const;
   };
-  struct DirectJob {
-    TimePoint origin_time = infinite_past;  // It stays so if the chunk has expired.
-    std::size_t wire_size = 0;
-    TrackId track_id;
-    auto operator<=>(const DirectJob&) const = default;
-  };
-  using DirectJobs = boost::container::small_vector<DirectJob, 64>;
   struct JobChoice {
     TrackQueue* queue = nullptr;
     Delivery delivery{};
+    bool is_expiring = false;
   };
 
   [[nodiscard]] PeerState& get_peer_state(PeerIndex peer);
-  // Those of all tracks, by deadline.
-  [[nodiscard]] DirectJobs list_direct_jobs() const;
   // Each returns false if the egress limit stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
   [[nodiscard]] bool send_oldest_job(TrackQueue& queue, Delivery delivery);
-  // Of the jobs that each track would send next, the one with the earliest deadline.
-  [[nodiscard]] std::optional<JobChoice> choose_job(bool is_direct_urgent);
-  [[nodiscard]] static std::optional<Delivery> choose_delivery(const TrackQueue& queue,
-                                                               bool is_direct_urgent);
+  // The next job for players, or nullopt if there is none.
+  [[nodiscard]] std::optional<JobChoice> choose_job(TimePoint now);
   void remove_direct_stripes(PendingChunk& pending, StripeMask mask);
-  void remove_expired_jobs();
-  [[nodiscard]] bool send_expiring_stripes(TimePoint now);
   [[nodiscard]] TrackQueue& get_queue(TrackId track_id);
   // Returns the lowest stripes of `run.mask` that the egress limit allowed.
   [[nodiscard]] StripeMask send_run(PeerIndex peer, StoredChunk& chunk, StripeRun run);
@@ -142,7 +122,6 @@ class EgressQueue {
   TrackSet& tracks_;
   StripeBatch batch_;
   std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
-  ByteRate player_rate_{1};
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.
   TimePoint feed_busy_time_ = infinite_future;  // Since then, feeds have taken all of the egress.

@@ -7,7 +7,6 @@
 namespace fogrelay::edge {
 namespace {
 
-constexpr double max_feed_share = 0.98;
 constexpr double max_drain_utilization = 0.8;
 
 double compute_variation(const std::vector<double>& values) {
@@ -50,41 +49,24 @@ std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const 
 
 bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_indices,
                               const std::vector<TrackFeed>& tracks) {
-  CapacityLedger& ledger = context_.ledger;
+  Ledger& ledger = context_.ledger;
   const auto stripe_count = static_cast<std::uint32_t>(stripe_indices.size());
-  std::vector<Commitment> commitments(std::max(tracks.size(), feed.commitments.size()));
-  std::ranges::transform(tracks, commitments.begin(), [&](const TrackFeed& track) {
-    return Commitment{track.track_id, context_.get_weight(peer), {.feed = stripe_count}};
+  std::vector<Usage> usages(std::max(tracks.size(), feed.reservations.size()));
+  std::ranges::transform(tracks, usages.begin(), [&](const TrackFeed& track) {
+    return Usage{track.track_id, context_.get_weight(peer), {.feed = stripe_count}};
   });
-  // The sum must not depend on the order of the tracks.
-  const auto sum_rates = [&](const std::vector<Commitment>& terms) {
-    double sum = 0;
-    for (const Commitment& term : terms) {
-      sum += std::round(ledger.get_stripe_rate(term.track_id).bytes_per_second * term.weight *
-                        term.stripe_counts.feed);
-    }
-    return ByteRate{sum};
-  };
-  const ByteRate increase = sum_rates(commitments) - sum_rates(feed.commitments);
-  // An edge that has lost capacity sends its feeds elsewhere until the rest fit. A new feed must
-  // not displace direct stripes, which the edge cannot withdraw.
-  const ByteRate feed_rate = ledger.get_rates().feed + increase;
-  const bool has_room = feed_rate <= ledger.get_capacity() * max_feed_share;
-  if (increase > ByteRate{} &&
-      (!has_room || feed_rate + ledger.get_rates().direct > ledger.get_capacity())) {
-    return false;
-  }
+  const std::size_t previous_count = feed.reservations.size();
+  feed.reservations.resize(usages.size());
+  const bool is_reserved = ledger.try_reserve(Demand::feed, feed.reservations, usages);
+  feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
+  if (!is_reserved) return false;
   feed.stripe_indices = stripe_indices;
-  feed.commitments.resize(commitments.size());
-  for (std::size_t index = 0; index < commitments.size(); ++index) {
-    ledger.update_commitment(feed.commitments[index], commitments[index]);
-  }
-  feed.commitments.resize(tracks.size());
-  ledger.update_commitment(feed.supply, {context_.tracks.get_largest_track().id,
-                                         context_.get_weight(peer),
-                                         {.supply = stripe_count == 0 ? 0 : feed.slot_count}});
+  ledger.update_usage(feed.supply, {context_.tracks.get_largest_track().id,
+                                    context_.get_weight(peer),
+                                    {.supply = stripe_count == 0 ? 0 : feed.slot_count}});
   if (stripe_count == 0) context_.queue.cancel_all(peer);
-  return has_room;
+  // An edge that has lost capacity sends its feeds elsewhere until the rest fit.
+  return ledger.get_rates().feed <= ledger.get_capacity();
 }
 
 FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, bool has_room) const {
@@ -97,8 +79,8 @@ FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, boo
   // The node's players may have other edges, which have at least their reserve to spare.
   const ByteRate fog_rate = std::max(ByteRate{1}, context_.ledger.get_rates().fog);
   status.drain_share = static_cast<std::uint32_t>(
-      1000 * std::min(backlog_drain_ratio,
-                      context_.get_budget(Demand::drain).rate * max_drain_utilization / fog_rate));
+      1000 * std::min(backlog_drain_ratio, context_.ledger.get_budget(Demand::drain).rate *
+                                               max_drain_utilization / fog_rate));
   for (const auto& [id, track] : context_.tracks.get_tracks()) {
     const TrackStatus entry{id, track.store.get_latest_header().sequence,
                             track.meter.get_planning_cost().rate.to_bitrate(),
@@ -142,15 +124,15 @@ void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
 void FeedService::handle_close(PeerIndex peer) {
   const auto entry = feeds_.find(peer);
   if (entry == feeds_.end()) return;
-  for (Commitment& commitment : entry->second.commitments)
-    context_.ledger.update_commitment(commitment, {});
-  context_.ledger.update_commitment(entry->second.supply, {});
+  for (Reservation& reservation : entry->second.reservations)
+    context_.ledger.update_usage(reservation, {});
   feeds_.erase(entry);
 }
 
 void FeedService::push_chunk(const ChunkHeader& header) {
   for (const auto& [peer, feed] : feeds_) {
-    if (std::ranges::count(feed.commitments, header.track_id, &Commitment::track_id) == 0) continue;
+    const auto get_track_id = [](const Reservation& entry) { return entry.get_usage().track_id; };
+    if (std::ranges::count(feed.reservations, header.track_id, get_track_id) == 0) continue;
     context_.queue.add_feed(peer, {header.track_id, header.sequence}, feed.stripe_indices, false);
   }
 }

@@ -30,8 +30,8 @@ class FeedService {
     Bytes stripe_indices;
     std::uint32_t slot_count = 0;
     std::uint32_t needed_count = 0;
-    Commitment supply;
-    std::vector<Commitment> commitments;  // One for each track.
+    Reservation supply;
+    std::vector<Reservation> reservations;  // One for each track.
     std::optional<Duration> send_time;
     TokenBucket repair_bucket{10, 64};  // In chunks.
   };

@@ -108,6 +108,26 @@ double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_valu
          static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
 }
 
+RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
+  RemoteAudience audience{.player_count = estimate_sum(now, &HeadroomReport::player_count),
+                          .has_starved_players = has_starved_players(now)};
+  for (const auto rate :
+       {&AudienceReport::edge_rate, &AudienceReport::fog_rate, &AudienceReport::admitted_rate,
+        &AudienceReport::playing_rate, &AudienceReport::lowered_rate, &AudienceReport::idle_rate}) {
+    audience.report.*rate =
+        Bitrate::from_bytes_per_second(estimate_sum(now, [&](const HeadroomReport& report) {
+          return (report.audience.value_or(AudienceReport{}).*rate).get_bytes_per_second();
+        }));
+  }
+  for (const auto count : {&AudienceReport::lowered_count, &AudienceReport::waiting_count}) {
+    audience.report.*count =
+        static_cast<std::uint32_t>(estimate_sum(now, [&](const HeadroomReport& report) {
+          return report.audience.value_or(AudienceReport{}).*count;
+        }));
+  }
+  return audience;
+}
+
 const HeadroomExchange::Neighbor* HeadroomExchange::find_neighbor(
     TimePoint now, Random& random, bool (*is_match)(const HeadroomReport&)) const {
   const Neighbor* choice = nullptr;

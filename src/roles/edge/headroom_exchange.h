@@ -10,6 +10,13 @@
 
 namespace fogrelay::edge {
 
+// The estimated sums over all other edges.
+struct RemoteAudience {
+  AudienceReport report;
+  double player_count = 0;
+  bool has_starved_players = false;
+};
+
 // After a failover, the surviving edges have promised more than their share. An edge that returns
 // cold must then keep its capacity for their players, and not admit its own.
 class HeadroomExchange {
@@ -31,6 +38,7 @@ class HeadroomExchange {
   using ValueGetter = std::function<double(const HeadroomReport&)>;
   // The estimated sum over all other edges.
   [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;
+  [[nodiscard]] RemoteAudience estimate_audience(TimePoint now) const;
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
   [[nodiscard]] bool has_silent_neighbor(TimePoint now) const;
   // A random neighbor that could send one more stream.

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "policy/reachability.h"
-#include "roles/edge/capacity_ledger.h"
+#include "roles/edge/ledger.h"
 #include "transport/path.h"
 
 namespace fogrelay::edge {
@@ -28,7 +28,7 @@ inline constexpr std::size_t join_class_count = 5;
 class JoinClasses {
  public:
   // `ledger` must outlive *this.
-  explicit JoinClasses(const CapacityLedger& ledger) : ledger_(ledger) {}
+  explicit JoinClasses(const Ledger& ledger) : ledger_(ledger) {}
 
   // Call when a new player has finished its first search for fog nodes.
   void record_search(TimePoint now, JoinClass join_class, std::uint32_t fog_stripe_count);
@@ -48,7 +48,7 @@ class JoinClasses {
     std::optional<TimePoint> expiry_time;  // Until then, the last search is recent.
   };
 
-  const CapacityLedger& ledger_;
+  const Ledger& ledger_;
   std::array<SearchResults, join_class_count> results_;
   std::deque<std::pair<TimePoint, ByteRate>> fog_rate_samples_;
   ByteRate projected_fog_rate_;  // That further joins will take.

@@ -11,7 +11,6 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration admission_timeout = 1500ms;
-constexpr double max_silent_share = 0.03;
 
 // The player has never been admitted, and leaves the choice of its track to the edge.
 bool is_first_join(const PlayerUpdate& update) {
@@ -98,26 +97,17 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
   EdgeSession& session = sessions_.get_session(peer);
   announced_peers_.erase(peer);
-  const std::uint32_t supplied_count =
-      update.fog_stripe_count + update.other_direct_count + count_stripes(session.direct_mask);
-  if (session.key && !update.is_rejoining && supplied_count < data_stripe_count) {
-    allocator_.record_shortfall(now, *session.key);
-  }
-  if (update.is_leaving && session.is_home && session.is_streaming()) {
-    vacancies_.add_vacancy(now, context_.ledger.get_lease_count());
-    leavers_.add_viewer(session.key->viewer_id, now + context_.settings.grace_period);
-  }
+  if (update.is_leaving) return sessions_.handle_leave(now, peer);
   // A repeated request to rejoin finds the new session, which is still in discovery.
-  if (update.is_leaving || (update.is_rejoining && session.is_streaming())) {
-    sessions_.end_session(now, peer);
-  }
-  if (update.is_leaving) return context_.server.close_channel(now, peer);
+  if (update.is_rejoining && session.is_streaming()) sessions_.end_session(now, peer);
   session.is_first_join = is_first_join(update);
   if ((update.is_rejoining || session.is_first_join) && is_admission_stale(now, peer)) {
     session.admission_time.reset();
     sessions_.end_session(now, peer);
   }
-  if (update.played_count > 0) renditions_.record_playback(now, session);
+  session.has_played_entitlement |=
+      update.played_count > 0 && session.has_lease() &&
+      session.track->mean_rate >= sessions_.get_admitted_track(session).mean_rate;
   if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
   session.max_rate = update.max_rate;
   session.playback_sequence = update.playback_sequence;
@@ -133,24 +123,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (session.queue_position && !update.is_queued_elsewhere) counted_peers_.insert(peer);
 
   if (session.state == SessionState::announced) session.state = SessionState::discovering;
-  if (session.has_lease()) {
-    const Demand demand = !session.is_streaming() ? Demand::initial_grant
-                          : update.is_urgent      ? Demand::urgent_grant
-                          : update.is_optional    ? Demand::optional_grant
-                                                  : Demand::ordinary_grant;
-    session.is_home = update.is_home;
-    if (update.is_discovery_complete && !session.is_streaming()) {
-      session.state = SessionState::streaming;
-      join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
-    }
-    session.needs_start = update.needs_start;
-    session.fog_stripe_count = std::min(update.fog_stripe_count, max_stripes_per_player);
-    session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
-    sessions_.update_commitment(now, peer);
-    allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
-    if (session.needs_start) choose_start(now, peer, update.admission_sequence);
-    if (session.is_home) record_playback(now, peer, update);
-  }
+  if (session.has_lease()) update_supply(now, peer, update);
   switcher_.apply_limits(now, peer);
   EdgeStatus status = sessions_.make_status(now, peer);
   status.echoed_send_time = update.send_time;
@@ -158,13 +131,9 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     status.catalog = catalog_.get_update(update.catalog_version);
     add_keys(context_, *session.track, update, status);
   }
-  status.has_starved_players = allocator_.is_refusing(now) || renditions_.needs_direct_stripes(now);
-  if (update.is_urgent) {
-    const double free_count = allocator_.get_free_rate(peer, Demand::urgent_grant) /
-                              context_.get_stripe_rate(update.track_id, peer);
-    status.free_stripe_count =
-        static_cast<std::uint32_t>(std::clamp<double>(free_count, 0, data_stripe_count));
-  }
+  status.has_starved_players =
+      context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
+  if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
   context_.send_message(peer, status);
   switcher_.send_switch(now, peer);
   if (context_.config.observe_player) {
@@ -172,6 +141,35 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     context_.config.observe_player(
         now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status});
   }
+}
+
+void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  EdgeSession& session = sessions_.get_session(peer);
+  const Demand demand = !session.is_streaming() || update.is_urgent ? Demand::urgent_grant
+                        : update.is_optional                        ? Demand::optional_grant
+                                                                    : Demand::ordinary_grant;
+  session.is_home = update.is_home;
+  session.needs_start = update.needs_start;
+  session.is_downlink_slow = update.is_downlink_slow && update.downlink_rate != Bitrate{};
+  // A player that is about to switch down gives up its sources, and reports that it lacks nothing.
+  const bool is_leaving_track =
+      session.track->has_live_stream() &&
+      limit_track(*session.track, update.max_rate).mean_rate < session.track->mean_rate;
+  session.fog_stripe_count =
+      std::min(update.fog_stripe_count,
+               is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);
+  session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
+  sessions_.update_reservations(now, peer);
+  allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
+  const bool was_searching = std::exchange(session.is_searching, !update.is_discovery_complete);
+  if (update.is_discovery_complete && (was_searching || !session.is_streaming())) {
+    session.state = SessionState::streaming;
+    sessions_.update_reservations(now, peer);
+    if (session.is_home)
+      join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
+  }
+  if (session.needs_start) choose_start(now, peer, update.admission_sequence);
+  if (session.is_home) record_playback(now, peer, update);
 }
 
 void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
@@ -190,9 +188,8 @@ void PlayerService::request_admission(TimePoint now, PeerIndex peer, const Playe
   }
   // The player's class changes once it knows its NAT type.
   for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
-  if (const std::uint64_t viewer_id = session.key->viewer_id;
-      session.is_first_join && !session.is_restart() &&
-      (leavers_.take_viewer(viewer_id) || sessions_.end_silent_session(now, viewer_id))) {
+  if (session.is_first_join && !session.is_restart() &&
+      sessions_.end_previous_session(now, session.key->viewer_id)) {
     session.queue_position->is_first_join = false;
     session.queue_position->is_restart = true;
   }
@@ -251,22 +248,9 @@ std::optional<PeerIndex> PlayerService::find_next_player(TimePoint now) {
 }
 
 void PlayerService::run_maintenance(TimePoint now) {
-  const CapacityLedger& ledger = context_.ledger;
-  const std::size_t held_count = sessions_.get_held_count();
-  int lease_count = ledger.get_lease_count();
   sessions_.remove_expired(now);
-  leavers_.remove_expired(now);
-  // If many have fallen silent together, they have more likely moved to another edge than left.
-  if (static_cast<double>(held_count) < max_silent_share * lease_count) {
-    while (lease_count > ledger.get_lease_count()) vacancies_.add_vacancy(now, lease_count--);
-  }
-  vacancies_.set_reserve_state(
-      now, {.deficit = ledger.get_committed() - ledger.get_admission_capacity(),
-            .reserve = ledger.get_reserve(),
-            .margin = ledger.get_margin(),
-            .stream_rate = context_.tracks.get_largest_track().get_stream_rate()});
   allocator_.shed_load(now);
-  renditions_.plan_switches(now, counted_peers_.size(), allocator_.is_refusing(now));
+  renditions_.plan_switches(now, counted_peers_.size());
   silent_count_ = sessions_.count_silent_players(now);
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
   join_classes_.measure_growth(now);
@@ -274,28 +258,29 @@ void PlayerService::run_maintenance(TimePoint now) {
 }
 
 bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
-  if (allocator_.has_revoked_players() || renditions_.has_lowered_players()) return false;
-  const CapacityLedger& ledger = context_.ledger;
+  const Ledger& ledger = context_.ledger;
   const EdgeSession& session = sessions_.get_session(peer);
   const EdgeTrack& track = renditions_.get_join_track(session);
   if (track.get_stream_rate() == ByteRate{}) return false;
   const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
-  const bool is_replacement =
-      vacancies_.has_vacancy(now, ledger.get_lease_count(),
-                             join_classes_.is_expensive(session.join_class)) &&
-      session.join_class < JoinClass::fog_unreachable;
+  // A successor takes nothing from anyone, unless it needs the edge where the leaver did not.
+  const bool is_cut =
+      ledger.get_headroom() + std::max(ledger.get_reserve() / 4, cost * 2) < ByteRate{};
+  const bool is_successor =
+      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
+      (is_cut || (cost <= ledger.get_margin() && !join_classes_.is_expensive(session.join_class)));
+  const bool is_revocation_due = cost <= renditions_.get_join_room();
   // Restarts take the reserve only while it is whole, so together they take at most one stream.
-  const bool takes_reserve =
-      is_replacement ||
-      (session.is_restart() && ledger.get_committed() <= ledger.get_admission_capacity());
-  const ByteRate free_rate =
-      context_
-          .get_budget(takes_reserve ? Demand::replacement_join : Demand::join, session.is_restart())
-          .rate -
-      renditions_.get_held_rate();
+  const Demand demand =
+      session.is_restart() && (is_successor || ledger.get_headroom() >= ByteRate{})
+          ? Demand::restart
+      : is_successor || is_revocation_due ? Demand::successor_join
+                                          : Demand::join;
+  const ByteRate free_rate = ledger.get_budget(demand).rate;
   const ByteRate required_rate = join_classes_.get_required_rate(now, session.join_class, cost);
   // The limits of a class favour other joins, all of which come after this one.
-  if (session.is_rejoining()) return std::min(cost, required_rate) <= free_rate;
+  if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
+    return std::min(cost, required_rate) <= free_rate;
   return required_rate <= free_rate &&
          (session.join_class != JoinClass::edge_only ||
           ledger.get_rates().edge_only + cost <=
@@ -309,9 +294,8 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   session.state = SessionState::announced;
   session.is_home = session.needs_start = true;
   session.admission_time = now;
-  sessions_.update_commitment(now, peer);
+  sessions_.update_reservations(now, peer);
   choose_start(now, peer, {});
-  vacancies_.fill_vacancy();
   ++admitted_count_;
 }
 
@@ -321,7 +305,7 @@ bool PlayerService::is_admission_stale(TimePoint now, PeerIndex peer) {
   if (sessions_.get_session(peer).is_admission_reliable) return false;
   const std::optional<TimePoint> admission_time = sessions_.get_session(peer).admission_time;
   return admission_time && now - *admission_time > admission_timeout &&
-         context_.get_budget(Demand::join).reason != BudgetReason::capacity;
+         context_.ledger.get_budget(Demand::join).reason != BudgetReason::capacity;
 }
 
 void PlayerService::leave_queue(PeerIndex peer) {
@@ -351,12 +335,12 @@ void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber a
 }
 
 bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start) {
-  const CapacityLedger& ledger = context_.ledger;
+  const Ledger& ledger = context_.ledger;
   const StripeUsage<ByteRate>& rates = ledger.get_rates();
   // What new players cannot get from fog nodes becomes direct stripes, which precede catch-up.
   const ByteRate idle_fog_rate = std::max(ByteRate{}, rates.supply - rates.fog);
   const ByteRate spare_rate =
-      ledger.get_spare_rate() - std::max(ByteRate{}, rates.unfilled - idle_fog_rate);
+      ledger.get_capacity() - ledger.get_load() - clamp_to_positive(rates.unfilled - idle_fog_rate);
   const double spare_stripe_count = spare_rate / ledger.get_stripe_rate(track.id);
   if (spare_stripe_count < 1) return false;
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
@@ -381,7 +365,7 @@ void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
 }
 
 void PlayerService::collect_metrics(MetricSink& sink) const {
-  const CapacityLedger& ledger = context_.ledger;
+  const Ledger& ledger = context_.ledger;
   const ByteRate slot_rate = ledger.get_stripe_rate(context_.tracks.get_largest_track().id);
   renditions_.collect_metrics(sink);
   sink.add_metric("edge_players_admitted", "Players whose lease this edge counts.",
@@ -395,7 +379,7 @@ void PlayerService::collect_metrics(MetricSink& sink) const {
   sink.add_count("edge_join_limit",
                  "What limits joins: 0 capacity, 1 backlog, 2 unavailable, 3 warming up, 4 frozen, "
                  "5 admitted players lack bandwidth.",
-                 static_cast<int>(context_.get_budget(Demand::join).reason));
+                 static_cast<int>(context_.ledger.get_budget(Demand::join).reason));
   sink.add_count("edge_admissions_total", "Leases issued to new players.", admitted_count_);
   sink.add_count("edge_refusals_total", "Refusals of stripes that no other edge could supply.",
                  allocator_.get_refusal_count());

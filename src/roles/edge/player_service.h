@@ -9,9 +9,7 @@
 #include "roles/edge/direct_allocator.h"
 #include "roles/edge/playback_statistics.h"
 #include "roles/edge/player_sessions.h"
-#include "roles/edge/recent_leavers.h"
 #include "roles/edge/rendition_planner.h"
-#include "roles/edge/vacancies.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::edge {
@@ -34,7 +32,6 @@ class PlayerService {
   void end_excess_stream(TimePoint now, const StreamClaim& claim);
   void set_ended_streams(std::set<std::string> names) { ended_streams_ = std::move(names); }
 
-  [[nodiscard]] bool is_refusing(TimePoint now) const { return allocator_.is_refusing(now); }
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   // Players out of contact. They have left, or skip and cannot report it.
   [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
@@ -52,6 +49,7 @@ class PlayerService {
                                                const PlayerUpdate& update);
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
   void request_admission(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The first player in the queue for which there is room. Nobody passes one that rejoins.
   [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now);
@@ -70,13 +68,11 @@ class PlayerService {
   PlayerSessions sessions_;
   DirectAllocator allocator_;
   TrackSwitcher switcher_{context_, sessions_};
-  RenditionPlanner renditions_{context_, sessions_, switcher_};
   JoinClasses join_classes_{context_.ledger};
+  RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
   // The classes have different limits, so they queue apart and block nobody.
   std::array<WaitingQueue, join_class_count> waiting_queues_;
   std::uint64_t queue_counter_ = 0;
-  Vacancies vacancies_;
-  RecentLeavers leavers_;
   std::vector<StreamClaim> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;

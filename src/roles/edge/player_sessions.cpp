@@ -14,6 +14,7 @@ constexpr std::size_t max_held_count = 400'000;
 constexpr Duration unavailable_duration = 1200ms;
 constexpr double control_stripe_count = 0.5;  // A player's control replies count towards its limit.
 constexpr double min_repair_stripe_count = 0.5;
+constexpr double max_silent_share = 0.03;
 
 bool is_silent_session(TimePoint now, const EdgeSession& session) {
   return session.is_confirmed() && session.is_home && now - session.renewal_time > renewal_timeout;
@@ -47,9 +48,9 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
       if (update.send_time < sessions_[other->second].send_time) return false;
       context_.server.close_channel(now, other->second);
     }
-    if (const auto held = held_sessions_.extract(key)) {
-      context_.ledger.update_commitment(session.commitment, {});
-      session = held.mapped();
+    if (auto held = held_sessions_.extract(key)) {
+      session = std::move(held.mapped());
+      session.has_left = false;
       session.is_admission_reliable = false;  // The old channel delivers nothing more.
       direct_grants_[peer] = {session.direct_mask, session.track->id};
     }
@@ -66,11 +67,12 @@ void PlayerSessions::detach_session(PeerIndex peer) {
   EdgeSession session = std::exchange(get_session(peer), {});
   direct_grants_[peer] = {};
   if (session.key) attached_peers_.erase(*session.key);
-  if (session.key && session.is_confirmed() && (session.is_home || session.direct_mask != 0) &&
-      held_sessions_.size() < max_held_count) {
-    held_sessions_.emplace(*session.key, session);
-  } else {
-    context_.ledger.update_commitment(session.commitment, {});
+  const bool is_held =
+      session.has_left ||
+      (session.is_confirmed() && (session.is_home || session.direct_mask != 0 || session.debt));
+  if (session.key && is_held && held_sessions_.size() < max_held_count) {
+    const PlayerKey key = *session.key;
+    held_sessions_.emplace(key, std::move(session));
   }
 }
 
@@ -78,11 +80,30 @@ void PlayerSessions::end_session(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_[peer];
   session.state = SessionState::unadmitted;
   session.is_home = false;
-  context_.ledger.remove_commitment(session.commitment);
-  set_direct_mask(now, peer, 0);
+  session.debt.reset();
+  session.supply = {};
+  release_direct_stripes(now, peer);
 }
 
-bool PlayerSessions::end_silent_session(TimePoint now, std::uint64_t viewer_id) {
+void PlayerSessions::handle_leave(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  session.has_left = session.is_home && session.is_confirmed();
+  if (session.has_left) release_to_successor(session);
+  end_session(now, peer);
+  context_.server.close_channel(now, peer);
+}
+
+void PlayerSessions::release_to_successor(const EdgeSession& session) {
+  const auto get_stream_rate = [&](const Reservation& reservation) {
+    const Usage& usage = reservation.get_usage();
+    return context_.ledger.get_stripe_rate(usage.track_id) * usage.weight *
+           (usage.stripe_counts.playing + usage.stripe_counts.entitled);
+  };
+  context_.ledger.add_successor_rate(
+      std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
+}
+
+bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id) {
   for (auto entry = attached_peers_.lower_bound({viewer_id});
        entry != attached_peers_.end() && entry->first.viewer_id == viewer_id; ++entry) {
     if (!is_silent_session(now, sessions_[entry->second])) continue;
@@ -91,8 +112,8 @@ bool PlayerSessions::end_silent_session(TimePoint now, std::uint64_t viewer_id) 
   }
   for (auto entry = held_sessions_.lower_bound({viewer_id});
        entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
-    if (!is_silent_session(now, entry->second)) continue;
-    context_.ledger.update_commitment(entry->second.commitment, {});
+    if (!entry->second.has_left && !is_silent_session(now, entry->second)) continue;
+    release_to_successor(entry->second);
     held_sessions_.erase(entry);
     return true;
   }
@@ -105,15 +126,22 @@ std::optional<PeerIndex> PlayerSessions::find_peer(const PlayerKey& key) const {
 }
 
 void PlayerSessions::remove_expired(TimePoint now) {
-  for (auto entry = held_sessions_.begin(); entry != held_sessions_.end();) {
-    EdgeSession& session = entry->second;
-    if (now - session.renewal_time <= get_hold_duration(context_.settings)) {
-      ++entry;
-      continue;
-    }
-    context_.ledger.remove_commitment(session.commitment);
-    entry = held_sessions_.erase(entry);
-  }
+  // If many have fallen silent together, they have more likely moved to another edge than left.
+  const bool have_left =
+      static_cast<double>(get_held_count()) < max_silent_share * context_.ledger.get_lease_count();
+  std::erase_if(held_sessions_, [&](const auto& entry) {
+    const EdgeSession& session = entry.second;
+    const Duration duration =
+        session.has_left ? context_.settings.grace_period : get_hold_duration(context_.settings);
+    if (now - session.renewal_time <= duration) return false;
+    if (have_left) release_to_successor(session);
+    return true;
+  });
+}
+
+std::size_t PlayerSessions::get_held_count() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      held_sessions_, [](const auto& entry) { return entry.second.has_lease(); }));
 }
 
 bool PlayerSessions::is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const {
@@ -138,30 +166,62 @@ bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack&
     read_admitted_track(peer, lease);
     session.state = SessionState::streaming;
     session.track = &track;
-    update_commitment(now, peer);
+    update_reservations(now, peer);
   }
   return session.has_lease();
 }
 
-void PlayerSessions::update_commitment(TimePoint now, PeerIndex peer) {
-  EdgeSession& session = sessions_[peer];
-  const std::uint32_t direct_count = count_stripes(session.direct_mask);
-  const std::uint32_t supplied_count =
-      direct_count + session.fog_stripe_count + session.other_direct_count;
-  Commitment commitment{.track_id = session.track->id, .weight = context_.get_weight(peer)};
-  StripeUsage<std::uint32_t>& counts = commitment.stripe_counts;
-  counts.direct = direct_count;
-  if (session.has_lease() && session.is_home) {
-    // Until the player has searched for fog nodes, it may turn out to need every stripe.
-    counts.unfilled = count_missing_stripes(session.is_streaming() ? supplied_count : direct_count);
-    counts.fog = session.is_streaming() ? std::min(data_stripe_count, session.fog_stripe_count) : 0;
-    counts.edge_only = session.join_class == JoinClass::edge_only ? data_stripe_count : 0;
-    counts.revocable = session.is_streaming() ? session.fog_stripe_count - counts.fog : 0;
-    commitment.lease_count = 1;
-    commitment.redundant_count = session.fog_stripe_count > data_stripe_count;
-    commitment.starved_count = counts.unfilled > 0 && now < session.refusal_end_time;
+const EdgeTrack& PlayerSessions::get_admitted_track(const EdgeSession& session) const {
+  const EdgeTrack* track =
+      context_.tracks.find_track(session.admitted_track_id.value_or(session.track->id));
+  return track != nullptr && track->stream == session.track->stream ? *track : *session.track;
+}
+
+Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) const {
+  const EdgeSession& session = sessions_[peer];
+  Usage usage{.track_id = session.track->id,
+              .weight = context_.get_weight(peer),
+              .stripe_counts = {.direct = count_stripes(direct_mask)},
+              .has_debt = session.debt.has_value()};
+  if (!session.has_lease() || !session.is_home) return usage;
+  StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
+  counts.playing = data_stripe_count;
+  if (session.is_downlink_slow && session.fog_stripe_count >= data_stripe_count) {
+    counts.paused = data_stripe_count;
+    return usage;
   }
-  context_.ledger.update_commitment(session.commitment, commitment);
+  // Until the player has searched for fog nodes, it may turn out to need every stripe.
+  counts.unfilled = count_missing_stripes(
+      session.is_streaming() ? session.count_supplied_stripes(direct_mask) : counts.direct);
+  if (!session.is_streaming()) return usage;
+  counts.owed = session.debt ? counts.unfilled : 0;
+  counts.fog = std::min(data_stripe_count, session.fog_stripe_count);
+  counts.revocable = session.fog_stripe_count - counts.fog;
+  counts.redundant = counts.revocable > 0 ? data_stripe_count : 0;
+  return usage;
+}
+
+void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  const std::uint32_t supplied_count = session.count_supplied_stripes(session.direct_mask);
+  // A player that stays in contact and has long stopped asking confirms that it lacks nothing.
+  if (session.debt && (supplied_count >= data_stripe_count ||
+                       now - session.debt->refusal_time > get_hold_duration(context_.settings))) {
+    session.debt.reset();
+  }
+  const Usage usage = describe_supply(peer, session.direct_mask);
+  context_.ledger.update_usage(session.supply, usage);
+  // A viewer whose line has never carried the admitted rendition claims only what it plays.
+  const EdgeTrack& admitted_track = get_admitted_track(session);
+  const bool is_limited = !session.has_played_entitlement && session.max_rate != Bitrate{} &&
+                          session.track->mean_rate < admitted_track.mean_rate;
+  const std::uint32_t entitled_count = usage.stripe_counts.playing;
+  context_.ledger.update_usage(
+      session.entitlement,
+      {is_limited ? session.track->id : admitted_track.id,
+       usage.weight,
+       {.edge_only = session.join_class == JoinClass::edge_only ? entitled_count : 0,
+        .entitled = entitled_count}});
 
   // The limit is that of the highest rendition, since a switch fetches parts of two.
   const EdgeTrack& top_track = session.track->has_live_stream()
@@ -178,13 +238,26 @@ void PlayerSessions::update_commitment(TimePoint now, PeerIndex peer) {
   const double burst_chunk_count = 2 + chunk_rate * to_seconds(context_.settings.playout_deadline);
   session.repair_bucket.set_limits(now, repair_stripe_count * chunk_rate,
                                    data_stripe_count * burst_chunk_count);
+  session.ordinary_repair_bucket.set_limits(now, small_repair_count * chunk_rate,
+                                            data_stripe_count * burst_chunk_count);
 }
 
-void PlayerSessions::set_direct_mask(TimePoint now, PeerIndex peer, StripeMask mask) {
+bool PlayerSessions::try_grant_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
+                                       Demand demand, ByteRate kept_rate) {
   EdgeSession& session = sessions_[peer];
+  const Usage usage = describe_supply(peer, mask);
+  if (!context_.ledger.try_reserve(demand, {&session.supply, 1}, {&usage, 1}, kept_rate))
+    return false;
   session.direct_mask = mask;
   direct_grants_[peer] = {mask, session.track->id};
-  update_commitment(now, peer);
+  update_reservations(now, peer);
+  return true;
+}
+
+void PlayerSessions::release_direct_stripes(TimePoint now, PeerIndex peer) {
+  sessions_[peer].direct_mask = 0;
+  direct_grants_[peer] = {};
+  update_reservations(now, peer);
 }
 
 std::size_t PlayerSessions::count_silent_players(TimePoint now) const {

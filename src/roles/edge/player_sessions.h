@@ -39,21 +39,29 @@ struct DirectGrant {
   TrackId track_id;
 };
 
+// The edge has refused or withdrawn stripes that the player needs.
+struct Debt {
+  TimePoint refusal_time;  // The latest.
+};
+
 struct EdgeSession {
   std::optional<PlayerKey> key;  // From the first PlayerUpdate.
   SessionState state = SessionState::unadmitted;
-  const EdgeTrack* track = nullptr;            // Set with `key` or a lease.
-  std::optional<TrackId> admitted_track_id;    // From the admission or the lease.
-  std::uint64_t leased_stream_id = 0;          // From the lease that the player has presented.
-  const EdgeTrack* next_track = nullptr;       // Set while a switch is pending.
-  TimePoint switch_time;                       // When `track` was selected.
-  std::optional<TimePoint> limit_time;         // Since when max_rate has excluded `track`.
-  TimePoint entitlement_time = infinite_past;  // When it last played its admitted rendition.
-  bool is_first_join = false;                  // These three are as in the last PlayerUpdate.
+  const EdgeTrack* track = nullptr;          // Set with `key` or a lease.
+  std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
+  std::uint64_t leased_stream_id = 0;        // From the lease that the player has presented.
+  const EdgeTrack* next_track = nullptr;     // Set while a switch is pending.
+  std::optional<TimePoint> limit_time;       // Since when max_rate has excluded `track`.
+  TimePoint switch_time;                     // When `track` was selected.
+  ByteRate previous_fog_rate;                // What it had from fog nodes before that.
+  bool has_played_entitlement = false;
+  bool is_first_join = false;  // These three are as in the last PlayerUpdate.
   Bitrate max_rate;
   SequenceNumber playback_sequence;
   JoinClass join_class{};
-  bool is_home = false;  // These four are as in the last PlayerUpdate.
+  bool is_home = false;  // These six are as in the last PlayerUpdate.
+  bool is_searching = false;
+  bool is_downlink_slow = false;
   bool needs_start = false;
   std::uint32_t fog_stripe_count = 0;
   std::uint32_t other_direct_count = 0;
@@ -68,13 +76,25 @@ struct EdgeSession {
   SequenceNumber start_sequence;
   std::uint32_t playback_epoch = 0;
   std::optional<QueuePosition> queue_position;  // Set while the player waits for admission.
-  TokenBucket repair_bucket{0, 1e9};            // In stripes.
-  Commitment commitment;
+  TokenBucket repair_bucket{0, 1e9};            // These two are in stripes.
+  TokenBucket ordinary_repair_bucket{0, 1e9};
+  std::optional<Debt> debt;
+  Reservation supply;       // On `track`.
+  Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
+  bool has_left = false;    // The viewer was admitted, and has stopped its player.
   TimePoint claim_time = infinite_past;  // Of the last StreamClaim.
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
   [[nodiscard]] bool is_streaming() const { return state == SessionState::streaming; }
+  // True until a player has had time to find fog nodes after its admission or switch.
+  [[nodiscard]] bool is_settling(TimePoint now) const { return now - switch_time < 3s; }
+  [[nodiscard]] bool is_switching(TimePoint now) const {
+    return next_track != nullptr || (is_settling(now) && switch_time != admission_time);
+  }
+  [[nodiscard]] std::uint32_t count_supplied_stripes(StripeMask mask) const {
+    return count_stripes(mask) + fog_stripe_count + other_direct_count;
+  }
   // True if the player waits in place of an admitted one of the same viewer.
   [[nodiscard]] bool is_restart() const { return queue_position && queue_position->is_restart; }
   [[nodiscard]] bool is_rejoining() const {
@@ -83,7 +103,7 @@ struct EdgeSession {
 };
 
 // A session outlives its channel: unless the player has left, the edge holds the session's
-// commitment for the grace period.
+// reservations for the grace period.
 class PlayerSessions {
  public:
   // `context` must outlive *this.
@@ -103,8 +123,11 @@ class PlayerSessions {
   void detach_session(PeerIndex peer);
   // Releases the lease and the direct stripes.
   void end_session(TimePoint now, PeerIndex peer);
-  // Ends an admitted session of `viewer_id` whose renewal is overdue. Returns false if it has none.
-  [[nodiscard]] bool end_silent_session(TimePoint now, std::uint64_t viewer_id);
+  // Ends the session, and closes its channel.
+  void handle_leave(TimePoint now, PeerIndex peer);
+  // Ends an admitted session of `viewer_id` that has recently left, or whose renewal is overdue.
+  // Returns false if it has none.
+  [[nodiscard]] bool end_previous_session(TimePoint now, std::uint64_t viewer_id);
   [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);
@@ -115,10 +138,16 @@ class PlayerSessions {
   void read_admitted_track(PeerIndex peer, ByteView lease);
   // Adopts a lease from any edge. Returns true if the session now has one.
   bool adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track, ByteView lease);
+  // While the stream does not list the admitted rendition, the current one stands in for it.
+  [[nodiscard]] const EdgeTrack& get_admitted_track(const EdgeSession& session) const;
   // Call after changing a session.
-  void update_commitment(TimePoint now, PeerIndex peer);
-  void set_direct_mask(TimePoint now, PeerIndex peer, StripeMask mask);
-  [[nodiscard]] std::size_t get_held_count() const { return held_sessions_.size(); }
+  void update_reservations(TimePoint now, PeerIndex peer);
+  // Returns false, with no effect, unless the ledger has the egress beyond `kept_rate`.
+  [[nodiscard]] bool try_grant_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
+                                       Demand demand, ByteRate kept_rate);
+  void release_direct_stripes(TimePoint now, PeerIndex peer);
+  // Admitted players whose channel has closed.
+  [[nodiscard]] std::size_t get_held_count() const;
   // The players whose lease this edge counts, and whose renewal is overdue.
   [[nodiscard]] std::size_t count_silent_players(TimePoint now) const;
   // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
@@ -129,6 +158,10 @@ class PlayerSessions {
   [[nodiscard]] EdgeStatus make_status(TimePoint now, PeerIndex peer);
 
  private:
+  [[nodiscard]] Usage describe_supply(PeerIndex peer, StripeMask direct_mask) const;
+  // Lets a successor have what `session` had.
+  void release_to_successor(const EdgeSession& session);
+
   EdgeContext& context_;
   std::vector<EdgeSession> sessions_;
   std::vector<DirectGrant> direct_grants_;

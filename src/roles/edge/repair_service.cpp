@@ -9,8 +9,8 @@ constexpr double audit_cost = 2;  // In stripes of the player's repair budget.
 
 bool has_queue_room(const EdgeContext& context, const EdgeSession& session, StripeMask mask) {
   const bool is_small = count_stripes(mask & ~session.direct_mask) <= small_repair_count;
-  return !context.policy.is_shed(is_small ? Demand::small_repair : Demand::large_repair,
-                                 context.get_excess_backlog());
+  return !AdmissionPolicy{context.settings}.is_shed(
+      is_small ? Demand::small_repair : Demand::large_repair, context.get_excess_backlog());
 }
 
 // A player must ask for every chunk that it lacks, and late answers would keep its queue full.
@@ -21,11 +21,17 @@ bool can_arrive_in_time(const EdgeContext& context, const StoredChunk* chunk, Ti
              std::max(0us, chunk->get_origin_time() + context.settings.playout_deadline - now);
 }
 
-// While grants are late, a repair takes more of the player's budget, so that players on very lossy
-// links cannot keep them late. Occasional repairs still fit.
-double get_repair_cost(const EdgeContext& context, TimePoint now) {
-  return std::max(1.0, to_seconds(context.queue.get_direct_delay(now)) /
-                           to_seconds(context.settings.playout_deadline / 4));
+// The edge keeps capacity for each player's ordinary share of repairs. The rest gets only what
+// remains, so that no small group on bad links lowers the capacity for the others.
+bool try_reserve_repair(EdgeContext& context, EdgeSession& session, TimePoint now, EdgeTrack& track,
+                        const StoredChunk& chunk, std::uint32_t stripe_count) {
+  if (!session.ordinary_repair_bucket.try_consume_tokens(now, stripe_count)) {
+    return context.ledger.try_reserve_excess_repair(
+        now, static_cast<double>(stripe_count * chunk.get_stripe_size()));
+  }
+  // What a switch fetches says nothing about losses.
+  if (!session.is_switching(now)) track.sample_repair_count += stripe_count;
+  return true;
 }
 
 }  // namespace
@@ -57,11 +63,13 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       }
       continue;
     }
-    if (can_arrive_in_time(context, track->store.find_chunk(sequence), now,
-                           request.downlink_delay) &&
+    const StoredChunk* chunk = track->store.find_chunk(sequence);
+    const std::uint32_t stripe_count = count_stripes(mask);
+    if (can_arrive_in_time(context, chunk, now, request.downlink_delay) &&
         has_queue_room(context, session, mask) &&
-        session.repair_bucket.try_consume_tokens(
-            now, count_stripes(mask) * get_repair_cost(context, now))) {
+        session.repair_bucket.try_consume_tokens(now, stripe_count) &&
+        (request.is_catch_up ||
+         try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
       context.queue.add_stripes(peer, {track->id, sequence}, mask,
                                 request.is_catch_up ? Delivery::catch_up : Delivery::repair);
     } else {

@@ -26,6 +26,13 @@ std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate) {
   return index;
 }
 
+const EdgeTrack& limit_track(const EdgeTrack& track, Bitrate max_rate) {
+  const EdgeStream& stream = *track.stream;
+  const std::size_t limit_index = find_rendition_index(stream, max_rate);
+  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate) return track;
+  return *stream.renditions[std::max(limit_index, find_rendition_index(stream, track.mean_rate))];
+}
+
 bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
   return track.switch_points.find_common_point(target.switch_points, {}, infinite_past).has_value();
 }
@@ -33,7 +40,7 @@ bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
 void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target) {
   PendingSwitch& pending = pending_switches_[peer];
   pending.start_time = now;
-  context_.ledger.update_commitment(
+  context_.ledger.update_usage(
       pending.reservation,
       {target.id, context_.get_weight(peer), {.unfilled = count_reserved_stripes(peer, target)}});
   sessions_.get_session(peer).next_track = &target;
@@ -42,23 +49,16 @@ void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack&
 
 bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
-  const EdgeStream* stream = session.track->stream;
   if (!session.is_confirmed() || !session.is_home || !session.track->has_live_stream()) {
     cancel_switch(peer);
     return false;
   }
-  const auto limit_track = [&](const EdgeTrack& track) {
-    const std::size_t limit_index = find_rendition_index(*stream, session.max_rate);
-    if (track.is_live && track.mean_rate <= stream->renditions[limit_index]->mean_rate)
-      return &track;
-    return stream
-        ->renditions[std::max(limit_index, find_rendition_index(*stream, track.mean_rate))];
-  };
-  const EdgeTrack* target = limit_track(*session.track);
+  const EdgeTrack* target = &limit_track(*session.track, session.max_rate);
   if (target == session.track) {
     session.limit_time.reset();
-    if (session.next_track != nullptr && (pending_switches_.at(peer).is_required ||
-                                          limit_track(*session.next_track) != session.next_track)) {
+    if (session.next_track != nullptr &&
+        (pending_switches_.at(peer).is_required ||
+         &limit_track(*session.next_track, session.max_rate) != session.next_track)) {
       cancel_switch(peer);
     }
     return false;
@@ -83,7 +83,8 @@ bool TrackSwitcher::must_defer_switch(TimePoint now, EdgeSession& session) {
           scale_duration(context_.settings.playout_deadline, max_deferral_ratio)) {
     return false;
   }
-  const double spare_count = context_.ledger.get_spare_rate() / session.track->get_stream_rate();
+  const double spare_count =
+      context_.ledger.get_budget(Demand::urgent_grant).rate / session.track->get_stream_rate();
   const TimePoint end_time =
       std::max(now, switching_end_time_) +
       scale_duration(switch_duration, 1 / std::max(1.0, spare_count * switching_share));
@@ -127,9 +128,7 @@ void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const Player
   });
   const EdgeTrack& target = admitted == stream->renditions.end()
                                 ? *stream->renditions.back()
-                                : *stream->renditions[std::max<std::size_t>(
-                                      admitted - stream->renditions.begin(),
-                                      find_rendition_index(*stream, update.max_rate))];
+                                : limit_track(**admitted, update.max_rate);
   // The player must play or log the chunks that this edge has of the stopped track.
   SequenceNumber end_sequence = update.playback_sequence;
   if (const EdgeTrack* track = context_.tracks.find_track(update.track_id);
@@ -158,18 +157,19 @@ void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& tr
   if (session.track == &track) return;
   switch_count_ += session.next_track != nullptr ? 1 : 0;
   cancel_switch(peer);
+  const Usage& usage = session.supply.get_usage();
+  session.previous_fog_rate =
+      context_.ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
   session.track = &track;
   session.switch_time = now;
   session.start_sequence = {};
   session.refusal_end_time.reset();
   session.limit_time.reset();
-  sessions_.set_direct_mask(now, peer, 0);
+  sessions_.release_direct_stripes(now, peer);
 }
 
 void TrackSwitcher::cancel_switch(PeerIndex peer) {
-  const auto pending = pending_switches_.extract(peer);
-  if (!pending) return;
-  context_.ledger.update_commitment(pending.mapped().reservation, {});
+  pending_switches_.erase(peer);
   sessions_.get_session(peer).next_track = nullptr;
 }
 
@@ -189,19 +189,28 @@ void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
   }
 }
 
-void TrackSwitcher::remove_expired(TimePoint now) {
+void TrackSwitcher::update_switches(TimePoint now) {
   for (auto entry = pending_switches_.begin(); entry != pending_switches_.end();) {
     const auto& [peer, pending] = *entry++;
     if (!pending.is_required && now - pending.start_time > offer_timeout) cancel_switch(peer);
+  }
+  for (PeerIndex peer = 0; peer < sessions_.get_direct_grants().size(); ++peer) {
+    if (apply_limits(now, peer)) send_switch(now, peer);
   }
 }
 
 std::uint32_t TrackSwitcher::count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const {
   if (target.mean_rate < sessions_.get_session(peer).track->mean_rate) return 0;
   const ByteRate released_rate =
-      context_.ledger.get_direct_rate(sessions_.get_session(peer).commitment);
+      context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
   const double released_count = released_rate / context_.get_stripe_rate(target.id, peer);
   return count_missing_stripes(static_cast<std::size_t>(released_count));
+}
+
+ByteRate TrackSwitcher::get_pending_rate(PeerIndex peer) const {
+  const Usage& usage = pending_switches_.at(peer).reservation.get_usage();
+  return context_.ledger.get_stripe_rate(usage.track_id) * usage.weight *
+         usage.stripe_counts.unfilled;
 }
 
 ByteRate TrackSwitcher::get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const {

@@ -11,6 +11,10 @@ namespace fogrelay::edge {
 // lowest. A `max_rate` of zero is no limit. The stream must have a rendition.
 [[nodiscard]] std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate);
 
+// The highest live rendition within both `track` and `max_rate`, or the lowest. The stream must
+// have one.
+[[nodiscard]] const EdgeTrack& limit_track(const EdgeTrack& track, Bitrate max_rate);
+
 // True if the two tracks have recently had a keyframe in common.
 [[nodiscard]] bool are_aligned(const EdgeTrack& track, const EdgeTrack& target);
 
@@ -37,17 +41,20 @@ class TrackSwitcher {
   void set_track(TimePoint now, PeerIndex peer, const EdgeTrack& track);
   void cancel_switch(PeerIndex peer);
   void push_chunk(TimePoint now, const ChunkHeader& header);
-  void remove_expired(TimePoint now);
+  // Call a few times per second: ends expired offers, and applies every player's limits.
+  void update_switches(TimePoint now);
 
   // What offer_switch reserves: the player may need all of a higher `target` from the edge.
   [[nodiscard]] ByteRate get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const;
+  // What the pending switch of `peer` has reserved.
+  [[nodiscard]] ByteRate get_pending_rate(PeerIndex peer) const;
   [[nodiscard]] std::uint64_t get_switch_count() const { return switch_count_; }
 
  private:
   struct PendingSwitch {
     TimePoint start_time;
     bool is_required = false;
-    Commitment reservation;
+    Reservation reservation;
   };
   [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const;
   // Otherwise it counts the switch against the spare capacity.

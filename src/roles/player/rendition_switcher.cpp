@@ -105,8 +105,10 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   rendition_.playback_delay = std::ranges::min(min_delays_);
   const DirectPlanner& planner = client_.get_planner();
   // On a long path, refusals end before the player has heard all edges.
-  const bool lacks_supply =
-      (planner.is_refused(now) && !planner.is_complete()) || link_.has_supply_deficit(now);
+  // An edge without the stream refuses every rendition alike.
+  const bool is_refused =
+      planner.is_refused(now) && client_.get_edges().get_current().is_usable(now);
+  const bool lacks_supply = (is_refused && !planner.is_complete()) || link_.has_supply_deficit(now);
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   const Duration max_delay =
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);

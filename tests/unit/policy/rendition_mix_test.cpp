@@ -11,9 +11,9 @@ using Counts = std::array<int, ladder.size()>;
 // Admits up to `offered_count` players to a capacity of 1,000 at the highest rendition.
 Counts admit_audience(int offered_count, int expected_count) {
   Counts counts{};
-  Audience audience{.capacity = {40'000}};
+  Audience audience{.capacity = {40'000}, .expected_count = 1.0 * expected_count};
   for (ByteRate credit; audience.player_count < offered_count; ++audience.player_count) {
-    const ByteRate budget = get_join_budget(ladder, audience, expected_count);
+    const ByteRate budget = get_join_budget(ladder, audience);
     const std::size_t index = choose_join_rendition(ladder, budget, credit);
     credit += budget - ladder.at(index);
     audience.admitted_rate += ladder.at(index);
@@ -29,12 +29,13 @@ TEST(RenditionMixTest, JoinsFollowTheForecast) {
     int expected_count;
     Counts counts;
   };
+  // With a forecast, entitlements for 2% more viewers take three quarters of the capacity.
   for (const Case& test : std::initializer_list<Case>{{1200, 0, {1000, 0, 0, 0}},
-                                                      {900, 900, {900, 0, 0, 0}},
-                                                      {1200, 1200, {688, 512, 0, 0}},
-                                                      {2500, 2500, {0, 817, 1683, 0}},
-                                                      {1200, 1500, {190, 1010, 0, 0}},
-                                                      {1100, 750, {800, 300, 0, 0}},
+                                                      {700, 700, {700, 0, 0, 0}},
+                                                      {1000, 1000, {338, 662, 0, 0}},
+                                                      {2000, 2000, {0, 451, 1549, 0}},
+                                                      {1000, 2000, {0, 225, 775, 0}},
+                                                      {3000, 500, {510, 0, 0, 2490}},
                                                       {9000, 1'000'000, {0, 0, 0, 8000}}}) {
     const Counts counts = admit_audience(test.offered_count, test.expected_count);
     for (std::size_t index = 0; index < counts.size(); ++index) {
@@ -50,20 +51,20 @@ TEST(RenditionMixTest, CapacityIsLimitedByFogNodesOrByTheirReserve) {
   EXPECT_DOUBLE_EQ(get_viewer_capacity({0}, {1000}, 0, 0).bytes_per_second, 1000);
 }
 
-TEST(RenditionMixTest, RaisesLeaveRoomForJoinsAndAreRevokedForBlockedPlayers) {
+TEST(RenditionMixTest, RaisesLeaveRoomForTheNextJoins) {
   for (auto [audience, expected_budget] : std::initializer_list<std::pair<Audience, double>>{
            {{.playing_rate = {700}}, 300},
-           {{.playing_rate = {700}, .growth_rate = {-50}}, 300},
-           {{.playing_rate = {700}, .growth_rate = {10}}, 180},
-           {{.playing_rate = {900}, .growth_rate = {10}}, 0},
-           {{.playing_rate = {980}, .growth_rate = {10}}, -40},
-           {{.playing_rate = {1050}}, 0},  // A cut within the reserve.
-           {{.playing_rate = {700}, .waiting_count = 3}, -30},
-           {{.playing_rate = {700}, .lowered_rate = {8}, .lowered_count = 4}, -32}}) {
+           {{.playing_rate = {700}, .join_rate = -5}, 300},
+           {{.playing_rate = {700}, .join_rate = 1}, 60},
+           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 60}, 172},
+           {{.playing_rate = {700}, .join_rate = 1, .expected_count = 10}, 252},
+           {{.playing_rate = {900}, .join_rate = 1}, 0},
+           {{.playing_rate = {980}, .join_rate = 1}, -40},
+           {{.playing_rate = {1050}}, 0}}) {  // A cut within the reserve.
     audience.capacity = {1000};
     audience.admitted_rate = {500};
     audience.player_count = 50;
-    EXPECT_DOUBLE_EQ(get_raise_budget(audience).bytes_per_second, expected_budget);
+    EXPECT_DOUBLE_EQ(get_raise_budget(audience, {2}).bytes_per_second, expected_budget);
   }
 }
 

@@ -20,6 +20,7 @@ class DirectAllocatorTest : public testing::Test {
 
   DirectAllocatorTest() {
     context.is_unavailable = false;
+    context.ledger.set_conditions(now, {});
     context.ledger.set_stripe_rate({}, stripe_rate);
     context.ledger.set_capacity(stripe_rate * 1000);
     set_feed_stripes(900);
@@ -42,11 +43,12 @@ class DirectAllocatorTest : public testing::Test {
       }
     }
     ASSERT_TRUE(sessions.attach_session(now, peer, {}));
-    sessions.get_session(peer).state = SessionState::discovering;
+    sessions.get_session(peer).state = SessionState::streaming;
   }
 
   void set_feed_stripes(std::uint32_t stripe_count) {
-    context.ledger.update_commitment(feeds, {.stripe_counts = {.feed = stripe_count}});
+    const Usage usage{.stripe_counts = {.feed = stripe_count}};
+    ASSERT_TRUE(context.ledger.try_reserve(Demand::feed, {&feeds, 1}, {&usage, 1}));
   }
 
   EdgeStatus request_stripes(PeerIndex peer, std::uint32_t stripe_count,
@@ -82,7 +84,7 @@ class DirectAllocatorTest : public testing::Test {
   EdgeContext context{make_edge_config(), network, listener, now};
   PlayerSessions sessions{context};
   DirectAllocator allocator{context, sessions};
-  Commitment feeds;
+  Reservation feeds;
 };
 
 TEST_F(DirectAllocatorTest, GrantsAllOfAnIncreaseOrNoneAndKeepsEarlierGrants) {
@@ -95,15 +97,23 @@ TEST_F(DirectAllocatorTest, GrantsAllOfAnIncreaseOrNoneAndKeepsEarlierGrants) {
   EXPECT_EQ(context.ledger.get_rates().direct, stripe_rate * 25);
 }
 
-TEST_F(DirectAllocatorTest, GrantedStripesAreUrgentOnceTheyWouldLeaveNearTheirDeadline) {
+TEST_F(DirectAllocatorTest, RepairsOvertakeDirectStripesOnlyUntilThoseAreAboutToExpire) {
+  const EgressCounters& counters = context.queue.get_counters();
+  int call_count = 0;
+  const auto repair_oldest_chunk = [&] {
+    const SequenceNumber oldest = context.tracks.add_track({}).store.get_chunks().begin()->first;
+    context.queue.add_stripes(0, {{}, oldest}, 1, Delivery::repair);
+    context.paced_network.advance_time(TimePoint{1s} + 1ms * ++call_count);
+    context.queue.send_stripes(now);
+  };
   accumulate_backlog(1s);
-  context.queue.set_player_rate(stripe_rate * 100);
-  EXPECT_FALSE(context.queue.has_urgent_stripes(now));
-  context.queue.set_player_rate(stripe_rate * 30);
-  EXPECT_TRUE(context.queue.has_urgent_stripes(now));
-  context.queue.keep_direct_stripes(0, 0);
-  context.queue.cancel_all(1);
-  EXPECT_FALSE(context.queue.has_urgent_stripes(now));
+  repair_oldest_chunk();
+  EXPECT_EQ(counters.repair_count, 1);
+  accumulate_backlog(800ms);
+  const std::uint64_t direct_count = counters.direct_count;
+  repair_oldest_chunk();
+  EXPECT_EQ(counters.repair_count, 1);
+  EXPECT_GT(counters.direct_count, direct_count);
 }
 
 TEST_F(DirectAllocatorTest, GrantsReleasedSlotsAndEndsTheRefusal) {
@@ -126,20 +136,47 @@ TEST_F(DirectAllocatorTest, GivesMoreOfTheMarginToHigherUrgencies) {
 }
 
 TEST_F(DirectAllocatorTest, GrantsNoOptionalStripeWhileTheEdgeIsUnavailable) {
-  context.is_unavailable = true;
+  context.ledger.set_conditions(now, {.is_available = false});
   EXPECT_EQ(request_stripes(0, 1, Demand::optional_grant).direct_mask, 0);
   EXPECT_EQ(request_stripes(0, 1, Demand::urgent_grant).direct_mask, 1);
 }
 
-TEST_F(DirectAllocatorTest, PausesAdmissionOnlyAfterAnUrgentRefusal) {
+TEST_F(DirectAllocatorTest, OnlyAnUrgentRefusalAtTheHomeEdgeCreatesADebt) {
   set_feed_stripes(990);
   context.referral_site_id = 7;
+  sessions.get_session(0).is_home = true;
   EXPECT_EQ(request_stripes(0, 20, Demand::ordinary_grant).referral_site_id, 7);
-  EXPECT_FALSE(allocator.is_refusing(now));
+  request_stripes(1, 20, Demand::urgent_grant);
+  EXPECT_EQ(context.ledger.get_debt_count(), 0);
   request_stripes(0, 20, Demand::urgent_grant);
-  EXPECT_EQ(allocator.get_refusal_count(), 1);
-  EXPECT_TRUE(allocator.is_refusing(now + 1s));
-  EXPECT_FALSE(allocator.is_refusing(now + 5s));
+  EXPECT_EQ(allocator.get_refusal_count(), 2);
+  EXPECT_EQ(context.ledger.get_budget(Demand::join).reason, BudgetReason::debt);
+}
+
+TEST_F(DirectAllocatorTest, ADebtEndsWithThePlayersConfirmationOrItsSession) {
+  set_feed_stripes(990);
+  const auto report_supply = [&](PeerIndex peer, std::uint32_t fog_stripe_count) {
+    sessions.get_session(peer).fog_stripe_count = fog_stripe_count;
+    sessions.update_reservations(now, peer);
+  };
+  for (PeerIndex peer = 0; peer < player_count; ++peer) {
+    sessions.get_session(peer).is_home = true;
+    request_stripes(peer, 20);
+  }
+  sessions.detach_session(2);
+  sessions.remove_expired(now += context.settings.grace_period);
+  report_supply(0, 19);
+  EXPECT_EQ(context.ledger.get_debt_count(), 3);
+  report_supply(0, 20);
+  EXPECT_EQ(context.ledger.get_debt_count(), 2);
+  request_stripes(1, 20);
+  sessions.remove_expired(now += context.settings.grace_period);
+  report_supply(1, 0);
+  EXPECT_EQ(context.ledger.get_debt_count(), 1);
+  // A player that claims a deficit and asks for nothing must not stop joins for ever.
+  now += context.settings.grace_period;
+  report_supply(1, 0);
+  EXPECT_EQ(context.ledger.get_debt_count(), 0);
 }
 
 TEST_F(DirectAllocatorTest, HoldsTheSlotsOfAnAbsentPlayerForTheGracePeriod) {
@@ -154,7 +191,7 @@ TEST_F(DirectAllocatorTest, HoldsTheSlotsOfAnAbsentPlayerForTheGracePeriod) {
 
 TEST_F(DirectAllocatorTest, RevokesNothingWhileItsCapacityIsIntact) {
   accumulate_backlog(1800ms);
-  set_feed_stripes(970);
+  context.ledger.set_capacity(stripe_rate * 930);
   allocator.shed_load(now);
   EXPECT_EQ(sessions.list_direct_peers().size(), player_count);
 }
@@ -177,7 +214,7 @@ TEST_F(DirectAllocatorTest, RevokesOnlyWhatNoLongerFitsOnceTheBacklogIsHalfTheDe
   context.ledger.set_capacity(stripe_rate * 50);
   allocator.shed_load(now);
   EXPECT_EQ(sessions.list_direct_peers().size(), player_count - 1);
-  EXPECT_TRUE(allocator.is_refusing(now));
+  EXPECT_EQ(context.ledger.get_debt_count(), 1);
 }
 
 TEST_F(DirectAllocatorTest, RevokesNothingForFeedsThatItDoesNotSend) {

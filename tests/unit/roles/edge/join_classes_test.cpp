@@ -31,15 +31,15 @@ class JoinClassesTest : public testing::Test {
     ledger.set_stripe_rate({}, stripe_rate);
     ledger.set_capacity(stripe_rate * 1000);
     classes.measure_growth(now);
-    set_commitment(300, 2000);
+    set_usage(300, 2000);
     classes.record_search(now += 1s, JoinClass::cone, data_stripe_count);
     classes.measure_growth(now);
   }
 
-  void set_commitment(std::uint32_t direct_count, std::uint32_t fog_count) {
-    ledger.update_commitment(
-        commitment,
-        {.stripe_counts = {.supply = 10'000, .direct = direct_count, .fog = fog_count}});
+  void set_usage(std::uint32_t direct_count, std::uint32_t fog_count) {
+    const Usage usage{
+        .stripe_counts = {.supply = 10'000, .direct = direct_count, .fog = fog_count}};
+    ASSERT_TRUE(ledger.try_reserve(Demand::feed, {&reservation, 1}, {&usage, 1}));
   }
 
   // The free slots that a join needs beyond the whole stream.
@@ -49,8 +49,8 @@ class JoinClassesTest : public testing::Test {
 
   TimePoint now{10s};
   Settings settings;
-  CapacityLedger ledger{settings};
-  Commitment commitment;
+  Ledger ledger{settings};
+  Reservation reservation;
   JoinClasses classes{ledger};
 };
 
@@ -74,12 +74,12 @@ TEST_F(JoinClassesTest, RestrictsAClassOnlyWhileItsSearchesFail) {
 }
 
 TEST_F(JoinClassesTest, RestrictsNoClassWhileDirectStripesTakeUnderAFifthOfTheEdge) {
-  set_commitment(199, 2000);
+  set_usage(199, 2000);
   EXPECT_EQ(get_extra_slots(JoinClass::fog_unreachable), 0);
 }
 
 TEST_F(JoinClassesTest, RestrictsNoClassOnceTheFogNodesAreFull) {
-  set_commitment(300, 10'000);
+  set_usage(300, 10'000);
   classes.measure_growth(now += 1s);
   EXPECT_EQ(get_extra_slots(JoinClass::fog_unreachable), 0);
 }

@@ -43,14 +43,16 @@ TEST(RenditionTest, FogNodeDropsTheFeedOfATrackWithoutSubscribers) {
   EXPECT_THAT(last_update.other_tracks, testing::IsEmpty());
 }
 
-TEST(RenditionTest, ForecastAdmitsTwoAdjacentRenditionsThatFitTheAudience) {
+TEST(RenditionTest, ForecastAdmitsTwoAdjacentRenditionsAndRaisesFillTheSupply) {
   SmallCluster cluster = make_ladder_cluster(29, 0, 8);
   const std::vector<TestNode*> players = add_players(cluster, 8);
-  cluster.run_for(3s);
+  cluster.run_for(15s);
   std::map<int, int> counts;
   for (const TestNode* player : players) {
-    ASSERT_THAT(player->renditions, ElementsAre(Pair(testing::_, admission)));
-    ++counts[player->renditions[0].first];
+    EXPECT_THAT(player->renditions,
+                testing::AnyOf(ElementsAre(Pair(testing::Ge(2400), admission)),
+                               ElementsAre(Pair(2400, admission), Pair(4000, raised))));
+    ++counts[player->renditions.back().first];
     expect_continuous_playback(*player);
   }
   EXPECT_THAT(counts, ElementsAre(Pair(2400, testing::Ge(3)), Pair(4000, testing::Ge(4))));
@@ -63,7 +65,7 @@ TEST(RenditionTest, RaiseIsRevokedForJoinsAndAnAdmittedRenditionIsNot) {
   const TestNode& raised_player = cluster.add_player();
   cluster.run_for(8s);
   EXPECT_THAT(raised_player.renditions, ElementsAre(Pair(1200, admission), Pair(4000, raised)));
-  const std::vector<TestNode*> players = add_players(cluster, 12);
+  const std::vector<TestNode*> players = add_players(cluster, 20);
   cluster.run_for(8s);
   EXPECT_THAT(raised_player.renditions.back(), Pair(1200, revoked));
   EXPECT_THAT(first_player.renditions, ElementsAre(Pair(4000, admission)));

@@ -1,0 +1,208 @@
+// What an edge has promised against what it can send. See journal/ledger.md.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+#include <utility>
+
+#include "base/token_bucket.h"
+#include "policy/admission.h"
+#include "wire/track.h"
+
+namespace fogrelay::edge {
+
+// An amount for each use of stripes.
+template <typename Amount>
+struct StripeUsage {
+  Amount feed{};
+  Amount supply{};  // That a fed fog node offers to players.
+  Amount direct{};
+  Amount unfilled{};  // That an admitted player does not yet get from anyone.
+  Amount owed{};      // The part of `unfilled` whose player has a debt.
+  Amount fog{};       // That an admitted player gets from fog nodes.
+  Amount edge_only{};
+  Amount revocable{};  // Fog stripes beyond those that an admitted player needs.
+  Amount playing{};    // All that an admitted player needs, from whichever source.
+  Amount redundant{};  // The part of `playing` whose player has revocable stripes.
+  Amount paused{};     // The part of `playing` whose player's line carries no rendition.
+  Amount entitled{};   // The same as `playing`, in the rendition that the player may claim.
+
+  void add_usage(const auto& stripe_counts, Amount stripe_cost) {
+    feed += stripe_cost * stripe_counts.feed;
+    supply += stripe_cost * stripe_counts.supply;
+    direct += stripe_cost * stripe_counts.direct;
+    unfilled += stripe_cost * stripe_counts.unfilled;
+    owed += stripe_cost * stripe_counts.owed;
+    fog += stripe_cost * stripe_counts.fog;
+    edge_only += stripe_cost * stripe_counts.edge_only;
+    revocable += stripe_cost * stripe_counts.revocable;
+    playing += stripe_cost * stripe_counts.playing;
+    redundant += stripe_cost * stripe_counts.redundant;
+    paused += stripe_cost * stripe_counts.paused;
+    entitled += stripe_cost * stripe_counts.entitled;
+  }
+};
+
+// The content of one reservation. It is in stripes, because their rate can change.
+struct Usage {
+  TrackId track_id;
+  double weight = 1;  // The get_stripe_weight of its connection.
+  StripeUsage<std::uint32_t> stripe_counts;
+  bool has_debt = false;
+};
+
+// After it the audience must shrink, until the reserve covers the next cut.
+inline constexpr Duration max_cut_duration = 60s;
+
+class Ledger;
+
+// Counts in its ledger until it is destroyed or replaced. The ledger must outlive it.
+class Reservation {
+ public:
+  Reservation() = default;
+  Reservation(Reservation&& other) noexcept { *this = std::move(other); }
+  Reservation& operator=(Reservation&& other) noexcept;
+  ~Reservation();
+
+  [[nodiscard]] const Usage& get_usage() const { return usage_; }
+
+ private:
+  friend class Ledger;
+  Ledger* ledger_ = nullptr;
+  Usage usage_;
+};
+
+// Feeds and direct stripes are the standing egress. Only try_reserve increases them, and never
+// beyond the capacity. Repairs draw on the remainder.
+class Ledger {
+ public:
+  // `settings` must outlive *this.
+  explicit Ledger(const Settings& settings)
+      : settings_(settings), fog_loss_reserve_(settings.fog_loss_reserve) {}
+  Ledger(const Ledger&) = delete;
+  Ledger& operator=(const Ledger&) = delete;
+
+  // Replaces the content of each reservation. Returns false, with no effect, if the standing egress
+  // would grow by more than the budget of `demand`, less `kept_rate`.
+  [[nodiscard]] bool try_reserve(Demand demand, std::span<Reservation> reservations,
+                                 std::span<const Usage> usages, ByteRate kept_rate = {});
+  // The same for a `usage` that has no further feed or direct stripe.
+  void update_usage(Reservation& reservation, const Usage& usage);
+  // For repairs that exceed their player's ordinary share. They commit the edge to nothing.
+  [[nodiscard]] bool try_reserve_excess_repair(TimePoint now, double wire_size);
+  // A viewer has given up `rate` for good, so a successor may have it while the reserve is short.
+  void add_successor_rate(ByteRate rate) { successor_rate_ += rate; }
+
+  // Call at each tick of the edge.
+  void set_conditions(TimePoint now, const EdgeConditions& conditions);
+  // What switches in progress take only until their players have found fog nodes.
+  void set_switching_rate(ByteRate rate) { switching_rate_ = rate; }
+  void set_capacity(ByteRate capacity) { capacity_ = capacity; }
+  // Applies to all present reservations of the track too.
+  void set_stripe_rate(TrackId track_id, ByteRate stripe_rate);
+  // `node_count` is for the whole system.
+  void set_fog_population(double node_count, double size_variation, double load_variation);
+  // This edge's shares of the system's players and of its fog nodes. Both must be positive.
+  void set_client_shares(double player_share, double node_share) {
+    supply_ratio_ = player_share / node_share;
+  }
+  void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
+  // Call about once per second with the planning rate of the ordinary repairs.
+  void add_repair_sample(ByteRate repair_rate);
+
+  // The one source of free capacity.
+  [[nodiscard]] Budget get_budget(Demand demand) const;
+  // Negative if the reserve is short.
+  [[nodiscard]] ByteRate get_headroom() const { return get_admission_capacity() - get_committed(); }
+  // The same with the switches in progress, and without a burst of repairs.
+  [[nodiscard]] ByteRate get_steady_headroom() const;
+  [[nodiscard]] ByteRate get_successor_rate() const { return successor_rate_; }
+
+  [[nodiscard]] ByteRate get_stripe_rate(TrackId track_id) const {
+    return get_total(track_id).stripe_rate;
+  }
+  // Of the feeds and direct stripes in `usage`.
+  [[nodiscard]] ByteRate get_egress_rate(const Usage& usage) const;
+  [[nodiscard]] const StripeUsage<ByteRate>& get_rates() const { return rates_; }
+  [[nodiscard]] ByteRate get_owed_rate(TrackId track_id) const {
+    return get_stripe_rate(track_id) * get_total(track_id).weighted_counts.owed;
+  }
+  [[nodiscard]] int get_lease_count() const { return lease_count_; }
+  [[nodiscard]] int get_lease_count(TrackId id) const { return get_total(id).lease_count; }
+  [[nodiscard]] int get_debt_count() const { return debt_count_; }
+  // The players whose lease this edge counts, and that have a debt.
+  [[nodiscard]] int get_starved_count() const { return starved_count_; }
+  [[nodiscard]] ByteRate get_capacity() const { return capacity_; }
+  [[nodiscard]] ByteRate get_margin() const { return capacity_ * settings_.edge_margin; }
+  [[nodiscard]] ByteRate get_admission_capacity() const { return capacity_ - get_margin(); }
+  [[nodiscard]] ByteRate get_reserve() const { return get_reserve(cut_excess_); }
+  // The reserve for a cut, as a share of what fog nodes supply.
+  [[nodiscard]] double get_cut_ratio() const {
+    return rates_.fog > ByteRate{1} ? get_reserve() / rates_.fog : fog_loss_reserve_;
+  }
+  // The measured repairs, as a share of what players receive.
+  [[nodiscard]] double get_repair_ratio() const {
+    return steady_repair_rate_ / std::max(rates_.playing, ByteRate{1});
+  }
+  // The part of the system's fog supply that falls to this edge's players. They use any fog nodes,
+  // so it does not depend on how many this edge feeds.
+  [[nodiscard]] ByteRate get_player_supply() const { return rates_.supply * supply_ratio_; }
+  // What `fog_rate` more from fog nodes adds to the reserves for a cut and for repairs.
+  [[nodiscard]] ByteRate get_growth_reserve(ByteRate fog_rate) const;
+  // Everything that admitted players may call on, the reserve included.
+  [[nodiscard]] ByteRate get_committed() const;
+  // What the edge sends continuously now.
+  [[nodiscard]] ByteRate get_load() const {
+    return rates_.feed + rates_.direct + steady_repair_rate_;
+  }
+
+ private:
+  friend class Reservation;
+  struct TrackTotal {
+    // Until the first chunk the capacity is zero, so a stripe of any positive rate is refused.
+    ByteRate stripe_rate{1};
+    StripeUsage<double> weighted_counts;
+    int lease_count = 0;
+  };
+
+  // Like replace_usage, for a client that may have moved to another edge.
+  void change_usage(Reservation& reservation, const Usage& usage);
+  void replace_usage(Reservation& reservation, const Usage& usage);
+  void add_usage(const Usage& usage, int sign);
+  void update_rates();
+  [[nodiscard]] const TrackTotal& get_total(TrackId track_id) const;
+  [[nodiscard]] ByteRate get_reserve(double cut_excess) const;
+  [[nodiscard]] ByteRate get_steady_repair_reserve() const;
+  [[nodiscard]] ByteRate get_waived_repair_reserve() const;
+  // What the edge would commit besides if every player returned to its entitlement.
+  [[nodiscard]] ByteRate get_entitlement_reserve() const;
+
+  const Settings& settings_;
+  EdgeConditions conditions_{.is_available = false, .is_warm = false};
+  TimePoint now_;
+  double fog_loss_reserve_;
+  double cut_excess_ = 0;
+  double supply_ratio_ = 1;
+  double load_excess_ = 0;
+  ByteRate capacity_;
+  std::map<TrackId, TrackTotal> track_totals_;
+  StripeUsage<ByteRate> rates_;  // These four are sums over all tracks.
+  int lease_count_ = 0;
+  int debt_count_ = 0;
+  int starved_count_ = 0;
+  ByteRate switching_rate_;
+  ByteRate successor_rate_;  // These three decay.
+  ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
+  ByteRate joined_rate_;
+  TimePoint whole_time_;  // When the reserve was last whole.
+
+  TokenBucket excess_repair_bucket_{0, 0};  // In wire bytes.
+  std::deque<ByteRate> repair_samples_;
+  // The median ignores the burst after a power cut, which direct stripes then take over.
+  ByteRate steady_repair_rate_;
+  // Repairs rise while the last joins displace the revocable stripes, and the median lags.
+  ByteRate next_repair_rate_;
+};
+
+}  // namespace fogrelay::edge
