@@ -1,3 +1,4 @@
+#include "apps/launcher/deployment.h"
 #include "apps/player_host/player_config.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -5,6 +6,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const auto table =
         config_file::ConfigTable::parse_text(to_string_view({data, size}), "player.toml");
+    if (table.has_key("origins")) static_cast<void>(launcher::read_deployment(table));
     // These keys would make the reader open a path of the fuzzer's choice.
     if (!table.has_key("cluster_file") && !table.has_key("token_file")) {
       static_cast<void>(player_host::read_player_config(table));

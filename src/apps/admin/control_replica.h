@@ -13,7 +13,7 @@
 namespace fogrelay::admin {
 
 struct ReplicaConfig {
-  ServerConfig server;
+  const ServerConfig& server;  // It must outlive the replica.
   ServerName name;
   std::vector<Address> origins;           // Without this server.
   std::filesystem::path state_directory;  // Empty: nothing is stored.

@@ -57,7 +57,7 @@ OperatorCredential get_control_secret() { return {derive_control_secret(get_clus
 
 struct RunningEdge {
   explicit RunningEdge(const fs::path& state_directory, std::uint32_t site_id = 3)
-      : replica({.server = {{.cluster = std::make_shared<ClusterInfo>()}},
+      : replica({.server = config,
                  .name = {Role::edge, site_id},
                  .state_directory = state_directory,
                  .apply_controls = target.apply_controls},
@@ -93,6 +93,7 @@ struct RunningEdge {
     return send_control({endpoint}, get_control_secret(), request, 9s).at(0).error;
   }
 
+  ServerConfig config{{.cluster = std::make_shared<ClusterInfo>()}};
   FakeEdge edge;
   posix::EventLoop loop{{}};
   AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
