@@ -17,6 +17,9 @@ inline constexpr double mean_header_saving = 2.8;
 // The driver keeps at most this many saved bytes for its own packets.
 inline constexpr std::size_t max_header_saving_credit = 256;
 
+// Per packet of an edge or a scheduler, whose driver charges it like its own packets.
+inline constexpr std::size_t gcm_surcharge = 6;
+
 // For one subscription. Both rates are in wire bytes per second, and 0 while there is no stream.
 [[nodiscard]] inline double get_browser_surcharge(const Settings& settings, double stripe_rate,
                                                   Duration chunk_interval) {

@@ -80,7 +80,9 @@ def test_a_browser_needs_no_dtls_cookie_and_answers_the_sctp_init_of_a_node(
     assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
     assert "elements" in home.router.run_script("nft list set inet router sizes")
     with internet.enter():
-        assert edge.get_metrics()["webrtc_cookie_demands_total"] == 0
+        metrics = edge.get_metrics()
+    assert metrics["webrtc_cookie_demands_total"] == 0
+    assert metrics["webrtc_gcm_handshakes_total"] == 1
 
 
 def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, stream_path):

@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     Bytes datagram{input.begin() + 1, input.begin() + 1 + input[0]};
     (void)parse_binding_request(datagram, ice_password);
     (void)write_reverse_check({.username = to_string_view(datagram)}, ice_password);
-    if (!handshake) handshake = DtlsHandshake::answer_hello({.bytes = datagram}, {});
+    if (!handshake) handshake = DtlsHandshake::answer_hello({.bytes = datagram}, {}, true);
     if (handshake && handshake->get_hello_flight().size() > max_hello_flight_size) __builtin_trap();
     (void)decoder.decode_payload(0, datagram);
     for (const Bytes& message : receiver.handle_packet(datagram).messages) {

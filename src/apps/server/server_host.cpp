@@ -16,6 +16,7 @@
 #include "drivers/posix/service.h"
 #include "drivers/storage/file_storage.h"
 #include "drivers/webrtc/endpoint.h"
+#include "drivers/webrtc/gcm/gcm_sender.h"
 
 namespace fogrelay::server {
 namespace {
@@ -58,7 +59,8 @@ class ServerHost {
     endpoint_ = webrtc::create_endpoint({.max_handshake_count = 2048,
                                          .max_connection_count = 400'000,
                                          .max_unserved_count = 65'536,
-                                         .introduces_browsers = introduces_browsers},
+                                         .introduces_browsers = introduces_browsers,
+                                         .create_gcm_sender = webrtc::create_gcm_sender},
                                         loop_.get_network());
     loop_.add_metric_source([this](MetricSink& sink) { endpoint_->collect_metrics(sink); });
     return *endpoint_;

@@ -1,1 +1,1 @@
-add_fogrelay_library(webrtc fogrelay_posix fogrelay_wire nettle)
+add_fogrelay_library(webrtc fogrelay_posix fogrelay_wire nettle OpenSSL::Crypto)

@@ -100,15 +100,19 @@ std::optional<ClientHello> parse_client_hello(ByteView body) {
   const std::optional<ByteView> suites = take_vector(fields, 2);
   (void)take_vector(fields, 1);  // Every client offers the null compression.
   const ByteView extensions = take_vector(fields, 2).value_or(ByteView{});
+  const auto offers_profile = [&](SrtpProfile profile) {
+    return offers_code(extensions, ExtensionType::use_srtp, static_cast<std::uint16_t>(profile));
+  };
   if (!contains_code(suites, cipher_suite) ||
       !offers_code(extensions, ExtensionType::supported_groups, x25519_group) ||
-      !offers_code(extensions, ExtensionType::use_srtp, srtp_profile) ||
+      !offers_profile(SrtpProfile::aes_cm_hmac_sha1) ||
       !find_extension(extensions, ExtensionType::extended_master_secret)) {
     return std::nullopt;
   }
-  ClientHello hello{.has_renegotiation_info =
-                        contains_code(suites, renegotiation_info_suite) ||
-                        find_extension(extensions, ExtensionType::renegotiation_info)};
+  ClientHello hello{
+      .has_renegotiation_info = contains_code(suites, renegotiation_info_suite) ||
+                                find_extension(extensions, ExtensionType::renegotiation_info),
+      .offers_gcm = offers_profile(SrtpProfile::aes_gcm)};
   copy_bytes(body.subspan(random_offset, hello.random.size()), hello.random.data());
   return hello;
 }

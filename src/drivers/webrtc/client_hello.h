@@ -3,6 +3,7 @@
 #pragma once
 
 #include "drivers/webrtc/dtls_record.h"
+#include "drivers/webrtc/srtp_sender.h"
 
 namespace fogrelay::webrtc {
 
@@ -11,7 +12,6 @@ inline constexpr std::size_t message_header_size = 12;
 // The only parameters that a node accepts.
 inline constexpr std::uint16_t cipher_suite = 0xcca9;  // ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256.
 inline constexpr std::uint16_t x25519_group = 29;
-inline constexpr std::uint16_t srtp_profile = 1;  // AES128_CM_HMAC_SHA1_80.
 
 enum class MessageType : std::uint8_t {
   client_hello = 1,
@@ -43,6 +43,7 @@ struct HelloFragment {
 struct ClientHello {
   Key256 random{};
   bool has_renegotiation_info = false;
+  bool offers_gcm = false;  // Beside SrtpProfile::aes_cm_hmac_sha1, which every browser must offer.
 };
 
 // Appends `value` after its size, which takes `length_size` bytes.

@@ -4,7 +4,8 @@
 
 namespace fogrelay::webrtc {
 
-void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSession session) {
+void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSession session,
+                                     std::unique_ptr<RtpSender> sender) {
   remove_connection(peer);
   while (connections_.size() >= max_count_ || unserved_peers_.size() >= max_unserved_count_) {
     if (unserved_peers_.empty()) return;
@@ -14,7 +15,7 @@ void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSes
   connections_.emplace(
       peer,
       BrowserConnection{.cipher = session.cipher,
-                        .stream = std::make_shared<RtpStream>(peer, session.srtp_key),
+                        .stream = std::make_shared<RtpStream>(peer, std::move(sender)),
                         .last_flight = std::move(session.last_flight),
                         .receive_time = now,
                         .unserved_position = unserved_peers_.insert(unserved_peers_.end(), peer)});

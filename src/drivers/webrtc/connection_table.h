@@ -37,7 +37,8 @@ class ConnectionTable {
 
   // Replaces any connection of `peer`. At a limit, it evicts the oldest unserved connection, or has
   // no effect if there is none.
-  void add_connection(TimePoint now, const Address& peer, DtlsSession session);
+  void add_connection(TimePoint now, const Address& peer, DtlsSession session,
+                      std::unique_ptr<RtpSender> sender);
   void remove_connection(Address peer);
   [[nodiscard]] BrowserConnection* find_connection(const Address& peer);
   // The only function that other threads may call. Returns nullptr without a connection.

@@ -20,10 +20,11 @@ Executor create_worker_thread() {
   };
 }
 
-DtlsAcceptor::DtlsAcceptor(std::size_t max_handshake_count, Executor execute_task,
+DtlsAcceptor::DtlsAcceptor(std::size_t max_handshake_count, Executor execute_task, bool prefers_gcm,
                            AcceptorListener& listener)
     : max_handshake_count_(max_handshake_count),
       execute_task_(std::move(execute_task)),
+      prefers_gcm_(prefers_gcm),
       listener_(listener),
       cookie_key_(generate_system_seed()) {}
 
@@ -48,7 +49,7 @@ void DtlsAcceptor::handle_record(TimePoint now, const Address& source, const Dtl
   if (!handshake.dtls) {
     const std::optional<HelloFragment> hello = handshake.hello.add_fragment(*fragment);
     if (!hello) return;
-    handshake.dtls = DtlsHandshake::answer_hello(*hello, exchange_key_);
+    handshake.dtls = DtlsHandshake::answer_hello(*hello, exchange_key_, prefers_gcm_);
     if (!handshake.dtls) {
       handshake.state = State::failed;
       return;
@@ -85,11 +86,17 @@ std::array<std::uint8_t, 8> DtlsAcceptor::make_cookie(TimePoint time, const Addr
 
 bool DtlsAcceptor::admit_hello(TimePoint now, const Address& source, const HelloFragment& fragment,
                                ByteView cookie) {
+  const auto entry = handshakes_.find(source);
+  // The browser repeats its hello with backoff. A cookie would only double its packets.
+  if (entry == handshakes_.end() && !tasks_.empty() &&
+      now - tasks_.front().start_time > max_task_delay) {
+    ++refused_count_;
+    return false;
+  }
   const bool has_cookie =
       !cookie.empty() && (are_secrets_equal(cookie, make_cookie(now, source)) ||
                           are_secrets_equal(cookie, make_cookie(now - cookie_interval, source)));
   const bool may_omit_cookie = cookie.empty() && fragment.bytes.size() >= max_hello_flight_size;
-  const auto entry = handshakes_.find(source);
   if (entry != handshakes_.end()) {
     if (entry->second.has_cookie ? has_cookie : may_omit_cookie) return true;
     if (entry->second.state == State::computing) return false;
@@ -105,7 +112,7 @@ bool DtlsAcceptor::admit_hello(TimePoint now, const Address& source, const Hello
                              write_hello_verify_request(fragment, make_cookie(now, source)));
     return false;
   }
-  if (!try_start_handshake(now, source, has_cookie)) {
+  if (!try_start_handshake(source, has_cookie)) {
     ++refused_count_;
     return false;
   }
@@ -114,8 +121,7 @@ bool DtlsAcceptor::admit_hello(TimePoint now, const Address& source, const Hello
   return true;
 }
 
-bool DtlsAcceptor::try_start_handshake(TimePoint now, const Address& source, bool has_cookie) {
-  if (!tasks_.empty() && now - tasks_.front().start_time > max_task_delay) return false;
+bool DtlsAcceptor::try_start_handshake(const Address& source, bool has_cookie) {
   if (!has_cookie) {
     ++cookieless_count_;
     return true;

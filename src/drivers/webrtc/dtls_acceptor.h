@@ -35,12 +35,14 @@ class DtlsAcceptor {
  public:
   static constexpr Duration handshake_timeout = 5s;
   static constexpr Duration cookie_interval = 10s;  // A cookie is valid for one or two.
-  // No handshake starts while another has waited this long for the thread.
-  static constexpr Duration max_task_delay = 200ms;
+  // No handshake starts while another has waited this long for the thread. A longer wait would
+  // make the browsers repeat their flights.
+  static constexpr Duration max_task_delay = 20ms;
 
   // `max_handshake_count` applies to those with a cookie. One source prefix may hold a quarter of
   // it, and a further quarter may start without a cookie. `listener` must outlive *this.
-  DtlsAcceptor(std::size_t max_handshake_count, Executor execute_task, AcceptorListener& listener);
+  DtlsAcceptor(std::size_t max_handshake_count, Executor execute_task, bool prefers_gcm,
+               AcceptorListener& listener);
 
   // For every record but application data.
   void handle_record(TimePoint now, const Address& source, const DtlsRecord& record);
@@ -79,12 +81,13 @@ class DtlsAcceptor {
   // reached.
   [[nodiscard]] bool admit_hello(TimePoint now, const Address& source,
                                  const HelloFragment& fragment, ByteView cookie);
-  [[nodiscard]] bool try_start_handshake(TimePoint now, const Address& source, bool has_cookie);
+  [[nodiscard]] bool try_start_handshake(const Address& source, bool has_cookie);
   void finish_task(TimePoint now, Task& task);
   HandshakeTable::iterator remove_handshake(HandshakeTable::iterator entry);
 
   std::size_t max_handshake_count_;
   Executor execute_task_;
+  bool prefers_gcm_;
   AcceptorListener& listener_;
   Key256 cookie_key_;
   ExchangeKey exchange_key_ = ExchangeKey::generate_key();

@@ -61,7 +61,8 @@ void append_extension(Bytes& extensions, ExtensionType type, ByteView value) {
   append_vector(extensions, 2, value);
 }
 
-Bytes write_server_hello(const ClientHello& hello, const Key256& server_random) {
+Bytes write_server_hello(const ClientHello& hello, const Key256& server_random,
+                         SrtpProfile srtp_profile) {
   Bytes body;
   append_integer<std::uint16_t>(body, dtls_1_2);
   append_bytes(body, server_random);
@@ -118,11 +119,13 @@ ExchangeKey ExchangeKey::generate_key() {
 }
 
 std::optional<DtlsHandshake> DtlsHandshake::answer_hello(const HelloFragment& hello,
-                                                         const ExchangeKey& key) {
+                                                         const ExchangeKey& key, bool prefers_gcm) {
   const std::optional<ClientHello> offer = parse_client_hello(hello.bytes);
   if (!offer) return std::nullopt;
   DtlsHandshake handshake;
   handshake.secret_key_ = key.secret_key;
+  handshake.srtp_profile_ =
+      prefers_gcm && offer->offers_gcm ? SrtpProfile::aes_gcm : SrtpProfile::aes_cm_hmac_sha1;
   handshake.client_random_ = offer->random;
   randombytes_buf(handshake.server_random_.data(), handshake.server_random_.size());
   handshake.hello_record_number_ = hello.record_number;
@@ -133,7 +136,8 @@ std::optional<DtlsHandshake> DtlsHandshake::answer_hello(const HelloFragment& he
   const auto add_message = [&](MessageType type, ByteView body) {
     append_bytes(messages, write_message(type, message_number++, body));
   };
-  add_message(MessageType::server_hello, write_server_hello(*offer, handshake.server_random_));
+  add_message(MessageType::server_hello,
+              write_server_hello(*offer, handshake.server_random_, handshake.srtp_profile_));
   add_message(MessageType::certificate, write_certificate_list());
   add_message(MessageType::server_key_exchange,
               write_server_key_exchange(offer->random, handshake.server_random_, key.public_key));
@@ -176,7 +180,7 @@ std::optional<DtlsSession> DtlsHandshake::finish_handshake() const {
       master_secret, "key expansion", {server_random_, client_random_},
       {client.key, server.key, client.initialization_vector, server.initialization_vector});
 
-  DtlsSession session{.cipher = {server, client}};
+  DtlsSession session{.cipher = {server, client}, .srtp_profile = srtp_profile_};
   const Bytes expected_finished =
       write_finished(master_secret, "client finished", transcript, hello_message_number_ + 2);
   // A copy opens it, so that the session still accepts one repetition of the record.
@@ -191,8 +195,11 @@ std::optional<DtlsSession> DtlsHandshake::finish_handshake() const {
                                             hello_message_number_ + hello_flight_message_count),
                              session.last_flight);
   SrtpMasterKey client_srtp;
-  expand_secret(master_secret, "EXTRACTOR-dtls_srtp", {client_random_, server_random_},
-                {client_srtp.key, session.srtp_key.key, client_srtp.salt, session.srtp_key.salt});
+  const std::size_t salt_size = get_salt_size(srtp_profile_);
+  expand_secret(
+      master_secret, "EXTRACTOR-dtls_srtp", {client_random_, server_random_},
+      {client_srtp.key, session.srtp_key.key, MutableByteView{client_srtp.salt}.first(salt_size),
+       MutableByteView{session.srtp_key.salt}.first(salt_size)});
   return session;
 }
 

@@ -1,6 +1,5 @@
 // The server's side of one DTLS-SRTP handshake (RFC 6347, 5764 and 7627) with one set of
-// parameters: DTLS 1.2, X25519, ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256 and
-// AES128_CM_HMAC_SHA1_80.
+// parameters: DTLS 1.2, X25519 and ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256.
 #pragma once
 
 #include <nettle/sha2.h>
@@ -14,6 +13,7 @@ inline constexpr std::size_t max_hello_flight_size = 520;
 
 struct DtlsSession {
   RecordCipher cipher;
+  SrtpProfile srtp_profile{};
   SrtpMasterKey srtp_key;
   Bytes last_flight;  // ChangeCipherSpec and Finished.
 };
@@ -30,7 +30,8 @@ class DtlsHandshake {
  public:
   // Takes a few microseconds. Returns nullopt if `hello` does not offer the parameters.
   [[nodiscard]] static std::optional<DtlsHandshake> answer_hello(const HelloFragment& hello,
-                                                                 const ExchangeKey& key);
+                                                                 const ExchangeKey& key,
+                                                                 bool prefers_gcm);
 
   // The datagram from ServerHello to ServerHelloDone.
   [[nodiscard]] ByteView get_hello_flight() const { return hello_flight_; }
@@ -49,6 +50,7 @@ class DtlsHandshake {
   Key256 secret_key_{};
   Key256 client_random_{};
   Key256 server_random_{};
+  SrtpProfile srtp_profile_{};
   sha256_ctx transcript_{};
   std::uint64_t hello_record_number_ =
       0;  // These two are the ClientHello's, and the ServerHello's.

@@ -63,13 +63,15 @@ class BackgroundNetwork final : public Network {
   BackgroundNetwork(ConnectionTable& connections, Network& network)
       : connections_(connections), network_(network) {}
 
+  [[nodiscard]] std::ptrdiff_t get_saved_size() const { return saved_size_; }
+
   void send(const Address& destination, ByteView header, ByteView payload) override {
     if (destination.transport != Transport::webrtc)
       return network_.send(destination, header, payload);
     if (std::exchange(destination_, destination) != destination) {
       stream_ = connections_.find_stream({destination.ip, destination.port});
     }
-    if (stream_) stream_->send_datagram(network_, header, payload);
+    if (stream_) saved_size_ += stream_->send_datagram(network_, header, payload);
   }
 
  private:
@@ -77,6 +79,7 @@ class BackgroundNetwork final : public Network {
   Network& network_;
   Address destination_;  // Of stream_.
   std::shared_ptr<RtpStream> stream_;
+  std::ptrdiff_t saved_size_ = 0;
 };
 
 class Endpoint final : public NodeProxy, AcceptorListener {
@@ -85,7 +88,9 @@ class Endpoint final : public NodeProxy, AcceptorListener {
       : NodeProxy(network),
         network_(network),
         introduces_browsers_(options.introduces_browsers),
-        acceptor_(options.max_handshake_count, options.execute_task, *this),
+        create_gcm_sender_(options.create_gcm_sender),
+        acceptor_(options.max_handshake_count, options.execute_task, create_gcm_sender_ != nullptr,
+                  *this),
         connections_(std::make_shared<ConnectionTable>(options.max_connection_count,
                                                        options.max_unserved_count)) {}
 
@@ -107,6 +112,9 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   void handle_timeout(TimePoint now) override {
     now_ = now;
+    if (const std::size_t size = excess_size_->exchange(0); size > 0) {
+      NodeProxy::reserve_upload(now, size, TrafficClass::stream);
+    }
     NodeProxy::handle_timeout(now);
     if (now >= acceptor_.get_next_timeout()) acceptor_.handle_timeout(now);
     while (const auto peer = setup_retries_.take_expired_peer(now)) repeat_setup(*peer);
@@ -128,6 +136,8 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     sink.add_count("webrtc_pending_handshakes", "DTLS handshakes in progress.",
                    acceptor_.get_handshake_count());
     sink.add_count("webrtc_handshakes_total", "DTLS handshakes completed.", handshake_count_);
+    sink.add_count("webrtc_gcm_handshakes_total", "Those that selected AES-GCM.",
+                   gcm_handshake_count_);
     sink.add_count("webrtc_refused_handshakes_total", "DTLS hellos dropped at a limit.",
                    acceptor_.get_refused_count());
     sink.add_count("webrtc_cookie_demands_total", "DTLS hellos answered with a cookie.",
@@ -141,20 +151,35 @@ class Endpoint final : public NodeProxy, AcceptorListener {
         connections_->find_connection({destination.ip, destination.port});
     if (connection == nullptr) return;
     if (is_for_accepted_peer(header)) connections_->mark_served(now_, *connection);
-    upload_credit_ += connection->stream->send_datagram(network_, header, payload);
-    upload_credit_ = std::min(upload_credit_, max_header_saving_credit);
+    send_rtp_datagram(*connection, header, payload);
+  }
+
+  [[nodiscard]] std::size_t get_datagram_limit(const Address& destination) const override {
+    const bool may_use_gcm =
+        create_gcm_sender_ != nullptr && destination.transport == Transport::webrtc;
+    return NodeProxy::get_datagram_limit(destination) - (may_use_gcm ? gcm_surcharge : 0);
   }
 
   void send_in_background(std::size_t wire_size, BackgroundTask task) override {
     if (handshake_count_ == 0) return network_.send_in_background(wire_size, std::move(task));
-    network_.send_in_background(
-        wire_size, [connections = connections_, task = std::move(task)](Network& network) {
-          BackgroundNetwork background_network{*connections, network};
-          task(background_network);
-        });
+    network_.send_in_background(wire_size, [connections = connections_, excess_size = excess_size_,
+                                            task = std::move(task)](Network& network) {
+      BackgroundNetwork background_network{*connections, network};
+      task(background_network);
+      *excess_size += std::max<std::ptrdiff_t>(0, -background_network.get_saved_size());
+    });
   }
 
  private:
+  void send_rtp_datagram(BrowserConnection& connection, ByteView header, ByteView payload) {
+    const std::ptrdiff_t saved_size = connection.stream->send_datagram(network_, header, payload);
+    if (saved_size < 0) {
+      *excess_size_ += -saved_size;
+    } else {
+      upload_credit_ = std::min(upload_credit_ + saved_size, max_header_saving_credit);
+    }
+  }
+
   void send_handshake(TimePoint /*now*/, const Address& peer, ByteView datagram) override {
     send_own_datagram(peer, nullptr, datagram);
   }
@@ -162,7 +187,12 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   void add_connection(TimePoint now, const Address& peer, DtlsSession session,
                       Duration rtt) override {
     ++handshake_count_;
-    connections_->add_connection(now, peer, std::move(session));
+    const bool uses_gcm = session.srtp_profile == SrtpProfile::aes_gcm;
+    gcm_handshake_count_ += uses_gcm ? 1 : 0;
+    std::unique_ptr<RtpSender> sender =
+        uses_gcm ? create_gcm_sender_(session.srtp_key)
+                 : std::make_unique<SrtpSender>(derive_session_keys(session.srtp_key));
+    connections_->add_connection(now, peer, std::move(session), std::move(sender));
     setup_retries_.start_timer(now, peer, rtt);
   }
 
@@ -261,7 +291,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
       if (!std::ranges::equal(message, echo_request)) {
         NodeProxy::handle_datagram(now_, {source.ip, source.port, Transport::webrtc}, message);
       } else if (reserve_own_upload(source, &connection, message.size() + srtp_overhead)) {
-        connection.stream->send_datagram(network_, message, {});
+        send_rtp_datagram(connection, message, {});
       }
     }
     send_sctp_packets(source, connection, result.replies);
@@ -288,6 +318,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   Network& network_;
   bool introduces_browsers_;
+  decltype(EndpointOptions::create_gcm_sender) create_gcm_sender_;
   DtlsAcceptor acceptor_;
   SetupRetries setup_retries_;
   std::shared_ptr<ConnectionTable> connections_;  // Background tasks may outlive *this.
@@ -295,7 +326,11 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   TimePoint sweep_time_;
   // Bytes that the role has counted against its limit, and header compression has saved.
   std::size_t upload_credit_ = 0;
+  // Bytes that were sent beyond what the role has counted. Background tasks add to it.
+  std::shared_ptr<std::atomic<std::size_t>> excess_size_ =
+      std::make_shared<std::atomic<std::size_t>>();
   std::uint64_t handshake_count_ = 0;
+  std::uint64_t gcm_handshake_count_ = 0;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 
 #include "base/node.h"
@@ -13,20 +14,21 @@ namespace fogrelay::webrtc {
 // Thread-safe, so that an edge's sending threads do the encryption.
 class RtpStream {
  public:
-  RtpStream(const Address& peer, const SrtpMasterKey& key)
-      : peer_(peer), srtp_(derive_session_keys(key)) {}
+  RtpStream(const Address& peer, std::unique_ptr<RtpSender> sender)
+      : peer_(peer), sender_(std::move(sender)) {}
 
   // Keeps the low 7 bits.
   void set_payload_type(std::uint16_t payload_type) { payload_type_ = payload_type & 0x7fU; }
-  // Returns how many bytes of srtp_overhead header compression has saved.
-  std::size_t send_datagram(Network& network, ByteView header, ByteView payload);
+  // Returns how many bytes of srtp_overhead the packet has saved. Header compression saves some,
+  // and the tag of AES-GCM exceeds it.
+  std::ptrdiff_t send_datagram(Network& network, ByteView header, ByteView payload);
 
  private:
   Address peer_;
   std::atomic<std::uint8_t> payload_type_ = 0;
   std::mutex mutex_;
   RtpPayloadEncoder encoder_;
-  SrtpSender srtp_;
+  std::unique_ptr<RtpSender> sender_;
 };
 
 }  // namespace fogrelay::webrtc

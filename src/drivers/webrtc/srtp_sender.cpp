@@ -61,13 +61,18 @@ std::array<std::uint8_t, srtp_tag_size> SrtpCipher::compute_tag(std::uint64_t pa
   return tag;
 }
 
-ByteView SrtpSender::write_packet(std::uint8_t payload_type, std::uint32_t timestamp,
-                                  ByteView payload, MutableByteView buffer) {
+void write_rtp_header(std::uint8_t payload_type, std::uint64_t packet_index,
+                      std::uint32_t timestamp, std::uint32_t source_id, MutableByteView buffer) {
   buffer[0] = 0x80;  // Version 2, without padding, an extension or contributing sources.
   buffer[1] = payload_type;
-  write_big_endian(&buffer[2], static_cast<std::uint16_t>(packet_index_));
+  write_big_endian(&buffer[2], static_cast<std::uint16_t>(packet_index));
   write_big_endian(&buffer[4], timestamp);
-  write_big_endian(&buffer[8], cipher_.get_source_id());
+  write_big_endian(&buffer[8], source_id);
+}
+
+ByteView SrtpSender::write_packet(std::uint8_t payload_type, std::uint32_t timestamp,
+                                  ByteView payload, MutableByteView buffer) {
+  write_rtp_header(payload_type, packet_index_, timestamp, cipher_.get_source_id(), buffer);
   cipher_.apply_keystream(packet_index_, payload, &buffer[rtp_header_size]);
   const std::size_t size = rtp_header_size + payload.size();
   copy_bytes(cipher_.compute_tag(packet_index_++, buffer.first(size)), &buffer[size]);

@@ -12,6 +12,16 @@ inline constexpr std::size_t rtp_header_size = 12;
 inline constexpr std::size_t srtp_tag_size = 10;
 inline constexpr std::uint32_t rtp_source_id = 1;
 
+enum class SrtpProfile : std::uint16_t { aes_cm_hmac_sha1 = 1, aes_gcm = 7 };
+
+[[nodiscard]] constexpr std::size_t get_tag_size(SrtpProfile profile) {
+  return profile == SrtpProfile::aes_gcm ? 16 : srtp_tag_size;
+}
+// A shorter salt is the start of an SrtpSalt, and the rest is zero.
+[[nodiscard]] constexpr std::size_t get_salt_size(SrtpProfile profile) {
+  return profile == SrtpProfile::aes_gcm ? 12 : 14;
+}
+
 using SrtpSalt = std::array<std::uint8_t, 14>;
 
 struct SrtpMasterKey {
@@ -45,15 +55,25 @@ class SrtpCipher {
   std::uint32_t source_id_;
 };
 
-class SrtpSender {
+void write_rtp_header(std::uint8_t payload_type, std::uint64_t packet_index,
+                      std::uint32_t timestamp, std::uint32_t source_id, MutableByteView buffer);
+
+class RtpSender {
+ public:
+  virtual ~RtpSender() = default;
+  // Writes the stream's next packet to the start of `buffer`, and returns it. `buffer` must also
+  // have room for the header and the tag, and must not overlap `payload`.
+  [[nodiscard]] virtual ByteView write_packet(std::uint8_t payload_type, std::uint32_t timestamp,
+                                              ByteView payload, MutableByteView buffer) = 0;
+};
+
+class SrtpSender final : public RtpSender {
  public:
   explicit SrtpSender(const SrtpSessionKeys& keys, std::uint32_t source_id = rtp_source_id)
       : cipher_(keys, source_id) {}
 
-  // Writes the stream's next packet to the start of `buffer`, and returns it. `buffer` must be
-  // rtp_header_size + srtp_tag_size bytes larger than `payload`, and must not overlap it.
   [[nodiscard]] ByteView write_packet(std::uint8_t payload_type, std::uint32_t timestamp,
-                                      ByteView payload, MutableByteView buffer);
+                                      ByteView payload, MutableByteView buffer) override;
 
  private:
   SrtpCipher cipher_;

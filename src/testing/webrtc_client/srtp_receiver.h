@@ -10,8 +10,10 @@ namespace fogrelay::webrtc_client {
 // Decrypts a packet in place, which must be aligned to 4 bytes. Returns false if it is invalid.
 using SrtpReceiver = std::function<bool(MutableByteView packet)>;
 
-[[nodiscard]] SrtpReceiver create_libsrtp_receiver(const webrtc::SrtpMasterKey& key);
+[[nodiscard]] SrtpReceiver create_libsrtp_receiver(webrtc::SrtpProfile profile,
+                                                   const webrtc::SrtpMasterKey& key);
 // Checks each tag, but accepts replays.
-[[nodiscard]] SrtpReceiver create_fast_receiver(const webrtc::SrtpMasterKey& key);
+[[nodiscard]] SrtpReceiver create_fast_receiver(webrtc::SrtpProfile profile,
+                                                const webrtc::SrtpMasterKey& key);
 
 }  // namespace fogrelay::webrtc_client

@@ -86,9 +86,10 @@ std::optional<ByteView> WebRtcClient::handle_datagram(ByteView datagram) {
         buffer[1] != opus_payload_type) {
       throw std::runtime_error("invalid SRTP packet from " + format_address(server_));
     }
-    return decoder_.decode_payload(
-        read_big_endian<std::uint32_t>(&buffer[4]),
-        ByteView{buffer}.first(size - webrtc::srtp_tag_size).subspan(webrtc::rtp_header_size));
+    return decoder_.decode_payload(read_big_endian<std::uint32_t>(&buffer[4]),
+                                   ByteView{buffer}
+                                       .first(size - webrtc::get_tag_size(profile_))
+                                       .subspan(webrtc::rtp_header_size));
   }
   BIO_write(SSL_get_rbio(dtls_.get()), datagram.data(), size);
   while (SSL_read(dtls_.get(), buffer.data(), buffer.size()) > 0) {
@@ -138,11 +139,13 @@ void WebRtcClient::start_association() {
   std::array<std::uint8_t, 60> block{};  // Two keys, then two salts, each the client's first.
   SSL_export_keying_material(dtls_.get(), block.data(), block.size(), label.data(), label.size(),
                              nullptr, 0, 0);
+  profile_ = static_cast<webrtc::SrtpProfile>(SSL_get_selected_srtp_profile(dtls_.get())->id);
+  const std::size_t salt_size = webrtc::get_salt_size(profile_);
   webrtc::SrtpMasterKey key;
   copy_bytes(ByteView{block}.subspan(key.key.size(), key.key.size()), key.key.data());
-  copy_bytes(ByteView{block}.last(key.salt.size()), key.salt.data());
-  unprotect_packet_ =
-      options_.uses_libsrtp ? create_libsrtp_receiver(key) : create_fast_receiver(key);
+  copy_bytes(ByteView{block}.subspan(2 * key.key.size() + salt_size, salt_size), key.salt.data());
+  unprotect_packet_ = options_.uses_libsrtp ? create_libsrtp_receiver(profile_, key)
+                                            : create_fast_receiver(profile_, key);
   send_sctp_packet(write_sctp_packet(init_type, 0, Bytes(init_size)));
 }
 

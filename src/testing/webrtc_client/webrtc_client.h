@@ -61,6 +61,7 @@ class WebRtcClient {
   Options options_;
   std::optional<TimePoint> init_time_;
   std::shared_ptr<SSL> dtls_;
+  webrtc::SrtpProfile profile_{};
   SrtpReceiver unprotect_packet_;  // Set once the handshake has ended.
   RtpPayloadDecoder decoder_;
   std::uint32_t sequence_number_ = 0;

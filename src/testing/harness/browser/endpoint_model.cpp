@@ -13,6 +13,21 @@ Bytes write_answer(const Address& browser, WebRtcStep step) {
   return answer;
 }
 
+class RtpCounter final : public Network {
+ public:
+  explicit RtpCounter(Network& network) : network_(network) {}
+
+  void send(const Address& destination, ByteView header, ByteView payload) override {
+    packet_count_ += destination.transport == Transport::webrtc ? 1 : 0;
+    network_.send(destination, header, payload);
+  }
+  [[nodiscard]] std::size_t get_packet_count() const { return packet_count_; }
+
+ private:
+  Network& network_;
+  std::size_t packet_count_ = 0;
+};
+
 }  // namespace
 
 void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
@@ -59,6 +74,9 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
 }
 
 void EndpointModel::handle_timeout(TimePoint now) {
+  if (const std::size_t size = excess_size_->exchange(0); size > 0) {
+    reserve_upload(now, size, TrafficClass::stream);
+  }
   NodeProxy::handle_timeout(now);
   while (const std::optional<Address> peer = setup_retries_.take_expired_peer(now)) {
     send_answer(now, *peer, browsers_.at(*peer).step);
@@ -69,7 +87,18 @@ void EndpointModel::send(const Address& destination, ByteView header, ByteView p
   if (destination.transport == Transport::webrtc && is_stripe_packet(header) && header[1] != 0) {
     saved_size_ = std::min<double>(saved_size_ + mean_header_saving, max_header_saving_credit);
   }
+  if (uses_gcm_ && destination.transport == Transport::webrtc) *excess_size_ += gcm_surcharge;
   NodeProxy::send(destination, header, payload);
+}
+
+void EndpointModel::send_in_background(std::size_t wire_size, BackgroundTask task) {
+  if (!uses_gcm_) return NodeProxy::send_in_background(wire_size, std::move(task));
+  NodeProxy::send_in_background(
+      wire_size, [excess_size = excess_size_, task = std::move(task)](Network& network) {
+        RtpCounter counter{network};
+        task(counter);
+        *excess_size += counter.get_packet_count() * gcm_surcharge;
+      });
 }
 
 void EndpointModel::send_answer(TimePoint now, const Address& browser, WebRtcStep step) {

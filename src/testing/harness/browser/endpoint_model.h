@@ -1,6 +1,8 @@
 // What webrtc::Endpoint sends for a fog node, an edge or a scheduler, without the cryptography.
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <unordered_map>
 
 #include "base/node_proxy.h"
@@ -11,10 +13,11 @@ namespace fogrelay::harness {
 
 class EndpointModel final : public NodeProxy {
  public:
-  using NodeProxy::NodeProxy;
+  EndpointModel(Network& network, bool uses_gcm) : NodeProxy(network), uses_gcm_(uses_gcm) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void send(const Address& destination, ByteView header, ByteView payload) override;
+  void send_in_background(std::size_t wire_size, BackgroundTask task) override;
   void handle_timeout(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min(NodeProxy::get_next_timeout(), setup_retries_.get_next_timeout());
@@ -30,6 +33,10 @@ class EndpointModel final : public NodeProxy {
   void send_answer(TimePoint now, const Address& browser, WebRtcStep step);
 
   std::unordered_map<Address, Browser> browsers_;
+  bool uses_gcm_;
+  // Of the tags of AES-GCM, until the role is charged. The packets keep their size.
+  std::shared_ptr<std::atomic<std::size_t>> excess_size_ =
+      std::make_shared<std::atomic<std::size_t>>();
   webrtc::SetupRetries setup_retries_;
   // Stripe packets keep their whole header here, and the answers shrink by what compression saves.
   double saved_size_ = 0;

@@ -47,7 +47,8 @@ std::unique_ptr<NodeProxy> create_webrtc_model(const RunPlan& plan, NodeIndex no
   }
   const bool serves_browsers =
       spec.role != Role::origin && std::ranges::any_of(groups, has_browsers);
-  return serves_browsers ? std::make_unique<EndpointModel>(network) : nullptr;
+  return serves_browsers ? std::make_unique<EndpointModel>(network, spec.role != Role::fog)
+                         : nullptr;
 }
 
 }  // namespace

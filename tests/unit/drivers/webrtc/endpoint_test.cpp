@@ -6,6 +6,7 @@
 #include <map>
 
 #include "drivers/webrtc/connection_table.h"
+#include "drivers/webrtc/gcm/gcm_sender.h"
 #include "drivers/webrtc/setup_retries.h"
 #include "drivers/webrtc/stun.h"
 #include "policy/browser_cost.h"
@@ -126,7 +127,12 @@ TEST_F(EndpointTest, PresentsTheCertificateThatPagesExpect) {
                   decode_hex("88DC8F77B27EF0C88B77EEF90AEB6E971C255B515A757097F2FE3918E2BAFC97")));
 }
 
-TEST_F(EndpointTest, CarriesDatagramsOfEverySizeAcrossTheRtpSequenceRollover) {
+class SrtpProfileTest : public EndpointTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(UsesGcm, SrtpProfileTest, testing::Bool());
+
+TEST_P(SrtpProfileTest, CarriesDatagramsOfEverySizeAcrossTheRtpSequenceRollover) {
+  start_endpoint(
+      {.execute_task = run_inline, .create_gcm_sender = GetParam() ? create_gcm_sender : nullptr});
   Browser& browser = connect_browser();
   browser.client.send_datagram(sealed_reply);  // It names the payload type.
   run_round_trips(browser);
@@ -165,6 +171,18 @@ TEST_F(EndpointTest, EncryptsTheDatagramsOfABackgroundTask) {
   });
   run_round_trips(browser);
   EXPECT_THAT(browser.datagrams, ElementsAre(sealed_reply));
+}
+
+TEST_F(EndpointTest, ChargesTheLongerTagOfGcmToTheRole) {
+  start_endpoint({.execute_task = run_inline, .create_gcm_sender = create_gcm_sender});
+  Browser& browser = connect_browser();
+  endpoint->send(browser.role_address, sealed_reply, {});
+  endpoint->send_in_background(
+      0, [&](Network& task_network) { task_network.send(browser.role_address, sealed_reply, {}); });
+  endpoint->handle_timeout(now);
+  EXPECT_EQ(network.datagrams.at(1).bytes.size(),
+            sealed_reply.size() + srtp_overhead + gcm_surcharge);
+  EXPECT_EQ(role.reserved_sizes[TrafficClass::stream], 2 * gcm_surcharge);
 }
 
 TEST_F(EndpointTest, GivesAFloodFromAServedAddressOnlyTheUploadOfStrangers) {
