@@ -83,13 +83,13 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
     run_probe(now, input);
   } else if (state_ == State::padding) {
     run_padding(now, input);
-  } else if (rate_ && now - state_time_ > probe_interval_ / (is_insufficient_ ? 3 : 1) &&
-             input.is_edge_ready) {
-    set_state(now, State::probing);
-  } else if (sample) {
-    check_congestion(now, input, *sample);
-  } else if (state_ == State::confirming) {
-    set_state(now, State::monitoring);
+  } else if (!sample || !check_congestion(now, input, *sample)) {
+    const Duration interval = probe_interval_ / (is_insufficient_ ? 3 : 1);
+    if (rate_ && now - state_time_ > interval && input.is_edge_ready) {
+      set_state(now, State::probing);
+    } else if (state_ == State::confirming) {
+      set_state(now, State::monitoring);
+    }
   }
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
@@ -146,7 +146,7 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
   request_train(now, input, data_stripe_count);
 }
 
-void LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
+bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                                      const LinkSample& sample) {
   const Duration deadline = settings_->playout_deadline;
   const Duration late_delay = scale_duration(
@@ -158,9 +158,9 @@ void LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   if (sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) ||
       input.playback_delay + confirmation_duration < late_delay ||
       input.playback_delay <= min_playback_delay_ + input.chunk_interval) {
-    if (state_ == State::confirming) set_state(now, State::monitoring);
-    return;
+    return false;
   }
+  const TrainCounts& counts = trains_.get_counts();
   const bool is_late = input.playback_delay >= late_delay;
   // A round trip that began before the window may have spanned an interruption.
   const bool has_queue = queued_sample_count_ > 0 &&
@@ -173,15 +173,13 @@ void LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
   if (is_late && has_queue && is_busy && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || queued_sample_count_ >= standing_queue_sample_count)) {
-    return record_congestion(now, sample.received_rate, sample.peak_rate, false);
-  }
-  const TrainCounts& counts = trains_.get_counts();
-  if (!input.is_edge_ready || now < edge_delay_end_time_) {
+    record_congestion(now, sample.received_rate, sample.peak_rate, false);
+  } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
     if (state_ == State::confirming) set_state(now, State::monitoring);
   } else if (state_ == State::monitoring) {
-    if (sample.loss < min_loss || now - state_time_ < min_confirmation_interval) return;
+    if (sample.loss < min_loss || now - state_time_ < min_confirmation_interval) return true;
     set_state(now, State::confirming);
     request_train(now, input, data_stripe_count);
     requests_.poll_interval = 0us;  // The status says whether the edge could send it in time.
@@ -195,6 +193,7 @@ void LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   } else if (counts.lost_count > 0 && is_late) {
     record_congestion(now, sample.received_rate, sample.peak_rate, !has_queue);
   }
+  return true;
 }
 
 void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate,

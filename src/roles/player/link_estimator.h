@@ -70,7 +70,8 @@ class LinkEstimator {
   void set_state(TimePoint now, State state);
   void request_train(TimePoint now, const LinkInput& input, std::uint32_t stripe_count);
   void run_measurement(TimePoint now, const LinkInput& input);
-  void check_congestion(TimePoint now, const LinkInput& input, const LinkSample& sample);
+  // Returns true if playback is late, or nearly, while too little arrives.
+  bool check_congestion(TimePoint now, const LinkInput& input, const LinkSample& sample);
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
   void run_probe(TimePoint now, const LinkInput& input);

@@ -34,5 +34,42 @@ TEST(RenditionPolicyTest, NamesTheReasonOfASwitch) {
   EXPECT_EQ(get_switch_reason({from_kbps(4000), from_kbps(2400)}, {}, from_kbps(2400)), revoked);
 }
 
+TEST(RenditionPolicyTest, AnswersAnOffer) {
+  using enum OfferAnswer;
+  struct Case {
+    const char* name;
+    RateLimit limit;
+    OfferState offer;
+    OfferAnswer expected_answer;
+  };
+  const Bitrate low = from_kbps(500);
+  const Bitrate admitted = from_kbps(1200);
+  const Bitrate high = from_kbps(4000);
+  const RateLimit starved{lowest_rate, shortage};
+  // The members of an offer: target_rate, is_usable, has_stopped, is_reached, wait_duration and
+  // keyframe_age.
+  for (const Case& test : std::initializer_list<Case>{
+           {"raise at its keyframe", {}, {high, true, false, true}, take},
+           {"raise before its keyframe", {}, {high, true, false, false, 500ms}, wait},
+           {"raise that playback has not reached", {}, {high, true, false, false, 700ms}, decline},
+           {"raise above the limit", {from_kbps(2400)}, {high, true, false, true}, decline},
+           {"revocation before its keyframe", {}, {admitted, true, false, false, 500ms}, wait},
+           {"revocation of a late player", {}, {admitted, true, false, false, 700ms}, take},
+           {"revocation of a starved player", starved, {admitted, true}, take},
+           {"lowering that nobody wants", {}, {low, true, false, true}, decline},
+           {"ceiling", {low, ceiling}, {low, true, false, true}, take},
+           {"slow line", {low, slow_downlink}, {low, true}, take},
+           {"stopped rendition, above the limit", starved, {high, true, true, true}, take},
+           {"stopped rendition, not finished", {}, {low, true, true, false, 700ms}, take},
+           {"old keyframe", starved, {low, true, false, true, 0ms, 1750ms}, decline},
+           {"offer ahead of the first start", starved, {low}, wait},
+           {"offer that stays unusable", starved, {low, false, false, true, 700ms}, decline},
+           {"void offer", starved, {{}, true, true, true}, decline}}) {
+    const RenditionState state{
+        .current_rate = from_kbps(2400), .admitted_rate = admitted, .rtt = 100ms};
+    EXPECT_EQ(choose_answer(state, test.limit, test.offer, 2s), test.expected_answer) << test.name;
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::player

@@ -36,11 +36,13 @@ TEST(SlowLineTest, FollowsItsLineDownAndUp) {
 }
 
 TEST(SlowLineTest, TwoViewersShareOneLine) {
-  for (const double mbps : {3.2, 6.0}) {
+  for (int trial = 0; trial < 16; ++trial) {
+    const double mbps = std::array{3.2, 4.5, 6.0, 7.5}.at(trial % 4);
+    SCOPED_TRACE(trial);
     SmallCluster cluster = make_ladder_cluster(50, 24);
     TestNode& first_player = cluster.add_player();
     set_downlink(first_player, mbps);
-    cluster.run_for(4300ms);
+    cluster.run_for(4300ms + trial / 4 * 250ms);
     TestNode& second_player = cluster.add_player();
     second_player.link_owner = &first_player;
     cluster.run_for(40s);

@@ -1,0 +1,171 @@
+#include "roles/player/link_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/random.h"
+#include "base/token_bucket.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr std::size_t packet_size = 1400;
+constexpr Duration chunk_interval = 54ms;
+constexpr Duration rtt = 40ms;
+
+struct Line {
+  double mbps = 50;
+  bool is_policer = false;  // Otherwise it has a queue of 100 ms.
+  double loss = 0;
+  Duration jitter{};
+  double source_loss = 0;  // Of the fog nodes.
+  bool is_edge_delayed = false;
+};
+
+// A viewer of the highest rendition, whose playback falls behind by what its line fails to deliver.
+class LineModel {
+ public:
+  void run_for(Duration duration, const Line& line, bool has_stream) {
+    line_ = line;
+    policer_.set_limits(now_, line.mbps * 1e6 / 8, 16'000);
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      const std::int64_t elapsed_ms = now_.time_since_epoch() / 1ms;
+      if (has_stream) send_stream(elapsed_ms % (chunk_interval / 1ms));
+      deliver_packets();
+      if (elapsed_ms % 10 == 0) run_tick();
+    }
+  }
+
+  [[nodiscard]] std::uint64_t get_limit_kbps() const {
+    return estimator_.get_rendition_limit(renditions_).bits_per_second / 1000;
+  }
+  [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
+
+ private:
+  void send_stream(std::int64_t phase_ms) {
+    if (phase_ms == 0) ++sequence_.value;
+    if (phase_ms >= data_stripe_count) return;
+    playback_delay_ += chunk_interval / data_stripe_count;
+    if (random_.generate_fraction() < line_.source_loss) return;
+    const auto index = static_cast<std::uint8_t>(data_stripe_count + phase_ms);
+    send_packet(0us, {.sequence = sequence_, .stripe_index = index, .session_id = index});
+  }
+  void send_packet(Duration delay, const StripeHeader& header) {
+    sent_packets_.emplace(now_ + delay + scale_duration(line_.jitter, random_.generate_fraction()),
+                          header);
+  }
+  void deliver_packets() {
+    while (!sent_packets_.empty() && sent_packets_.begin()->first <= now_) {
+      const auto packet = sent_packets_.extract(sent_packets_.begin());
+      if (line_.is_policer ? !policer_.try_consume_tokens(now_, packet_size)
+                           : queue_end_time_ - now_ > 100ms) {
+        continue;
+      }
+      queue_end_time_ = std::max(queue_end_time_, now_) +
+                        from_seconds(packet_size * 8e-6 / (line_.is_policer ? 100 : line_.mbps));
+      if (random_.generate_fraction() >= line_.loss)
+        queued_packets_.emplace(queue_end_time_, packet.mapped());
+    }
+    while (!queued_packets_.empty() && queued_packets_.begin()->first <= now_) {
+      const auto packet = queued_packets_.extract(queued_packets_.begin());
+      estimator_.add_packet(packet.key(), {.header = packet.mapped()}, packet_size);
+      if (!packet.mapped().is_repair) playback_delay_ -= chunk_interval / data_stripe_count;
+    }
+  }
+  void run_tick() {
+    const LinkRequests requests =
+        estimator_.run_tick(now_, {.renditions = renditions_,
+                                   .current_rate = renditions_.front().mean_rate,
+                                   .chunk_interval = chunk_interval,
+                                   .train_sequence = sequence_,
+                                   .playback_delay = playback_delay_,
+                                   .edge_rtt = rtt,
+                                   .is_edge_ready = true,
+                                   .supplied_count = data_stripe_count,
+                                   .has_released = true});
+    for (const StripeRequest& request : requests.trains.requests) {
+      for_each_stripe(request.mask, [&](std::uint8_t index) {
+        send_packet(rtt, {.sequence = request.sequence, .stripe_index = index, .is_repair = true});
+      });
+    }
+    if (now_ - poll_time_ < requests.poll_interval.value_or(2s)) return;
+    poll_time_ = now_;
+    estimator_.add_rtt_sample(now_, 0, rtt + std::max(0us, queue_end_time_ - now_), rtt,
+                              line_.is_edge_delayed);
+  }
+
+  static CatalogTrack make_track(std::uint64_t kbps) { return {{}, {1000 * kbps}, {1000 * kbps}}; }
+
+  const Settings settings_;
+  const std::vector<CatalogTrack> renditions_{make_track(4000), make_track(2400), make_track(1200),
+                                              make_track(500)};
+  LinkEstimator estimator_{settings_};
+  Random random_{expand_test_seed(1)};
+  Line line_;
+  TokenBucket policer_{1e9, 16'000};
+  TimePoint now_{10s};
+  TimePoint queue_end_time_;
+  TimePoint poll_time_;
+  SequenceNumber sequence_ = SequenceNumber::from_parts(1, 100);
+  Duration playback_delay_ = 100ms;
+  std::multimap<TimePoint, StripeHeader> sent_packets_;
+  std::multimap<TimePoint, StripeHeader> queued_packets_;
+};
+
+struct LineCase {
+  const char* name;
+  Line line;
+  std::uint64_t expected_limit_kbps;
+};
+
+TEST(LinkEstimatorTest, OneTrainFindsTheRenditionBeforeTheStreamStarts) {
+  for (const LineCase& test : std::initializer_list<LineCase>{
+           {"fast", {}, 0},
+           {"fast, with jitter and loss", {.loss = 0.1, .jitter = 40ms}, 0},
+           {"fits the highest", {.mbps = 5.2}, 0},
+           {"no room for repairs", {.mbps = 4.4}, 2400},
+           {"slow, with jitter", {.mbps = 1.7, .jitter = 20ms}, 1200},
+           {"queue passes 7 packets", {.mbps = 0.7}, 500},
+           {"delayed edge", {.mbps = 1.7, .is_edge_delayed = true}, 0}}) {
+    LineModel model;
+    model.run_for(200ms, test.line, false);
+    EXPECT_EQ(model.get_estimator().is_measured(), !test.line.is_edge_delayed) << test.name;
+    EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
+  }
+}
+
+TEST(LinkEstimatorTest, LatenessLowersTheLimitOnlyIfTheLineIsItsCause) {
+  for (const LineCase& test :
+       std::initializer_list<LineCase>{{"slow line", {.mbps = 3.1}, 2400},
+                                       {"very slow line", {.mbps = 1}, 500},
+                                       {"policer", {.mbps = 1.8, .is_policer = true}, 1200},
+                                       {"lossy fog nodes", {.source_loss = 0.5}, 0},
+                                       {"failed fog nodes", {.source_loss = 1}, 0},
+                                       {"random loss and jitter", {.loss = 0.1, .jitter = 40ms}, 0},
+                                       {"slow edge", {.mbps = 2, .is_edge_delayed = true}, 0}}) {
+    LineModel model;
+    model.run_for(2s, {}, true);
+    model.run_for(2s, test.line, true);
+    EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
+    EXPECT_EQ(model.get_estimator().has_supply_deficit(TimePoint{14s}), test.line.is_edge_delayed)
+        << test.name;
+  }
+}
+
+TEST(LinkEstimatorTest, ProbesRaiseTheLimitToWhatTheLineSustains) {
+  for (const LineCase& test : std::initializer_list<LineCase>{
+           {"unchanged", {.mbps = 1}, 500},
+           {"faster", {.mbps = 3.6}, 2400},
+           {"policer passes a train", {.mbps = 1.8, .is_policer = true}, 1200},
+           {"fast", {}, 0},
+           {"fast, with jitter and loss", {.loss = 0.1, .jitter = 40ms}, 0}}) {
+    LineModel model;
+    model.run_for(200ms, {.mbps = 1}, false);
+    model.run_for(7s, test.line, false);
+    EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
+  }
+}
+
+}  // namespace
+}  // namespace fogrelay::player

@@ -1,0 +1,178 @@
+#include "roles/player/timeline.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "support/recording_network.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr TrackId old_track{1};
+constexpr TrackId new_track{2};
+constexpr std::uint32_t end_index = 13;
+constexpr std::uint32_t new_start_index = 50;
+
+// The old track starts at chunk 10, and its keyframe at end_index is the new track's
+// new_start_index. Each event is recorded as text.
+class SwitchRecorder final : PlayerOutput {
+ public:
+  SwitchRecorder() {
+    timeline_.select_track(now_, old_track);
+    timeline_.set_rendition({.track_id = old_track});
+    timeline_.get_current().handle_status(now_, make_status(old_track, 10), 10ms);
+  }
+
+  void deliver_chunk(TrackId track_id, std::uint32_t index) {
+    Subscription* subscription = timeline_.get_stream().get_track_id() == track_id
+                                     ? &timeline_.get_current()
+                                     : timeline_.find_previous();
+    if (subscription == nullptr) return;
+    const auto sequence = SequenceNumber::from_parts(1, index);
+    const bool is_keyframe = index == 10 || index == end_index || index == new_start_index;
+    const Bytes chunk = seal_chunk(
+        {.sequence = sequence,
+         .random_access_offset = is_keyframe ? std::optional<std::uint32_t>{0} : std::nullopt,
+         .track_id = track_id},
+        {}, Bytes(100), {.track_id = track_id}, derive_signing_key({}));
+    const std::size_t size = chunk.size() / data_stripe_count;
+    for_each_stripe(all_data_stripes_mask, [&](std::uint8_t stripe_index) {
+      subscription->get_assembler().add_stripe(
+          now_,
+          {{.sequence = sequence, .stripe_index = stripe_index},
+           ByteView{chunk}.subspan(stripe_index * size, size)},
+          std::nullopt);
+    });
+  }
+  void hold_keyframe() {
+    timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
+  }
+  void switch_track(bool has_gap) {
+    timeline_.switch_track(now_,
+                           {old_track, SequenceNumber::from_parts(1, end_index), has_gap,
+                            make_status(new_track, new_start_index)},
+                           now_, 10ms);
+    timeline_.set_rendition({.track_id = new_track});
+  }
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 10ms)
+      timeline_.run_tick(now_);
+  }
+
+  [[nodiscard]] const std::string& get_events() const { return events_; }
+  [[nodiscard]] const Timeline& get_timeline() const { return timeline_; }
+
+ private:
+  [[nodiscard]] EdgeStatus make_status(TrackId track_id, std::uint32_t start_index) const {
+    return {.echoed_send_time = now_.time_since_epoch() - 10ms,
+            .latest_sequence = SequenceNumber::from_parts(1, start_index),
+            .start_sequence = SequenceNumber::from_parts(1, start_index),
+            .chunk_interval = 50ms,
+            .keys = {{.track_id = track_id}},
+            .track_id = track_id};
+  }
+  void play_chunk(const PlayedChunk& chunk) override {
+    events_ += fmt::format(" {}:{}", chunk.track_id.value, chunk.sequence.get_index());
+  }
+  void report_skip(SequenceNumber sequence, SkipReason /*reason*/) override {
+    events_ += fmt::format(" skip:{}", sequence.get_index());
+  }
+  void report_notice(PlayerNotice notice, std::string_view /*detail*/) override {
+    events_ += fmt::format(" {}", get_notice_name(notice));
+  }
+  void report_rendition(const RenditionChange& change) override {
+    events_ += fmt::format(" track:{}", change.track_id.value);
+  }
+
+  TimePoint now_{10s};
+  const ClusterInfo cluster_{.origin_public_key = derive_origin_public_key({})};
+  PlayerHooks hooks_;
+  RecordingNetwork network_;
+  Random random_{expand_test_seed(1)};
+  Timeline timeline_{cluster_, hooks_, network_, random_, *this};
+  std::string events_;
+};
+
+TEST(TimelineTest, RangesOfTwoSubscriptionsMeetAtTheKeyframe) {
+  struct Case {
+    const char* name;
+    std::vector<std::uint32_t> early_indices;  // Of the old track, before the switch.
+    std::vector<std::uint32_t> late_indices;   // After the new track's first chunk.
+    bool has_gap;
+    Duration duration;
+    const char* expected_events;
+  };
+  for (const Case& test : std::initializer_list<Case>{
+           {"old track is complete",
+            {10, 11, 12},
+            {},
+            false,
+            20ms,
+            " track:1 1:10 1:11 1:12 track:2 2:50"},
+           {"held keyframe is dropped",
+            {10, 11, 12, 13, 14},
+            {},
+            false,
+            20ms,
+            " track:1 1:10 1:11 1:12 track:2 2:50"},
+           {"new track waits", {10}, {11}, false, 1900ms, " track:1 1:10 1:11"},
+           {"old track finishes late",
+            {10},
+            {12, 13, 11},
+            false,
+            20ms,
+            " track:1 1:10 1:11 1:12 track:2 2:50"},
+           {"old track has released nothing",
+            {},
+            {10, 11, 12},
+            false,
+            20ms,
+            " track:1 1:10 1:11 1:12 track:2 2:50"},
+           {"missing chunks are logged",
+            {10},
+            {},
+            false,
+            2010ms,
+            " track:1 1:10 skip:11 skip:12 track:2 2:50"},
+           {"stopped track logs a gap",
+            {10, 11},
+            {12},
+            true,
+            20ms,
+            " track:1 1:10 1:11 1:12 gap track:2 2:50"}}) {
+    SwitchRecorder recorder;
+    recorder.hold_keyframe();
+    for (const std::uint32_t index : test.early_indices) recorder.deliver_chunk(old_track, index);
+    recorder.switch_track(test.has_gap);
+    recorder.deliver_chunk(new_track, new_start_index);
+    for (const std::uint32_t index : test.late_indices) recorder.deliver_chunk(old_track, index);
+    recorder.run_for(test.duration);
+    EXPECT_THAT(recorder.get_events(), testing::StartsWith(test.expected_events)) << test.name;
+    // Without statuses, the new track logs a gap after the playout deadline.
+    if (test.duration < 2s) {
+      EXPECT_EQ(recorder.get_events(), test.expected_events) << test.name;
+    }
+  }
+}
+
+TEST(TimelineTest, CountersCoverBothSubscriptions) {
+  SwitchRecorder recorder;
+  recorder.deliver_chunk(old_track, 10);
+  recorder.switch_track(false);
+  recorder.deliver_chunk(new_track, new_start_index);
+  EXPECT_EQ(recorder.get_timeline().get_counters().stripe_count, 2 * data_stripe_count);
+  EXPECT_EQ(recorder.get_timeline().count_missing_stripes(), 2 * data_stripe_count);
+  recorder.run_for(2010ms);
+  EXPECT_EQ(recorder.get_timeline().get_counters().played_count, 2);
+  EXPECT_EQ(recorder.get_timeline().get_counters().skipped_count, 2);
+}
+
+TEST(TimelineDeathTest, SwitchAtAPlayedKeyframeViolatesAnInvariant) {
+  SwitchRecorder recorder;
+  for (std::uint32_t index = 10; index <= end_index; ++index)
+    recorder.deliver_chunk(old_track, index);
+  EXPECT_DEATH(recorder.switch_track(false), "");
+}
+
+}  // namespace
+}  // namespace fogrelay::player
