@@ -40,8 +40,8 @@ constexpr Duration failed_raise_window = 30s;
 constexpr Duration probe_train_duration = 80ms;  // At the estimated rate.
 constexpr std::uint32_t min_train_count = 12;    // LinkMeter needs 9 for the peak rate.
 constexpr Duration padding_duration = 800ms;     // It outlasts a shaper's burst.
-constexpr double padding_ratio = 1.2;            // To the rate that must arrive.
-constexpr double max_padding_loss = 0.25;
+constexpr double padding_ratio = 1.15;           // To the rate that must arrive.
+constexpr Duration max_padding_lag = 150ms;
 constexpr Duration repair_queue_duration = 40ms;
 constexpr std::uint32_t min_window_size = 4;
 
@@ -64,6 +64,7 @@ void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duratio
   queue_delay_ = rtt - min_rtt_;
   if (now - std::exchange(rtt_sample_time_, now) > rtt_sample_lifetime) queued_sample_count_ = 0;
   queued_sample_count_ = queue_delay_ > min_queue_delay ? queued_sample_count_ + 1 : 0;
+  if (queued_sample_count_ == 1) queue_start_time_ = now;
   if (is_edge_delayed) edge_delay_end_time_ = now + edge_delay_lifetime;
 }
 
@@ -94,11 +95,13 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
                                                 input.playback_delay > settings_->playout_deadline);
+  if (input.supplied_count > 0) supply_time_ = now;
   window_size_.reset();
-  // The peak shows at once that a line with a queue has recovered.
-  if (rate_)
-    window_size_ = compute_window_size(
-        now, input, sample && !is_policed_ ? std::max(*rate_, sample->peak_rate) : *rate_);
+  // Without a queue there is nothing to overflow, and random loss would stall the window. The peak
+  // shows at once that a line has recovered.
+  if (rate_ && !is_policed_)
+    window_size_ =
+        compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
   return std::exchange(requests_, {});
 }
 
@@ -149,13 +152,14 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
 bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                                      const LinkSample& sample) {
   const Duration deadline = settings_->playout_deadline;
+  const bool has_deficit = sample.received_rate < get_wire_rate(input.current_rate, deficit_ratio);
+  // Repairs can keep one viewer on time, at the expense of the others on its line.
+  const bool has_heavy_loss = sample.loss >= 2 * min_loss;
   const Duration late_delay = scale_duration(
-      deadline, sample.received_rate < get_wire_rate(input.current_rate, deficit_ratio)
-                    ? deficit_delay_ratio
-                    : saturation_delay_ratio);
+      deadline, has_deficit || has_heavy_loss ? deficit_delay_ratio : saturation_delay_ratio);
   // The delay that a switch has left is no evidence while it shrinks.
   min_playback_delay_ = std::min(min_playback_delay_, input.playback_delay);
-  if (sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) ||
+  if ((sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) && !has_heavy_loss) ||
       input.playback_delay + confirmation_duration < late_delay ||
       input.playback_delay <= min_playback_delay_ + input.chunk_interval) {
     return false;
@@ -171,15 +175,27 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
                        input.supplied_count == 0;
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
+  // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
+  const bool is_queue_standing = queued_sample_count_ >= standing_queue_sample_count &&
+                                 now - queue_start_time_ > input.chunk_interval * 3 / 2;
   if (is_late && has_queue && is_busy && now - rtt_sample_time_ < max_deciding_sample_age &&
-      (is_even || queued_sample_count_ >= standing_queue_sample_count)) {
-    record_congestion(now, sample.received_rate, sample.peak_rate, false);
+      (is_even || is_queue_standing)) {
+    // Without live stripes, the window and not the line may be what limits the rate.
+    const Bitrate min_rate =
+        input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
+    record_congestion(now, std::max(min_rate, is_even ? sample.peak_rate : sample.received_rate),
+                      sample.peak_rate, false);
   } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
     if (state_ == State::confirming) set_state(now, State::monitoring);
   } else if (state_ == State::monitoring) {
-    if (sample.loss < min_loss || now - state_time_ < min_confirmation_interval) return true;
+    // A train would overflow the queue of a line that is known to be narrow.
+    const bool is_loss_explained =
+        rate_ && !is_policed_ && sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio);
+    if (!has_deficit || sample.loss < min_loss || is_loss_explained ||
+        now - state_time_ < min_confirmation_interval)
+      return true;
     set_state(now, State::confirming);
     request_train(now, input, data_stripe_count);
     requests_.poll_interval = 0us;  // The status says whether the edge could send it in time.
@@ -190,8 +206,9 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     ++failed_train_count_;
     trains_ = {};
     request_train(now, input, data_stripe_count);  // The edge may have been busy for a moment.
-  } else if (counts.lost_count > 0 && is_late) {
-    record_congestion(now, sample.received_rate, sample.peak_rate, !has_queue);
+  } else if (counts.lost_count > 0 && has_deficit &&
+             input.playback_delay > scale_duration(deadline, saturation_delay_ratio)) {
+    record_congestion(now, sample.received_rate, sample.peak_rate, !has_queue && !is_even);
   }
   return true;
 }
@@ -240,35 +257,38 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   const Bitrate target_rate = get_next_rate(input, padded_rate_);
   const auto size = static_cast<double>(meter_.get_byte_count() - state_byte_count_);
   const Duration elapsed = now - state_time_;
+  const double rate = target_rate.get_bytes_per_second();
+  const double lag_size = rate * to_seconds(elapsed - min_rtt_) - size;
   const bool is_complete = elapsed >= padding_duration + min_rtt_;
-  const double stream_size = size - static_cast<double>(counts.received_size);
-  if (is_complete && stream_size / to_seconds(elapsed) + static_cast<double>(counts.received_size) /
-                                                             to_seconds(elapsed - min_rtt_) >=
-                         target_rate.get_bytes_per_second()) {
+  const bool has_ended =
+      is_complete || lag_size > (queued_sample_count_ > 2 ? 0 : rate * to_seconds(max_padding_lag));
+  // A line that queues its excess is not the cause of a lag without a queue. A full edge is.
+  const bool is_idle = !is_policed_ && queued_sample_count_ == 0 &&
+                       now - rtt_sample_time_ < max_deciding_sample_age &&
+                       meter_.get_peak_rate() >= target_rate;
+  if (has_ended && (lag_size <= 0 || is_idle)) {
     padded_rate_ = target_rate;
     return get_next_rate(input, target_rate) > target_rate ? set_state(now, State::padding)
                                                            : end_probe(now, input);
   }
-  const bool has_queue = queued_sample_count_ > 1 && rtt_sample_time_ > state_time_ + min_rtt_;
-  if (is_complete || has_queue ||
-      counts.lost_count >
-          min_measured_count + max_padding_loss * (counts.received_count + counts.lost_count)) {
+  if (has_ended) {
     probe_interval_ = std::min(probe_interval_ * 3 / 2, max_probe_interval / 2);
     return end_probe(now, input);
   }
   requests_.poll_interval = 2 * queue_poll_interval;
-  const double stripe_size = (static_cast<double>(counts.received_size) + get_stripe_size(input)) /
-                             (counts.received_count + 1);
-  const double due_size =
-      padding_ratio * target_rate.get_bytes_per_second() * to_seconds(elapsed) - stream_size;
-  if (const double count = due_size / stripe_size - counts.requested_count; count >= 4)
-    request_train(now, input, static_cast<std::uint32_t>(count));
+  // Padding also replaces what is lost, and what the stream does not send in a quiet scene.
+  const auto padding_size = static_cast<double>(counts.received_size);
+  const double stripe_size = (padding_size + get_stripe_size(input)) / (counts.received_count + 1);
+  const double due_size = padding_ratio * rate * to_seconds(elapsed) - (size - padding_size);
+  const double count = due_size / stripe_size - (counts.requested_count - counts.lost_count);
+  if (count >= min_window_size) request_train(now, input, static_cast<std::uint32_t>(count));
 }
 
 void LinkEstimator::end_probe(TimePoint now, const LinkInput& input) {
   if (padded_rate_ > rate_) {
     raise_time_ = now;
     rate_ = padded_rate_;
+    peak_rate_ = std::max(peak_rate_, padded_rate_);
     if (get_next_rate(input, padded_rate_) <= padded_rate_) rate_.reset();
   }
   // The queue and the loss that padding leaves are no evidence.
@@ -317,13 +337,16 @@ std::uint32_t LinkEstimator::compute_window_size(TimePoint now, const LinkInput&
                                                  Bitrate rate) const {
   // Sources that the player has just left have filled the queue.
   if (input.supplied_count == 0 &&
-      now + min_rtt_ + repair_queue_duration < rtt_sample_time_ + queue_delay_)
+      now + repair_queue_duration < supply_time_ + get_queue_delay(now))
     return 0;
+  // Other traffic may keep a longer queue. The factor lets one that the window has built shrink.
+  const Duration queue_duration =
+      std::clamp(get_queue_delay(now) * 4 / 5, repair_queue_duration, 2 * repair_queue_duration);
   const double live_rate = get_wire_rate(input.current_rate).get_bytes_per_second() *
                            static_cast<double>(input.supplied_count) / data_stripe_count;
   const double size =
       std::max(0.0, rate.get_bytes_per_second() - live_rate) * to_seconds(min_rtt_) +
-      rate.get_bytes_per_second() * to_seconds(repair_queue_duration);
+      rate.get_bytes_per_second() * to_seconds(queue_duration);
   return std::max(min_window_size, static_cast<std::uint32_t>(size / get_stripe_size(input)));
 }
 

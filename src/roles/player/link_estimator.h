@@ -100,13 +100,15 @@ class LinkEstimator {
   int failed_train_count_ = 0;  // Consecutive ones without a result.
   Duration min_playback_delay_ = Duration::max();  // Since the last switch or congestion.
   TimePoint deficit_end_time_ = infinite_past;
+  TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
   TimePoint raise_time_ = infinite_past;
   Duration probe_interval_{};
   std::optional<std::uint32_t> site_id_;  // The rest are of the home edge.
   Duration min_rtt_{};
   Duration queue_delay_{};
   TimePoint rtt_sample_time_ = infinite_past;
-  int queued_sample_count_ = 0;  // Consecutive ones.
+  int queued_sample_count_ = 0;  // Consecutive ones, since queue_start_time_.
+  TimePoint queue_start_time_;
   TimePoint edge_delay_end_time_ = infinite_past;
 };
 

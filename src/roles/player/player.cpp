@@ -326,7 +326,7 @@ class PlayerImpl final : public Player {
     if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
     if (!timeline_.has_switched())
       timeline_.get_current().get_start().limit_backlog(now, link_.get_load(rate));
-    fog_.set_takes_extras(!link_.get_rate());
+    fog_.set_takes_extras(!link_.get_window_size());
     client_.describe_downlink(link_.get_rate().value_or(Bitrate{}), link_.is_insufficient(),
                               link_.get_queue_delay(now));
   }

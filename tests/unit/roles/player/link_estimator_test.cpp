@@ -146,9 +146,9 @@ TEST(LinkEstimatorTest, LatenessLowersTheLimitOnlyIfTheLineIsItsCause) {
                                        {"slow edge", {.mbps = 2, .is_edge_delayed = true}, 0}}) {
     LineModel model;
     model.run_for(2s, {}, true);
-    model.run_for(2s, test.line, true);
+    model.run_for(3s, test.line, true);
     EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
-    EXPECT_EQ(model.get_estimator().has_supply_deficit(TimePoint{14s}), test.line.is_edge_delayed)
+    EXPECT_EQ(model.get_estimator().has_supply_deficit(TimePoint{15s}), test.line.is_edge_delayed)
         << test.name;
   }
 }
@@ -157,7 +157,6 @@ TEST(LinkEstimatorTest, ProbesRaiseTheLimitToWhatTheLineSustains) {
   for (const LineCase& test : std::initializer_list<LineCase>{
            {"unchanged", {.mbps = 1}, 500},
            {"faster", {.mbps = 3.6}, 2400},
-           {"policer passes a train", {.mbps = 1.8, .is_policer = true}, 1200},
            {"fast", {}, 0},
            {"fast, with jitter and loss", {.loss = 0.1, .jitter = 40ms}, 0}}) {
     LineModel model;
@@ -165,6 +164,15 @@ TEST(LinkEstimatorTest, ProbesRaiseTheLimitToWhatTheLineSustains) {
     model.run_for(7s, test.line, false);
     EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
   }
+}
+
+TEST(LinkEstimatorTest, PolicerThatPassesATrainRaisesNothing) {
+  const Line policer{.mbps = 1.8, .is_policer = true};
+  LineModel model;
+  model.run_for(2s, {}, true);
+  model.run_for(3s, policer, true);
+  model.run_for(20s, policer, false);
+  EXPECT_EQ(model.get_limit_kbps(), 1200);
 }
 
 }  // namespace
