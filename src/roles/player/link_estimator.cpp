@@ -26,6 +26,7 @@ constexpr Duration deficit_poll_interval = 300ms;
 constexpr Duration edge_delay_lifetime = 1s;
 constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
 constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
+constexpr double max_exclusive_peak_ratio = 1.4;
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -41,6 +42,7 @@ constexpr Duration probe_train_duration = 80ms;  // At the estimated rate.
 constexpr std::uint32_t min_train_count = 12;    // LinkMeter needs 9 for the peak rate.
 constexpr Duration padding_duration = 800ms;     // It outlasts a shaper's burst.
 constexpr double padding_ratio = 1.15;           // To the rate that must arrive.
+constexpr Duration max_passing_lag = 50ms;
 constexpr Duration max_padding_lag = 150ms;
 constexpr Duration repair_queue_duration = 40ms;
 constexpr std::uint32_t min_window_size = 4;
@@ -53,7 +55,7 @@ Bitrate scale_rate(Bitrate rate, double ratio) {
 
 void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   meter_.add_packet(now, packet, size);
-  if (state_ != State::monitoring) trains_.add_packet(packet, size);
+  if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
 }
 
 void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duration rtt,
@@ -134,12 +136,9 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
       counts.received_count + counts.lost_count < counts.requested_count) {
     return;
   }
-  // Jitter spreads the stripes of a short chunk as much as a slow line would.
-  const bool is_valid = counts.received_count >= min_measured_count &&
-                        now >= edge_delay_end_time_ &&
-                        2.0 * static_cast<double>(counts.received_size) >
-                            get_stripe_size(input) * counts.received_count;
-  if (is_valid && peak_rate < get_wire_rate(input.renditions.front().planning_rate, ample_ratio))
+  const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
+  if (is_valid && trains_.is_spacing_regular() &&
+      peak_rate < get_wire_rate(input.renditions.front().planning_rate, ample_ratio))
     return record_congestion(now, peak_rate, peak_rate, false);
   if (is_valid || failed_train_count_++ == max_measurement_count) {
     failed_train_count_ = 0;
@@ -173,7 +172,7 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   // Otherwise the path may only have become longer.
   const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
   const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
-                       input.supplied_count == 0;
+                       (input.supplied_count == 0 && queue_delay_ > 2 * repair_queue_duration);
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
   // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
   const bool is_queue_standing = queued_sample_count_ >= standing_queue_sample_count &&
@@ -183,7 +182,13 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     // Without live stripes, the window and not the line may be what limits the rate.
     const Bitrate min_rate =
         input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
-    record_congestion(now, std::max(min_rate, is_even ? sample.peak_rate : sample.received_rate),
+    // A line that delivers most of its peak to this viewer is not shared, unless it is about to
+    // skip.
+    const bool is_exclusive =
+        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
+        input.playback_delay < deadline * 3 / 4;
+    record_congestion(now,
+                      std::max(min_rate, is_exclusive ? sample.peak_rate : sample.received_rate),
                       sample.peak_rate, false);
   } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
     if (is_late && (is_even || sample.loss >= min_loss))
@@ -208,7 +213,9 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     request_train(now, input, data_stripe_count);  // The edge may have been busy for a moment.
   } else if (counts.lost_count > 0 && has_deficit &&
              input.playback_delay > scale_duration(deadline, saturation_delay_ratio)) {
-    record_congestion(now, sample.received_rate, sample.peak_rate, !has_queue && !is_even);
+    // A full queue may have dropped every status.
+    record_congestion(now, sample.received_rate, sample.peak_rate,
+                      !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
   }
   return true;
 }
@@ -258,15 +265,14 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   const auto size = static_cast<double>(meter_.get_byte_count() - state_byte_count_);
   const Duration elapsed = now - state_time_;
   const double rate = target_rate.get_bytes_per_second();
-  const double lag_size = rate * to_seconds(elapsed - min_rtt_) - size;
-  const bool is_complete = elapsed >= padding_duration + min_rtt_;
-  const bool has_ended =
-      is_complete || lag_size > (queued_sample_count_ > 2 ? 0 : rate * to_seconds(max_padding_lag));
+  const Duration lag = elapsed - min_rtt_ - from_seconds(size / rate);
+  const bool has_ended = elapsed >= padding_duration + min_rtt_ ||
+                         lag > (queued_sample_count_ > 2 ? max_passing_lag : max_padding_lag);
   // A line that queues its excess is not the cause of a lag without a queue. A full edge is.
   const bool is_idle = !is_policed_ && queued_sample_count_ == 0 &&
                        now - rtt_sample_time_ < max_deciding_sample_age &&
                        meter_.get_peak_rate() >= target_rate;
-  if (has_ended && (lag_size <= 0 || is_idle)) {
+  if (has_ended && (lag <= max_passing_lag || is_idle)) {
     padded_rate_ = target_rate;
     return get_next_rate(input, target_rate) > target_rate ? set_state(now, State::padding)
                                                            : end_probe(now, input);

@@ -23,9 +23,11 @@ class PacketTrains {
   // Those that have not arrived at `deadline` are lost.
   [[nodiscard]] StripeRequest add_train(SequenceNumber newest_sequence, std::uint32_t stripe_count,
                                         TimePoint deadline);
-  void add_packet(const StripePacket& packet, std::size_t size);
+  void add_packet(TimePoint now, const StripePacket& packet, std::size_t size);
   void remove_expired(TimePoint now);
 
+  // True if the stripes arrived at regular intervals. A queue spreads them so, and jitter does not.
+  [[nodiscard]] bool is_spacing_regular() const;
   [[nodiscard]] const TrainCounts& get_counts() const { return counts_; }
 
  private:
@@ -37,6 +39,7 @@ class PacketTrains {
   std::deque<Train> trains_;
   std::uint32_t train_count_ = 0;
   TrainCounts counts_;
+  std::vector<TimePoint> arrival_times_;
 };
 
 }  // namespace fogrelay::player

@@ -123,6 +123,7 @@ TEST(LinkEstimatorTest, OneTrainFindsTheRenditionBeforeTheStreamStarts) {
   for (const LineCase& test : std::initializer_list<LineCase>{
            {"fast", {}, 0},
            {"fast, with jitter and loss", {.loss = 0.1, .jitter = 40ms}, 0},
+           {"fast, with a jitter of 120 ms", {.jitter = 120ms}, 0},
            {"fits the highest", {.mbps = 5.2}, 0},
            {"no room for repairs", {.mbps = 4.4}, 2400},
            {"slow, with jitter", {.mbps = 1.7, .jitter = 20ms}, 1200},

@@ -182,8 +182,10 @@ TEST(RenditionTest, EdgeThatNeverKnewAStoppedRenditionMovesItsViewers) {
     cluster.run_for(3s);
     origin.is_frozen = false;
     cluster.run_for(10s);
+    // The offer may precede the catalog that omits the rendition.
     EXPECT_THAT(player.renditions,
-                ElementsAre(Pair(2400, admission), Pair(1200, rendition_stopped)));
+                ElementsAre(Pair(2400, admission),
+                            Pair(1200, testing::AnyOf(rendition_stopped, shortage))));
   }
 }
 
