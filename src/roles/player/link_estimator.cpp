@@ -177,8 +177,9 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
   const bool is_queue_standing = queued_sample_count_ >= standing_queue_sample_count &&
                                  now - queue_start_time_ > input.chunk_interval * 3 / 2;
-  if (is_late && has_queue && is_busy && now - rtt_sample_time_ < max_deciding_sample_age &&
-      (is_even || is_queue_standing)) {
+  const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
+  if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
+      (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
     // Without live stripes, the window and not the line may be what limits the rate.
     const Bitrate min_rate =
         input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};

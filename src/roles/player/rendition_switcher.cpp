@@ -133,6 +133,7 @@ std::optional<SwitchReason> RenditionSwitcher::answer_offer(TimePoint now, const
   if (answer == OfferAnswer::wait) return std::nullopt;
   const std::unique_ptr<Offer> owner = std::move(offer_);
   if (answer == OfferAnswer::decline) {
+    if (offer.message.has_gap) return std::nullopt;  // Its end is no keyframe, and does not move.
     first_switch_sequence_ =
         std::max(first_switch_sequence_, offer.message.end_sequence.get_next());
     return std::nullopt;
@@ -157,6 +158,12 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
   if (target == nullptr || !client_.get_lease().is_active() || message.end_sequence < position ||
       status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {
+    return {};
+  }
+  // An edge that has just restarted may not know the viewer's ceiling yet.
+  if (RateLimit{config_.max_rate}.excludes_rate(target->mean_rate) &&
+      target->mean_rate > rendition_.current_rate &&
+      target != &find_stream_of_track(client_.get_catalog(), target->id)->renditions.back()) {
     return {};
   }
   // The message may have waited in a queue, or for a frozen player.

@@ -182,10 +182,8 @@ TEST(RenditionTest, EdgeThatNeverKnewAStoppedRenditionMovesItsViewers) {
     cluster.run_for(3s);
     origin.is_frozen = false;
     cluster.run_for(10s);
-    // The offer may precede the catalog that omits the rendition.
     EXPECT_THAT(player.renditions,
-                ElementsAre(Pair(2400, admission),
-                            Pair(1200, testing::AnyOf(rendition_stopped, shortage))));
+                ElementsAre(Pair(2400, admission), Pair(1200, rendition_stopped)));
   }
 }
 
