@@ -21,6 +21,8 @@ constexpr Duration min_step = 50ms;  // A delay that rises by this much at once 
 
 namespace dedicated {
 constexpr double utilization = 0.95;
+// An edge with a lower capacity refuses repairs, which would turn a short fault into skips.
+constexpr Duration min_queue_age = 800ms;
 constexpr std::size_t min_sample_count = 3;
 constexpr std::size_t max_sample_count = 7;
 constexpr Duration sample_lifetime = 1200ms;
@@ -43,6 +45,7 @@ constexpr Duration idle_recovery_duration = 5s;
 
 namespace shared {
 constexpr double utilization = 0.9;
+constexpr Duration min_queue_age = 350ms;  // Players need time to find a replacement.
 constexpr std::size_t sample_count = 2;
 // With the pacer's 10 ms bursts, this stays below what a household notices.
 constexpr Duration jitter_tolerance = 10ms;
@@ -69,7 +72,7 @@ constexpr std::uint64_t plateau_duration_count = 101;
 CapacityEstimator::CapacityEstimator(Bitrate cap, LinkKind kind, TimePoint now)
     : is_shared_(kind == LinkKind::shared),
       cap_(cap.get_bytes_per_second()),
-      host_(cap_ / host_utilization),
+      host_(cap_ / host_utilization, is_shared_ ? shared::min_queue_age : dedicated::min_queue_age),
       now_(now) {}
 
 void CapacityEstimator::set_cap(Bitrate cap) {
@@ -301,11 +304,6 @@ Bitrate CapacityEstimator::get_capacity() const {
 Bitrate CapacityEstimator::get_pacing_limit() const {
   const double rate = trial_ ? trial_->get_pacing_rate().value_or(pacing_rate_) : pacing_rate_;
   return Bitrate::from_bytes_per_second(std::min(cap_, std::ceil(rate)));
-}
-
-double CapacityEstimator::get_send_rate() const {
-  const Bitrate limit = Bitrate::from_bytes_per_second(std::min(cap_, pacing_rate_));
-  return std::min(get_sustained_rate(limit), host_.get_rate());
 }
 
 bool CapacityEstimator::are_probes_delayed(std::size_t sample_count) const {

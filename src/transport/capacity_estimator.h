@@ -45,8 +45,6 @@ class CapacityEstimator {
   // The rate at which to send. It is below the capacity while a long queue on the link drains, and
   // otherwise above a reduced capacity, so that the node's own backlog drains too.
   [[nodiscard]] Bitrate get_pacing_limit() const;
-  // The rate at which a backlog leaves the node, in bytes per second.
-  [[nodiscard]] double get_send_rate() const;
   // True while most recent probes queue.
   [[nodiscard]] bool is_congested() const { return queue_delay_ > get_delay_threshold(); }
   // True while the link or the host limits what the node sends.

@@ -7,11 +7,11 @@ namespace fogrelay::inline transport {
 namespace {
 
 constexpr Duration interval_duration = 200ms;
-constexpr std::size_t max_interval_count = 64;
+constexpr std::size_t max_interval_count = 128;
 constexpr double min_lost_fraction = 0.03;
-// The queue must have aged by min_lost_duration. One interval contributes at most
-// max_interval_loss, so that takes four pauses.
-constexpr Duration min_lost_duration = 350ms;
+// One interval contributes at most max_interval_loss to min_recurring_age, so that takes four
+// pauses.
+constexpr Duration min_recurring_age = 350ms;
 constexpr Duration max_interval_loss = 100ms;
 // A short backlog starts while the sender runs, so its rate can exceed the host's by this ratio.
 constexpr double max_short_backlog_ratio = 1.15;
@@ -46,14 +46,29 @@ void HostMeter::end_interval(TimePoint now) {
   if (newest.allowed_size <= 0) return;
   intervals_.push_front(newest);
   if (intervals_.size() > max_interval_count) intervals_.pop_back();
-  if (newest.sent_size > (1 - min_lost_fraction) * newest.allowed_size) return;
-  if (newest.get_rate() < max_short_backlog_ratio * rate_) hold_end_time_ = now + hold_duration;
-  Duration lost_duration{};
+  if (newest.is_delayed()) {
+    if (newest.get_rate() < max_short_backlog_ratio * rate_) hold_end_time_ = now + hold_duration;
+    measure_rate(now);
+  } else if (is_saturated_ && has_delay_ended()) {
+    rate_ = max_rate_;
+    is_saturated_ = false;
+    intervals_.clear();
+  }
+}
+
+bool HostMeter::Interval::is_delayed() const {
+  return sent_size <= (1 - min_lost_fraction) * allowed_size;
+}
+
+void HostMeter::measure_rate(TimePoint now) {
+  Duration age{};
+  Duration recurring_age{};
   Interval total;
   for (const Interval& interval : intervals_) {
-    lost_duration += std::min(interval.get_lost_duration(), max_interval_loss);
+    age += interval.get_lost_duration();
+    recurring_age += std::min(interval.get_lost_duration(), max_interval_loss);
     // Without the oldest interval, the total covers whole periods of a periodic delay.
-    if (lost_duration >= min_lost_duration) {
+    if (age >= min_age_ && recurring_age >= min_recurring_age) {
       rate_ = std::min(max_rate_, total.get_rate());
       is_saturated_ = true;
       hold_end_time_ = now + hold_duration;
@@ -62,6 +77,14 @@ void HostMeter::end_interval(TimePoint now) {
     total.duration += interval.duration;
     total.sent_size += interval.sent_size;
   }
+}
+
+// True if the sender has been on time for over twice as long as it was between the last two delays.
+bool HostMeter::has_delay_ended() const {
+  const auto last = std::ranges::find_if(intervals_, &Interval::is_delayed);
+  if (last == intervals_.end()) return true;
+  const auto previous = std::ranges::find_if(last + 1, intervals_.end(), &Interval::is_delayed);
+  return last - intervals_.begin() > 2 * (previous - last - 1);
 }
 
 void HostMeter::raise_rate(TimePoint now, Duration duration) {

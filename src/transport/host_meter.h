@@ -12,8 +12,10 @@ namespace fogrelay::inline transport {
 // however long it is, so only recurring delays lower the rate. See journal/delivered-capacity.md.
 class HostMeter {
  public:
-  // `max_rate` is the result while the host is no limit. Rates are in bytes per second.
-  explicit HostMeter(double max_rate) : max_rate_(max_rate), rate_(max_rate) {}
+  // `max_rate` is the result while the host is no limit. Rates are in bytes per second. The rate
+  // falls only once the queue has aged by `min_age`.
+  HostMeter(double max_rate, Duration min_age)
+      : min_age_(min_age), max_rate_(max_rate), rate_(max_rate) {}
 
   void set_max_rate(double max_rate);
   // In the `duration` that ends at `now`, the sender had a backlog, was allowed `allowed_rate`, and
@@ -35,14 +37,18 @@ class HostMeter {
     double sent_size = 0;
 
     [[nodiscard]] double get_rate() const { return sent_size / to_seconds(duration); }
+    [[nodiscard]] bool is_delayed() const;
     [[nodiscard]] Duration get_lost_duration() const {
       return scale_duration(duration, 1 - sent_size / allowed_size);
     }
   };
 
   void end_interval(TimePoint now);
+  void measure_rate(TimePoint now);
+  [[nodiscard]] bool has_delay_ended() const;
   void raise_rate(TimePoint now, Duration duration);
 
+  Duration min_age_;
   double max_rate_;
   double rate_;
   bool is_saturated_ = false;

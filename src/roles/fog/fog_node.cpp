@@ -275,7 +275,7 @@ class FogNodeImpl final : public FogNode {
     if (table_.get_slot_count() < previous_count || feed_.has_feed(now_) != heartbeat_.has_feed)
       registration_.request_heartbeat(now_);
     feed_.set_slot_counts(table_.get_slot_count(), table_.get_needed_count());
-    forwarder_.set_stream(now_, stripe_rate, estimator_.get_send_rate(), feed_.get_drain_share());
+    forwarder_.set_stream(now_, stripe_rate, feed_.get_drain_share());
   }
 
   // The node holds its assigned stripes, and earlier ones until their subscribers have left.

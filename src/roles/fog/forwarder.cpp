@@ -29,8 +29,7 @@ Forwarder::Forwarder(const Settings& settings, PacedNetwork& network, const Feed
                      SubscriberTable& table)
     : settings_(settings), network_(network), tracks_(tracks), table_(table) {}
 
-void Forwarder::set_stream(TimePoint now, double slot_rate, double send_rate, double drain_share) {
-  send_rate_ = send_rate;
+void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) {
   drain_share_ = drain_share;
   const SlotUsage& usage = table_.get_usage();
   const double load = usage.get_load(&SubscriptionCounts::served);
@@ -40,10 +39,10 @@ void Forwarder::set_stream(TimePoint now, double slot_rate, double send_rate, do
       });
   chunk_interval_ =
       load > 0 ? from_seconds(chunk_seconds / load) : tracks_.get_primary().chunk_interval;
-  const double spare_rate = std::max(0.0, send_rate_ - slot_rate * load);
+  const double spare_rate = std::max(0.0, network_.get_rate() - slot_rate * load);
   // Long chunks leave little time, and a nearly full node would waste it.
   offers_retransmissions_ = chunk_interval_ < settings_.playout_deadline / 16 ||
-                            spare_rate > min_spare_fraction * send_rate_;
+                            spare_rate > min_spare_fraction * network_.get_rate();
   const double burst_seconds = std::max(spare_burst_seconds, 2 * to_seconds(chunk_interval_));
   spare_bucket_.set_limits(now, spare_rate, spare_rate * burst_seconds);
 }
@@ -246,7 +245,7 @@ bool Forwarder::send_to_subscriber(const Subscriber& subscriber, StripeHeader he
 
 Duration Forwarder::get_backlog() const {
   const std::size_t size = queued_size_ + retransmissions_.size() * stripe_size_;
-  return from_seconds(static_cast<double>(size) / std::max(1.0, send_rate_));
+  return from_seconds(static_cast<double>(size) / std::max(1.0, network_.get_rate()));
 }
 
 std::optional<SequenceNumber> Forwarder::get_current_sequence(TrackId track_id) const {

@@ -17,8 +17,8 @@ class Forwarder {
   Forwarder(const Settings& settings, PacedNetwork& network, const FeedTracks& tracks,
             SubscriberTable& table);
 
-  // The rates are in wire bytes per second. `drain_share` is as in FeedStatus, as a fraction.
-  void set_stream(TimePoint now, double slot_rate, double send_rate, double drain_share);
+  // `slot_rate` is in wire bytes per second. `drain_share` is as in FeedStatus, as a fraction.
+  void set_stream(TimePoint now, double slot_rate, double drain_share);
   // The measured delay of what the node sends, above its minimum.
   void set_uplink_delay(Duration delay) { uplink_delay_ = delay; }
   void add_stripe(TimePoint now, const Stripe& stripe);
@@ -83,7 +83,6 @@ class Forwarder {
   bool offers_retransmissions_ = false;
   bool is_overflowing_ = false;
   bool has_exceeded_budget_ = false;
-  double send_rate_ = 0;
   double drain_share_ = 0;
   Duration chunk_interval_{};  // The mean, weighted by load.
   Duration queue_delay_{};

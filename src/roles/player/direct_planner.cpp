@@ -36,7 +36,9 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeCo
   const bool is_essential = shortfall > 0 && get_deficit(supply.delivering, granted_mask) > 0;
   if (!is_essential) {
     is_urgent_ = false;
-    supplied_time_ = now;
+    // A node that hands the player over stops only once it has used up the backlog budget, so the
+    // wait for a replacement counts from its notice.
+    if (shortfall == 0 || is_optional_) supplied_time_ = now;
     is_starved_ = is_starved_ && get_deficit(supply.live, granted_mask) > 0 && shortfall == 0;
     urgent_refusal_count_ = 0;
     if (!is_starved_) refusal_end_time_.reset();

@@ -89,7 +89,7 @@ TEST(SlowHostTest, FindsTheDeliveredRateDrainsItsQueueAndRecovers) {
     SCOPED_TRACE(testing::Message() << run_fraction << " of " << period.count() << " us");
     const double true_mbps = run_fraction * cpu_mbps;
     LoadedSender sender;
-    sender.run_sender(3s, make_quota(run_fraction, period), cpu_mbps);
+    sender.run_sender(5s, make_quota(run_fraction, period), cpu_mbps);
     EXPECT_TRUE(sender.estimator.is_saturated());
     EXPECT_THAT(sender.get_capacity_mbps(), AllOf(Ge(0.85 * true_mbps), Le(true_mbps)));
     sender.queued_size = 0;  // The node has withdrawn the excess.
@@ -100,6 +100,14 @@ TEST(SlowHostTest, FindsTheDeliveredRateDrainsItsQueueAndRecovers) {
     EXPECT_EQ(sender.get_capacity_mbps(), LoadedSender::cap_mbps);
     EXPECT_FALSE(sender.estimator.is_saturated());
   }
+}
+
+TEST(SlowHostTest, ReturnsToItsCapAsSoonAsItsBacklogLeavesOnTime) {
+  LoadedSender sender;
+  sender.run_sender(2s, make_quota(0.3, 100ms), 40);
+  ASSERT_LT(sender.get_capacity_mbps(), 13);
+  sender.run_sender(450ms, run_always);
+  EXPECT_EQ(sender.get_capacity_mbps(), LoadedSender::cap_mbps);
 }
 
 TEST(SlowHostTest, KeepsItsCapacityThroughThreePauses) {
