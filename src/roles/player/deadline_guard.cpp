@@ -40,8 +40,7 @@ StripeMask choose_due_stripes(const StripeSet& received, std::span<const EdgeEvi
 }
 
 void DeadlineGuard::run_tick(TimePoint now) {
-  guard_chunks(now, edges_.get_request_horizon(now),
-               subscription_.get_stream().get_track_id() == client_.get_track_id());
+  guard_chunks(now, edges_.get_request_horizon(now), /*counts_grants=*/is_current_);
 }
 
 void DeadlineGuard::prepare_reconnect(TimePoint now) {
@@ -94,7 +93,7 @@ void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingC
                             sequence > edge.grant_sequence && edge.growth_time <= chunk.known_time;
     evidence[index] = {
         .is_selected = selection[index],
-        .is_refusing = client_.is_refused_by(now, edge),
+        .is_refusing = is_current_ && client_.is_refused_by(now, edge),
         .requested_mask = request.mask | (is_granted ? edge.granted_mask & edge.sent_mask : 0)};
   }
   for (std::size_t index = 0; index < edges_.size(); ++index) {
@@ -102,7 +101,9 @@ void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingC
     if (mask == 0) continue;
     evidence[index].requested_mask |= mask;
     chunk.add_request(now, index, mask, edges_[index].get_retry_timeout());
-    batch_.push_back({index, chunk.is_backlog, {sequence, mask}});
+    // In a shortage, the chunks of a track that the player has left must delay nobody.
+    const bool is_catch_up = chunk.is_backlog || (!is_current_ && client_.is_refused(now));
+    batch_.push_back({index, is_catch_up, {sequence, mask}});
   }
   chunk.evidence = evaluate_evidence(received, evidence);
   check_invariant(chunk.evidence >= SkipEvidence::asked,

@@ -53,6 +53,8 @@ class DeadlineGuard {
   Subscription& subscription_;
   EdgeClient& client_;
   const EdgeSet& edges_ = client_.get_edges();
+  // Grants, and refusals of grants, concern only the current track.
+  bool is_current_ = subscription_.get_stream().get_track_id() == client_.get_track_id();
   RepairBatch batch_;
 };
 

@@ -9,6 +9,12 @@ constexpr Duration late_answer_rtt = unknown_path_timeout / 2;  // Until the fir
 constexpr Duration min_replacement_silence = 800ms;
 constexpr Duration retirement_duration = 15s;  // A lossy TCP connection can lag by several seconds.
 
+// The cookie takes the last one.
+std::int64_t count_handshake_round_trips(const EdgeConnection& edge, Transport transport) {
+  if (edge.get_network().has_socket_per_peer()) return setup_round_trip_count + 1;
+  return transport == Transport::tcp ? 2 : 1;
+}
+
 }  // namespace
 
 EdgeSet::EdgeSet(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
@@ -139,12 +145,10 @@ EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
   return chosen;
 }
 
-// A TCP handshake and the cookie take a round trip each.
 TimePoint EdgeSet::get_reconnect_horizon(TimePoint now) const {
-  const bool is_browser = front().get_network().has_socket_per_peer();
-  return now +
-         (is_browser ? setup_round_trip_count + 1 : 2) * timeline_.get_stream().get_min_rtt() +
-         max_rtt_excess;
+  return now + max_rtt_excess +
+         count_handshake_round_trips(front(), Transport::tcp) *
+             timeline_.get_stream().get_min_rtt();
 }
 
 TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
@@ -157,10 +161,10 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
   return now + std::clamp(rtt - timeline_.get_stream().get_min_rtt(), 0us, max_rtt_excess);
 }
 
+// The handshake passes the same queues as the home edge's replies.
 TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
-  if (transport_ == Transport::tcp || front().get_network().has_socket_per_peer())
-    return get_reconnect_horizon(now);
-  return now + timeline_.get_stream().get_min_rtt() + max_rtt_excess;
+  const Duration rtt = std::max(timeline_.get_stream().get_min_rtt(), get_current().get_rtt());
+  return now + count_handshake_round_trips(front(), transport_) * rtt + max_rtt_excess;
 }
 
 }  // namespace fogrelay::player
