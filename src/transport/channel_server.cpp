@@ -107,10 +107,15 @@ void ChannelServer::close_with_denial(TimePoint now, PeerIndex peer, const Denia
 
 bool ChannelServer::enforce_match_access(TimePoint now, PeerIndex peer,
                                          const std::string& stream_name) {
-  const std::optional<Duration> start_time =
-      config_.find_match_start_time ? config_.find_match_start_time(stream_name) : std::nullopt;
-  if (!start_time) return true;
   Peer& viewer = channels_[peer].peer;
+  // The role answers such a request itself, on the open channel.
+  if (config_.report_denial && viewer.stream_access.stream_ids &&
+      !viewer.stream_access.allows_stream(derive_stream_id(stream_name))) {
+    config_.report_denial(now, viewer.address, {DenialCause::not_entitled, viewer.id});
+  }
+  if (!config_.find_match_start_time) return true;
+  const std::optional<Duration> start_time = config_.find_match_start_time(stream_name);
+  if (!start_time) return true;
   if (viewer.token_validity_time < *start_time) {
     lease_refusals_[viewer.id] = {*start_time, now + cookie_lifetime};
     close_channel(now, peer);

@@ -62,7 +62,8 @@ class ChannelServer {
   // Closes the channel, and tells its client why. For an open one, ends_session(cause) must hold.
   void deny_channel(TimePoint now, PeerIndex peer, DenialCause cause);
   // Returns false, and closes the viewer's channel, unless its token was still valid when the
-  // current match of `stream_name` started. The viewer's next channel then needs a token.
+  // current match of `stream_name` started. The viewer's next channel then needs a token. A stream
+  // that the token does not list is only reported as a denial.
   [[nodiscard]] bool enforce_match_access(TimePoint now, PeerIndex peer,
                                           const std::string& stream_name);
   void set_revoked_viewers(std::set<std::uint64_t> ids) { revoked_viewer_ids_ = std::move(ids); }

@@ -43,6 +43,9 @@ def test_revocation_and_the_stream_limit_stop_only_their_player(start_cluster, s
         wait_for_log(cluster.start_player(token=sign_token(key, sub="late", exp=1)).process, cause)
     causes = {cause for record in read_records(operator, "late") for cause in record["causes"]}
     assert causes == {"the edge denied the account: expired"}
+    cluster.start_player(token=sign_token(read_token_key(cluster), sub="other", streams="derby"))
+    records = wait_until(lambda: read_records(operator, "other"), "a record", interval_s=0.2)
+    assert records[0]["causes"] == ["the edge denied the account: not entitled"]
     operator.send_control("restore-accounts", "unpaid")
     wait_for_playback([start_viewer(cluster, "unpaid")], 1)
 
