@@ -85,8 +85,10 @@ Budget AdmissionPolicy::get_budget(Demand demand, const LoadSnapshot& snapshot) 
   const double utilization =
       std::min(max_utilization, 1 - settings_.edge_margin * get_limits(demand).margin_share) -
       to_seconds(standing_backlog) / to_seconds(backlog_drain_duration);
-  return {std::max(ByteRate{}, snapshot.capacity * utilization - get_taken_rate(demand, snapshot)),
-          BudgetReason::capacity};
+  ByteRate rate = snapshot.capacity * utilization - get_taken_rate(demand, snapshot);
+  if (get_limits(demand).scope == Scope::entitled)
+    rate = std::min(rate, snapshot.entitlement_room.value_or(rate));
+  return {clamp_to_positive(rate), BudgetReason::capacity};
 }
 
 }  // namespace fogrelay::inline policy

@@ -40,7 +40,8 @@ struct LoadSnapshot {
   ByteRate cut_reserve;          // The part of `committed` for a power cut.
   ByteRate switching_rate;       // Beyond `committed`: what switches take for a moment.
   ByteRate entitlement_reserve;  // For the return of players that are below their entitlement.
-  ByteRate uncertain_rate;       // That may turn out to be committed too.
+  std::optional<ByteRate> entitlement_room;  // A further limit of joins.
+  ByteRate uncertain_rate;                   // That may turn out to be committed too.
 };
 
 enum class BudgetReason : std::uint8_t { capacity, backlog, unavailable, warming_up, frozen, debt };

@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::size_t max_repair_sample_count = 11;
 constexpr double max_grant_repair_ratio = 0.03;
-constexpr double max_paused_share = 0.5;  // Of the reserve.
+constexpr double max_paused_share = 0.5;    // Of the reserve.
+constexpr double min_playing_share = 0.95;  // Of the entitlements.
 constexpr double certain_supply_share = 0.9;
 // Excess repairs stop below the load at which an edge counts as saturated and joins stop.
 constexpr double max_excess_repair_utilization = 0.85;
@@ -67,7 +68,7 @@ void Ledger::change_usage(Reservation& reservation, const Usage& usage) {
   const StripeUsage<std::uint32_t>& after = usage.stripe_counts;
   const bool may_have_moved =
       after.feed < before.feed || (after.playing < before.playing && before.fog > 0) ||
-      (after.direct < before.direct && before.fog + before.direct <= data_stripe_count);
+      (after.direct < before.direct && after.fog + after.direct < data_stripe_count);
   const ByteRate committed_rate = may_have_moved ? get_committed() : ByteRate{};
   // A client that comes and goes is counted once.
   moved_rate_ =
@@ -87,7 +88,6 @@ void Ledger::replace_usage(Reservation& reservation, const Usage& usage) {
   // A join, a raise and a lease from another edge all take what leavers have freed.
   const ByteRate growth = clamp_to_positive(rates_.playing - playing_rate);
   successor_rate_ = clamp_to_positive(successor_rate_ - growth);
-  joined_rate_ += growth;
 }
 
 void Ledger::add_usage(const Usage& usage, int sign) {
@@ -113,14 +113,26 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
     rate = rate * std::exp(-elapsed_seconds / to_seconds(time_constant));
   };
   decay_rate(moved_rate_, report_delay);
-  decay_rate(joined_rate_, report_delay);
   decay_rate(successor_rate_, successor_duration);
   if (get_headroom() >= ByteRate{}) whole_time_ = now;
   if (now - whole_time_ > max_cut_duration) successor_rate_ = {};
+  update_entitlement_limit();
   const double remainder =
       clamp_to_positive(capacity_ * max_excess_repair_utilization - get_load()).bytes_per_second;
   excess_repair_bucket_.set_limits(now, remainder,
                                    remainder * to_seconds(get_backlog_budget(settings_)));
+}
+
+// While many players switch, as when a rendition stops and returns, the rates do not show what
+// their entitlements leave free. Joins therefore keep to the room that there was before.
+void Ledger::update_entitlement_limit() {
+  if (rates_.playing < rates_.entitled * min_playing_share &&
+      now_ - limit_time_ <= max_cut_duration)
+    return;
+  const ByteRate headroom = clamp_to_positive(get_headroom() - switching_rate_);
+  const bool is_full = headroom * std::max(1, lease_count_) < rates_.entitled;
+  entitlement_limit_ = rates_.entitled + headroom + (is_full ? ByteRate{} : get_idle_fog_rate());
+  if (rates_.playing >= rates_.entitled * min_playing_share) limit_time_ = now_;
 }
 
 void Ledger::set_stripe_rate(TrackId track_id, ByteRate stripe_rate) {
@@ -159,6 +171,7 @@ Budget Ledger::get_budget(Demand demand) const {
       .switching_rate = switching_rate_,
       .entitlement_reserve = get_entitlement_reserve(),
       .uncertain_rate = moved_rate_ + concentration_reserve};
+  if (limit_time_ < now_) snapshot.entitlement_room = entitlement_limit_ - rates_.entitled;
   snapshot.conditions.has_debt |= debt_count_ > 0;
   return AdmissionPolicy{settings_}.get_budget(demand, snapshot);
 }
@@ -181,21 +194,18 @@ ByteRate Ledger::get_egress_rate(const Usage& usage) const {
 }
 
 ByteRate Ledger::get_reserve(double cut_excess) const {
-  // Players have yet to report the stripes that recent joins displaced. A join takes idle slots
-  // first, but this edge's share of the supply is only a sample.
-  const ByteRate idle_rate =
-      clamp_to_positive(rates_.supply * certain_supply_share - rates_.fog - rates_.revocable);
-  const ByteRate revocable_rate =
-      clamp_to_positive(rates_.revocable - clamp_to_positive(joined_rate_ - idle_rate));
   return get_cut_reserve(settings_, fog_loss_reserve_, cut_excess, rates_.fog, capacity_,
-                         revocable_rate);
+                         rates_.revocable);
+}
+
+ByteRate Ledger::get_idle_fog_rate() const {
+  return clamp_to_positive(get_player_supply() * certain_supply_share - rates_.fog);
 }
 
 ByteRate Ledger::get_entitlement_reserve() const {
   // Raises are revocable, so they offset what other players lack.
   const ByteRate lacking_rate = clamp_to_positive(rates_.entitled - rates_.playing);
-  const ByteRate fog_rate = std::min(
-      lacking_rate, clamp_to_positive(get_player_supply() * certain_supply_share - rates_.fog));
+  const ByteRate fog_rate = std::min(lacking_rate, get_idle_fog_rate());
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.
   return lacking_rate - fog_rate + fog_rate * (get_cut_ratio() + settings_.repair_reserve) +
          clamp_to_positive(rates_.paused - get_reserve() * max_paused_share);

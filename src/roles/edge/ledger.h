@@ -171,10 +171,13 @@ class Ledger {
   void replace_usage(Reservation& reservation, const Usage& usage);
   void add_usage(const Usage& usage, int sign);
   void update_rates();
+  void update_entitlement_limit();
   [[nodiscard]] const TrackTotal& get_total(TrackId track_id) const;
   [[nodiscard]] ByteRate get_reserve(double cut_excess) const;
   [[nodiscard]] ByteRate get_steady_repair_reserve() const;
   [[nodiscard]] ByteRate get_waived_repair_reserve() const;
+  // The part of get_player_supply that is certainly idle.
+  [[nodiscard]] ByteRate get_idle_fog_rate() const;
   // What the edge would commit besides if every player returned to its entitlement.
   [[nodiscard]] ByteRate get_entitlement_reserve() const;
 
@@ -192,9 +195,10 @@ class Ledger {
   int debt_count_ = 0;
   int starved_count_ = 0;
   ByteRate switching_rate_;
-  ByteRate successor_rate_;  // These three decay.
+  ByteRate successor_rate_;  // These two decay.
   ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
-  ByteRate joined_rate_;
+  ByteRate entitlement_limit_;
+  TimePoint limit_time_;  // When nearly all players last had their entitlements.
   TimePoint whole_time_;  // When the reserve was last whole.
 
   TokenBucket excess_repair_bucket_{0, 0};  // In wire bytes.

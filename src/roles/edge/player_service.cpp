@@ -264,11 +264,8 @@ bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
   if (track.get_stream_rate() == ByteRate{}) return false;
   const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
   // A successor takes nothing from anyone, unless it needs the edge where the leaver did not.
-  const bool is_cut =
-      ledger.get_headroom() + std::max(ledger.get_reserve() / 4, cost * 2) < ByteRate{};
   const bool is_successor =
-      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
-      (is_cut || (cost <= ledger.get_margin() && !join_classes_.is_expensive(session.join_class)));
+      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable;
   const bool is_revocation_due = cost <= renditions_.get_join_room();
   // Restarts take the reserve only while it is whole, so together they take at most one stream.
   const Demand demand =

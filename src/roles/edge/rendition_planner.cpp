@@ -7,7 +7,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration growth_window = 3s;
-constexpr Duration max_restore_wait = 10s;
+constexpr Duration max_restore_wait = 6s;
 constexpr Duration raise_pause = 4s;        // After the edge's last revocation.
 constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
 constexpr Duration cut_onset_duration = 3s;
@@ -186,10 +186,6 @@ void RenditionPlanner::restore_players(TimePoint now) {
   audience.capacity += ledger.get_reserve() * (max_cut_share * audience.player_count /
                                                std::max(1, ledger.get_lease_count()));
   const ByteRate level = get_restore_level(audience);
-  // A player asks its other edges for the direct stripes that this one cannot grant.
-  const ByteRate remote_idle_rate = to_byte_rate(remote_.report.idle_rate);
-  const double borrowed_share =
-      std::min(1.0, ledger.get_lease_count() / std::max(1.0, remote_.player_count));
   const bool is_behind = ledger.get_starved_count() > 0 ||
                          context_.get_excess_backlog() > context_.settings.playout_deadline / 8;
   for (const SwitchCandidate& candidate : survey_.lowered) {
@@ -197,18 +193,17 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const EdgeTrack* target = candidate.find_target(level);
     // Feeds can keep one edge behind indefinitely, while the others have room.
     if (target == nullptr || (is_behind && !has_waited)) continue;
-    // On a small edge, one switch needs the whole reserve until fog nodes take over.
-    const bool is_alone = ledger.get_rates().unfilled < ByteRate{1};
-    const bool fits = is_alone && target->get_stream_rate() <= spare_rate;
-    ByteRate free_rate = ledger.get_budget(fits ? Demand::ordinary_grant : Demand::restore).rate;
-    // Others may be first to take the fog slots that the player leaves, and the rest of
-    // remote_idle_rate, so those count only for a player that has no other prospect.
-    if (is_alone && has_waited) {
+    ByteRate free_rate = ledger.get_budget(Demand::restore).rate;
+    // On a small edge, one switch needs the whole reserve until fog nodes take over, and what other
+    // edges can grant. Others may be first to take the fog slots that the player leaves, so those
+    // count only if it has no other prospect.
+    if (ledger.get_rates().unfilled < ByteRate{1}) {
+      if (target->get_stream_rate() <= spare_rate)
+        free_rate = ledger.get_budget(Demand::ordinary_grant).rate;
       const Usage& usage = sessions_.get_session(candidate.peer).supply.get_usage();
       free_rate +=
-          remote_idle_rate + ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
-    } else {
-      free_rate += remote_idle_rate * borrowed_share;
+          to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
+          ledger.get_stripe_rate(usage.track_id) * (has_waited ? usage.stripe_counts.fog : 0);
     }
     if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
     start_switch(now, candidate, *target);

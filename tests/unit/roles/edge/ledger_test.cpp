@@ -136,6 +136,19 @@ TEST_F(LedgerTest, PassesALeaversRateToOneSuccessorUnlessTheReserveHasLongBeenSh
   EXPECT_EQ(ledger.get_successor_rate(), ByteRate{});
 }
 
+TEST_F(LedgerTest, AFullEdgeStaysFullWhileARenditionIsStopped) {
+  ledger.update_usage(second, {high_track, 1, {.entitled = 980}});
+  ASSERT_TRUE(try_reserve(Demand::feed, first, {high_track, 1, {.direct = 980, .playing = 980}}));
+  ledger.set_conditions(now += 1s, {});
+  // The players have found fog nodes for the low track, whose supply is overstated.
+  first = {};
+  ledger.update_usage(first, {low_track, 1, {.supply = 50'000, .fog = 980, .playing = 980}});
+  ledger.set_conditions(now += 8s, {});
+  EXPECT_EQ(count_free_stripes(Demand::join), 0);
+  ledger.set_conditions(now += max_cut_duration, {});
+  EXPECT_GT(count_free_stripes(Demand::join), 0);
+}
+
 TEST_F(LedgerTest, ExcessRepairsTakeOnlyTheRemainderAndCommitNothing) {
   ASSERT_TRUE(try_reserve(Demand::urgent_grant, first, {high_track, 1, {.direct = 750}}));
   double sent_size = 0;
