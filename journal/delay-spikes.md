@@ -40,10 +40,10 @@ grows by another 150 ms between two samples now confirms the queue without a tes
 An edge first ran the same test on the samples of all its paths together. In schedules with spikes of 8 s it still
 confirmed queues, in two ways. Paths differed by more than the tolerance. And the reply of another delayed edge came after
 that of a later probe, so its probe counted as lost. The edge now probes all paths before and after the pause, compares each
-with itself, and takes the majority (`QueueVote`). It tests again if a long queue does not drain.
+with itself, and takes the majority (`QueueDetector`). It tests again if a long queue does not drain.
 
-A fog node has no such second test. If a spike begins within 3 s of a confirmed queue, it lowers its limit until the spike
-ends. A household upload that keeps a buffer full looks the same, and there the node must keep yielding.
+A fog node at first had no such second test, so a spike within 3 s of a confirmed queue lowered its limit until the spike
+ended. Both roles now share [one estimator](delivered-capacity.md), which tests again.
 
 ## Cost
 
