@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "testing/checker/report_json.h"
+#include "testing/checker/violations.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -13,15 +14,29 @@ namespace {
 constexpr std::string_view style_sheet = R"(
 body{font:15px/1.45 system-ui,sans-serif;max-width:980px;margin:2em auto;padding:0 1em;color:#1c2430}
 h2{font-size:1.05em;margin:1.4em 0 .2em}
-pre{background:#f3f5f8;padding:1em;white-space:pre-wrap}
-table{border-collapse:collapse}td,th{padding:.2em 1.2em .2em 0;text-align:left}
-svg{width:100%;font-size:12px}svg text{fill:#4a5565}
-.kept{color:#11703a}.broken{color:#b3261e;font-weight:600}.legend{font-weight:400;margin-left:1em}
+h1,pre,li{overflow-wrap:anywhere}pre{background:#f3f5f8;padding:1em;white-space:pre-wrap}
+table{border-collapse:collapse}td,th{padding:.2em .8em .2em 0;text-align:left;vertical-align:top}
+svg{overflow:visible}svg text{fill:#4a5565}polyline{vector-effect:non-scaling-stroke}
+.plot{width:calc(100% - 64px);height:192px;margin-left:48px;font-size:12px}
+.kept{color:#11703a}.broken{color:#b3261e;font-weight:600}
+.legend{display:inline-block;font-weight:400;margin-left:1em}
+@media(max-width:600px){body{margin:1em auto}pre{font-size:12px}}
 )";
-constexpr std::array colors{"#0b62c4", "#c25400", "#2fa85a", "#4b1d80"};
+constexpr std::array colors{"#0b62c4", "#c25400", "#2fa85a", "#4b1d80", "#00838f", "#ad1457"};
 
-constexpr double plot_left = 64;
-constexpr double plot_width = 880;
+// Indexed like promise_names.
+constexpr std::array<std::string_view, promise_names.size()> promise_descriptions{
+    "Every played chunk has exactly the origin's bytes.",
+    "Chunks play in strict sequence order.",
+    "99% of chunks are playable within 3 s of the origin, in every 5 s.",
+    "A chunk is skipped only if no fog node or edge delivers it in time, and every skip is logged.",
+    "The origin keeps the last 60 s through a crash, and reuses no sequence number.",
+    "No player is sent to a fog node that failed more than 5 s ago.",
+    "When capacity runs out, new viewers wait, and admitted ones keep their bandwidth.",
+    "A chunk goes from an edge to a player directly, or through one fog node.",
+    "No node sends more than its configured upload."};
+
+// In pixels. Horizontal positions are percentages, so the text keeps its size on any screen.
 constexpr double plot_top = 18;
 constexpr double plot_height = 150;
 
@@ -44,10 +59,14 @@ double choose_tick_step(double range, double count) {
 }
 
 struct Series {
-  std::string key;  // Of a timeline row.
+  std::string key;  // A path in a timeline row, such as "waiting" or "carried_by_rendition/1".
   std::string label;
   double scale = 1;
   double stroke_width = 1.7;  // A wider line stays visible under a later one with equal values.
+
+  [[nodiscard]] const Json& get_value(const Json& row) const {
+    return row.at(Json::json_pointer{"/" + key});
+  }
 };
 
 struct Plot {
@@ -66,8 +85,8 @@ class PlotRenderer {
     double max_value = std::max(plot.reference, 4.0);
     for (const Json& row : report["timeline"]) {
       for (const Series& series : plot.series) {
-        if (!row[series.key].is_null())
-          max_value = std::max(max_value, series.scale * row[series.key].get<double>());
+        if (!series.get_value(row).is_null())
+          max_value = std::max(max_value, series.scale * series.get_value(row).get<double>());
       }
     }
     value_step_ = choose_tick_step(max_value, 5);
@@ -77,40 +96,45 @@ class PlotRenderer {
   [[nodiscard]] std::string render_plot() const {
     std::string legend;
     std::string lines;
+    std::string reference_line;
     for (std::size_t index = 0; index < plot_.series.size(); ++index) {
       legend += fmt::format(R"(<span class="legend" style="color:{}">&#9632; {}</span>)",
-                            colors.at(index), plot_.series[index].label);
-      lines += render_series(plot_.series[index], colors.at(index));
+                            colors.at(index % colors.size()), plot_.series[index].label);
+      lines += render_series(plot_.series[index], colors.at(index % colors.size()));
     }
     if (plot_.reference > 0) {
       legend += fmt::format(R"(<span class="legend">- - {}</span>)", plot_.reference_label);
-      lines += fmt::format(R"(<path d="M{} {:.1f}h{}" stroke="#1c2430" stroke-dasharray="5 4"/>)",
-                           plot_left, get_y(plot_.reference), plot_width);
+      reference_line =
+          render_horizontal_line(plot_.reference, R"(stroke="#1c2430" stroke-dasharray="5 4")");
     }
     return fmt::format(
-        R"(<h2>{0}{1}</h2><svg viewBox="0 0 960 192" role="img" aria-label="{0}">{2}{3}{4}</svg>)",
-        plot_.title, legend, render_faults(), render_axes(), lines);
+        R"(<h2>{0}{1}</h2><svg class="plot" role="img" aria-label="{0}">{2}{3}{4})"
+        R"(<svg viewBox="0 0 100 192" preserveAspectRatio="none">{5}</svg>{6}</svg>)",
+        plot_.title, legend, render_faults(), render_axes(), reference_line, lines,
+        render_infinite_values());
   }
 
  private:
-  [[nodiscard]] double get_x(double time) const {
-    return plot_left + plot_width * time / max_time_;
-  }
+  [[nodiscard]] double get_x(double time) const { return 100 * time / max_time_; }
   [[nodiscard]] double get_y(double value) const {
     return plot_top + plot_height * (1 - value / max_value_);
+  }
+
+  [[nodiscard]] std::string render_horizontal_line(double value, std::string_view style) const {
+    return fmt::format(R"(<line x2="100%" y1="{0:.1f}" y2="{0:.1f}" {1}/>)", get_y(value), style);
   }
 
   [[nodiscard]] std::string render_axes() const {
     std::string svg;
     for (int index = 0; index * value_step_ <= max_value_; ++index) {
-      svg += fmt::format(
-          R"(<path d="M{0} {1:.1f}h{2}" stroke="#d8dde5"/>)"
-          R"(<text x="{0}" dx="-6" y="{1:.1f}" dy="4" text-anchor="end">{3:.0f}</text>)",
-          plot_left, get_y(index * value_step_), plot_width, index * value_step_);
+      const double value = index * value_step_;
+      svg += render_horizontal_line(value, R"(stroke="#d8dde5")") +
+             fmt::format(R"(<text x="-6" y="{:.1f}" dy="4" text-anchor="end">{:.0f}</text>)",
+                         get_y(value), value);
     }
-    const double time_step = std::max(choose_tick_step(max_time_, 15), 1.0);
+    const double time_step = std::max(choose_tick_step(max_time_, 7), 1.0);
     for (int index = 0; index * time_step <= max_time_; ++index) {
-      svg += fmt::format(R"(<text x="{:.1f}" y="186" text-anchor="middle">{:.0f} s</text>)",
+      svg += fmt::format(R"(<text x="{:.2f}%" y="186" text-anchor="middle">{:.0f} s</text>)",
                          get_x(index * time_step), index * time_step);
     }
     return svg;
@@ -121,30 +145,40 @@ class PlotRenderer {
     std::size_t number = 0;
     for (const Json& fault : report_["faults"]) {
       const double start = get_x(fault["start_s"]);
+      const double end = fault["is_permanent"] == true ? 100 : get_x(fault["end_s"]);
       svg += fmt::format(
-          R"(<rect x="{0:.1f}" y="{1}" width="{2:.1f}" height="{3}" fill="#b3261e" opacity=".06"/>)"
-          R"(<path d="M{0:.1f} {1}v{3}" stroke="#b3261e" opacity=".5"/>)"
-          R"(<text x="{0:.1f}" y="12" text-anchor="middle">{4}</text>)",
-          start, plot_top, get_x(fault["end_s"]) - start, plot_height, ++number);
+          R"(<rect x="{0:.2f}%" y="{1}" width="{2:.2f}%" height="{3}" fill="#b3261e" opacity=".08"/>)"
+          R"(<rect x="{0:.2f}%" y="{1}" width="1" height="{3}" fill="#b3261e" opacity=".5"/>)"
+          R"(<text x="{0:.2f}%" y="12" text-anchor="middle">{4}</text>)",
+          start, plot_top, std::max(end - start, 0.0), plot_height, ++number);
     }
     return svg;
   }
 
-  // An infinite value is a dot at the top.
+  // An infinite value is at the top.
   [[nodiscard]] std::string render_series(const Series& series, std::string_view color) const {
     std::string points;
-    std::string dots;
     for (const Json& row : report_["timeline"]) {
-      const Json& value = row[series.key];
-      const double x = get_x(row["t_s"]);
-      const double y = get_y(value.is_null() ? max_value_ : series.scale * value.get<double>());
-      points += fmt::format("{:.1f},{:.1f} ", x, y);
-      if (value.is_null()) {
-        dots += fmt::format(R"(<circle cx="{:.1f}" cy="{}" r="3" fill="#b3261e"/>)", x, y);
+      const Json& value = series.get_value(row);
+      points +=
+          fmt::format("{:.2f},{:.1f} ", get_x(row["t_s"]),
+                      get_y(value.is_null() ? max_value_ : series.scale * value.get<double>()));
+    }
+    return fmt::format(R"(<polyline points="{}" fill="none" stroke="{}" stroke-width="{}"/>)",
+                       points, color, series.stroke_width);
+  }
+
+  [[nodiscard]] std::string render_infinite_values() const {
+    std::string svg;
+    for (const Json& row : report_["timeline"]) {
+      if (std::ranges::any_of(plot_.series, [&](const Series& series) {
+            return series.get_value(row).is_null();
+          })) {
+        svg += fmt::format(R"(<circle cx="{:.2f}%" cy="{}" r="3" fill="#b3261e"/>)",
+                           get_x(row["t_s"]), plot_top);
       }
     }
-    return fmt::format(R"(<polyline points="{}" fill="none" stroke="{}" stroke-width="{}"/>{})",
-                       points, color, series.stroke_width, dots);
+    return svg;
   }
 
   const Json& report_;
@@ -154,32 +188,49 @@ class PlotRenderer {
   double value_step_ = 0;
 };
 
+std::string render_promises(const Json& report) {
+  std::string html = "<table><tr><th>Promise<th>Violations";
+  for (std::size_t index = 0; index < promise_names.size(); ++index) {
+    const Json& count = report["violations"][std::string{promise_names.at(index)}];
+    html +=
+        fmt::format(R"(<tr><td><b>{}</b>: {}<td class="{}">{})", promise_names.at(index),
+                    promise_descriptions.at(index), count == 0 ? "kept" : "broken", count.dump());
+  }
+  return html + "</table>";
+}
+
+std::string render_fault_list(const Json& report) {
+  if (report["faults"].empty()) return {};
+  std::string html = "<h2>Faults, numbered as in the plots</h2><ol>";
+  for (const Json& fault : report["faults"]) {
+    std::string times = fmt::format("{:g} s", fault["start_s"].get<double>());
+    if (fault["is_permanent"] == true) times += " to the end";
+    if (fault["end_s"] > fault["start_s"])
+      times += fmt::format(" to {:g} s", fault["end_s"].get<double>());
+    html += fmt::format("<li>{}: {}</li>", times, escape_html(fault["text"].get<std::string>()));
+  }
+  return html + "</ol>";
+}
+
+Plot create_rendition_plot(const Json& rates_kbps) {
+  Plot plot{.title = "Carried viewers by rendition"};
+  for (const Json& rate_kbps : rates_kbps) {
+    plot.series.push_back({fmt::format("carried_by_rendition/{}", plot.series.size()),
+                           fmt::format("{:g} kbps", rate_kbps.get<double>())});
+  }
+  return plot;
+}
+
 }  // namespace
 
 std::string render_html(const Json& report) {
   std::string html = fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8">)"
       R"(<meta name="viewport" content="width=device-width"><title>fogrelay bench: {0}</title>)"
-      "<style>{1}</style><h1>fogrelay bench: {0}</h1><pre>{2}</pre><h2>Violations</h2><table><tr>",
+      "<style>{1}</style><h1>fogrelay bench: {0}</h1><pre>{2}</pre>{3}{4}",
       escape_html(report["scenario"].get<std::string>()), style_sheet,
-      escape_html(render_summary(report)));
-  std::string counts;
-  for (const auto& [promise, count] : report["violations"].items()) {
-    html += fmt::format("<td>{}</td>", promise);
-    counts +=
-        fmt::format(R"(<td class="{}">{}</td>)", count == 0 ? "kept" : "broken", count.dump());
-  }
-  html += "</tr><tr>" + counts + "</tr></table>";
-
-  if (!report["faults"].empty()) html += "<h2>Faults, numbered as in the plots</h2>";
-  html += "<ol>";
-  for (const Json& fault : report["faults"]) {
-    html += fmt::format("<li>{:g} s: {}</li>", fault["start_s"].get<double>(),
-                        escape_html(fault["text"].get<std::string>()));
-  }
-  html += "</ol>";
-
-  const std::vector<Plot> plots{
+      escape_html(render_summary(report)), render_promises(report), render_fault_list(report));
+  std::vector<Plot> plots{
       {"Viewers",
        {{.key = "admitted", .label = "admitted", .stroke_width = 6.5},
         {"waiting", "waiting"},
@@ -192,6 +243,9 @@ std::string render_html(const Json& report) {
       {"Skipped chunks per second", {{"skips", "skips"}}},
       {"Edge egress, Mbps", {{"edge_mbps", "all edges"}}, report["edge"]["cap_mbps"], "cap"},
       {"Fog egress, Mbps", {{"fog_mbps", "all fog nodes"}}}};
+  if (const Json& rates_kbps = report["renditions_kbps"]; rates_kbps.size() > 1) {
+    plots.insert(plots.begin() + 1, create_rendition_plot(rates_kbps));
+  }
   for (const Plot& plot : plots) html += PlotRenderer{report, plot}.render_plot() + '\n';
   return html + "</html>\n";
 }

@@ -234,6 +234,8 @@ void add_rendition_figures(const RunDescription& description, const Audience& au
   for (TrackId track; track <= description.get_lowest_track(); ++track.value) {
     const std::int64_t count = audience.carried_by_track[track.value].get_counts()[worst_second];
     report["carried_by_rendition"].push_back(count);
+    report["renditions_kbps"].push_back(
+        static_cast<double>(description.get_rate(track).bits_per_second) / 1e3);
     total_rate += count * description.get_rate(track).bits_per_second;
   }
   report["mean_bitrate_kbps"] =
@@ -375,6 +377,7 @@ Json create_report_json(const RunDescription& description, const Record& record,
   for (const FaultLabel& fault : description.faults) {
     report["faults"].push_back({{"start_s", to_seconds(fault.start)},
                                 {"end_s", to_seconds(std::min(fault.end, description.duration))},
+                                {"is_permanent", fault.is_permanent},
                                 {"text", fault.text}});
   }
   report["timeline"] = create_timeline_json(record, sessions, audience);

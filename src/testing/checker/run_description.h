@@ -72,6 +72,7 @@ struct FaultLabel {
   RunTime end{};  // Equal to `start` for a permanent fault.
   std::string text;
   Duration spread{};  // Each target's fault is later than `start` and `end` by up to this much.
+  bool is_permanent = false;  // False for an instant event, such as viewers who leave.
 };
 
 struct RunDescription {

@@ -134,7 +134,8 @@ checker::FaultLabel describe_event(const scenario::Event& event) {
   }
   // The extra millisecond covers the rounding of each target's onset and duration.
   return {from_seconds(event.at_s), from_seconds(event.at_s + event.duration_s), text,
-          from_seconds(event.spread_s) + 1ms};
+          from_seconds(event.spread_s) + 1ms,
+          event.duration_s == 0 && event.kind != scenario::EventKind::leave};
 }
 
 checker::RunTime get_tick_time(const RunPlan& plan, std::size_t tick) {
