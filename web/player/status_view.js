@@ -4,6 +4,7 @@
 /** @import {PlaybackController} from "./playback_controller.js" */
 
 const UNKNOWN = "–";
+const FOG_SHARE_WINDOW_MS = 5000;
 const NO_ANSWER_MESSAGE =
   "fogrelay play does not answer. Check that it is running. Playback resumes automatically.";
 
@@ -57,6 +58,26 @@ export function updateMessageLayer() {
   if (message.popover) message.showPopover();
 }
 
+/** @type {Status[]} */
+let recentStatuses = [];
+
+/**
+ * Returns the share of fog nodes in the recent bytes, or NaN if there were none.
+ * @param {Status} status
+ */
+function measureFogShare(status) {
+  recentStatuses = [...recentStatuses, status].filter(
+    // After a restart of fogrelay play, the counters are lower.
+    (earlier) =>
+      status.time_ms - earlier.time_ms < FOG_SHARE_WINDOW_MS &&
+      earlier.fog_bytes <= status.fog_bytes &&
+      earlier.edge_bytes <= status.edge_bytes,
+  );
+  const [oldest = status] = recentStatuses;
+  const fogBytes = status.fog_bytes - oldest.fog_bytes;
+  return fogBytes / (fogBytes + status.edge_bytes - oldest.edge_bytes);
+}
+
 /**
  * @param {Status | undefined} status
  * @param {PlaybackController} playback
@@ -65,7 +86,7 @@ export function showFigures(status, playback) {
   const originTime = playback.isPlaying && playback.getOriginTime();
   const delaySeconds = status && originTime && (status.time_ms - originTime) / 1000;
   setText("delay", delaySeconds ? `${delaySeconds.toFixed(1)} s` : UNKNOWN);
-  const fogShare = status ? status.fog_bytes / (status.fog_bytes + status.edge_bytes) : NaN;
+  const fogShare = status ? measureFogShare(status) : NaN;
   setText("fog-share", Number.isNaN(fogShare) ? UNKNOWN : `${Math.round(100 * fogShare)}%`);
   setText("skips", String(status?.skipped_count ?? UNKNOWN));
   const cause = playback.transcodingCause;

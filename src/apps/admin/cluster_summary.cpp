@@ -221,7 +221,8 @@ ClusterSummary summarize_cluster(const std::vector<ServerReply>& replies,
   }
   const double fog_stripe_count = sum_metric("edge_player_fog_stripes").value_or(0);
   const double stripe_count = fog_stripe_count + sum_metric("edge_direct_stripes").value_or(0);
-  if (stripe_count > 0 && !is_stream_stopped(summary.stream_state)) {
+  // Edges hold the stripes of viewers who have vanished for the grace period.
+  if (stripe_count > 0 && summary.playing_count > 0 && !is_stream_stopped(summary.stream_state)) {
     summary.fog_share = fog_stripe_count / stripe_count;
   }
   return summary;
