@@ -43,6 +43,11 @@ the next numbers. Without any packager it starts from the wall clock, at twice t
 | The same from 10 to 20 s after a restart | It exits | 250 of 250 |
 | Date of the last segment minus the wall clock, with PTS 1,200 s apart | Wrong in one rendition | -2.0 s in both |
 
+Through nginx with two packagers, one run each: killing the active one of three origins cost hls.js about 12 frames, with no restart of
+the page. Freezing the primary packager with `SIGSTOP` stopped both clients for 13 s, which is nginx's read timeout, and then for 2 s
+whenever nginx tried it again. The timeout cannot be lower while a blocking reload may take three target durations. A packager is ready
+0.4 to 0.6 s after its start.
+
 In the unit tests, a late packager's playlists equal the first one's byte for byte, for keyframe intervals of 1, 12, 48, 50, 51, 100 and
 250 frames, through encoder restarts and a change of leader.
 
@@ -54,3 +59,5 @@ In the unit tests, a late packager's playlists equal the first one's byte for by
   then had a hole in its numbers. A segment now takes the next number if it is off by one, and its length makes up the difference.
 - A pause of the input ended the segment, as it does in `fogrelay play`. A packager that replays the log sees no pause, so it
   now ends only the part.
+- Any rendition could start a period for drift. The one that lags reaches the limit first, at a keyframe that the other has passed, so one
+  segment differed. Only the leading one does now.

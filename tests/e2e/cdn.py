@@ -57,7 +57,7 @@ def wait_for_overflow_url(player):
     return fetch_url(url).headers["location"]
 
 
-def start_cache(cluster, packager, backup=None):
+def start_cache(cluster, packager, backup=None, server_directives=""):
     """Runs nginx with the packaged configuration, edited as it says, and returns its URL."""
     directory = cluster.directory / "nginx"
     directory.mkdir()
@@ -71,7 +71,7 @@ def start_cache(cluster, packager, backup=None):
         text = text.replace("default http;", "default https;")
         trust_path = cluster.directory / "packager.crt"
         text = text.replace("/etc/ssl/certs/ca-certificates.crt", str(trust_path))
-    text = text.replace("CACHE_ADDRESS", f"127.0.0.1:{port}")
+    text = text.replace("CACHE_ADDRESS;", f"127.0.0.1:{port}; {server_directives}")
     text = text.replace("PULL_SECRET", read_pull_secret(cluster))
     text = text.replace("/var/cache/nginx-fogrelay", "cache")
     for module in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"):

@@ -16,11 +16,18 @@ from cdn import (
     start_packager,
     wait_for_overflow_url,
 )
+from cluster import wait_for_log
 from media_streams import FFMPEG, encode_stream, start_http_player
 from operator_commands import Operator, find_free_address
-from processes import run_command, run_fogrelay, stop_process, wait_until
+from processes import FOGRELAY, run_command, run_fogrelay, stop_process, wait_until
 from test_configuration import write_config
-from test_player_page import get_text, wait_for_new_match_clock_frames, wait_for_text
+from test_player_page import (
+    evaluate_on_video,
+    get_text,
+    wait_for_frames,
+    wait_for_new_match_clock_frames,
+    wait_for_text,
+)
 
 LADDER = "--site-count 1 --fog-count 0 --mean-rate-kbps 1500 --lower-renditions-kbps 500".split()
 
@@ -252,3 +259,35 @@ def test_packager_without_an_origin_refuses_requests_until_it_returns(start_clus
     cluster.restart_member(origin)
     wait_until(lambda: b"DISCONTINUITY\n" in get_playlist().body, "the next period")
     assert first_uri in get_playlist().body and fetch_url(url + "readyz").status == 200
+
+
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_browser_player_passes_a_cookie_check_and_returns_to_live(start_cluster, browser):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    page_address = find_free_address()
+    arguments = ["--cluster-file", cluster.directory / "cluster.toml", "--listen", page_address]
+    wait_for_log(cluster.pool.start_process("web", [FOGRELAY, "web", *arguments]), page_address)
+    with (cluster.directory / "packager.toml").open("a") as file:
+        file.write(f'allowed_origin = "http://{page_address}"\n')
+    directives = f"""error_page 401 @refusal;
+        if ($cookie_viewer != paid) {{ return 401; }}
+        location @refusal {{
+            add_header Access-Control-Allow-Origin http://{page_address} always;
+            add_header Access-Control-Allow-Credentials true always;
+            return 401;
+        }}"""
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster), None, directives))
+    token = cluster.issue_token("viewer", "--subject", "fan")
+    browser.get(f"http://{page_address}/cluster.json")
+    browser.add_cookie({"name": "viewer", "value": "paid"})
+    browser.open_player_page(f"http://{page_address}/#token={token}")
+    wait_for_new_match_clock_frames(browser)
+    assert " 401 " in (cluster.directory / "nginx/access.log").read_text()
+
+    evaluate_on_video(browser, "pause()")
+    time.sleep(6)
+    browser.take_frames()
+    evaluate_on_video(browser, "play()")
+    frame = wait_for_frames(browser, 10, lambda frame: frame["captureTime"])[-1]
+    assert time.time() * 1000 - frame["captureTime"] < 5000
+    browser.delete_all_cookies()

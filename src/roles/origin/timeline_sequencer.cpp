@@ -11,6 +11,8 @@ constexpr std::size_t max_period_count = 8;  // Keeps an OriginStatus within max
 constexpr Duration min_interruption = 300ms;
 // The variation in the arrival of keyframes, above which a marked discontinuity is a jump in PTS.
 constexpr Duration max_arrival_jitter = 500ms;
+// A track that lags, or has just exceeded max_timeline_drift, still has its time base.
+constexpr Duration max_track_drift = 2 * max_timeline_drift;
 // Keeps the first frames of a period after the last ones of the previous period.
 constexpr Duration period_spacing = 100ms;
 // A cursor that is further ahead of a track belongs to an earlier leader's timeline.
@@ -57,14 +59,14 @@ std::vector<TimelinePeriod> TimelineSequencer::list_periods(TrackId track_id) co
 }
 
 void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {
-  Period period = select_period(wall_time, track, pts);
+  Period& period = select_period(wall_time, track, pts);
   if (track.periods.empty() ||
       track.periods.back().discontinuity_sequence != period.discontinuity_sequence) {
-    period.entry_wall_time = wall_time;
-    track.periods.push_back(period);
+    track.periods.emplace_back(period).entry_wall_time = wall_time;
     if (track.periods.size() > max_period_count) track.periods.pop_front();
   }
-  const Ticks distance = period.find_distance(pts, wall_time, max_timeline_drift).value();
+  const Ticks distance = period.find_distance(pts, wall_time, max_track_drift).value();
+  period.max_distance = std::max(period.max_distance, distance);
   track.has_discontinuity = false;
   track.keyframe_distance = distance;
   track.keyframe_wall_time = wall_time;
@@ -73,41 +75,58 @@ void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint
                 duration_cast<Duration>(Ticks{period.timeline_pts} + distance) - wall_time});
 }
 
-TimelineSequencer::Period TimelineSequencer::select_period(Duration wall_time, const Track& track,
-                                                           std::uint32_t pts) {
-  const Period* own = track.periods.empty() ? nullptr : &track.periods.back();
-  // Twice the limit, so that a track which has just exceeded it still has its time base.
+TimelineSequencer::Period& TimelineSequencer::select_period(Duration wall_time, const Track& track,
+                                                            std::uint32_t pts) {
   const std::optional<Ticks> distance =
-      own != nullptr ? own->find_distance(pts, wall_time, 2 * max_timeline_drift) : std::nullopt;
+      track.periods.empty() ? std::nullopt
+                            : track.periods.back().find_distance(pts, wall_time, max_track_drift);
   const Ticks step = distance.value_or(Ticks{}) - track.keyframe_distance;
   const bool keeps_time_base =
       distance && step > 0s &&
       (!track.has_discontinuity ||
        abs(step - (wall_time - track.keyframe_wall_time)) <= max_arrival_jitter);
-  for (const Period& period : periods_) {
-    const std::optional<Ticks> period_distance =
-        period.find_distance(pts, wall_time, max_timeline_drift);
-    if (!keeps_time_base) {
-      if (own != nullptr && period.discontinuity_sequence <= own->discontinuity_sequence) break;
-      if (period_distance) return period;
-    } else if (period.time_base_id == own->time_base_id) {
-      if (!period_distance) break;
-      if (*period_distance < -max_keyframe_skew) continue;  // This track lags.
-      const bool is_interrupted =
-          track.has_discontinuity &&
-          interruption_wall_time_ > std::max(period.wall_time, track.keyframe_wall_time);
-      if (is_interrupted || period.get_segment_index(*period_distance) + max_cursor_lead <
-                                cursor_.value().next_segment_index) {
-        break;
-      }
-      return period;
-    }
+  if (Period* period = keeps_time_base ? find_continued_period(wall_time, track, pts)
+                                       : find_newer_period(wall_time, track, pts)) {
+    return *period;
   }
-  return create_period(wall_time, pts,
-                       keeps_time_base ? std::optional{own->time_base_id} : std::nullopt);
+  return create_period(
+      wall_time, pts,
+      keeps_time_base ? std::optional{track.periods.back().time_base_id} : std::nullopt);
 }
 
-TimelineSequencer::Period TimelineSequencer::create_period(
+TimelineSequencer::Period* TimelineSequencer::find_continued_period(Duration wall_time,
+                                                                    const Track& track,
+                                                                    std::uint32_t pts) {
+  for (Period& period : periods_) {
+    if (period.time_base_id != track.periods.back().time_base_id) continue;
+    const std::optional<Ticks> distance = period.find_distance(pts, wall_time, max_track_drift);
+    if (!distance) return nullptr;
+    if (*distance < -max_keyframe_skew) continue;  // This track lags.
+    // Only the leading track ends a period for drift, so that all end it at the same keyframe.
+    const bool has_drifted = *distance > period.max_distance + max_keyframe_skew &&
+                             !period.find_distance(pts, wall_time, max_timeline_drift);
+    const bool is_interrupted =
+        track.has_discontinuity &&
+        interruption_wall_time_ > std::max(period.wall_time, track.keyframe_wall_time);
+    const bool is_outdated =
+        period.get_segment_index(*distance) + max_cursor_lead < cursor_.value().next_segment_index;
+    return has_drifted || is_interrupted || is_outdated ? nullptr : &period;
+  }
+  return nullptr;
+}
+
+TimelineSequencer::Period* TimelineSequencer::find_newer_period(Duration wall_time,
+                                                                const Track& track,
+                                                                std::uint32_t pts) {
+  const auto period = std::ranges::find_if(periods_, [&](const Period& candidate) {
+    return (track.periods.empty() ||
+            candidate.discontinuity_sequence > track.periods.back().discontinuity_sequence) &&
+           candidate.find_distance(pts, wall_time, max_timeline_drift);
+  });
+  return period != periods_.end() ? &*period : nullptr;
+}
+
+TimelineSequencer::Period& TimelineSequencer::create_period(
     Duration wall_time, std::uint32_t pts, std::optional<std::uint64_t> time_base_id) {
   if (!cursor_) cursor_ = create_initial_cursor(wall_time);
   const Duration timeline_time = wall_time + cursor_->time_offset + period_spacing;

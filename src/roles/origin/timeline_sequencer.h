@@ -24,6 +24,7 @@ class TimelineSequencer {
   struct Period : TimelinePeriod {
     // Periods that only an interruption or drift separates have the same one.
     std::uint64_t time_base_id = 0;
+    Ticks max_distance{};  // Of any track's keyframe. Only `periods_` keeps it current.
   };
   struct Track {
     std::deque<Period> periods;      // Oldest first.
@@ -33,9 +34,14 @@ class TimelineSequencer {
   };
 
   void add_keyframe(Duration wall_time, Track& track, std::uint32_t pts);
-  [[nodiscard]] Period select_period(Duration wall_time, const Track& track, std::uint32_t pts);
-  [[nodiscard]] Period create_period(Duration wall_time, std::uint32_t pts,
-                                     std::optional<std::uint64_t> time_base_id);
+  [[nodiscard]] Period& select_period(Duration wall_time, const Track& track, std::uint32_t pts);
+  // Each returns nullptr if the keyframe must start a period.
+  [[nodiscard]] Period* find_continued_period(Duration wall_time, const Track& track,
+                                              std::uint32_t pts);
+  [[nodiscard]] Period* find_newer_period(Duration wall_time, const Track& track,
+                                          std::uint32_t pts);
+  [[nodiscard]] Period& create_period(Duration wall_time, std::uint32_t pts,
+                                      std::optional<std::uint64_t> time_base_id);
 
   std::map<TrackId, Track> tracks_;
   std::deque<Period> periods_;  // Of all tracks, newest first.

@@ -66,13 +66,19 @@ class ClusterProblemsTest : public testing::Test {
   std::vector<ServerReply> replies;
 };
 
+TEST_F(ClusterProblemsTest, TheFogShareIsUnknownWithoutViewers) {
+  set_metric(Role::edge, 0, "edge_player_fog_stripes", 20);
+  EXPECT_EQ(get_summary().fog_share, 1);
+  set_edge_metrics("edge_players_admitted", 0);
+  EXPECT_EQ(get_summary().fog_share, std::nullopt);
+}
+
 TEST_F(ClusterProblemsTest, NamesADeadPackagerAndIncompatiblePeers) {
   add_server({Role::packager, 1}, {});
   fail_server(Role::packager, 1);
   set_metric(Role::scheduler, 3, "scheduler_clients_incompatible", 1);
-  EXPECT_THAT(find_problems(replies, summarize_cluster(replies)),
-              ElementsAre(testing::Field(&Problem::title, "1 of 131 servers not ready: packager 1"),
-                          testing::Field(&Problem::title, "Incompatible peers at site 3")));
+  EXPECT_THAT(get_titles(), ElementsAre("1 of 131 servers not ready: packager 1",
+                                        "Incompatible peers at site 3"));
 }
 
 TEST_F(ClusterProblemsTest, EdgeThatAwaitsItsFirstReportIsNoProblem) {

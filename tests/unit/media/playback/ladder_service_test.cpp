@@ -74,7 +74,7 @@ class LadderServiceTest : public testing::TestWithParam<int> {
         packets, encoder.builder.build_video(pts, is_keyframe ? containers::h264_keyframe
                                                               : containers::h264_predicted_slice));
     const bool follows_gap = std::exchange(encoder.has_stopped, false);
-    const Duration wall_time = start_wall_time + get_time().time_since_epoch();
+    const Duration wall_time = get_wall_time();
     origin.add_input(wall_time, track_id,
                      {.is_discontinuity = follows_gap || index == 0,
                       .keyframe_pts = is_keyframe ? std::optional<std::uint32_t>(pts & 0x7fff'ffff)
@@ -97,6 +97,10 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   }
 
   [[nodiscard]] TimePoint get_time() const { return TimePoint{frame_index * 40ms}; }
+
+  [[nodiscard]] Duration get_wall_time() const {
+    return start_wall_time + (frame_index * wall_frame_interval);
+  }
 
   std::shared_ptr<RecordingResponder> request_resource(const std::string& path,
                                                        std::size_t packager_index = 0) {
@@ -160,6 +164,7 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   std::array<Encoder, 2> encoders;
   int frame_index = 5 * frames_per_second + 3;
   int keyframe_interval = frames_per_second;
+  Duration wall_frame_interval = 40ms;
   int loop_frame_count = 1'000'000;
 };
 
@@ -244,7 +249,7 @@ TEST_P(LadderServiceTest, DatesFollowTheOriginsClockWhateverTheTimestamps) {
   encoders[0].pts_offset = (std::int64_t{1} << 33) - (10 * containers::ticks_per_second);
   encoders[1].pts_offset = 1200 * containers::ticks_per_second;
   run_for(20s);
-  const Duration wall_time = start_wall_time + get_time().time_since_epoch();
+  const Duration wall_time = get_wall_time();
   for (const char* directory : {"0/", "1/"}) {
     EXPECT_THAT(read_positions(directory).rbegin()->second.date,
                 testing::AllOf(testing::Gt(format_hls_date(wall_time - 5s)),
@@ -252,6 +257,19 @@ TEST_P(LadderServiceTest, DatesFollowTheOriginsClockWhateverTheTimestamps) {
     EXPECT_THAT(get_resource(std::string{directory} + "media.m3u8"),
                 Not(HasSubstr("DISCONTINUITY\n")));
   }
+}
+
+TEST_P(LadderServiceTest, ADriftingEncoderClockIsCorrectedAtTheSameSegmentInEveryRendition) {
+  wall_frame_interval = 41ms;  // 3 s of drift in 120 s.
+  run_for(100s);
+  const std::int64_t sequence = read_positions("0/").rbegin()->second.discontinuity_sequence;
+  for (int round = 0; round < 14; ++round) {
+    run_for(4s);
+    expect_aligned_renditions();
+  }
+  const SegmentPosition position = read_positions("0/").rbegin()->second;
+  EXPECT_EQ(position.discontinuity_sequence, sequence + 1);
+  EXPECT_GT(position.date, format_hls_date(get_wall_time() - 5s));
 }
 
 TEST_P(LadderServiceTest, AnInterruptionOrANewLeaderIsOneDiscontinuityWithConsecutiveNumbers) {
