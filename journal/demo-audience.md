@@ -12,6 +12,9 @@ can run. The demo shrinks each node instead of their number: 60 fog nodes of 2 M
 3 nodes, and 3 edges of 18 Mbps. That supply admitted 25 or 26 of 37 viewers. The cut raised edge egress from
 about 29 to 33 Mbps, and the lossy nodes began to be demoted after about 20 s. No chunk was skipped.
 
+Without a forecast, the surge showed only waiting viewers, since joins get the highest rendition or wait. `up --demo` now sets
+`expected_viewers = 37`. In one run all 37 played within 5 s: 11, 17 and 9 on the three renditions, and then 16, 21 and 0 after the raises.
+
 ## Running 96 homes
 
 Separate processes were not tried: `up` deliberately restarts nothing, and a lossy node needs a hook in its

@@ -106,8 +106,8 @@ def measure_phases(cluster, browsers):
         time.sleep(STEADY_DURATION_S)
         assert all(group[-1].get_played_size() for group in players.values()), "a join has failed"
 
-    phases = [(add_players, "old")]
-    phases += [(step, "new") for step in (restart_origins, restart_sites, add_players, restart_boxes)]
+    upgrade_steps = (restart_origins, restart_sites, add_players, restart_boxes)
+    phases = [(add_players, "old"), *((step, "new") for step in upgrade_steps)]
     phases += [(step, "old") for step in (restart_sites, restart_origins, add_players)]
     for run_step, version in phases:
         start_time, before = time.monotonic(), read_counters(players, browsers)

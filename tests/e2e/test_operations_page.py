@@ -43,24 +43,17 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         assert page.get_count("playing") == 9 and "s left" not in page.get_text("demo-surge")
 
         page.start_event("surge")
-        wait_for_value(
-            lambda: (page.get_count("playing"), page.get_count("waiting")),
-            lambda counts: sum(counts) == 37,
-            "28 more viewers",
-            interval_s=0.3,
-        )
-        # Edges admit one after another, as each earlier viewer finds its fog nodes.
-        page.wait_for_count("playing", lambda count: count >= 20, "20 admitted viewers")
-        playing_count = page.get_count("playing")
-        assert playing_count < 37 and page.get_count("share") > 70
-        page.wait_for_text("problems", "New viewers wait")
+        page.wait_for_count("playing", lambda count: count == 37, "28 more viewers")
+        # The supply carries about 26 viewers of the highest rendition.
+        assert 0 < operator.get_summary()["tracks"][0]["viewers"] < 30
+        assert page.get_count("share") > 70
 
         page.start_event("power-cut")
         operator.wait_for_summary(fog_nodes=57)
         page.start_event("lossy-nodes")
         time.sleep(6)  # The playout deadline, a player's report and the page's poll.
         page.wait_for_video()
-        assert page.get_count("playing") >= playing_count and page.get_count("skips") == 0
+        assert page.get_count("playing") == 37 and page.get_count("skips") == 0
         assert 0 < page.get_count("delay") < 3000
         assert browser.take_console_errors() == []
 

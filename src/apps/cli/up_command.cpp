@@ -74,6 +74,9 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
               command->count("--mean-rate-kbps") ==
           0) {
         options->lower_renditions_kbps = {1200, 500};
+        // The audience of the surge, which then fits on the lower renditions. --set comes later.
+        options->setting_assignments.insert(options->setting_assignments.begin(),
+                                            "expected_viewers=37");
       }
     }
     launcher::run_local_cluster(*options);

@@ -21,7 +21,7 @@ namespace fogrelay::launcher {
 namespace {
 
 constexpr Duration viewer_token_lifetime = 365 * 24h;
-// With the edges of `up --demo`, the surge exceeds the supply. See journal/demo-audience.md.
+// With the edges of `up --demo`, the surge needs the ladder. See journal/demo-audience.md.
 constexpr std::string_view demo_config_text = R"(cluster_file = "cluster.toml"
 key_directory = "keys"
 fog_node_count = 60
