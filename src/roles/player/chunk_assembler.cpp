@@ -54,7 +54,9 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
   }
   const TimePoint reference_time = std::min(now, chunk.reference_time);
 
-  if (!chunk.header && chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
+  const bool is_trusted = !sender || chunk.audit_state != AuditState::abandoned;
+  if (!chunk.header && is_trusted &&
+      chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
       chunk.stripes.get_count() >= data_stripe_count && is_started()) {
     const Duration lag = now - reference_time;
     min_completion_lag_ = std::min(
@@ -109,6 +111,17 @@ std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& 
   chunk.repairs.clear();
   if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(reply.sequence, chunk);
   return node_ids;
+}
+
+void ChunkAssembler::abandon_audit(SequenceNumber sequence, PendingChunk& chunk) {
+  chunk.audit_state = AuditState::abandoned;
+  chunk.stripes.remove_fog_stripes();
+  if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
+  if (!chunk.needs_audit()) return;
+  // An edge's stripe is wrong too.
+  chunk.audit_state = AuditState::abandoned;
+  chunk.stripes.clear_stripes();
+  chunk.edge_requests = {};
 }
 
 void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence) {

@@ -32,6 +32,8 @@ class ChunkAssembler {
                           TimePoint announcement_time = infinite_future);
   // Returns the fog nodes that sent corrupt stripes.
   [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
+  // Gives up the pending audit of `chunk`, and every stripe from fog nodes with it.
+  void abandon_audit(SequenceNumber sequence, PendingChunk& chunk);
   void start_playback(TimePoint now, SequenceNumber start_sequence);
   // Waits for another start. Requires !has_released().
   void cancel_start() { log_.set_start({}); }

@@ -79,7 +79,8 @@ void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_g
 void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,
                                 bool counts_grants) {
   // No time is left to find out which stripes are corrupt.
-  if (chunk.needs_audit()) chunk.discard_stripes();
+  if (chunk.needs_audit()) subscription_.get_assembler().abandon_audit(sequence, chunk);
+  if (chunk.header) return;
   const StripeSet& received = chunk.stripes.get_indices();
   const EdgeSelection selection = edges_.choose_hedge_edges(now);
   std::array<EdgeEvidence, max_edge_link_count> storage;

@@ -60,6 +60,12 @@ std::vector<std::uint64_t> StripeBuffer::remove_corrupt(const AuditReply& reply)
   return node_ids;
 }
 
+void StripeBuffer::remove_fog_stripes() {
+  std::erase_if(entries_, [](const Entry& entry) { return entry.sender.has_value(); });
+  indices_.reset();
+  for (const Entry& entry : entries_) indices_.set(entry.index);
+}
+
 void StripeBuffer::clear_stripes() {
   indices_.reset();
   entries_.clear();

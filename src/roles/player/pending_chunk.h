@@ -39,6 +39,7 @@ class StripeBuffer {
   [[nodiscard]] AuditRequest make_audit_request(SequenceNumber sequence) const;
   // Removes the stripes that `reply` proves wrong, and returns the fog nodes that sent them.
   [[nodiscard]] std::vector<std::uint64_t> remove_corrupt(const AuditReply& reply);
+  void remove_fog_stripes();
   void clear_stripes();
 
   [[nodiscard]] const StripeSet& get_indices() const { return indices_; }
@@ -92,8 +93,9 @@ enum class ChunkState : std::uint8_t {
 
 enum class AuditState : std::uint8_t {
   none,
-  pending,   // Verification has failed, and an edge must name the corrupt stripes.
-  complete,  // They have been removed.
+  pending,    // Verification has failed, and an edge must name the corrupt stripes.
+  complete,   // They have been removed.
+  abandoned,  // No time was left for it, so only edges' stripes are used.
 };
 
 // What DeadlineGuard had done for a chunk when it was skipped. The first three are the reasons for
@@ -150,12 +152,6 @@ struct PendingChunk {
     repairs.push_back({.edge_index = edge_index, .mask = mask, .expiry_time = now + timeout});
     EdgeRequest& total = edge_requests.at(edge_index);
     if ((mask & ~total.mask) != 0) total = {total.mask | mask, now};
-  }
-  // Gives up an audit, and with it every stripe and the requests that they answered.
-  void discard_stripes() {
-    audit_state = AuditState::complete;
-    edge_requests = {};
-    stripes.clear_stripes();
   }
   [[nodiscard]] bool is_known() const { return state != ChunkState::unconfirmed; }
   [[nodiscard]] bool needs_audit() const { return audit_state == AuditState::pending; }

@@ -87,6 +87,28 @@ TEST_F(DeadlineTest, FetchesAllOfACorruptChunkIfNoAuditIsAnswered) {
   EXPECT_EQ(player.skipped_count, 0);
 }
 
+TEST_F(DeadlineTest, MixesNoFogStripeIntoAChunkWhoseAuditItHasAbandoned) {
+  TestNode& player = add_playing_player();
+  const SequenceNumber corrupt_sequence{player.last_sequence.value + 5};
+  std::vector<std::pair<Address, Bytes>> corrupt_datagrams;
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (!is_stripe_of(datagram, corrupt_sequence))
+      return !cluster.is_edge(source) || is_stripe_packet(datagram);
+    if (cluster.is_edge(source)) {
+      // Fog nodes send their corrupt stripes again, ahead of each stripe from an edge.
+      for (const auto& [address, bytes] : corrupt_datagrams)
+        player.node->handle_datagram(cluster.get_time(), address, bytes);
+    } else {
+      datagram.back() ^= 1;
+      corrupt_datagrams.emplace_back(source, datagram);
+    }
+    return true;
+  };
+  cluster.run_for(3s);
+  EXPECT_GT(player.last_sequence, corrupt_sequence);
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
 TEST_F(DeadlineTest, PlaysTheChunkAfterASkipByItsDeadline) {
   TestNode& player = add_playing_player();
   const SequenceNumber lost_sequence{player.last_sequence.value + 5};
