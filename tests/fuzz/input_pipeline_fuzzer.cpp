@@ -49,6 +49,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       std::ignore = clock.read_packet(containers::parse_ts_packet(packet));
     });
   });
+  if (size % 2 == 1) pipeline.enable_aac_insertion();
   containers::TsBuilder builder;
   TimePoint now;
   for (ByteView records(data, size); records.size() >= 2; now += 70ms) {

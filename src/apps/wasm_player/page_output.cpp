@@ -92,6 +92,7 @@ nlohmann::json PageOutput::describe_status() const {
           {"interruptionCause", messages_.get_interruption_cause()},
           {"overflowUrl", overflow_url ? nlohmann::json(*overflow_url) : nlohmann::json()},
           {"unplayableVideo", find_unplayable_video()},
+          {"isIntraRefresh", frame_source_.is_intra_refresh()},
           {"unplayableAudio", find_unplayable_audio()},
           {"hasPlayableStream", has_playable_stream()},
           {"audioLanguages", languages}};
@@ -99,7 +100,6 @@ nlohmann::json PageOutput::describe_status() const {
 
 std::string PageOutput::find_unplayable_video() const {
   if (now_ < switch_time_ + format_detection_delay) return "";
-  if (frame_source_.is_intra_refresh()) return "H.264 with intra refresh";
   const auto& video = frame_source_.get_tracker().get_program().video;
   return video && !has_nal_units(video->codec) ? std::string(video->format_name) : "";
 }

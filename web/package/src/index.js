@@ -257,9 +257,11 @@ export class FogrelayPlayer extends EventTarget {
    */
   #avoidUndecodableRendition(state) {
     const limitKbps = this.#ceiling.getLimitKbps();
+    // Decoding errors can pass, so only the format excludes a rendition.
+    const lacksDecoder =
+      state.name === "unsupported" && (this.#status?.unplayableVideo || this.#media.unsupportedCodecs);
     const triesLowerRendition =
-      state.name === "unsupported" &&
-      this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.getRenditions());
+      lacksDecoder && this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.getRenditions());
     if (state.name === "ended") this.#ceiling.clearExclusions();
     if (this.#ceiling.getLimitKbps() !== limitKbps) this.#postCeiling();
     return triesLowerRendition ? { ...states.CONNECTING_STATE, detail: state.detail } : state;

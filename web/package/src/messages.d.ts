@@ -58,6 +58,7 @@ export interface Status {
   // The name of a format that needs transcoding, or an empty text.
   unplayableVideo: string;
   unplayableAudio: string;
+  isIntraRefresh: boolean;
   // The program has video, or audio that the browser decodes.
   hasPlayableStream: boolean;
   audioLanguages: string[];

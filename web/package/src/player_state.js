@@ -86,6 +86,7 @@ function explainUnsupportedMedia(status, media) {
   if (media.unsupportedCodecs) {
     return createUnsupported(message, `It has no decoder for the stream (${media.unsupportedCodecs})`);
   }
+  if (status.isIntraRefresh) return createUnsupported(message, "The video is H.264 with intra refresh");
   if (status.unplayableAudio && !status.hasPlayableStream) {
     return createUnsupported(message, `It has no decoder for ${status.unplayableAudio}`);
   }
