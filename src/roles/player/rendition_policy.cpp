@@ -8,7 +8,7 @@ namespace {
 // A switch takes two round trips, and two more if a stripe is lost.
 constexpr double max_restore_delay_ratio = 0.85;
 constexpr double max_raise_delay_ratio = 0.7;
-constexpr double max_fetch_ratio = 0.9;  // By this age, the first chunk must be complete.
+constexpr double max_fetch_ratio = 0.8;  // By this age, the first chunk must be complete.
 constexpr double max_wait_ratio = 0.3;   // For the chunks before the keyframe.
 
 }  // namespace

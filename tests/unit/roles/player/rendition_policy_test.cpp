@@ -61,7 +61,7 @@ TEST(RenditionPolicyTest, AnswersAnOffer) {
            {"slow line", {low, slow_downlink}, {low, true}, take},
            {"stopped rendition, above the limit", starved, {high, true, true, true}, take},
            {"stopped rendition, not finished", {}, {low, true, true, false, 700ms}, take},
-           {"old keyframe", starved, {low, true, false, true, 0ms, 1750ms}, decline},
+           {"old keyframe", starved, {low, true, false, true, 0ms, 1550ms}, decline},
            {"offer ahead of the first start", starved, {low}, wait},
            {"offer that stays unusable", starved, {low, false, false, true, 700ms}, decline},
            {"void offer", starved, {{}, true, true, true}, decline}}) {
