@@ -1,11 +1,14 @@
 #include "roles/player/packet_train.h"
 
+#include <algorithm>
+
 namespace fogrelay::player {
 namespace {
 
 // An edge ignores a request for stripes that it still has queued, so the chunks rotate.
 constexpr std::uint32_t rotated_chunk_count = 3;
-constexpr int max_short_gap_count = 2;  // A shaper passes the first packets at once.
+constexpr std::size_t max_short_gap_count = 2;  // A shaper passes the first packets at once.
+constexpr double min_equal_gap_ratio = 0.85;
 
 }  // namespace
 
@@ -21,6 +24,8 @@ StripeRequest PacketTrains::add_train(SequenceNumber newest_sequence, std::uint3
 }
 
 void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
+  // Other stripes pass the same queue, and may arrive between those of a train.
+  if (arrival_times_.size() < data_stripe_count) arrival_times_.push_back(now);
   const StripeHeader& header = packet.header;
   if (header.stripe_index >= data_stripe_count) return;
   const StripeMask mask = StripeMask{1} << header.stripe_index;
@@ -34,7 +39,6 @@ void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::si
     if (packet.is_first_half()) return;
     missing.mask &= ~mask;
     ++counts_.received_count;
-    arrival_times_.push_back(now);
     return;
   }
 }
@@ -45,13 +49,14 @@ void PacketTrains::remove_expired(TimePoint now) {
 }
 
 bool PacketTrains::is_spacing_regular() const {
-  int short_gap_count = 0;
-  for (std::size_t index = 1; index < arrival_times_.size(); ++index) {
-    const Duration mean_gap =
-        (arrival_times_.back() - arrival_times_.front()) / (std::ssize(arrival_times_) - 1);
-    short_gap_count += arrival_times_[index] - arrival_times_[index - 1] < mean_gap / 2 ? 1 : 0;
-  }
-  return short_gap_count <= max_short_gap_count;
+  std::vector<Duration> gaps;
+  for (std::size_t index = 1; index < arrival_times_.size(); ++index)
+    gaps.push_back(arrival_times_[index] - arrival_times_[index - 1]);
+  std::ranges::sort(gaps);
+  // Other traffic lengthens some gaps, but a queue makes the shortest ones equal.
+  return gaps.size() > max_short_gap_count &&
+         gaps[max_short_gap_count] >=
+             scale_duration(gaps[gaps.size() * 2 / 5], min_equal_gap_ratio);
 }
 
 }  // namespace fogrelay::player

@@ -101,7 +101,7 @@ class PlayerImpl final : public Player {
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
     timeline_.run_tick(now);
     if (lease_.is_active()) estimate_link(now);
-    if (const std::optional<SwitchReason> reason = switcher_.run_tick(now)) start_track(*reason);
+    if (switcher_.run_tick(now)) start_track();
     if (!lease_.is_active()) {
       next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
       return;
@@ -335,12 +335,8 @@ class PlayerImpl final : public Player {
     RepairLimits limits{.catch_up_end_time = catch_up_end_time_,
                         .window_size = link_.get_window_size()};
     if (Subscription* previous = timeline_.find_previous()) {
-      // In a shortage, the chunks that the player has given up must delay nobody.
-      RepairScheduler{settings_,
-                      *previous,
-                      client_,
-                      {infinite_past, switch_reason_ == SwitchReason::shortage, limits.window_size}}
-          .run_tick(now);
+      RepairScheduler{settings_, *previous, client_, {infinite_past, limits.window_size}}.run_tick(
+          now);
       DeadlineGuard{*previous, client_}.run_tick(now);
       if (limits.window_size)
         *limits.window_size -= std::min(*limits.window_size, previous->count_missing_stripes());
@@ -361,12 +357,9 @@ class PlayerImpl final : public Player {
     schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner());
   }
 
-  void start_track(SwitchReason reason) {
+  void start_track() {
     schedulers_.restart_search();
-    // A full edge sends no catch-up.
-    catch_up_end_time_ =
-        reason == SwitchReason::shortage ? std::optional{infinite_past} : std::nullopt;
-    switch_reason_ = reason;
+    catch_up_end_time_.reset();
     notice_skipped_count_ = 0;
   }
 
@@ -501,7 +494,6 @@ class PlayerImpl final : public Player {
   bool must_avoid_sources_ = false;
   TimePoint avoidance_time_ = infinite_past;
   std::optional<TimePoint> catch_up_end_time_;  // As in RepairLimits.
-  SwitchReason switch_reason_{};
   TransportSelector transport_;
   bool needs_hello_ = true;               // To a scheduler, whose answer reveals the NAT type.
   bool are_servers_unreachable_ = false;  // These five are as last reported.

@@ -13,8 +13,8 @@ struct RenditionState {
   Bitrate ceiling;         // The viewer's limit.
   Bitrate downlink_limit;  // From LinkEstimator.
   bool is_starved = false;
-  bool is_stable = true;      // The last switch is over, and the player has its sources.
-  Duration playback_delay{};  // The least of the last seconds.
+  bool is_stable = true;  // The current track has released a chunk.
+  Duration playback_delay{};
   Duration rtt{};
 };
 

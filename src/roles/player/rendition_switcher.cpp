@@ -9,7 +9,6 @@ namespace {
 constexpr double max_hold_ratio = 0.3;         // For which a keyframe waits for its TrackSwitch,
 constexpr double max_held_age_ratio = 0.65;    // and up to which age.
 constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended.
-constexpr double settling_ratio = 0.5;
 
 // A congested link loses most answers.
 constexpr Duration congested_poll_interval = 50ms;
@@ -73,10 +72,10 @@ void RenditionSwitcher::set_rendition(const CatalogTrack& track, SwitchReason re
       static_cast<std::uint32_t>(find_stream_of_track(catalog, track.id) - catalog.streams.data()));
 }
 
-std::optional<SwitchReason> RenditionSwitcher::run_tick(TimePoint now) {
+bool RenditionSwitcher::run_tick(TimePoint now) {
   if (has_ladder_) update_limit(now);
-  const auto reason = offer_ ? answer_offer(now, *offer_) : std::nullopt;
-  if (reason) update_limit(now);
+  const bool has_switched = offer_ && answer_offer(now, *offer_);
+  if (has_switched) update_limit(now);
   const bool is_measuring = !link_.is_measured() && !timeline_.has_released();
   state_ = timeline_.find_previous() != nullptr ? SwitchState::finishing
            : offer_                             ? SwitchState::offered
@@ -84,7 +83,7 @@ std::optional<SwitchReason> RenditionSwitcher::run_tick(TimePoint now) {
                                                                              : SwitchState::steady;
   hold_keyframe(now);
   if (has_ladder_) request_switch(now);
-  return reason;
+  return has_switched;
 }
 
 void RenditionSwitcher::update_limit(TimePoint now) {
@@ -95,14 +94,7 @@ void RenditionSwitcher::update_limit(TimePoint now) {
     rendition_.current_rate = find_track(client_.get_catalog(), track_id)->mean_rate;
     rendition_.downlink_limit = link_.get_rendition_limit(stream->renditions);
   }
-  // A limit that followed each repair would cancel the edge's offers before their keyframe.
-  const Duration delay = timeline_.get_playback_delay(now);
-  if (now - min_delay_time_ >= 1s) {
-    min_delay_time_ = now;
-    min_delays_ = {delay, min_delays_[0]};
-  }
-  min_delays_[0] = std::min(min_delays_[0], delay);
-  rendition_.playback_delay = std::ranges::min(min_delays_);
+  const Duration delay = rendition_.playback_delay = timeline_.get_playback_delay(now);
   const DirectPlanner& planner = client_.get_planner();
   // On a long path, refusals end before the player has heard all edges.
   // An edge without the stream refuses every rendition alike.
@@ -114,9 +106,7 @@ void RenditionSwitcher::update_limit(TimePoint now) {
       scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
   rendition_.ceiling = config_.max_rate;
-  rendition_.is_stable =
-      timeline_.get_assembler().has_released() &&
-      now - switch_time_ > scale_duration(settings_.playout_deadline, settling_ratio);
+  rendition_.is_stable = timeline_.get_assembler().has_released();
   rendition_.rtt = timeline_.get_stream().get_min_rtt();
   limit_ = get_rate_limit(rendition_, settings_.playout_deadline);
 }
@@ -127,16 +117,16 @@ bool RenditionSwitcher::is_link_overloaded() const {
          (is_switch_announced_ || !timeline_.has_released());
 }
 
-std::optional<SwitchReason> RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
+bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   const OfferState state = describe_offer(now, offer);
   const OfferAnswer answer = choose_answer(rendition_, limit_, state, settings_.playout_deadline);
-  if (answer == OfferAnswer::wait) return std::nullopt;
+  if (answer == OfferAnswer::wait) return false;
   const std::unique_ptr<Offer> owner = std::move(offer_);
   if (answer == OfferAnswer::decline) {
-    if (offer.message.has_gap) return std::nullopt;  // Its end is no keyframe, and does not move.
+    if (offer.message.has_gap) return false;  // Its end is no keyframe, and does not move.
     first_switch_sequence_ =
         std::max(first_switch_sequence_, offer.message.end_sequence.get_next());
-    return std::nullopt;
+    return false;
   }
   const SwitchReason reason = state.has_stopped
                                   ? SwitchReason::rendition_stopped
@@ -146,9 +136,8 @@ std::optional<SwitchReason> RenditionSwitcher::answer_offer(TimePoint now, const
   set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
   is_switch_announced_ = false;
   first_switch_sequence_ = {};
-  switch_time_ = now;
   ++switch_count_;
-  return reason;
+  return true;
 }
 
 OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) const {

@@ -21,8 +21,8 @@ class RenditionSwitcher {
 
   // Call for each message from an edge, after EdgeClient has handled it.
   void handle_message(TimePoint now, const EdgeConnection& edge, const ControlMessage& message);
-  // Returns the reason if the track has changed. The player must then search for fog nodes.
-  [[nodiscard]] std::optional<SwitchReason> run_tick(TimePoint now);
+  // Returns true if the track has changed. The player must then search for fog nodes.
+  [[nodiscard]] bool run_tick(TimePoint now);
 
   [[nodiscard]] SwitchState get_state() const { return state_; }
   // True from the moment that a lower rendition is needed until the previous track has ended.
@@ -43,8 +43,8 @@ class RenditionSwitcher {
   void handle_status(const EdgeConnection& edge, const EdgeStatus& status);
   void set_rendition(const CatalogTrack& track, SwitchReason reason);
   void update_limit(TimePoint now);
-  // Takes, keeps or declines offer_. Returns the reason if it has taken it.
-  [[nodiscard]] std::optional<SwitchReason> answer_offer(TimePoint now, const Offer& offer);
+  // Takes, keeps or declines offer_. Returns true if it has taken it.
+  [[nodiscard]] bool answer_offer(TimePoint now, const Offer& offer);
   [[nodiscard]] OfferState describe_offer(TimePoint now, const Offer& offer) const;
   // Holds a keyframe while a switch may replace it, and for no longer than the deadline allows.
   void hold_keyframe(TimePoint now);
@@ -62,14 +62,11 @@ class RenditionSwitcher {
   std::unique_ptr<Offer> offer_;
   RenditionState rendition_;
   RateLimit limit_;
-  std::array<Duration, 2> min_delays_{};  // Of playback, in this second and in the previous one.
-  TimePoint min_delay_time_;
   bool has_ladder_ = false;  // The stream has had several renditions.
   bool has_lower_rendition_ = false;
   bool is_switch_announced_ = false;
   SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
   std::optional<TimePoint> hold_time_;
-  TimePoint switch_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;
 };
 

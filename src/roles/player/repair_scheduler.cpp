@@ -113,7 +113,7 @@ bool RepairScheduler::is_catch_up(TimePoint now, SequenceNumber sequence,
                                  now - chunk.known_time > settings_.playout_deadline / 4;
   const bool is_initial =
       !limits_.catch_up_end_time || chunk.known_time < *limits_.catch_up_end_time;
-  return limits_.is_expendable || chunk.is_backlog || (is_initial && !has_live_priority);
+  return chunk.is_backlog || (is_initial && !has_live_priority);
 }
 
 std::uint32_t RepairScheduler::count_outstanding_stripes(TimePoint now) const {

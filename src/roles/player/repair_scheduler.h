@@ -8,7 +8,6 @@ namespace fogrelay::player {
 struct RepairLimits {
   // Chunks that were known before this time have a lower priority at the edge; with nullopt, all.
   std::optional<TimePoint> catch_up_end_time;
-  bool is_expendable = false;  // No request ever gets the higher priority.
   // On a narrow downlink, at most this many requested stripes may be outstanding.
   std::optional<std::uint32_t> window_size;
 };
