@@ -4,6 +4,7 @@ import pytest
 from nat_types import add_nat_home, start_reachable_fog_nodes
 from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
+from test_guards import get_udp_address
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_control
 
@@ -55,10 +56,12 @@ def test_a_browser_connects_to_no_node_that_its_nat_cannot_reach(
 ):
     cluster = start_servers("--site-count", 1)
     cluster.start_fog_nodes(2, prefix=add_nat_home(internet, node_nat_type).prefix)
-    with WebViewer(add_nat_home(internet, nat_type), browser_name) as viewer:
+    home = add_nat_home(internet, nat_type)
+    home.add_rule("forward", "iifname lan ip daddr 203.0.113.0/24 counter")  # Other homes.
+    with WebViewer(home, browser_name) as viewer:
         viewer.get(cluster.description["web_player_url"])
-        _, statistics = viewer.wait_for_chunks(40)
-    assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
+        viewer.wait_for_chunks(40)
+    assert "counter packets 0 " in home.router.run_script("nft list chain inet router forward")
 
 
 @pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
@@ -68,6 +71,7 @@ def test_a_browser_needs_no_dtls_cookie_and_answers_the_sctp_init_of_a_node(
     cluster = start_servers("--site-count", 1)
     (edge,) = cluster.get_members("edge")
     home = internet.add_home()
+    home.add_rule("forward", f"tcp dport {get_udp_address(edge)[1]} drop")
     # The browser's INIT is the application data (type 23) with the record number 1. Its
     # retransmissions have the same size.
     home.router.run_script("nft 'add set inet router sizes { typeof udp length; flags dynamic; }'")
@@ -76,13 +80,12 @@ def test_a_browser_needs_no_dtls_cookie_and_answers_the_sctp_init_of_a_node(
     home.add_rule("forward", f"{application_data} @th,104,48 1 add @sizes {{ udp length }}")
     with WebViewer(home, browser_name) as viewer:
         viewer.get(cluster.description["web_player_url"])
-        _, statistics = viewer.wait_for_chunks(20)
-    assert statistics["connectionAttemptCount"] == 2  # The edge and the scheduler.
+        viewer.wait_for_chunks(20)
     assert "elements" in home.router.run_script("nft list set inet router sizes")
     with internet.enter():
         metrics = edge.get_metrics()
     assert metrics["webrtc_cookie_demands_total"] == 0
-    assert metrics["webrtc_gcm_handshakes_total"] == 1
+    assert metrics["webrtc_gcm_handshakes_total"] == metrics["webrtc_handshakes_total"]
 
 
 def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, stream_path):

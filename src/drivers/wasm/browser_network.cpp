@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t max_queued_count = 8;
 constexpr Duration connect_timeout = 5s;
+constexpr Duration min_stall_duration = 1500ms;
 constexpr Duration min_attempt_interval = 1s;
 // A restarted node still answers ICE checks, so only an echo shows that it has the connection.
 constexpr Duration min_echo_delay = 200ms;
@@ -106,9 +107,9 @@ void BrowserNetwork::handle_open(ConnectionId id) {
   connection->rtt =
       std::min(connection->rtt, (now_ - connection->start_time) / setup_round_trip_count);
   connection->activity_time = now_;
-  for (const Bytes& message : std::exchange(connection->queued_messages, {})) {
-    send_message(*connection, message);
-  }
+  const std::deque<Bytes> messages = std::exchange(connection->queued_messages, {});
+  cancel_replacement(*connection);
+  for (const Bytes& message : messages) send_message(*connection, message);
 }
 
 void BrowserNetwork::handle_failure(ConnectionId id) {
@@ -144,8 +145,13 @@ void BrowserNetwork::check_connections() {
   check_time_ = now_ + min_check_interval;
   remove_expired();
   for (auto& [peer, connection] : connections_) {
-    if (peer.transport != Transport::tcp && connection.state == State::open) {
+    if (peer.transport == Transport::tcp) continue;
+    if (connection.state == State::open) {
       test_connection(connection);
+    } else if (connection.state == State::connecting && connection.has_ice_succeeded &&
+               now_ - connection.start_time >=
+                   std::max(min_stall_duration, (setup_round_trip_count + 1) * connection.rtt)) {
+      start_replacement(connection);  // The server may have restarted during the handshake.
     }
   }
 }
@@ -154,16 +160,20 @@ void BrowserNetwork::test_connection(PeerConnection& connection) {
   const Duration silence = now_ - connection.unanswered_time.value_or(now_);
   const Duration echo_delay = std::max(min_echo_delay, connection.rtt * 3 / 2);
   if (silence < echo_delay) return;
-  // A fog node's NAT would refuse a new socket.
-  if (!connection.is_fog_node && !connection.replacement && silence >= 2 * echo_delay &&
-      connection.echo_time > connection.unanswered_time) {
-    connection.replacement = {++last_id_, now_};
-    host_.open_connection(last_id_, connection.peer, std::nullopt);
+  if (silence >= 2 * echo_delay && connection.echo_time > connection.unanswered_time) {
+    start_replacement(connection);
   }
   if (now_ - connection.echo_time >= echo_interval) {
     connection.echo_time = now_;
     host_.send_message(connection.id, echo_request);
   }
+}
+
+void BrowserNetwork::start_replacement(PeerConnection& connection) {
+  // A fog node's NAT would refuse a new socket.
+  if (connection.is_fog_node || connection.replacement) return;
+  connection.replacement = {++last_id_, now_};
+  host_.open_connection(last_id_, connection.peer, std::nullopt);
 }
 
 void BrowserNetwork::cancel_replacement(PeerConnection& connection) {
@@ -224,11 +234,13 @@ bool BrowserNetwork::close_if_expired(PeerConnection& connection) {
 }
 
 bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
+  if (connection.replacement && connection.state != State::failed) {
+    return now_ - connection.replacement->start_time >= connect_timeout;
+  }
   if (connection.state != State::open) {
     return now_ - connection.start_time >=
            (connection.state == State::failed ? min_attempt_interval : connect_timeout);
   }
-  if (connection.replacement) return now_ - connection.replacement->start_time >= connect_timeout;
   const Duration silence = now_ - connection.unanswered_time.value_or(now_);
   const Duration idle_duration = now_ - connection.activity_time;
   if (connection.is_fog_node) {

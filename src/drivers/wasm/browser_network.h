@@ -99,6 +99,7 @@ class BrowserNetwork final : public Network {
   [[nodiscard]] PeerConnection* find_connection(ConnectionId id);
   void send_message(PeerConnection& connection, ByteView message);
   void test_connection(PeerConnection& connection);
+  void start_replacement(PeerConnection& connection);
   void cancel_replacement(PeerConnection& connection);
   void remove_expired();
   // Returns whether the entry can be removed.

@@ -30,11 +30,7 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
   const auto is_answer_to = [&](WebRtcStep step) { return !is_rtp && is_answer(datagram, step); };
   message_.clear();
   if (!connection.is_open()) {
-    // The node repeats its Finished together with an SCTP INIT, which the browser answers.
-    if (connection.step == WebRtcStep::sctp_init && is_answer_to(WebRtcStep::key_exchange)) {
-      return start_step(connection, connection.step, 0us, 0us);
-    }
-    if (!is_answer_to(connection.step)) return;
+    if (!is_answer_to(connection.step)) return start_step(connection, connection.step, 0us, 0us);
     if (connection.step == WebRtcStep::ice_check) driver_.handle_ice_success(connection.id);
     start_step(connection, static_cast<WebRtcStep>(static_cast<int>(connection.step) + 1), 0us,
                now - connection.step_send_time);
@@ -105,22 +101,27 @@ BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& sourc
                                                             ByteView datagram) {
   const Address address{source.ip, source.port,
                         source.transport == Transport::tcp ? Transport::tcp : Transport::udp};
+  const bool is_setup_answer =
+      source.transport == Transport::udp && !is_answer(datagram, WebRtcStep::echo);
+  PeerConnection* found = nullptr;  // A replacement takes precedence.
   for (auto entry = connections_.lower_bound({{source.ip}, 0});
        entry != connections_.end() && entry->first.first.ip == source.ip; ++entry) {
     PeerConnection& connection = entry->second;
-    const bool is_setup_answer =
-        source.transport == Transport::udp && !is_answer(datagram, WebRtcStep::echo);
-    if (connection.candidate == address &&
-        (!connection.is_open() || (!is_setup_answer && !is_superseded(connection)))) {
-      return &connection;
-    }
+    // The node repeats its Finished together with an SCTP INIT, which the browser answers.
+    const bool is_expected = connection.is_open()
+                                 ? !is_setup_answer && !is_superseded(connection)
+                                 : source.transport != Transport::webrtc &&
+                                       (is_answer(datagram, connection.step) ||
+                                        (connection.step == WebRtcStep::sctp_init &&
+                                         is_answer(datagram, WebRtcStep::key_exchange)));
+    if (connection.candidate == address && is_expected) found = &connection;
     if (connection.step == WebRtcStep::ice_check && !connection.introduction.empty() &&
         source.transport == Transport::udp && is_answer(datagram, WebRtcStep::reverse_check)) {
       connection.candidate = address;
       start_step(connection, WebRtcStep::ice_check, triggered_check_delay, 0us);
     }
   }
-  return nullptr;
+  return found;
 }
 
 bool BrowserModel::is_superseded(const PeerConnection& connection) const {

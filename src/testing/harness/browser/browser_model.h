@@ -63,7 +63,7 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void probe_nat(const Address& edge, const Address& scheduler) override {
     nat_probe_.emplace(socket_, now_, edge, scheduler);
   }
-  // Returns null if no connection has this candidate. An ICE check from the peer adds one.
+  // Returns null if no connection expects the datagram. An ICE check from a peer adds a candidate.
   [[nodiscard]] PeerConnection* find_connection(const Address& source, ByteView datagram);
   // True once a replacement has keys. The node has then overwritten those of `connection`.
   [[nodiscard]] bool is_superseded(const PeerConnection& connection) const;

@@ -134,6 +134,23 @@ TEST_F(BrowserNetworkTest, ALateAnswerCancelsTheReplacementAndSilenceClosesBoth)
   EXPECT_THAT(connections, IsEmpty());
 }
 
+TEST_F(BrowserNetworkTest, RacesAStalledHandshakeWithASecondOneAndKeepsTheFirstToOpen) {
+  for (const ConnectionId winner_offset : {0, 1}) {
+    const ConnectionId id = network.get_attempt_count() + 1;
+    const Address server = Address::from_ipv4(id, 7000);
+    network.send(server, request, {});
+    EXPECT_FALSE(network.is_reachable(server));
+    network.handle_ice_success(id);
+    EXPECT_TRUE(network.is_reachable(server));
+    advance_time(1500ms);
+    ASSERT_TRUE(connections.contains(id) && connections.contains(id + 1));
+    network.handle_open(id + winner_offset);
+    EXPECT_THAT(connections.at(id + winner_offset).messages, ElementsAre(request));
+    EXPECT_FALSE(connections.contains(id + 1 - winner_offset));
+    receive_datagram(id + winner_offset, request);
+  }
+}
+
 TEST_F(BrowserNetworkTest, ClosesAnIntroducedFogNodeOnlyWhenItIsIdle) {
   network.request_introduction(udp_peer, Address::from_ipv4(2, 7001), Bytes{4, 5});
   network.send(udp_peer, request, {});
