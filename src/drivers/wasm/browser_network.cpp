@@ -18,6 +18,8 @@ constexpr Duration echo_interval = 200ms;
 constexpr Duration min_check_interval = 40ms;
 constexpr Duration answer_timeout = 2s;  // Of a fog node, and the least of a WebSocket.
 constexpr std::int64_t tcp_timeout_round_trip_count = 8;
+// After the player's own outage, the old connection works at once. Chromium fails it at this time.
+constexpr Duration max_server_silence = 15s;
 constexpr Duration min_outage_duration = 1s;
 // After a longer one, peers and NATs are likely to have dropped the connections.
 constexpr Duration max_suspension = 20s;
@@ -160,6 +162,9 @@ void BrowserNetwork::test_connection(PeerConnection& connection) {
   const Duration silence = now_ - connection.unanswered_time.value_or(now_);
   const Duration echo_delay = std::max(min_echo_delay, connection.rtt * 3 / 2);
   if (silence < echo_delay) return;
+  if (connection.replacement && now_ - connection.replacement->start_time >= connect_timeout) {
+    cancel_replacement(connection);
+  }
   if (silence >= 2 * echo_delay && connection.echo_time > connection.unanswered_time) {
     start_replacement(connection);
   }
@@ -234,7 +239,7 @@ bool BrowserNetwork::close_if_expired(PeerConnection& connection) {
 }
 
 bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
-  if (connection.replacement && connection.state != State::failed) {
+  if (connection.replacement && connection.state == State::connecting) {
     return now_ - connection.replacement->start_time >= connect_timeout;
   }
   if (connection.state != State::open) {
@@ -249,9 +254,11 @@ bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
     return (silence >= answer_timeout && now_ - outage_time_ >= answer_timeout) ||
            idle_duration >= fog_idle_timeout;
   }
-  return (connection.peer.transport == Transport::tcp &&
-          silence >= std::max(answer_timeout, tcp_timeout_round_trip_count * connection.rtt)) ||
-         idle_duration >= server_idle_timeout;
+  const Duration max_silence =
+      connection.peer.transport == Transport::tcp
+          ? std::max(answer_timeout, tcp_timeout_round_trip_count * connection.rtt)
+          : max_server_silence;
+  return silence >= max_silence || idle_duration >= server_idle_timeout;
 }
 
 }  // namespace fogrelay::wasm

@@ -130,7 +130,9 @@ TEST_F(BrowserNetworkTest, ALateAnswerCancelsTheReplacementAndSilenceClosesBoth)
   EXPECT_THAT(connections, ElementsAre(Key(1)));
 
   network.send(udp_peer, request, {});
-  advance_time(6s);
+  advance_time(14s);
+  EXPECT_THAT(connections, ElementsAre(Key(1), Key(5)));
+  advance_time(1s);
   EXPECT_THAT(connections, IsEmpty());
 }
 
