@@ -65,7 +65,11 @@ Duration Connection::get_retry_timeout() const {
 }
 
 Duration Connection::get_setup_duration() const {
-  return awaits_setup_ && is_awaiting_response() ? setup_round_trip_count * smoothed_rtt_ : 0us;
+  if (!awaits_setup_ || !is_awaiting_response()) return 0us;
+  // A server that has failed does not answer the first ICE check either.
+  const bool may_answer =
+      get_path().is_reliable() || get_network().is_reachable(get_server_address());
+  return (may_answer ? setup_round_trip_count : 1) * smoothed_rtt_;
 }
 
 void Connection::record_request(TimePoint now) {

@@ -62,6 +62,9 @@ void PathProber::handle_reply(TimePoint now, const Address& source, std::uint64_
   if (is_udp && ++measurement.small_reply_count == required_small_reply_count) {
     measurement.result = PathState::small_udp;
   }
+  // A browser's UDP probes wait for its WebRTC handshake, which takes longer than a WebSocket's.
+  const Address udp_address{source.ip, source.port};
+  if (network_.is_reachable(udp_address) && !network_.is_connected(udp_address)) return;
   if (!measurement.has_udp_reply && ++measurement.tcp_reply_count == required_tcp_reply_count) {
     measurement.result = PathState::tcp_only;
   }
