@@ -17,7 +17,7 @@ constexpr Duration first_reply_timeout = 150ms;
 constexpr Duration max_jitter = 20ms;
 constexpr Duration max_reply_timeout = 4s;
 constexpr std::size_t max_browser_candidate_count = 8;  // Each costs a WebRTC handshake.
-constexpr Duration setup_timeout = 600ms;
+constexpr Duration setup_timeout = 1s;  // A phone needs five round trips for its first reply.
 
 }  // namespace
 

@@ -14,7 +14,7 @@ constexpr Duration udp_silence_timeout = 1500ms;
 constexpr Duration tcp_silence_timeout = 2500ms;  // The connection takes a round trip more.
 // Until a browser tries a WebSocket too, which costs an edge a TLS handshake.
 constexpr Duration ice_silence_timeout = 280ms;
-constexpr Duration browser_setup_timeout = 1500ms;  // If an ICE check has passed.
+constexpr Duration browser_setup_timeout = 2500ms;  // If an ICE check has passed.
 
 constexpr Duration stream_silence_timeout = 400ms;
 // Each is longer than the interval between the player's requests.
@@ -68,6 +68,8 @@ bool TransportSelector::handle_answer(TimePoint now, Transport transport) {
   // A browser's connection to a scheduler does not show that it has one to an edge.
   const Address& edge = edges_.get_current().get_server_address();
   if (transport == Transport::udp && !network_.is_connected({edge.ip, edge.port})) return false;
+  // On a long path a WebSocket overtakes WebRTC, and would cost the player its fog nodes.
+  if (transport != transport_ && !has_reached_server_ && awaits_webrtc(now)) return false;
   const bool is_first = !std::exchange(has_reached_server_, true);
   if (transport == transport_ || !(transport == Transport::udp ? !fault_ : is_first)) return false;
   // A change would discard a request that has left. should_leave_tcp follows its answer.
@@ -137,15 +139,17 @@ bool TransportSelector::has_first_contact_failed(TimePoint now) const {
          std::ranges::all_of(edges_, &EdgeConnection::is_awaiting_response);
 }
 
-// The WebRTC handshakes continue, and handle_answer takes the transport that answers first.
-void TransportSelector::greet_edges_over_tcp(TimePoint now) {
+bool TransportSelector::awaits_webrtc(TimePoint now) const {
   const bool is_udp_usable = std::ranges::any_of(edges_, [&](const EdgeConnection& edge) {
     return network_.is_reachable(edge.get_server_address());
   });
-  if (now < next_tcp_hello_time_ ||
-      now - switch_time_ < (is_udp_usable ? browser_setup_timeout : ice_silence_timeout)) {
-    return;
-  }
+  return network_.has_socket_per_peer() &&
+         now - switch_time_ < (is_udp_usable ? browser_setup_timeout : ice_silence_timeout);
+}
+
+// The WebRTC handshakes continue, and handle_answer takes the transport that answers first.
+void TransportSelector::greet_edges_over_tcp(TimePoint now) {
+  if (now < next_tcp_hello_time_ || awaits_webrtc(now)) return;
   next_tcp_hello_time_ = now + max_hello_interval;
   for (const EdgeConnection& edge : edges_) {
     const Address& address = edge.get_server_address();

@@ -1,0 +1,48 @@
+"""Browsers in the simulator: their joins, and their reconnections."""
+
+import json
+
+from processes import FOGRELAY, LOW_PRIORITY, run_command
+
+
+def run_scenario(tmp_path, text):
+    scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
+    scenario_path.write_text(f'name = "browsers"\n{text}')
+    options = ["--mode", "sim", "--threads", 1, "--quiet", "--report", report_path]
+    run_command(*LOW_PRIORITY, FOGRELAY, "bench", scenario_path, *options)
+    return json.loads(report_path.read_text())
+
+
+def test_joins_are_answered_within_1200_ms_despite_loss_and_blocked_udp(tmp_path):
+    report = run_scenario(
+        tmp_path,
+        """duration_s = 14
+        stream = { bitrate_kbps = 400 }
+        edges = { site_count = 2, total_mbps = 400 }
+        [[players]]
+        client = "browser"
+        count = 300
+        join_start_s = 2
+        join_duration_s = 5
+        access_rtt_ms = [30, 60]
+        loss = 0.02
+        [[players]]
+        client = "browser"
+        count = 20
+        join_start_s = 2
+        join_duration_s = 5
+        udp_blocked = true""",
+    )
+    assert report["players"]["carried"] == 320
+    assert report["join_ms"]["answer_p99"] <= 1200
+
+
+def test_browsers_play_through_the_restart_of_their_only_edge(tmp_path):
+    report = run_scenario(
+        tmp_path,
+        """duration_s = 14
+        edges = { site_count = 1, total_mbps = 100 }
+        players = [{ client = "browser", count = 10, join_start_s = 2, join_duration_s = 1 }]
+        events = [{ at_s = 8, kind = "kill", role = "edge", fraction = 1, duration_s = 0.3 }]""",
+    )
+    assert report["players"]["carried"] == 10 and report["skip_free_fraction"] == 1
