@@ -12,8 +12,6 @@ namespace {
 
 constexpr double max_batch_count = 100'000;  // A larger audience joins in batches.
 
-constexpr double estimate_count = 100;  // Of the capacity, while the audience joins.
-
 class LadderModel {
  public:
   explicit LadderModel(const Supply& supply) : supply_(supply) {
@@ -24,20 +22,12 @@ class LadderModel {
     audience_.expected_count = supply.settings.expected_viewers;
   }
 
-  // Edges choose each rendition by their estimate of the capacity, and admit until the true
-  // capacity is full.
+  // Edges admit until the entitlements fill the capacity.
   void admit_viewers() {
     const double batch_size = std::ceil(supply_.viewer_count / max_batch_count);
-    double next_estimate_count = 0;
+    audience_.capacity = get_capacity(0);
     ByteRate credit;
     while (true) {
-      if (audience_.player_count >= next_estimate_count) {
-        next_estimate_count += supply_.viewer_count / estimate_count;
-        // Raises fill the supply, with the highest rendition, long before the joins do.
-        audience_.capacity = estimate_viewer_capacity(
-            supply_, get_feed_ratio(0),
-            std::min(get_capacity(0), ladder_.front() * audience_.player_count));
-      }
       const ByteRate budget = get_join_budget(ladder_, audience_);
       const std::size_t index = choose_join_rendition(ladder_, budget, credit);
       const double join_count =
@@ -51,15 +41,14 @@ class LadderModel {
     }
   }
 
-  // Spare capacity raises the viewers of the lowest rendition first. An edge starts a raise only if
-  // the new rendition fits in its share of the headroom.
+  // Spare capacity raises the viewers of the lowest rendition first. Each edge keeps room for one
+  // join at the lowest.
   void raise_viewers() {
     ByteRate playing_rate = audience_.admitted_rate;
     for (std::size_t index = ladder_.size() - 1; index > 0; --index) {
       const ByteRate step = ladder_[index - 1] - ladder_[index];
       const ByteRate spare_rate =
-          get_capacity(index - 1) - playing_rate -
-          ladder_[index - 1] * (supply_.site_count / max_raise_headroom_share);
+          get_capacity(index - 1) - playing_rate - ladder_.back() * supply_.site_count;
       const double raised_count = std::clamp(std::floor(spare_rate / step), 0.0, counts_[index]);
       counts_[index] -= raised_count;
       counts_[index - 1] += raised_count;

@@ -8,9 +8,6 @@
 
 namespace fogrelay::inline policy {
 
-// Of an edge's headroom, the part that raises may take. The rest stays free for joins.
-inline constexpr double max_raise_headroom_share = 0.5;
-
 // The wire rate of each rendition of a stream to one player, highest first. It is not empty.
 using LadderRates = std::span<const ByteRate>;
 

@@ -8,7 +8,6 @@
 #include "policy/browser_cost.h"
 #include "policy/fog_model.h"
 #include "policy/join_room.h"
-#include "policy/rendition_mix.h"
 
 namespace fogrelay::inline policy {
 namespace {
@@ -118,16 +117,6 @@ class SupplyModel {
     return rate <= max_rate ? 1 : max_rate / rate;
   }
 
-  [[nodiscard]] ByteRate estimate_viewer_capacity(ByteRate load) const {
-    const double stream_count = std::max(1.0, load / (cost_.rate * data_stripe_count));
-    const EdgeBudget budget = get_edge_budget(1, stream_count / std::max(1.0, count_viewers(1)));
-    return get_viewer_capacity(
-        get_edge_capacity(1) * (1 - settings_.edge_margin) - budget.feed,
-        cost_.rate * fog_.count_slots(), budget.reserve / std::max(budget.fog_load, ByteRate{1}),
-        std::max(settings_.repair_reserve,
-                 budget.repair / std::max(budget.fog_load + budget.direct, ByteRate{1})));
-  }
-
  private:
   // The bandwidth of a viewer who leaves without notice is held.
   [[nodiscard]] double get_mean_held_ratio(const ViewerClass& viewers) const {
@@ -203,10 +192,6 @@ StripeCost get_planned_cost(const Supply& supply, double bitrate_kbps) {
       supply.settings,
       Bitrate::from_bytes_per_second(
           (rate.get_bytes_per_second() + overhead.get_bytes_per_second()) * supply.packing_ratio));
-}
-
-ByteRate estimate_viewer_capacity(const Supply& supply, double feed_ratio, ByteRate load) {
-  return SupplyModel{supply, feed_ratio}.estimate_viewer_capacity(load);
 }
 
 Prediction predict_audience(const Supply& supply, double feed_ratio) {

@@ -77,10 +77,6 @@ struct Prediction {
 };
 // `feed_ratio` is the cost of all renditions that fog nodes hold, over that of the highest.
 [[nodiscard]] Prediction predict_audience(const Supply& supply, double feed_ratio = 1);
-// What edges take for Audience::capacity while viewers receive `load`. They know the reserves for
-// a cut and for repairs only at the present load, and both grow as the fog fills.
-[[nodiscard]] ByteRate estimate_viewer_capacity(const Supply& supply, double feed_ratio,
-                                                ByteRate load);
 
 // The value of one member that just carries all viewers with all others unchanged, if any does.
 [[nodiscard]] std::optional<double> find_required_value(const Supply& supply,

@@ -121,7 +121,7 @@ Json make_plan(const PlanInput& input) {
               {"reserve", to_gbps(budget.reserve)}}},
             {"to_close_gap", nullptr}};
   add_stream_figures(supply, plan);
-  if (prediction.carried_count == viewer_count) return plan;
+  if (carried_count == viewer_count) return plan;
   for (const Remedy& remedy : remedies) {
     const std::optional<double> value = find_required_value(supply, remedy.member);
     auto& entry = plan["to_close_gap"][remedy.key];
@@ -161,10 +161,8 @@ void print_plan(const Json& plan) {
   }
   fmt::print("\n");
   if (plan["to_close_gap"].is_null()) return;
-  if (const std::uint64_t waiting_count = get_count("waiting_viewers"); waiting_count > 0) {
-    fmt::print("{} viewers would wait. ", waiting_count);
-  }
-  fmt::print("Any one of these carries them all{}:\n", rate_suffix);
+  fmt::print("{} viewers would wait. Any one of these carries them all{}:\n",
+             get_count("waiting_viewers"), rate_suffix);
   for (const Remedy& remedy : remedies) {
     const auto& value = plan["to_close_gap"][remedy.key];
     fmt::print("  {} {}\n",

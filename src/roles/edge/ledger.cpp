@@ -88,6 +88,7 @@ void Ledger::replace_usage(Reservation& reservation, const Usage& usage) {
   // A join, a raise and a lease from another edge all take what leavers have freed.
   const ByteRate growth = clamp_to_positive(rates_.playing - playing_rate);
   successor_rate_ = clamp_to_positive(successor_rate_ - growth);
+  joined_rate_ += growth;
 }
 
 void Ledger::add_usage(const Usage& usage, int sign) {
@@ -113,6 +114,7 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
     rate = rate * std::exp(-elapsed_seconds / to_seconds(time_constant));
   };
   decay_rate(moved_rate_, report_delay);
+  decay_rate(joined_rate_, scale_duration(report_delay, 0.5));
   decay_rate(successor_rate_, successor_duration);
   if (get_headroom() >= ByteRate{}) whole_time_ = now;
   if (now - whole_time_ > max_cut_duration) successor_rate_ = {};
@@ -194,8 +196,11 @@ ByteRate Ledger::get_egress_rate(const Usage& usage) const {
 }
 
 ByteRate Ledger::get_reserve(double cut_excess) const {
+  // Players have yet to report the revocable stripes that recent joins have displaced.
+  const ByteRate displaced_rate =
+      clamp_to_positive(joined_rate_ - clamp_to_positive(get_idle_fog_rate() - rates_.revocable));
   return get_cut_reserve(settings_, fog_loss_reserve_, cut_excess, rates_.fog, capacity_,
-                         rates_.revocable);
+                         clamp_to_positive(rates_.revocable - displaced_rate));
 }
 
 ByteRate Ledger::get_idle_fog_rate() const {

@@ -195,8 +195,9 @@ class Ledger {
   int debt_count_ = 0;
   int starved_count_ = 0;
   ByteRate switching_rate_;
-  ByteRate successor_rate_;  // These two decay.
+  ByteRate successor_rate_;  // These three decay.
   ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
+  ByteRate joined_rate_;
   ByteRate entitlement_limit_;
   TimePoint limit_time_;  // When nearly all players last had their entitlements.
   TimePoint whole_time_;  // When the reserve was last whole.

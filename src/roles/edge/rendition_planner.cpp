@@ -182,7 +182,7 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
 void RenditionPlanner::restore_players(TimePoint now) {
   const Ledger& ledger = context_.ledger;
   Audience audience = estimate_audience();
-  const ByteRate spare_rate = audience.capacity - audience.playing_rate;
+  ByteRate spare_rate = audience.capacity - audience.playing_rate;
   audience.capacity += ledger.get_reserve() * (max_cut_share * audience.player_count /
                                                std::max(1, ledger.get_lease_count()));
   const ByteRate level = get_restore_level(audience);
@@ -193,13 +193,15 @@ void RenditionPlanner::restore_players(TimePoint now) {
     const EdgeTrack* target = candidate.find_target(level);
     // Feeds can keep one edge behind indefinitely, while the others have room.
     if (target == nullptr || (is_behind && !has_waited)) continue;
-    ByteRate free_rate = ledger.get_budget(Demand::restore).rate;
-    // On a small edge, one switch needs the whole reserve until fog nodes take over, and what other
-    // edges can grant. Others may be first to take the fog slots that the player leaves, so those
-    // count only if it has no other prospect.
-    if (ledger.get_rates().unfilled < ByteRate{1}) {
-      if (target->get_stream_rate() <= spare_rate)
-        free_rate = ledger.get_budget(Demand::ordinary_grant).rate;
+    // If the supply carries the restored player, its switch may take the whole reserve.
+    const ByteRate unfilled_rate = ledger.get_rates().unfilled;
+    const bool is_covered =
+        target->get_stream_rate() - candidate.track->get_stream_rate() <= spare_rate;
+    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate - unfilled_rate
+                                    : ledger.get_budget(Demand::restore).rate;
+    // On a small edge, a switch also needs what other edges can grant. Others may be first to take
+    // the fog slots that the player leaves, so those count only if it has no other prospect.
+    if (unfilled_rate < ByteRate{1}) {
       const Usage& usage = sessions_.get_session(candidate.peer).supply.get_usage();
       free_rate +=
           to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
@@ -207,6 +209,7 @@ void RenditionPlanner::restore_players(TimePoint now) {
     }
     if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
     start_switch(now, candidate, *target);
+    spare_rate -= target->get_stream_rate() - candidate.track->get_stream_rate();
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;
     survey_.lowered_rate -= candidate.track->get_stream_rate();
@@ -248,9 +251,12 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   std::vector<SwitchCandidate> candidates = survey_.raised;
   if (has_idle_fog() && survey_.headroom < ByteRate{})
     std::ranges::stable_sort(candidates, {}, &SwitchCandidate::edge_share);
-  // A revocation frees more than it takes, so only its catch-up limits how many run at once.
-  const ByteRate max_rate = std::max(ledger.get_budget(Demand::ordinary_grant).rate / 2,
-                                     ledger.get_capacity() * min_revocation_share);
+  // A revocation frees more than it takes, so only its catch-up limits how many run at once. It may
+  // put as many players at risk as are starved already.
+  const ByteRate max_rate =
+      std::max({ledger.get_budget(Demand::ordinary_grant).rate / 2,
+                ledger.get_capacity() * min_revocation_share,
+                audience.get_mean_entitlement() * ledger.get_starved_count()});
   for (const SwitchCandidate& candidate : std::views::reverse(candidates)) {
     const EdgeTrack* target = candidate.find_target(level);
     if (target == nullptr) continue;

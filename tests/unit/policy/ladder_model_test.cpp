@@ -55,12 +55,22 @@ TEST(LadderModelTest, EachRenditionInUseCostsAFeedToEveryFogNode) {
               static_cast<double>(predict_audience(supply).capacity_count) - feed_stream_count, 3);
 }
 
-TEST(LadderModelTest, RaisesLeaveEachEdgeRoomForTwoStreams) {
+TEST(LadderModelTest, RaisesLeaveEachEdgeRoomForAJoinAtTheLowestRendition) {
   Supply supply = make_supply(3800, 5000);
   const auto single_edge_count = static_cast<double>(predict_rendition_mix(supply).front());
   supply.site_count = 10;
   // Nine more edges each leave half a stream unused too. A raise takes 0.4 streams.
-  EXPECT_NEAR(predict_rendition_mix(supply).front(), single_edge_count - 9 * 2.5 / 0.4, 3);
+  EXPECT_NEAR(predict_rendition_mix(supply).front(), single_edge_count - 9 * (0.5 + 0.3) / 0.4, 3);
+}
+
+TEST(LadderModelTest, NobodyWaitsWhileALowerRenditionWouldCarryAll) {
+  Supply edge_bound_supply = make_supply(4000, 4000);
+  edge_bound_supply.viewer_classes = {{.share = 0.97}, {0.03, ViewerPath::edge_only}};
+  edge_bound_supply.edge_gbps = 1.2;
+  for (const Supply& supply : {edge_bound_supply, make_supply(7000, 2000)}) {
+    const std::vector<std::uint64_t> mix = predict_rendition_mix(supply);
+    EXPECT_EQ(std::reduce(mix.begin(), mix.end()), supply.viewer_count);
+  }
 }
 
 TEST(LadderModelTest, ALadderIsPlannedWithTheOverheadOfItsSwitchPoints) {
