@@ -227,6 +227,13 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
 
 void PlayerService::admit_players(TimePoint now) {
   while (const std::optional<PeerIndex> peer = find_next_player(now)) {
+    // The player may have queued before the match ended, or before the catalog named its stream.
+    if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;
+        stream != nullptr && (ended_streams_.contains(stream->name) ||
+                              !context_.server.enforce_match_access(now, *peer, stream->name))) {
+      leave_queue(*peer);
+      continue;
+    }
     admit_player(now, *peer);
     announce_status(now, *peer);
     announced_peers_.insert(*peer);

@@ -45,6 +45,19 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
 }
 INSTANTIATE_TEST_SUITE_P(SiteCounts, MatchEndTest, testing::Values(1, 2, 6));
 
+TEST(WaitingPlayerTest, IsNotAdmittedAfterTheEndOfTheMatch) {
+  SmallCluster cluster({}, 40, 0);
+  auto& edge = dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node);
+  edge.set_joins_frozen(true);
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(4s);
+  edge.set_ended_streams({"main"});
+  edge.set_joins_frozen(false);
+  cluster.run_for(4s);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::admitted));
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+}
+
 TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndOnlyAfterTenMinutes) {
   SmallCluster cluster({}, 40, 0);
   TestNode& player = cluster.add_player();
