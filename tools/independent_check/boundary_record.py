@@ -86,6 +86,7 @@ class Refusal(NamedTuple):
     start: float
     end: float
     sequence: int | None = None
+    edge: str = ""
 
 
 class Source(NamedTuple):
@@ -153,7 +154,6 @@ class Session:
     waiting_notice_times: list[float] = field(default_factory=list)
     # (time, fog node, session id).
     unsubscriptions: list[tuple[float, str, int]] = field(default_factory=list)
-    edge_receive_times: dict[str, list[float]] = field(default_factory=dict)
 
 
 @dataclass

@@ -80,6 +80,14 @@ def skip_without_request(record: Record) -> None:
     session.refusals = [Refusal(0, math.inf, session.releases[61].sequence)]
 
 
+def skip_after_one_refusal(record: Record) -> None:
+    """A second edge works, and is not asked."""
+    skip_without_request(record)
+    record.caps = record.caps | {"edge-spare": 1}
+    record.sessions[0].refusals = [Refusal(0, math.inf, None, "edge-0")]
+    record.sessions[0].delivered_counts = {}
+
+
 def request_19_stripes(record: Record) -> None:
     skip_without_request(record)
     session = record.sessions[0]
@@ -264,7 +272,7 @@ PLANTED_FAULTS: dict[rules.Rule, list[Callable[[Record], None]]] = {
     rules.check_input_order: [repeat_input],
     rules.check_timeliness: [delay_releases],
     rules.check_skip_time: [skip_early],
-    rules.check_edges_asked: [skip_without_request],
+    rules.check_edges_asked: [skip_without_request, skip_after_one_refusal],
     rules.check_stripes_asked: [request_19_stripes],
     rules.check_skip_log: [remove_release],
     rules.check_retention: [lose_chunk],

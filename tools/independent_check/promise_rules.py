@@ -1,12 +1,12 @@
 """One function per rule. Each yields None for a case that holds, or a description of the breach."""
 
-import bisect
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import reduce
 from itertools import pairwise
 from operator import or_
+from typing import NamedTuple
 
 import admission_rules
 import entitlement_rules
@@ -163,21 +163,32 @@ def check_skip_time(record: Record) -> Verdicts:
         )
 
 
-def get_asked_edges(session: Session, sequence: int, t0: float, end: float) -> dict[str, float]:
-    """The edges asked for the chunk or for all stripes from `t0` to `end`, and since when."""
-    masks = {edge: mask for time, edge, mask in session.direct_requests if time <= t0}
-    full_mask = qualify_mask(get_track(sequence), ALL_STRIPES)
-    requests = [(t0, edge) for edge, mask in masks.items() if mask == full_mask]
-    requests += [(t, e) for t, e, mask in session.direct_requests if mask == full_mask and t > t0]
-    requests += [(time, edge) for time, edge, _ in session.repair_requests.get(sequence, [])]
-    return {edge: time for time, edge in sorted(requests, reverse=True) if time <= end}
+class SkipCase(NamedTuple):
+    """A skip whose chunk the player could request."""
+
+    session: Session
+    skip: Release
+    working_edges: set[str]
+    asked_masks: dict[str, int]  # By edge: the stripes requested by the deadline.
+    refusing_edges: set[str]
+
+    def count_stripes(self, mask: int) -> int:
+        return mask.bit_count() + self.session.delivered_counts.get(self.skip.sequence, 0)
 
 
-def find_unrefused_skips(
-    record: Record,
-) -> Iterator[tuple[Session, Release, float, set[str]] | None]:
-    """For each skip whose chunk the player could request, yields None if a refusal was in force.
-    Otherwise yields the session, the skip, t0 and the edges without a fault."""
+def get_asked_masks(session: Session, sequence: int, t0: float, end: float) -> dict[str, int]:
+    earlier_masks = {edge: mask for time, edge, mask in session.direct_requests if time <= t0}
+    requests = [(t0, edge, mask) for edge, mask in earlier_masks.items()]
+    requests += [request for request in session.direct_requests if request[0] > t0]
+    requests += session.repair_requests.get(sequence, [])
+    masks: dict[str, int] = defaultdict(int)
+    for time, edge, mask in requests:
+        if time <= end:
+            masks[edge] |= mask & qualify_mask(get_track(sequence), ALL_STRIPES)
+    return {edge: mask for edge, mask in masks.items() if mask}
+
+
+def find_skip_cases(record: Record) -> Iterator[SkipCase]:
     edges = [node for node in record.caps if get_role(node) == "edge"]
     for session, skip, t0 in get_skips(record):
         deadline = t0 + record.deadline
@@ -196,38 +207,30 @@ def find_unrefused_skips(
             and (r.sequence or 0) < skip.sequence
             and r.start <= known_time + session.path_rtt
         ]
-        is_refused = any(r.start <= deadline <= r.end + session.path_rtt for r in refusals)
-        yield None if is_refused else (session, skip, t0, working_edges)
+        refusing = {r.edge for r in refusals if r.start <= deadline <= r.end + session.path_rtt}
+        masks = get_asked_masks(session, skip.sequence, t0, deadline)
+        yield SkipCase(session, skip, working_edges, masks, refusing)
 
 
 def check_edges_asked(record: Record) -> Verdicts:
-    for case in find_unrefused_skips(record):
-        if case is None:
-            yield None
-            continue
-        session, skip, t0, working_edges = case
-        asked = get_asked_edges(session, skip.sequence, t0, t0 + record.deadline)
-        has_answer = False
-        for edge, time in asked.items():
-            times = session.edge_receive_times.get(edge, [])
-            has_answer |= bisect.bisect(times, time) < bisect.bisect(times, skip.time)
-        is_justified = has_answer or len(asked) > 1 or working_edges <= set(asked)
-        detail = f"is skipped without a refusal; silent edges asked: {sorted(asked)}"
-        yield None if is_justified else describe_release(record, session, skip, detail)
+    """Two edges were asked for all that the chunk lacks, or refused. One suffices if it served the
+    request, or if no other works."""
+    for case in find_skip_cases(record):
+        asked = {e for e, m in case.asked_masks.items() if case.count_stripes(m) >= STRIPE_COUNT}
+        edges = asked | case.refusing_edges
+        is_served = bool(asked) and case.count_stripes(0) >= STRIPE_COUNT
+        is_justified = is_served or len(edges) > 1 or case.working_edges <= edges
+        detail = f"is skipped; asked {sorted(asked)}, refused by {sorted(case.refusing_edges)}"
+        yield None if is_justified else describe_release(record, case.session, case.skip, detail)
 
 
 def check_stripes_asked(record: Record) -> Verdicts:
-    """The stripes that were delivered or requested by the deadline suffice for the chunk."""
-    for session, skip, t0, _ in filter(None, find_unrefused_skips(record)):
-        masks = list({e: mask for time, e, mask in session.direct_requests if time <= t0}.values())
-        requests = [request for request in session.direct_requests if request[0] > t0]
-        requests += session.repair_requests.get(skip.sequence, [])
-        masks += [mask for time, _, mask in requests if time <= t0 + record.deadline]
-        mask = reduce(or_, masks, 0) & qualify_mask(get_track(skip.sequence), ALL_STRIPES)
-        count = mask.bit_count() + session.delivered_counts.get(skip.sequence, 0)
+    """Without a refusal, the stripes that were delivered or requested suffice for the chunk."""
+    for case in find_skip_cases(record):
+        count = case.count_stripes(reduce(or_, case.asked_masks.values(), 0))
         detail = f"is skipped with {count} stripes delivered or requested"
-        is_sufficient = count >= STRIPE_COUNT
-        yield None if is_sufficient else describe_release(record, session, skip, detail)
+        is_sufficient = bool(case.refusing_edges) or count >= STRIPE_COUNT
+        yield None if is_sufficient else describe_release(record, case.session, case.skip, detail)
 
 
 def check_skip_log(record: Record) -> Verdicts:

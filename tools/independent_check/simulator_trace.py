@@ -158,8 +158,6 @@ class TraceReader:
                 session.output_ranges.append((value, value + size))
             elif event == "skip":
                 session.delivered_counts[sequence] = size
-        elif event == "receive":
-            session.edge_receive_times.setdefault(peer, []).append(time)
         elif event == "subscribe" and (node, peer, value) not in self.tickets:
             self.tickets.add((node, peer, value))
             self.record.subscriptions.append(incident)
@@ -191,9 +189,9 @@ def add_message_event(
     elif event == "request_repair" and value:
         session.repair_requests.setdefault(sequence, []).append((time, peer, value))
     elif event == "refusal":
-        session.refusals.append(Refusal(time, time + value / 1e6, sequence or None))
+        session.refusals.append(Refusal(time, time + value / 1e6, sequence or None, peer))
     elif event == "unavailable":
-        session.deferrals.append(Refusal(time, time + value / 1e6, sequence))
+        session.deferrals.append(Refusal(time, time + value / 1e6, sequence, peer))
     elif event == "unsubscribe":
         session.unsubscriptions.append((time, peer, value))
 

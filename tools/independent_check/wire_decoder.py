@@ -132,8 +132,6 @@ class WireDecoder:
             is_to_killed_process = time >= port_end_times.get(packet[22:24], math.inf)
             if is_to_killed_process and packet[28] == SUBSCRIPTION_UPDATE:
                 self.renewals.pop(packet[29:37], None)  # The subscription ended with the process.
-            if receiver in self.sessions and sender.startswith("edge"):
-                self.sessions[receiver].edge_receive_times.setdefault(sender, []).append(time)
             if not is_stripe:
                 self.decode_control(time, sender, receiver, packet[28:])
             else:
@@ -243,7 +241,7 @@ class WireDecoder:
         elif kind == REPAIR_REFUSAL:
             end = time + fields[1] / 1e6
             session.refusals += [
-                Refusal(time, end, qualify_sequence(fields[4], sequence))
+                Refusal(time, end, qualify_sequence(fields[4], sequence), server)
                 for sequence in body.integer_lists[2]
             ]
         elif kind == EDGE_STATUS:
@@ -264,6 +262,7 @@ class WireDecoder:
         session.direct_grants.append((time, edge, qualify_mask(fields[22], mask)))
         end = time + retry_after / 1e6
         if retry_after and mask.bit_count() < self.needed_counts[player, edge]:
-            session.refusals.append(Refusal(time, end))
+            session.refusals.append(Refusal(time, end, None, edge))
         if fields[4]:
-            session.deferrals.append(Refusal(time, end, qualify_sequence(fields[22], fields[7])))
+            latest_sequence = qualify_sequence(fields[22], fields[7])
+            session.deferrals.append(Refusal(time, end, latest_sequence, edge))

@@ -20,11 +20,14 @@ void EdgeContacts::add_packet(const ControlPacket& packet) {
   if (!packet.is_sent) return;
   Contact& contact = get_contact(packet.edge);
   packets_.back().expects_reply |= std::exchange(contact.has_unsent_update, false);
+  if (!packet.is_handshake) contact.message_time = packet.time;
   if (std::exchange(contact.is_connecting, packet.is_handshake) == packet.is_handshake) return;
-  // A message is traced before the channel either transmits it or starts a handshake.
-  for (auto& [track, sequence, request] : requests_) {
+  // A message is traced before the channel either transmits it or starts a handshake. A browser's
+  // first hello leaves some time later.
+  for (auto& [track, sequence, request, heard_sequence] : requests_) {
     if (request.edge != packet.edge) continue;
-    if (packet.is_handshake && request.start == packet.time) {
+    if (packet.is_handshake &&
+        (request.start == packet.time || request.start > contact.message_time)) {
       request.transmit_time = never;
     } else if (!packet.is_handshake && request.end == never) {
       request.transmit_time = std::min(request.transmit_time, packet.time);
@@ -32,7 +35,8 @@ void EdgeContacts::add_packet(const ControlPacket& packet) {
   }
 }
 
-void EdgeContacts::add_update(RunTime now, NodeIndex edge, const PlayerUpdate& update) {
+void EdgeContacts::add_update(RunTime now, NodeIndex edge, const PlayerUpdate& update,
+                              SequenceNumber heard_sequence) {
   clock_offset_ = now - update.send_time;
   Contact& contact = get_contact(edge);
   contact.has_unsent_update = !update.is_leaving;
@@ -40,10 +44,12 @@ void EdgeContacts::add_update(RunTime now, NodeIndex edge, const PlayerUpdate& u
   if (contact.track == update.track_id && contact.requested_mask == update.direct_mask) return;
   contact.track = update.track_id;
   contact.requested_mask = update.direct_mask;
-  for (auto& [track, sequence, request] : requests_) {
-    if (request.edge == edge && !sequence.is_set()) request.end = std::min(request.end, now);
+  for (Request& entry : requests_) {
+    if (entry.request.edge != edge || entry.sequence.is_set()) continue;
+    entry.request.end = std::min(entry.request.end, now);
   }
   add_request(now, edge, update.track_id, {}, update.direct_mask);
+  if (update.direct_mask != 0) requests_.back().heard_sequence = heard_sequence;
 }
 
 bool EdgeContacts::add_status(RunTime now, NodeIndex edge, const EdgeStatus& status,
@@ -54,15 +60,13 @@ bool EdgeContacts::add_status(RunTime now, NodeIndex edge, const EdgeStatus& sta
     add_round_trip(std::min(now, status.echoed_send_time + clock_offset_), now, grace_period);
   }
   Contact& contact = get_contact(edge);
-  contact.receive_time = now;
   const bool is_refusal = status.is_admitted && status.retry_after > 0us && !contact.is_optional &&
                           status.track_id == contact.track &&
                           count_stripes(status.direct_mask) < count_stripes(contact.requested_mask);
-  if (is_refusal)
-    refusals_.push_back({.track = status.track_id, .period = {now, now + status.retry_after}});
+  const Period period{now, now + status.retry_after};
+  if (is_refusal) refusals_.push_back({.track = status.track_id, .refusal = {edge, period}});
   if (status.is_admitted && status.is_unavailable && status.retry_after > 0us) {
-    deferrals_.push_back(
-        {status.track_id, status.latest_sequence, {now, now + status.retry_after}});
+    deferrals_.push_back({status.track_id, status.latest_sequence, {edge, period, true}});
   }
   return is_refusal;
 }
@@ -78,8 +82,9 @@ void EdgeContacts::add_repair_request(RunTime now, NodeIndex edge, TrackId track
   add_request(now, edge, track, request.sequence, new_mask);
 }
 
-void EdgeContacts::add_repair_refusal(TrackId track, SequenceNumber sequence, Period period) {
-  if (sequence.is_set()) refusals_.push_back({track, sequence, period});
+void EdgeContacts::add_repair_refusal(NodeIndex edge, TrackId track, SequenceNumber sequence,
+                                      Period period) {
+  if (sequence.is_set()) refusals_.push_back({track, sequence, {edge, period}});
 }
 
 void EdgeContacts::release_chunk(TrackId track, SequenceNumber sequence, RunTime min_t0) {
@@ -89,9 +94,10 @@ void EdgeContacts::release_chunk(TrackId track, SequenceNumber sequence, RunTime
   };
   std::erase_if(requests_,
                 [&](const Request& entry) { return is_obsolete(entry, entry.request.end); });
-  std::erase_if(deferrals_, [&](const Refusal& entry) { return entry.period.end < min_t0; });
+  std::erase_if(deferrals_,
+                [&](const Refusal& entry) { return entry.refusal.period.end < min_t0; });
   std::erase_if(refusals_,
-                [&](const Refusal& entry) { return is_obsolete(entry, entry.period.end); });
+                [&](const Refusal& entry) { return is_obsolete(entry, entry.refusal.period.end); });
 }
 
 SkipRecord EdgeContacts::describe_skip(const RunDescription& description, NodeIndex player,
@@ -104,19 +110,25 @@ SkipRecord EdgeContacts::describe_skip(const RunDescription& description, NodeIn
   for (const Contact& contact : contacts_) {
     skip.path_rtt = std::max(skip.path_rtt, description.get_path_rtt(player, contact.edge));
   }
-  for (const auto& [other_track, other, request] : requests_) {
-    if (other_track != track || (other.is_set() && other != sequence)) continue;
-    skip.requests.emplace_back(request).receive_time = get_contact(request.edge).receive_time;
-  }
-  for (const auto& [other_track, other, period] : refusals_) {
-    if (other_track != track || (other.is_set() && other != sequence)) continue;
-    if (skip.refusals.empty() || period.start > skip.refusals.back().end) {
-      skip.refusals.push_back(period);
+  for (const auto& [other_track, other, request, heard_sequence] : requests_) {
+    if (other_track == track && (other.is_set() ? other == sequence : heard_sequence < sequence)) {
+      skip.requests.push_back(request);
     }
-    skip.refusals.back().end = std::max(skip.refusals.back().end, period.end);
   }
-  for (const auto& [other_track, latest_sequence, period] : deferrals_) {
-    if (other_track == track && latest_sequence < sequence) skip.deferrals.push_back(period);
+  for (const auto& [other_track, other, refusal] : refusals_) {
+    if (other_track != track || (other.is_set() && other != sequence)) continue;
+    const auto previous =
+        std::ranges::find_if(skip.refusals, [&, &next = refusal](const EdgeRefusal& entry) {
+          return entry.edge == next.edge && next.period.start <= entry.period.end;
+        });
+    if (previous == skip.refusals.end()) {
+      skip.refusals.push_back(refusal);
+    } else {
+      previous->period.end = std::max(previous->period.end, refusal.period.end);
+    }
+  }
+  for (const auto& [other_track, latest_sequence, refusal] : deferrals_) {
+    if (other_track == track && latest_sequence < sequence) skip.refusals.push_back(refusal);
   }
   release_chunk(track, sequence, -never);
   retain_packets();

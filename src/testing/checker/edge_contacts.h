@@ -9,13 +9,13 @@ namespace fogrelay::checker {
 class EdgeContacts {
  public:
   void add_packet(const ControlPacket& packet);
-  // A message or a stripe arrived.
-  void add_response(RunTime now, NodeIndex edge) { get_contact(edge).receive_time = now; }
-  void add_update(RunTime now, NodeIndex edge, const PlayerUpdate& update);
+  // Direct stripes that `update` adds are a request only for chunks after `heard_sequence`.
+  void add_update(RunTime now, NodeIndex edge, const PlayerUpdate& update,
+                  SequenceNumber heard_sequence);
   // Returns true if `status` refuses stripes that the player needs.
   bool add_status(RunTime now, NodeIndex edge, const EdgeStatus& status, Duration grace_period);
   void add_repair_request(RunTime now, NodeIndex edge, TrackId track, const StripeRequest& request);
-  void add_repair_refusal(TrackId track, SequenceNumber sequence, Period period);
+  void add_repair_refusal(NodeIndex edge, TrackId track, SequenceNumber sequence, Period period);
 
   // Forgets what concerns only chunks up to `sequence`. No later chunk's t0 precedes `min_t0`.
   void release_chunk(TrackId track, SequenceNumber sequence, RunTime min_t0);
@@ -41,9 +41,9 @@ class EdgeContacts {
   struct Contact {
     NodeIndex edge = 0;
     StripeMask requested_mask = 0;
-    TrackId track;  // Of requested_mask.
-    RunTime receive_time = -never;
-    bool is_optional = false;  // Of the last PlayerUpdate.
+    TrackId track;                  // Of requested_mask.
+    RunTime message_time = -never;  // Of the last packet to the edge that was no hello.
+    bool is_optional = false;       // Of the last PlayerUpdate.
     bool has_unsent_update = false;
     bool is_connecting = false;  // The last packet to the edge was a hello.
   };
@@ -51,11 +51,12 @@ class EdgeContacts {
     TrackId track;
     SequenceNumber sequence;  // Not set for direct stripes.
     EdgeRequest request;
+    SequenceNumber heard_sequence;  // For direct stripes.
   };
   struct Refusal {
     TrackId track;
     SequenceNumber sequence;  // Not set for direct stripes.
-    Period period;
+    EdgeRefusal refusal;
   };
   Contact& get_contact(NodeIndex edge);
   void add_request(RunTime now, NodeIndex edge, TrackId track, SequenceNumber sequence,

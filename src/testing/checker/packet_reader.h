@@ -35,6 +35,14 @@ namespace fogrelay::checker {
   return packet ? std::optional{packet->header} : std::nullopt;
 }
 
+// A stripe that exceeds a path's datagram limit is sent in two halves.
+enum class StripePart : std::uint8_t { whole, second_half, first_half };
+
+[[nodiscard]] inline StripePart get_stripe_part(ByteView stripe_packet) {
+  constexpr std::uint8_t half_flags = 0x03;
+  return static_cast<StripePart>(stripe_packet[0] & half_flags);
+}
+
 // An edge has no subscriptions, and puts the track in the session id.
 [[nodiscard]] inline TrackId get_edge_stripe_track(const StripeHeader& header) {
   return {header.session_id};

@@ -84,12 +84,11 @@ class PlayerRecorder final : public SenderRecorder {
   void record_receive(RunTime now, NodeIndex source, ByteView datagram) override {
     if (!process_) return;
     const std::optional<StripeHeader> stripe = read_stripe_header(datagram);
-    if (stripe) record_stripe(now, source, *stripe);
+    if (stripe) record_stripe(now, source, *stripe, get_stripe_part(datagram));
     if (!(stripe || is_channel_packet(datagram)) || !is_edge(source)) return;
     const bool is_handshake = is_handshake_packet(datagram);
     trace_event(
         {.time = now, .event = is_handshake ? "receive_cookie" : "receive", .peer = source});
-    if (!is_handshake) process_->contacts.add_response(now, source);
     if (!stripe) add_packet({now, source, false, is_handshake});
   }
 
@@ -297,7 +296,7 @@ class PlayerRecorder final : public SenderRecorder {
                 std::max(process_->shortage_time, process_->supply.get_shortage_time(now))});
   }
 
-  void record_stripe(RunTime now, NodeIndex source, StripeHeader stripe) {
+  void record_stripe(RunTime now, NodeIndex source, StripeHeader stripe, StripePart part) {
     PlayerSupply& supply = process_->supply;
     const bool is_from_edge = is_edge(source);
     stripe.track_id = is_from_edge ? get_edge_stripe_track(stripe)
@@ -305,16 +304,18 @@ class PlayerRecorder final : public SenderRecorder {
     PlayerTrack& track = process_->tracks[stripe.track_id];
     const SequenceNumber sequence = track.chunks.add_stripe(
         stripe, is_from_edge ? track.edge_sequences[source] : SequenceNumber{});
-    const std::uint32_t count = supply.add_stripe(stripe, sequence.get_epoch());
+    // A player has no key for a channel that it has replaced, or a subscription that it has left.
+    const bool has_key = is_from_edge ? !process_->contacts.is_connecting(source)
+                                      : !process_->left_sessions[stripe.session_id];
+    const std::uint32_t count =
+        supply.add_stripe(stripe, sequence.get_epoch(), {now, part, is_from_edge && has_key});
     if (is_from_edge) {
       add_edge_sequence(source, stripe.track_id, sequence);
     } else if (!stripe.is_repair) {
       supply.confirm_subscription(now, stripe.session_id);
     }
     // Fog nodes are untrusted: their stripes prove a chunk only once its signature can be verified.
-    // A player has no key for a channel that it has replaced, or a subscription that it has left.
-    if (is_from_edge ? !process_->contacts.is_connecting(source)
-                     : count == data_stripe_count && !process_->left_sessions[stripe.session_id]) {
+    if (has_key && (is_from_edge || count == data_stripe_count)) {
       record_named_chunk(now, stripe.track_id, sequence);
     }
   }
@@ -377,7 +378,8 @@ class PlayerRecorder final : public SenderRecorder {
       process_->unanswered_time = now;
     }
     process_->player_id = update.player_id;
-    process_->contacts.add_update(now, edge, update);
+    process_->contacts.add_update(now, edge, update,
+                                  process_->tracks[update.track_id].naming_times.back().second);
     process_->supply.limit_direct_stripes(now, edge, update.track_id, update.direct_mask);
   }
 
@@ -433,7 +435,6 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void handle_message(RunTime now, NodeIndex edge, const RepairRefusal& refusal) {
-    process_->contacts.add_response(now, edge);
     process_->shortage_time = now;
     record_named_chunk(now, refusal.track_id, refusal.expired_sequence);
     for (const SequenceNumber sequence : refusal.sequences) {
@@ -442,7 +443,7 @@ class PlayerRecorder final : public SenderRecorder {
                    .peer = edge,
                    .sequence = sequence,
                    .value = refusal.retry_after.count()});
-      process_->contacts.add_repair_refusal(refusal.track_id, sequence,
+      process_->contacts.add_repair_refusal(edge, refusal.track_id, sequence,
                                             {now, now + refusal.retry_after});
     }
   }

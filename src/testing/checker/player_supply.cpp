@@ -8,7 +8,8 @@
 
 namespace fogrelay::checker {
 
-std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t epoch) {
+std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t epoch,
+                                       const StripeArrival& arrival) {
   constexpr std::size_t max_epoch_count = 4;
   if (deliveries_.size() > max_epoch_count * description_.get_track_count())
     deliveries_.erase(deliveries_.begin());
@@ -18,8 +19,17 @@ std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t
   const auto age = static_cast<std::int16_t>(delivery.low_sequence - low_sequence);
   if (age > 0 && delivery.count > 0) return 0;  // A stale stripe must not displace a newer chunk.
   if (age != 0) delivery = {.low_sequence = low_sequence};
-  if (!delivery.stripes[header.stripe_index]) ++delivery.count;
-  delivery.stripes[header.stripe_index] = true;
+  const std::uint8_t index = header.stripe_index;
+  if (!delivery.first_halves[index] && !delivery.second_halves[index]) ++delivery.count;
+  if (arrival.part != StripePart::second_half) delivery.first_halves[index] = true;
+  if (arrival.part != StripePart::first_half) delivery.second_halves[index] = true;
+  if (arrival.is_from_edge && index < data_stripe_count && delivery.first_halves[index] &&
+      delivery.second_halves[index]) {
+    delivery.edge_mask |= 1U << index;
+    if (delivery.edge_mask == all_data_stripes_mask) {
+      delivery.complete_time = std::min(delivery.complete_time, arrival.time);
+    }
+  }
   return delivery.count;
 }
 
@@ -84,11 +94,13 @@ DeliveredStripes PlayerSupply::release_chunk(TrackId track, SequenceNumber seque
   if (epoch == deliveries_.end()) return {};
   ChunkDelivery& delivery = epoch->second[sequence.value % epoch->second.size()];
   const auto age = static_cast<std::int16_t>(delivery.low_sequence - sequence.value);
-  if (age < 0 || delivery.stripes.none()) return {};
+  if (age < 0 || delivery.count == 0) return {};
   if (age > 0) return {.parity_count = data_stripe_count};
-  const StripeIndexSet stripes = std::exchange(delivery.stripes, {});
-  return {static_cast<StripeMask>((stripes & StripeIndexSet{all_data_stripes_mask}).to_ulong()),
-          static_cast<std::uint32_t>((stripes >> data_stripe_count).count())};
+  const StripeIndexSet stripes = delivery.first_halves & delivery.second_halves;
+  const auto data_mask =
+      static_cast<StripeMask>((stripes & StripeIndexSet{all_data_stripes_mask}).to_ulong());
+  return {data_mask, static_cast<std::uint32_t>((stripes >> data_stripe_count).count()),
+          delivery.edge_mask, delivery.complete_time};
 }
 
 std::vector<SourceEnd> PlayerSupply::take_source_ends() {

@@ -5,18 +5,27 @@
 #include <bitset>
 #include <map>
 
+#include "testing/checker/packet_reader.h"
 #include "testing/checker/session_record.h"
 #include "wire/messages.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::checker {
 
+struct StripeArrival {
+  RunTime time{};
+  StripePart part{};
+  bool is_from_edge = false;  // Over a channel whose key the player has.
+};
+
 class PlayerSupply {
  public:
   explicit PlayerSupply(const RunDescription& description) : description_(description) {}
 
-  // Returns how many distinct stripes of the chunk have arrived. header.track_id must be set.
-  std::uint32_t add_stripe(const StripeHeader& header, std::uint32_t epoch);
+  // Returns how many distinct stripes of the chunk have arrived, whole or in part. header.track_id
+  // must be set.
+  std::uint32_t add_stripe(const StripeHeader& header, std::uint32_t epoch,
+                           const StripeArrival& arrival);
   // A stripe that was no repair has arrived on the subscription.
   void confirm_subscription(RunTime now, std::uint8_t session_id);
   // The track of the last ticket that was used with `session_id`.
@@ -55,7 +64,10 @@ class PlayerSupply {
   struct ChunkDelivery {
     std::uint16_t low_sequence = 0;
     std::uint16_t count = 0;
-    StripeIndexSet stripes;
+    StripeMask edge_mask = 0;
+    RunTime complete_time = never;
+    StripeIndexSet first_halves;  // A whole stripe is in both sets.
+    StripeIndexSet second_halves;
   };
   DirectSource& get_direct_source(NodeIndex edge);
   void replace_direct_source(RunTime now, const DirectSource& source);

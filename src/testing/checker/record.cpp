@@ -25,7 +25,8 @@ void sort_unique(std::vector<Element>& elements) {
 bool has_valid_indices(const Record& record, const RunDescription& description) {
   const auto is_node = [&](NodeIndex node) { return node < description.nodes.size(); };
   const auto is_valid_skip = [&](const SkipRecord& skip) {
-    return std::ranges::all_of(skip.requests, is_node, &EdgeRequest::edge);
+    return std::ranges::all_of(skip.requests, is_node, &EdgeRequest::edge) &&
+           std::ranges::all_of(skip.refusals, is_node, &EdgeRefusal::edge);
   };
   const auto is_track = [&](TrackId track) { return track <= description.get_lowest_track(); };
   const auto is_valid_segment = [&](const Segment& segment) {

@@ -210,6 +210,12 @@ struct ExcuseCounts {
   std::uint64_t link_lowering_count = 0;
   std::uint64_t shortage_lowering_count = 0;
   std::uint64_t stopped_rendition_lowering_count = 0;
+  // With lost_handshake_skip_count, these are the logged skips whose requests were not checked.
+  std::uint64_t unlocated_skip_count = 0;
+  std::uint64_t late_chunk_skip_count = 0;
+  std::uint64_t late_admission_skip_count = 0;
+  std::uint64_t expired_session_skip_count = 0;
+  std::uint64_t impaired_skip_count = 0;
   // These three rest on Record::losses.
   std::uint64_t lost_join_count = 0;
   std::uint64_t lost_handshake_skip_count = 0;

@@ -265,6 +265,11 @@ Json create_excuse_json(const ExcuseCounts& excuses) {
           {"lowered_for_shortage", excuses.shortage_lowering_count},
           {"lowered_for_stopped_rendition", excuses.stopped_rendition_lowering_count},
           {"joins_lost", excuses.lost_join_count},
+          {"skips_with_unknown_t0", excuses.unlocated_skip_count},
+          {"skips_of_late_chunks", excuses.late_chunk_skip_count},
+          {"skips_at_admission", excuses.late_admission_skip_count},
+          {"skips_after_session_end", excuses.expired_session_skip_count},
+          {"skips_while_impaired", excuses.impaired_skip_count},
           {"skips_after_lost_handshake", excuses.lost_handshake_skip_count},
           {"chunks_never_heard_of", excuses.unheard_chunk_count}};
 }
@@ -352,7 +357,8 @@ Json create_report_json(const RunDescription& description, const Record& record,
                       {"due", audience.due_count},
                       {"skipped", delays.infinite_count},
                       {"skipped_by_impaired_players", sessions.impaired_skip_count},
-                      {"catch_up_skipped", sessions.catch_up_skip_count}};
+                      {"catch_up_skipped", sessions.catch_up_skip_count},
+                      {"skips_checked", sessions.checked_skip_count}};
   report["harness"] = {
       {"lateness_p99_ms",
        static_cast<double>(record.lateness_us.get_quantile(990).value_or(0)) / 1e3},

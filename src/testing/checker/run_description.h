@@ -63,7 +63,6 @@ struct NodeDescription {
   std::uint32_t isp_index = 0;  // Fog nodes and players.
   std::vector<DelaySpike> delay_spikes;
   bool is_browser = false;
-  RunTime corruption_time = never;  // When the first fog_corrupt begins.
 };
 
 // A scenario event.

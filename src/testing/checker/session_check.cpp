@@ -3,23 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 #include <span>
 
 #include "testing/checker/fit_model.h"
 #include "testing/checker/loss_evidence.h"
+#include "testing/checker/skip_check.h"
 #include "testing/checker/supply.h"
 
 namespace fogrelay::checker {
 namespace {
-
-// After a fault: the reset of the old channel, a TCP handshake, a cookie and a connect.
-constexpr int reconnect_round_trip_count = 4;
-
-struct RequestFault {
-  std::string_view rule;
-  std::string detail;
-};
 
 // From the first chunk of a segment that was played or skipped to the last.
 using ReleasedChunks = std::span<const CatalogChunk>;
@@ -152,7 +144,7 @@ class SessionChecker {
         check_switch(session, session.segments[index - 1], released.front());
       }
       check_segment(
-          session, admission_time,
+          session,
           {first_index, released.empty() ? SequenceNumber{} : released.back().sequence, span.end});
     }
   }
@@ -168,6 +160,7 @@ class SessionChecker {
     }
     const ReleasedChunks earlier = find_released_chunks(previous);
     if (earlier.empty()) return;
+    check_stopped_track(previous, earlier.back(), first, example);
     const std::optional<ChunkContentId>& last = earlier.back().content;
     // The player's recorder reports a moment that was played twice.
     if (last && last->offset &&
@@ -177,7 +170,26 @@ class SessionChecker {
     }
   }
 
-  void check_segment(const SessionRecord& session, RunTime admission_time, const DueChunks& due) {
+  // The previous track may have stopped before `first`. It then has no chunks to skip, so the
+  // player must give a gap notice for the moments that it omits.
+  void check_stopped_track(const Segment& previous, const CatalogChunk& last,
+                           const CatalogChunk& first, const ViolationExample& example) {
+    const Period omission{last.span.end, first.span.start};
+    const ChunkCatalog& catalog = catalogs_[previous.track.value];
+    const std::size_t next_index = catalog.find_index(last.sequence.get_next());
+    if (omission.start >= omission.end || !last.is_t0_exact ||
+        (next_index < catalog.chunks.size() &&
+         catalog.chunks[next_index].span.start < omission.end) ||
+        get_catalog().has_gap(omission)) {
+      return;
+    }
+    extend_gap(omission);
+    if (!std::ranges::binary_search(previous.reported_gaps, previous.played_ranges.size())) {
+      record_.violations.add_violation(Promise::skip, "omission_not_logged", example);
+    }
+  }
+
+  void check_segment(const SessionRecord& session, const DueChunks& due) {
     const ChunkCatalog& catalog = get_catalog();
     const std::vector<SequenceRange>& ranges = segment_->played_ranges;
     auto range = ranges.begin();
@@ -191,7 +203,8 @@ class SessionChecker {
         gap_ = {};
       } else if (skip != segment_->skips.end() && skip->sequence == chunk.sequence) {
         count_skip(session, chunk);
-        check_skip(session, admission_time, chunk, *skip++);
+        const LoggedSkip logged_skip{session, segment_->track, chunk, *skip++};
+        results_.checked_skip_count += check_skip(description_, record_, logged_skip) ? 1 : 0;
       } else if (chunk.sequence < due.last_released || due.switch_time != never) {
         count_skip(session, chunk);
         check_omitted_chunk(session, chunk, range - ranges.begin());
@@ -212,8 +225,8 @@ class SessionChecker {
            chunk.t0 < description_.duration;
   }
 
-  void extend_gap(const CatalogChunk& chunk) {
-    gap_ += chunk.span.end - chunk.span.start;
+  void extend_gap(Period span) {
+    gap_ += span.end - span.start;
     Duration& longest_gap = results_.outcomes.back().longest_gap;
     longest_gap = std::max(longest_gap, gap_);
   }
@@ -226,7 +239,7 @@ class SessionChecker {
     }
     ++results_.outcomes.back().due_count;
     ++results_.outcomes.back().skipped_count;
-    extend_gap(chunk);
+    extend_gap(chunk.span);
     SecondRecord& second = record_.seconds[chunk.t0 / 1s];
     ++second.delays_ms.infinite_count;
     if (has_slow_line(description_, session.node)) ++second.slow_line_delays_ms.infinite_count;
@@ -323,90 +336,6 @@ class SessionChecker {
     }
     ++record_.excuses.unheard_chunk_count;
     return {};
-  }
-
-  void check_skip(const SessionRecord& session, RunTime admission_time, const CatalogChunk& chunk,
-                  const SkipRecord& skip) {
-    if (!chunk.is_t0_exact) return;
-    const RunTime deadline = get_deadline(chunk);
-    if (skip.time < deadline - skip.path_rtt) {
-      add_violation(
-          "skip_before_deadline", session, skip.time, skip.sequence,
-          fmt::format("{} ms early; the path RTT is {} ms", to_milliseconds(deadline - skip.time),
-                      to_milliseconds(skip.path_rtt)));
-      return;
-    }
-    const auto is_in_force = [&](const Period& refusal) {
-      return refusal.start <= deadline && refusal.end >= deadline - skip.path_rtt;
-    };
-    // An edge that lacks the chunk refuses it for all edges only while no other has it.
-    const bool is_refused =
-        std::ranges::any_of(skip.refusals, is_in_force) ||
-        std::ranges::any_of(skip.deferrals, [&](const Period& deferral) {
-          return is_in_force(deferral) && deferral.start <= chunk.edge_time + skip.path_rtt;
-        });
-    // Learning of the chunk and asking for it take one round trip each.
-    const RunTime learning_time = deadline - 2 * skip.path_rtt;
-    const bool is_known_in_time = std::max(chunk.edge_time, admission_time) <= learning_time;
-    const bool has_session_ended =
-        session.final_absence &&
-        deadline > session.final_absence->start + description_.grace_period;
-    if (is_refused || !is_known_in_time || has_session_ended ||
-        is_impaired(description_, session.node,
-                    {learning_time - reconnect_round_trip_count * skip.path_rtt, deadline})) {
-      return;
-    }
-    std::optional<RequestFault> fault = find_request_fault(session, chunk, skip, false);
-    if (!fault) return;
-    if (find_request_fault(session, chunk, skip, true)) {
-      add_violation(fault->rule, session, skip.time, skip.sequence, std::move(fault->detail));
-    } else {
-      ++record_.excuses.lost_handshake_skip_count;
-    }
-  }
-
-  // With `counts_lost_handshakes`, a request counts from its start if it waited for a handshake
-  // of which the harness dropped a packet.
-  [[nodiscard]] std::optional<RequestFault> find_request_fault(const SessionRecord& session,
-                                                               const CatalogChunk& chunk,
-                                                               const SkipRecord& skip,
-                                                               bool counts_lost_handshakes) const {
-    const RunTime deadline = get_deadline(chunk);
-    StripeMask asked_mask = 0;
-    StripeMask answered_mask = 0;  // Asked of edges that were not silent.
-    std::set<NodeIndex> silent_edges;
-    for (const EdgeRequest& request : skip.requests) {
-      const RunTime due_time = deadline - description_.get_path_rtt(session.node, request.edge);
-      if (request.start > due_time || request.end < chunk.t0) continue;
-      if (request.transmit_time > due_time &&
-          !(counts_lost_handshakes && is_handshake_lost(description_, record_, session,
-                                                        request.edge, {request.start, due_time}))) {
-        continue;
-      }
-      asked_mask |= request.mask;
-      if (request.receive_time > std::max(request.start, chunk.t0)) {
-        answered_mask |= request.mask;
-      } else {
-        silent_edges.insert(request.edge);
-      }
-    }
-    const auto count_covered = [&](StripeMask mask) {
-      return count_stripes(mask | skip.delivered.data_mask) + skip.delivered.parity_count;
-    };
-    if (asked_mask == 0) return RequestFault{"no_edge_asked", {}};
-    if (count_covered(asked_mask) < data_stripe_count) {
-      return RequestFault{
-          "too_few_stripes_asked",
-          fmt::format("{} stripes were delivered, and {} more requested in time", count_covered(0),
-                      count_covered(asked_mask) - count_covered(0))};
-    }
-    if ((answered_mask != 0 && count_covered(answered_mask) >= data_stripe_count) ||
-        silent_edges.size() > 1 ||
-        is_impaired(description_, session.node, {chunk.t0, deadline}, *silent_edges.begin())) {
-      return std::nullopt;
-    }
-    return RequestFault{"no_second_edge_asked",
-                        fmt::format("edge {} was silent", *silent_edges.begin())};
   }
 
   const RunDescription& description_;

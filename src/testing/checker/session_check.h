@@ -22,6 +22,7 @@ struct SessionResults {
   // session ended, and too young to have broken the timeliness promise.
   std::vector<std::uint64_t> overdue_counts;
   std::uint64_t catch_up_skip_count = 0;
+  std::uint64_t checked_skip_count = 0;  // Logged skips that no entry of Record::excuses counts.
   // Skips of players that a fault had frozen or cut off from all edges.
   std::uint64_t impaired_skip_count = 0;
 };

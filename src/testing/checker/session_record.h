@@ -37,7 +37,6 @@ struct EdgeRequest {
   RunTime start{};
   RunTime transmit_time{};  // Later than `start`, or `never`, if it waited for a handshake.
   RunTime end{};            // `never` for a repair request and for current direct stripes.
-  RunTime receive_time{};   // The player's last message or stripe from `edge` before the skip.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.edge);
@@ -45,18 +44,34 @@ struct EdgeRequest {
     visit(3, self.start);
     visit(4, self.transmit_time);
     visit(5, self.end);
-    visit(6, self.receive_time);
   }
 };
 
-// The distinct stripes of one chunk that reached a player.
+// When one edge's refusal that covers a chunk was in force.
+struct EdgeRefusal {
+  NodeIndex edge = 0;
+  Period period;
+  bool lacks_chunk = false;  // An unavailable edge said so, and when to ask again.
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.edge);
+    visit(2, self.period);
+    visit(3, self.lacks_chunk);
+  }
+};
+
+// The distinct stripes of one chunk that reached a player whole.
 struct DeliveredStripes {
   StripeMask data_mask = 0;
   std::uint32_t parity_count = 0;
+  StripeMask edge_mask = 0;       // The part of data_mask that edges sent.
+  RunTime complete_time = never;  // When edges had sent all 20.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.data_mask);
     visit(2, self.parity_count);
+    visit(3, self.edge_mask);
+    visit(4, self.complete_time);
   }
 };
 
@@ -64,12 +79,10 @@ struct DeliveredStripes {
 struct SkipRecord {
   SequenceNumber sequence;
   RunTime time{};
-  Duration path_rtt{};           // The longest to an edge that the player has contacted.
-  std::vector<Period> refusals;  // When a refusal that covers the chunk was in force.
+  Duration path_rtt{};  // The longest to an edge that the player has contacted.
+  std::vector<EdgeRefusal> refusals;
   std::vector<EdgeRequest> requests;
   DeliveredStripes delivered;
-  // When an unavailable edge had said that it lacked the chunk, and when to ask again.
-  std::vector<Period> deferrals;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.sequence);
@@ -78,7 +91,6 @@ struct SkipRecord {
     visit(4, self.refusals);
     visit(5, self.requests);
     visit(6, self.delivered);
-    visit(7, self.deferrals);
   }
 };
 

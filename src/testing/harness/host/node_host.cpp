@@ -22,6 +22,12 @@ void falsify_report(ReceiverReport& report) {
   }
 }
 
+// The address by which a browser's role knows a server.
+Address get_peer(Address source) {
+  if (source.transport == Transport::webrtc) source.transport = Transport::udp;
+  return source;
+}
+
 // A JoinProbe plays nothing, so the checker does not see it as a viewer.
 checker::NodeRecorder& get_node_recorder(HostServices& services, NodeIndex node) {
   struct NullRecorder final : checker::NodeRecorder {
@@ -258,7 +264,11 @@ void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Ad
                                   ByteView datagram) {
   counters_.count_packet(LinkOutcome::delivered);
   const auto pass_datagram = [&](Node& role, TimePoint role_time) {
-    recorder_.record_receive(get_run_time(), source_node, datagram);
+    // A browser discards what an edge sends on a connection that it has closed.
+    const bool is_discarded = webrtc_model_ && services_.plan.world.is_server(source_node) &&
+                              is_stripe_packet(datagram) &&
+                              !webrtc_model_->is_connected(get_peer(source));
+    if (!is_discarded) recorder_.record_receive(get_run_time(), source_node, datagram);
     role.handle_datagram(role_time, source, datagram);
   };
   if (!defers_input_) return run_role(now, pass_datagram);

@@ -82,10 +82,7 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
                                     (1 - faults.packet_drop_probability));
   // A node that has corrupted data need not be trusted again.
   const double intact_share = (1 - faults.flip_probability) * (1 - faults.replay_probability);
-  if (intact_share < 1) {
-    node.degradations.push_back({action.time, checker::never, intact_share});
-    node.corruption_time = std::min(node.corruption_time, action.time);
-  }
+  if (intact_share < 1) node.degradations.push_back({action.time, checker::never, intact_share});
 }
 
 std::vector<checker::NodeDescription> describe_nodes(const RunPlan& plan) {

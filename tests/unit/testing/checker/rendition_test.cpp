@@ -279,6 +279,19 @@ TEST_F(RenditionTest, OnlyAForecastPermitsAnEntitlementBelowTheFirstRendition) {
   }
 }
 
+TEST_F(RenditionTest, ASwitchFromAStoppedRenditionMustLogWhatItOmits) {
+  for (const bool reports_gap : {false, true}) {
+    start_run({10s, 25s});
+    play_track(high, 0s, 10s);
+    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
+    play_track(low, 12s, 27s);
+    play_track(high, 27s, end_time);
+    EXPECT_EQ(find_violations(),
+              (reports_gap ? RuleCounts{} : RuleCounts{{"omission_not_logged", 1}}));
+    EXPECT_EQ(json["gap_ms"]["max"], 2000);
+  }
+}
+
 TEST_F(RenditionTest, APlayerMustLeaveARenditionThatHasStoppedForGood) {
   description.faults = {{10s, 10s}};
   for (const bool switches : {false, true}) {

@@ -18,17 +18,32 @@ class SkipTest : public ScriptedRun {
       get_node(player).record_receive(10100ms, fog, create_fog_stripe(100, id));
     }
   }
-  void request_repair(NodeIndex peer, RunTime now, bool is_answered) {
+  void request_repair(NodeIndex peer, RunTime now, StripeMask mask = 1) {
     trace_message(player, now, Direction::sent, peer,
-                  RepairRequest{.requests = {{get_sequence(100), 1}}});
-    if (is_answered) receive_packet(player, now + path_rtt, peer);
+                  RepairRequest{.requests = {{get_sequence(100), mask}}});
   }
+  void request_direct_stripe(RunTime now, StripeMask mask = 1) {
+    trace_message(player, now, Direction::sent, edge, PlayerUpdate{.direct_mask = mask});
+  }
+  void refuse_repair(NodeIndex peer, RunTime now) {
+    trace_message(player, now, Direction::received, peer,
+                  RepairRefusal{.retry_after = 2s, .sequences = {get_sequence(100)}});
+  }
+  // Both edges refuse.
   void refuse_direct_stripe(RunTime now, Duration retry_after, bool is_optional = false) {
-    trace_message(player, now, Direction::sent, edge,
-                  PlayerUpdate{.direct_mask = 1, .is_optional = is_optional});
-    trace_message(player, now, Direction::received, edge,
-                  EdgeStatus{.is_admitted = true, .retry_after = retry_after});
-    trace_message(player, now, Direction::sent, edge, PlayerUpdate{});
+    for (const NodeIndex peer : {edge, second_edge}) {
+      trace_message(player, now, Direction::sent, peer,
+                    PlayerUpdate{.direct_mask = 1, .is_optional = is_optional});
+      trace_message(player, now, Direction::received, peer,
+                    EdgeStatus{.is_admitted = true, .retry_after = retry_after});
+      trace_message(player, now, Direction::sent, peer, PlayerUpdate{});
+    }
+  }
+  // `flags` may mark the packet as one half of the stripe.
+  void receive_missing_stripe(NodeIndex source, RunTime now, std::uint8_t flags = 0) {
+    Bytes packet = create_stripe({get_sequence(100)});
+    packet[0] |= flags;
+    get_node(player).record_receive(now, source, packet);
   }
   RuleCounts skip_chunk(RunTime now = 12s) {
     get_node(player).record_skip(now, get_sequence(100), SkipReason::deadline);
@@ -38,7 +53,8 @@ class SkipTest : public ScriptedRun {
 };
 
 TEST_F(SkipTest, AllowsASkipOneRttBeforeTheDeadline) {
-  request_repair(edge, 10500ms, true);
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
   EXPECT_THAT(skip_chunk(12s - path_rtt), IsEmpty());
   EXPECT_EQ(json["timeline"][10]["skips"], 1);
   EXPECT_TRUE(json["timeline"][10]["p99_ms"].is_null());
@@ -59,29 +75,30 @@ TEST_F(SkipTest, ASkipOnASlowLineBreaksTimelinessButNotTheFigureWithoutSlowLines
 }
 
 TEST_F(SkipTest, DetectsAnEarlierSkip) {
-  request_repair(edge, 10500ms, true);
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
   EXPECT_EQ(skip_chunk(12s - path_rtt - 1us), (RuleCounts{{"skip_before_deadline", 1}}));
 }
 
 TEST_F(SkipTest, DetectsThatTheRequestCameTooLate) {
-  request_repair(edge, 12s - path_rtt + 1us, false);
+  request_repair(edge, 12s - path_rtt + 1us);
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
 }
 
 TEST_F(SkipTest, DetectsThatOnlyASilentEdgeWasAsked) {
-  request_repair(edge, 10500ms, false);
+  request_repair(edge, 10500ms);
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
 }
 
 TEST_F(SkipTest, AllowsTwoSilentEdges) {
-  request_repair(edge, 10500ms, false);
-  request_repair(second_edge, 11s, false);
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
   EXPECT_THAT(skip_chunk(), IsEmpty());
 }
 
 TEST_F(SkipTest, AllowsOneSilentEdgeIfNoOtherIsUp) {
   description.nodes[second_edge].outages = {{9s}};
-  request_repair(edge, 10500ms, false);
+  request_repair(edge, 10500ms);
   EXPECT_THAT(skip_chunk(), IsEmpty());
 }
 
@@ -112,10 +129,58 @@ TEST_F(SkipTest, AcceptsNoRefusalThatDoesNotCoverTheChunk) {
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
 }
 
-TEST_F(SkipTest, AllowsARepairRefusalThatNamesTheChunk) {
-  trace_message(player, 11s, Direction::received, edge,
-                RepairRefusal{.retry_after = 2s, .sequences = {get_sequence(100)}});
+TEST_F(SkipTest, AllowsTwoRepairRefusalsThatNameTheChunk) {
+  refuse_repair(edge, 11s);
+  refuse_repair(second_edge, 11s);
   EXPECT_THAT(skip_chunk(), IsEmpty());
+  EXPECT_EQ(json["chunks"]["skips_checked"], 1);
+}
+
+TEST_F(SkipTest, ARefusalExcusesOnlyTheEdgeThatSentIt) {
+  request_repair(edge, 10500ms);
+  refuse_repair(edge, 11s);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, AllowsOneRefusalAndOneRequest) {
+  refuse_repair(edge, 11s);
+  request_repair(second_edge, 11s);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, APacketThatDoesNotServeTheRequestIsNoAnswer) {
+  request_repair(edge, 10500ms);
+  receive_packet(player, 10600ms, edge);
+  get_node(player).record_receive(10600ms, edge, create_stripe({get_sequence(104)}));
+  receive_missing_stripe(edge, 10600ms, 0x02);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, AllowsOneEdgeThatServedTheRequest) {
+  request_repair(edge, 11900ms);
+  receive_missing_stripe(edge, 11980ms, 0x02);
+  receive_missing_stripe(edge, 11980ms, 0x01);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, DetectsThatTheSecondEdgeWasAskedForTooFewStripes) {
+  request_repair(edge, 10500ms, 1);
+  play_chunks(player, 100, 101);
+  for (const auto& [peer, mask] : {std::pair{edge, all_data_stripes_mask}, {second_edge, 1}}) {
+    trace_message(player, 11s, Direction::sent, peer,
+                  RepairRequest{.requests = {{get_sequence(101), mask}}});
+  }
+  get_node(player).record_skip(12100ms, get_sequence(101), SkipReason::deadline);
+  play_chunks(player, 102, end_index, 200ms, 12100ms);
+  EXPECT_EQ(find_violations("skip"), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, DetectsASkipOfAChunkThatAnEdgeDeliveredInTime) {
+  request_repair(edge, 10500ms, all_data_stripes_mask);
+  for (std::uint8_t index = 0; index < data_stripe_count; ++index) {
+    get_node(player).record_receive(10600ms, edge, create_stripe({get_sequence(100), index}));
+  }
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"delivered_chunk_skipped", 1}}));
 }
 
 TEST_F(SkipTest, DetectsThatOnlyADeliveredStripeWasRequested) {
@@ -128,16 +193,16 @@ TEST_F(SkipTest, DetectsThatOnlyADeliveredStripeWasRequested) {
 }
 
 TEST_F(SkipTest, DetectsARequestThatNeverLeftTheHandshake) {
-  request_repair(edge, 10500ms, false);
-  request_repair(second_edge, 11s, false);
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
   send_packet(player, 11s, second_edge, PacketType::hello);
   receive_packet(player, 11s + path_rtt, second_edge, PacketType::cookie);
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
 }
 
 TEST_F(SkipTest, ExcusesAndCountsARequestBehindALostHandshake) {
-  request_repair(edge, 10500ms, false);
-  request_repair(second_edge, 11s, false);
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
   send_packet(player, 11s, second_edge, PacketType::hello);
   lose_packet(player, 11s, second_edge, PacketType::hello);
   EXPECT_THAT(skip_chunk(), IsEmpty());
@@ -145,16 +210,23 @@ TEST_F(SkipTest, ExcusesAndCountsARequestBehindALostHandshake) {
 }
 
 TEST_F(SkipTest, CountsADirectStripeAsARequest) {
-  trace_message(player, 10100ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
-  receive_packet(player, 10200ms, edge);
+  request_direct_stripe(10100ms);
+  request_repair(second_edge, 11s);
   EXPECT_THAT(skip_chunk(), IsEmpty());
 }
 
+TEST_F(SkipTest, ADirectStripeIsNoRequestForAChunkThatThePlayerHadHeardOf) {
+  trace_message(player, 10200ms, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .latest_sequence = get_sequence(100)});
+  request_direct_stripe(10300ms);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
 TEST_F(SkipTest, CountsADirectStripeThatWasReleasedAndRequestedAgainAfterTheDeadline) {
-  trace_message(player, 10100ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
-  receive_packet(player, 10200ms, edge);
-  trace_message(player, 12100ms, Direction::sent, edge, PlayerUpdate{});
-  trace_message(player, 12200ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
+  request_direct_stripe(10100ms);
+  request_repair(second_edge, 11s);
+  request_direct_stripe(12100ms, 0);
+  request_direct_stripe(12200ms);
   EXPECT_THAT(skip_chunk(12300ms), IsEmpty());
 }
 
@@ -171,6 +243,8 @@ TEST_F(SkipTest, ExcusesAFrozenPlayerButCountsItsDelay) {
   EXPECT_THAT(skip_chunk(12500ms), IsEmpty());
   EXPECT_GT(json["violations"]["timeliness"], 0);
   EXPECT_EQ(json["chunks"]["skipped_by_impaired_players"], 1);
+  EXPECT_EQ(json["excused"]["skips_while_impaired"], 1);
+  EXPECT_EQ(json["chunks"]["skips_checked"], 0);
 }
 
 TEST_F(SkipTest, DoesNotExcuseAPlayerThatIsCutOffFromFogOnly) {
@@ -261,6 +335,20 @@ TEST_F(ScriptedRun, AnUnavailableEdgeRefusesAChunkOnlyWhileNoEdgeHasIt) {
     play_chunks(player, 101, end_index, 200ms, 12s);
     EXPECT_EQ(find_violations("skip")["no_edge_asked"], edge_time < 11s ? 1 : 0);
   }
+}
+
+TEST_F(ScriptedRun, CountsEachUncheckedSkipByItsReason) {
+  publish_chunks(100);
+  admit_player(player);
+  play_chunks(player, 0, 100);
+  admit_player(second_player, 11850ms);
+  get_node(second_player).record_skip(11900ms, get_sequence(99), SkipReason::deadline);
+  get_node(second_player).record_leave(11900ms);
+  get_node(player).record_skip(12s, get_sequence(100), SkipReason::deadline);
+  get_node(player).record_leave(12s);
+  EXPECT_THAT(find_violations("skip"), IsEmpty());
+  EXPECT_EQ(json["excused"]["skips_at_admission"], 1);
+  EXPECT_EQ(json["excused"]["skips_of_late_chunks"], 1);
 }
 
 TEST_F(ScriptedRun, TheEndOfAnEpochThatNoEdgeLearnedOfNeedsAGapNotice) {
