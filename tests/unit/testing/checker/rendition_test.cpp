@@ -66,6 +66,10 @@ class RenditionTest : public ScriptedRun {
           {.sequence = get_track_sequence(track, time), .payload = payload, .track_id = track});
     }
   }
+  void join_second_player(TrackId track, RunTime time) {
+    admit_player(second_player, time);
+    play_track(track, time, end_time, second_player);
+  }
   void refuse_chunk(TrackId track, SequenceNumber sequence, RunTime now) {
     for (const NodeIndex peer : {edge, second_edge}) {
       trace_message(player, now, Direction::received, peer,
@@ -212,8 +216,7 @@ TEST_F(RenditionTest, PermitsLoweringOfAPlayerThatACutStarves) {
   lower_in_a_cut();
   play_track(low, 10s, 22s);
   play_track(high, 22s, end_time);
-  admit_player(second_player, 21s);
-  play_track(high, 21s, end_time, second_player);
+  join_second_player(high, 21s);
   EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(json["excused"]["lowered_for_shortage"], 1);
   EXPECT_EQ(json["timeline"][15]["lowered"], 1);
@@ -224,8 +227,7 @@ TEST_F(RenditionTest, PermitsLoweringForAsLongAsTheLinkIsSlow) {
   start_run();
   play_track(high, 0s, 10s);
   play_track(low, 10s, end_time);
-  admit_player(second_player, 45s);
-  play_track(high, 45s, end_time, second_player);
+  join_second_player(high, 45s);
   EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(json["excused"]["lowered_for_link"], 1);
 }
@@ -235,8 +237,7 @@ TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped)
   play_track(high, 0s, 10s);
   play_track(low, 10s, 27s);
   play_track(high, 27s, end_time);
-  admit_player(second_player, 14s);
-  play_track(low, 14s, end_time, second_player);
+  join_second_player(low, 14s);
   EXPECT_THAT(find_violations(), IsEmpty());
   EXPECT_EQ(json["excused"]["lowered_for_stopped_rendition"], 1);
 }
@@ -338,8 +339,7 @@ TEST_F(RenditionTest, DetectsAJoinAheadOfALoweredPlayer) {
   lower_in_a_cut();
   play_track(low, 10s, 22s);
   play_track(high, 22s, end_time);
-  admit_player(second_player, 14s);
-  play_track(high, 14s, end_time, second_player);
+  join_second_player(high, 14s);
   EXPECT_EQ(find_violations(), (RuleCounts{{"join_overtook_lowered_player", 1}}));
 }
 
