@@ -61,7 +61,7 @@ players took and released whole streams about once a second, and each release wa
 
 | Heuristic | Result without it |
 |---|---|
-| A successor only in a cut of a quarter of the reserve, or if its class finds fog nodes | `real-final` carries 0.6 to 1.0% more (seeds 1001 and 1002). Five seeds had no skip, among them 924, for which the rule was made |
+| A successor that finds no fog nodes only in a cut of a quarter of the reserve. Now any deficit is enough | `real-final` carries 0.6 to 1.0% more (seeds 1001 and 1002). Five seeds had no skip, among them 924, for which the rule was made |
 | A repair costs more while grants are late | The ordinary share does that |
 | Feeds take at most 98% of an edge | They are limited like every reservation |
 

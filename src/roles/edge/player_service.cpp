@@ -270,9 +270,12 @@ bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
   const EdgeTrack& track = renditions_.get_join_track(session);
   if (track.get_stream_rate() == ByteRate{}) return false;
   const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
-  // A successor takes nothing from anyone, unless it needs the edge where the leaver did not.
+  // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
+  // the reserve is short, others take a leaver's fog stripes at once, so every join seems
+  // expensive.
   const bool is_successor =
-      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable;
+      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
+      (ledger.get_headroom() < ByteRate{} || !join_classes_.is_expensive(session.join_class));
   const bool is_revocation_due = cost <= renditions_.get_join_room();
   // Restarts take the reserve only while it is whole, so together they take at most one stream.
   const Demand demand =

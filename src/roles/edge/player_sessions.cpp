@@ -162,13 +162,15 @@ void PlayerSessions::read_admitted_track(PeerIndex peer, ByteView lease) {
 bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track,
                                  ByteView lease) {
   EdgeSession& session = get_session(peer);
-  if (!session.has_lease() && is_lease_valid(now, peer, lease)) {
-    read_admitted_track(peer, lease);
+  if (!is_lease_valid(now, peer, lease)) return session.has_lease();
+  // Several edges may have admitted the player. Its lease is from the one that it chose.
+  read_admitted_track(peer, lease);
+  if (!session.has_lease()) {
     session.state = SessionState::streaming;
     session.track = &track;
     update_reservations(now, peer);
   }
-  return session.has_lease();
+  return true;
 }
 
 const EdgeTrack& PlayerSessions::get_admitted_track(const EdgeSession& session) const {
