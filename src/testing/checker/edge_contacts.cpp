@@ -20,14 +20,14 @@ void EdgeContacts::add_packet(const ControlPacket& packet) {
   if (!packet.is_sent) return;
   Contact& contact = get_contact(packet.edge);
   packets_.back().expects_reply |= std::exchange(contact.has_unsent_update, false);
-  if (!packet.is_handshake) contact.message_time = packet.time;
+  if (!packet.is_handshake) ++contact.message_count;
   if (std::exchange(contact.is_connecting, packet.is_handshake) == packet.is_handshake) return;
   // A message is traced before the channel either transmits it or starts a handshake. A browser's
   // first hello leaves some time later.
-  for (auto& [track, sequence, request, heard_sequence] : requests_) {
+  for (Request& entry : requests_) {
+    EdgeRequest& request = entry.request;
     if (request.edge != packet.edge) continue;
-    if (packet.is_handshake &&
-        (request.start == packet.time || request.start > contact.message_time)) {
+    if (packet.is_handshake && entry.message_count == contact.message_count) {
       request.transmit_time = never;
     } else if (!packet.is_handshake && request.end == never) {
       request.transmit_time = std::min(request.transmit_time, packet.time);
@@ -110,7 +110,7 @@ SkipRecord EdgeContacts::describe_skip(const RunDescription& description, NodeIn
   for (const Contact& contact : contacts_) {
     skip.path_rtt = std::max(skip.path_rtt, description.get_path_rtt(player, contact.edge));
   }
-  for (const auto& [other_track, other, request, heard_sequence] : requests_) {
+  for (const auto& [other_track, other, request, heard_sequence, message_count] : requests_) {
     if (other_track == track && (other.is_set() ? other == sequence : heard_sequence < sequence)) {
       skip.requests.push_back(request);
     }
@@ -151,8 +151,12 @@ EdgeContacts::Contact& EdgeContacts::get_contact(NodeIndex edge) {
 
 void EdgeContacts::add_request(RunTime now, NodeIndex edge, TrackId track, SequenceNumber sequence,
                                StripeMask mask) {
-  const RunTime transmit_time = get_contact(edge).is_connecting ? never : now;
-  if (mask != 0) requests_.push_back({track, sequence, {edge, mask, now, transmit_time, never}});
+  if (mask == 0) return;
+  const Contact& contact = get_contact(edge);
+  requests_.push_back({.track = track,
+                       .sequence = sequence,
+                       .request = {edge, mask, now, contact.is_connecting ? never : now, never},
+                       .message_count = contact.message_count});
 }
 
 void EdgeContacts::add_round_trip(RunTime send_time, RunTime now, Duration grace_period) {

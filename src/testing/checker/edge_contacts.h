@@ -41,9 +41,9 @@ class EdgeContacts {
   struct Contact {
     NodeIndex edge = 0;
     StripeMask requested_mask = 0;
-    TrackId track;                  // Of requested_mask.
-    RunTime message_time = -never;  // Of the last packet to the edge that was no hello.
-    bool is_optional = false;       // Of the last PlayerUpdate.
+    TrackId track;                    // Of requested_mask.
+    std::uint64_t message_count = 0;  // Of the packets to the edge that were no hellos.
+    bool is_optional = false;         // Of the last PlayerUpdate.
     bool has_unsent_update = false;
     bool is_connecting = false;  // The last packet to the edge was a hello.
   };
@@ -51,7 +51,8 @@ class EdgeContacts {
     TrackId track;
     SequenceNumber sequence;  // Not set for direct stripes.
     EdgeRequest request;
-    SequenceNumber heard_sequence;  // For direct stripes.
+    SequenceNumber heard_sequence;    // For direct stripes.
+    std::uint64_t message_count = 0;  // Of the contact, when the request was made.
   };
   struct Refusal {
     TrackId track;

@@ -200,6 +200,35 @@ TEST_F(SkipTest, DetectsARequestThatNeverLeftTheHandshake) {
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
 }
 
+TEST_F(SkipTest, CountsARequestThatLeftJustBeforeANewHandshake) {
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
+  send_packet(player, 11s, second_edge);
+  send_packet(player, 11s, second_edge, PacketType::hello);
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+}
+
+TEST_F(SkipTest, DetectsARequestThatWaitedForABrowsersFirstHello) {
+  request_repair(edge, 10500ms);
+  request_repair(second_edge, 11s);
+  send_packet(player, 11100ms, second_edge, PacketType::hello);
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
+TEST_F(SkipTest, AnEarlierLossInTheSameHandshakeExcusesOnlyABrowser) {
+  const auto skip_after_loss = [&](bool is_browser) {
+    description.nodes[player].is_browser = is_browser;
+    send_packet(player, 10200ms, second_edge, PacketType::hello);
+    lose_packet(player, 10200ms, second_edge, PacketType::hello);
+    request_repair(edge, 10500ms);
+    request_repair(second_edge, 11s);
+    return skip_chunk();
+  };
+  EXPECT_THAT(skip_after_loss(true), IsEmpty());
+  SetUp();
+  EXPECT_EQ(skip_after_loss(false), (RuleCounts{{"no_second_edge_asked", 1}}));
+}
+
 TEST_F(SkipTest, ExcusesAndCountsARequestBehindALostHandshake) {
   request_repair(edge, 10500ms);
   request_repair(second_edge, 11s);
