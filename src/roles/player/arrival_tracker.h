@@ -27,8 +27,6 @@ class ArrivalTracker {
                    std::optional<TimePoint> reference_time, Duration chunk_interval);
   // The source's backlog may have grown by `duration`.
   void extend_backlog(Duration duration) { pace_time_ += duration; }
-  // All sources were silent until `now`, so this one has not missed its turn.
-  void restart_pace(TimePoint now) { pace_time_ = std::max(pace_time_, now); }
   // The stripe of `sequence` has not arrived.
   [[nodiscard]] StripeState get_state(TimePoint now, SequenceNumber sequence,
                                       TimePoint reference_time, Duration chunk_interval) const {

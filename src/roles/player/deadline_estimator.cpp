@@ -29,15 +29,6 @@ DeadlineEstimator::Bound DeadlineEstimator::BoundList::find_bound(SequenceNumber
   return next == bounds_.begin() ? Bound{} : *(next - 1);
 }
 
-RepairPhase DeadlineEstimator::get_phase(TimePoint now, const ChunkTiming& chunk,
-                                         TimePoint request_time, Duration retry_timeout) const {
-  if (has_expired(now, chunk)) return RepairPhase::expired;
-  if (is_request_due(now, chunk, request_time)) return RepairPhase::hedged;
-  const Duration retry_duration =
-      std::min(2 * retry_timeout + chunk_interval_ + request_margin, playout_deadline_ / 3);
-  return estimate_slack(now, chunk) < retry_duration ? RepairPhase::urgent : RepairPhase::ordinary;
-}
-
 Duration DeadlineEstimator::estimate_slack(TimePoint now, const ChunkTiming& chunk) const {
   const Bound bound = get_bound(now, chunk);
   const auto distance = static_cast<double>(std::min<std::uint64_t>(

@@ -1,4 +1,4 @@
-// Bounds the deadlines of the chunks that a player lacks, and derives how urgent their repair is.
+// Bounds the deadlines of the chunks that a player lacks, and says when their requests are due.
 #pragma once
 
 #include <vector>
@@ -9,13 +9,6 @@ namespace fogrelay::player {
 
 // Chunks follow each other faster during a peak.
 inline constexpr double min_interval_ratio = 0.8;
-
-enum class RepairPhase : std::uint8_t {
-  ordinary,  // A stripe that its source is still to send counts as in flight.
-  urgent,    // About two retries are left. Only a requested stripe counts as in flight.
-  hedged,    // A later request might not be answered in time, so DeadlineGuard asks two edges.
-  expired,
-};
 
 // What a player knows of a missing chunk's age.
 struct ChunkTiming {
@@ -45,10 +38,6 @@ class DeadlineEstimator {
     tentative_bounds_.remove_before(sequence);
   }
 
-  // `request_time` is when a request would leave for the nearest edge if it had to arrive together
-  // with one that leaves now for the edges in use. `retry_timeout` is the home edge's.
-  [[nodiscard]] RepairPhase get_phase(TimePoint now, const ChunkTiming& chunk,
-                                      TimePoint request_time, Duration retry_timeout) const;
   // The margin covers the error of max_origin_time.
   [[nodiscard]] bool has_expired(TimePoint now, const ChunkTiming& chunk) const {
     return now - chunk.max_origin_time > playout_deadline_ * 5 / 4;

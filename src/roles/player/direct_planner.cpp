@@ -6,9 +6,6 @@
 namespace fogrelay::player {
 namespace {
 
-// The rest of the budget has passed before a silent source counts as failed.
-constexpr double starvation_wait_ratio = 0.85;
-
 std::uint32_t get_deficit(const StripeSet& stripes, StripeMask direct_mask) {
   return count_missing_stripes((stripes | StripeSet{direct_mask}).count());
 }
@@ -51,8 +48,8 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeCo
       edges, [&](const EdgeConnection& edge) { return edge.is_usable(now); }));
   // After an outage the sources return one by one.
   const bool is_recovering = now - recovery_time_ <= backlog_budget / 3;
-  is_starved_ |= now - supplied_time_ > scale_duration(backlog_budget, starvation_wait_ratio) &&
-                 !is_recovering && usable_count > 0 && urgent_refusal_count_ >= usable_count;
+  is_starved_ |= now - supplied_time_ > backlog_budget && !is_recovering && usable_count > 0 &&
+                 urgent_refusal_count_ >= usable_count;
   has_starved_ |= is_starved_;
   std::uint32_t free_count = 0;
   for (const EdgeConnection& edge : edges)
@@ -75,10 +72,6 @@ DirectPlanner::Masks DirectPlanner::plan_stripes(TimePoint now, std::span<EdgeCo
     }
   } else if (const EdgeConnection* edge = choose_edge(now, edges, is_essential)) {
     masks.at(static_cast<std::size_t>(edge - edges.data())) |= missing_mask;
-  } else if (usable_count == 0 && is_essential) {
-    for (std::size_t index = 0; index < edges.size(); ++index) {
-      if (edges[index].is_silent(now)) masks.at(index) = missing_mask;  // Whichever returns first.
-    }
   }
   return masks;
 }

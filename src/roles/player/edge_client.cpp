@@ -342,10 +342,6 @@ SupplyCounts EdgeClient::count_supply() const {
 }
 
 bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bool is_home) const {
-  // Until the player starves, a failed edge may return in time.
-  if (planner_.is_urgent() && !planner_.is_starved() && !edge.is_usable(now)) {
-    return now - edge.get_request_time() > std::max(stalled_probe_interval / 2, edge.get_rtt());
-  }
   const Duration stall_timeout = 3 * timeline_.get_stream().get_chunk_interval() + 60ms;
   // While the stream itself is paused, every player probes.
   const Duration progress_age = now - timeline_.get_assembler().get_progress_time();

@@ -8,8 +8,6 @@ namespace {
 constexpr std::size_t max_exclusion_count = 48;
 constexpr Duration corrupt_exclusion = 10min;
 constexpr std::array<Duration, 3> exclusion_durations{6s, 60s, corrupt_exclusion};  // By NodeFault.
-constexpr Duration min_backoff_duration = 500ms;
-constexpr Duration max_backoff_duration = 30s;
 constexpr Duration accusation_duration = 20s;
 
 }  // namespace
@@ -26,14 +24,6 @@ void FogHistory::exclude_node(TimePoint now, const FogSource& source, NodeFault 
   if (exclusions_.size() == max_exclusion_count)
     exclusions_.erase(std::ranges::min_element(exclusions_, {}, &Exclusion::end_time));
   exclusions_.push_back(exclusion);
-}
-
-void FogHistory::start_backoff(TimePoint now) {
-  if (now < backoff_end_time_) return;
-  const bool is_repeated = now - backoff_end_time_ < max_backoff_duration;
-  backoff_duration_ =
-      is_repeated ? std::min(4 * backoff_duration_, max_backoff_duration) : min_backoff_duration;
-  backoff_end_time_ = now + backoff_duration_;
 }
 
 void FogHistory::record_removal(const FogSource& source) {

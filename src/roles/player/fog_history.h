@@ -23,9 +23,6 @@ class FogHistory {
   }
   // Excludes the node of `source` from assignments, for a duration that depends on `fault`.
   void exclude_node(TimePoint now, const FogSource& source, NodeFault fault);
-  // After several corrupt or lossy nodes, the next are probably no better, and each trial costs
-  // chunks.
-  void start_backoff(TimePoint now);
   // Keeps the bytes that `source` has delivered for the next report.
   void record_removal(const FogSource& source);
   // A node that misses a leave message would hold the slot, so repeat_leaves repeats it. A node
@@ -37,8 +34,6 @@ class FogHistory {
   void fill_request(TimePoint now, AssignmentRequest& request);
   // Adds accusations and removed sources, and the bits of their schedulers to `scheduler_mask`.
   void fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask);
-
-  [[nodiscard]] bool is_in_backoff(TimePoint now) const { return now < backoff_end_time_; }
 
   PathHistory paths;
   std::uint32_t failure_count = 0;  // Increases whenever a needed source fails.
@@ -56,8 +51,6 @@ class FogHistory {
   std::deque<Exclusion> exclusions_;
   std::deque<FogSource> departures_;
   std::vector<std::pair<SourceReport, std::size_t>> unreported_bytes_;  // With scheduler indices.
-  Duration backoff_duration_{};
-  TimePoint backoff_end_time_ = infinite_past;
 };
 
 }  // namespace fogrelay::player

@@ -9,7 +9,6 @@ namespace {
 constexpr double connect_grace_count = 2.2;  // For this many attempts, no edge needs to stand in.
 constexpr std::int64_t connect_attempt_count = 5;
 constexpr std::uint64_t suspect_chunk_count = 3;
-constexpr std::int64_t shared_silence_count = 2;  // In chunk intervals.
 // A node whose feed has stalled comes back with its backlog, so a suspect is kept for a while.
 constexpr Duration suspect_timeout = 2500ms;
 constexpr Duration suspect_update_interval = 500ms;
@@ -71,13 +70,6 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
 
-  if (now - std::exchange(arrival_time_, now) >
-      shared_silence_count * stream_->get_chunk_interval()) {
-    for (FogSource& other : sources_) {
-      other.tracker.restart_pace(now);
-      other.first_miss_time.reset();
-    }
-  }
   const auto reference_time = assembler_->add_stripe(now, *stripe, source.grant.node_id);
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
   source.retransmit_credit =
@@ -301,7 +293,6 @@ void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
     source.corrupt_share =
         source.corrupt_share * std::pow(1 - corrupt_gain, chunk_count) + corrupt_gain;
     const bool is_tolerated = source.corrupt_share < max_tolerated_corruption;
-    if (!source.is_ending()) history_.start_backoff(now);
     source.is_handed_over = false;
     mark_ending(source, is_tolerated);
     history_.exclude_node(now, source, NodeFault::corrupt);
@@ -375,7 +366,6 @@ ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_m
   for (std::size_t index = 0; index < losses.size(); ++index) {
     if (losses[index] > 2 * sorted_losses[losses.size() / 2] + max_excess_loss) {
       mark_ending(sources_[index], losses[index] < max_tolerated_loss);
-      history_.start_backoff(now);
       history_.exclude_node(now, sources_[index], NodeFault::lossy);
     }
   }

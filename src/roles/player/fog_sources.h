@@ -66,7 +66,6 @@ class FogSources {
   // Reports on the time since the last report, and replaces the sources that lost far more than
   // the others. `scheduler_mask` gets a bit for each scheduler that the report concerns.
   [[nodiscard]] ReceiverReport make_report(TimePoint now, std::uint32_t& scheduler_mask);
-  [[nodiscard]] bool is_in_backoff(TimePoint now) const { return history_.is_in_backoff(now); }
   [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
 
  private:
@@ -98,9 +97,8 @@ class FogSources {
   RetransmitBatch retransmit_batch_;
   std::uint64_t checked_due_count_ = 0;
   TimePoint check_time_;
-  TimePoint arrival_time_ = infinite_past;  // Of the last stripe from any source.
-  Duration connect_interval_ = 180ms;       // Between attempts.
-  TimePoint setup_time_ = infinite_past;    // When a browser's connecting source last answered.
+  Duration connect_interval_ = 180ms;     // Between attempts.
+  TimePoint setup_time_ = infinite_past;  // When a browser's connecting source last answered.
   bool has_new_accusation_ = false;
   std::optional<TimePoint> admission_time_;
   // The last source that failed had accepted and sent nothing, so an acceptance is no reason to

@@ -1,7 +1,5 @@
-// Chooses the source of a repair. It has no state.
+// Chooses whether to ask a fog node for a missing stripe. It has no state.
 #pragma once
-
-#include <span>
 
 #include "roles/player/arrival_tracker.h"
 
@@ -47,17 +45,5 @@ struct RetransmissionChoice {
 
 [[nodiscard]] RetransmissionChoice choose_retransmission(const FogOption& node,
                                                          const ChunkNeed& chunk);
-
-struct EdgeOption {
-  bool is_usable = true;
-  bool has_missed_response = false;
-  bool is_refusing = false;
-};
-
-// `attempt_count` requests for the chunk have timed out.
-[[nodiscard]] std::optional<std::size_t> choose_repair_edge(std::span<const EdgeOption> edges,
-                                                            std::size_t home_index,
-                                                            std::uint32_t attempt_count,
-                                                            bool is_urgent);
 
 }  // namespace fogrelay::player

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "roles/player/repair_choice.h"
-
 namespace fogrelay::player {
 namespace {
 
@@ -11,7 +9,6 @@ constexpr std::uint32_t lossy_attempt_count = 3;
 constexpr std::uint32_t max_spare_count = 1;
 constexpr Duration max_refusal_duration = 1s;
 constexpr Duration catch_up_queue_duration = 40ms;  // Of the stream, at the player's downlink.
-constexpr Duration long_path_rtt = 120ms;
 constexpr Duration min_retry_margin = 40ms;
 
 }  // namespace
@@ -47,15 +44,15 @@ void RepairScheduler::handle_refusal(TimePoint now, std::size_t edge_index,
 }
 
 void RepairScheduler::schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk) {
-  const RepairPhase phase = stream_.get_deadlines().get_phase(
-      now, chunk.get_timing(sequence), edges_.get_request_horizon(now),
-      edges_.get_current().get_retry_timeout());
+  const DeadlineEstimator& deadlines = stream_.get_deadlines();
+  const ChunkTiming timing = chunk.get_timing(sequence);
   if (chunk.needs_audit()) {
     request_audit(now, sequence, chunk);
-  } else if (phase == RepairPhase::expired) {
+  } else if (deadlines.has_expired(now, timing)) {
     client_.probe_edge(now, edges_.get_current());  // The answer confirms that it has expired.
   } else {
-    request_missing(now, sequence, chunk, phase != RepairPhase::ordinary);
+    request_missing(now, sequence, chunk,
+                    deadlines.is_request_due(now, timing, edges_.get_request_horizon(now)));
   }
 }
 
@@ -188,15 +185,11 @@ StripeMask RepairScheduler::get_expected_mask(TimePoint now, std::size_t edge_in
   const StripeState state =
       edge.tracker.get_state(now, sequence, chunk.reference_time, chunk_interval);
   if (state == StripeState::expected && !is_urgent) return direct_mask;
-  // On a long path or among full edges, repairs would duplicate a backlog and keep it from
-  // draining.
-  const bool is_duplicate_costly =
-      now - client_.get_planner().get_shortage_time() <= settings_.playout_deadline ||
-      stream_.get_min_rtt() >= long_path_rtt;
+  // Repairs would duplicate a backlog, and keep it from draining.
   const bool is_in_backlog =
       state <= StripeState::late && !chunk.was_corrupt() &&
       edge.data_time > std::max({chunk.known_time, edge.change_time, now - 3 * chunk_interval});
-  return is_duplicate_costly && is_in_backlog ? direct_mask & edge.requested_mask : 0;
+  return is_in_backlog ? direct_mask & edge.requested_mask : 0;
 }
 
 void RepairScheduler::remove_timed_out(TimePoint now, PendingChunk& chunk) {
@@ -214,13 +207,13 @@ void RepairScheduler::remove_timed_out(TimePoint now, PendingChunk& chunk) {
 
 std::optional<std::size_t> RepairScheduler::choose_edge(TimePoint now, std::uint32_t attempt_count,
                                                         bool is_urgent) const {
-  std::array<EdgeOption, max_edge_link_count> options;
-  std::ranges::transform(edges_, options.begin(), [&](const EdgeConnection& edge) {
-    return EdgeOption{edge.is_usable(now), edge.has_missed_response(),
-                      now < edge.repair_refusal_end_time};
-  });
-  return choose_repair_edge({options.data(), edges_.size()}, edges_.get_current_index(),
-                            attempt_count, is_urgent);
+  std::size_t index = edges_.get_current_index();
+  // An edge that answers has the request in its queue, and asking another would duplicate it.
+  if (now < edges_[index].repair_refusal_end_time ||
+      (attempt_count > 0 && (is_urgent || edges_[index].has_missed_response()))) {
+    index = edges_.find_alternative(now, index);
+  }
+  return now < edges_[index].repair_refusal_end_time ? std::nullopt : std::optional{index};
 }
 
 }  // namespace fogrelay::player

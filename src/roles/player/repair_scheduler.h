@@ -13,7 +13,7 @@ struct RepairLimits {
 };
 
 // It asks the cheapest source that can answer in time: the stripe's fog node, then the home edge,
-// then each other edge in turn. This is an optimization: DeadlineGuard keeps the promise.
+// then its alternative. This is an optimization: DeadlineGuard keeps the promise.
 class RepairScheduler {
  public:
   // The references must outlive *this.
@@ -26,6 +26,7 @@ class RepairScheduler {
 
  private:
   void schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
+  // `is_urgent`: the chunk is due, so only a requested stripe counts as in flight.
   void request_missing(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_urgent);
   [[nodiscard]] bool is_catch_up(TimePoint now, SequenceNumber sequence,
                                  const PendingChunk& chunk) const;
@@ -41,6 +42,7 @@ class RepairScheduler {
   // True if further catch-up must wait for the answers to earlier requests.
   [[nodiscard]] bool is_window_full() const;
   void request_audit(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
+  // `attempt_count` requests for the chunk have timed out.
   [[nodiscard]] std::optional<std::size_t> choose_edge(TimePoint now, std::uint32_t attempt_count,
                                                        bool is_urgent) const;
 

@@ -148,7 +148,6 @@ bool SchedulerClient::is_search_due(TimePoint now, const DirectPlanner& planner)
     backoff_ = 0us;
     next_search_time_ = now;
   }
-  if (fog_.is_in_backoff(now) && !planner.is_urgent()) return false;
   const TimePoint need_time = planner.is_starved() ? now : planner.get_shortage_time();
   return now >= next_search_time_ || need_time > end_time_ + starved_search_interval;
 }

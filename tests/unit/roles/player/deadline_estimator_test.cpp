@@ -15,35 +15,36 @@ struct DeadlineEstimatorTest : testing::Test {
     estimator.set_path(20ms, 50ms);
     estimator.add_bound(make_sequence(100), start);
   }
-  [[nodiscard]] RepairPhase get_phase(std::uint32_t index, Duration known, Duration now,
-                                      Duration retry_timeout = 60ms) const {
-    return estimator.get_phase(start + now, {make_sequence(index), start + known, start + known},
-                               start + now, retry_timeout);
+  [[nodiscard]] ChunkTiming make_timing(std::uint32_t index, Duration known) const {
+    return {make_sequence(index), start + known, start + known};
+  }
+  [[nodiscard]] bool is_due(std::uint32_t index, Duration known, Duration now) const {
+    return estimator.is_request_due(start + now, make_timing(index, known), start + now);
   }
 
   TimePoint start{10s};
   DeadlineEstimator estimator{2s};
 };
 
-TEST_F(DeadlineEstimatorTest, DerivesThePhaseFromTheAgeAndThePath) {
-  using enum RepairPhase;
+TEST_F(DeadlineEstimatorTest, ARequestIsDueByTheAgeAndThePath) {
   struct Row {
     std::uint32_t index;
     Duration rtt, known, now;
-    RepairPhase phase;
+    bool is_due;
   };
   const std::vector<Row> rows{
-      {101, 20ms, 100ms, 1000ms, ordinary},  {101, 20ms, 100ms, 1700ms, ordinary},
-      {101, 20ms, 100ms, 1800ms, urgent},    {101, 20ms, 100ms, 1840ms, hedged},
-      {101, 20ms, 1100ms, 1840ms, hedged},   {101, 20ms, 100ms, 2700ms, expired},
-      {120, 20ms, 1100ms, 1800ms, ordinary}, {120, 20ms, 1100ms, 1840ms, hedged},
-      {101, 200ms, 300ms, 1300ms, ordinary}, {101, 200ms, 300ms, 1450ms, urgent},
-      {101, 200ms, 300ms, 1500ms, hedged},   {101, 600ms, 500ms, 1300ms, hedged}};
+      {101, 20ms, 100ms, 1000ms, false},  {101, 20ms, 100ms, 1700ms, false},
+      {101, 20ms, 100ms, 1800ms, false},  {101, 20ms, 100ms, 1840ms, true},
+      {101, 20ms, 1100ms, 1840ms, true},  {120, 20ms, 1100ms, 1800ms, false},
+      {120, 20ms, 1100ms, 1840ms, true},  {101, 200ms, 300ms, 1300ms, false},
+      {101, 200ms, 300ms, 1450ms, false}, {101, 200ms, 300ms, 1500ms, true},
+      {101, 600ms, 500ms, 1300ms, true}};
   for (const Row& row : rows) {
     estimator.set_path(row.rtt, 50ms);
-    EXPECT_EQ(get_phase(row.index, row.known, row.now, row.rtt + 40ms), row.phase)
-        << "row " << &row - rows.data();
+    EXPECT_EQ(is_due(row.index, row.known, row.now), row.is_due) << "row " << &row - rows.data();
   }
+  EXPECT_FALSE(estimator.has_expired(start + 2100ms, make_timing(101, 100ms)));
+  EXPECT_TRUE(estimator.has_expired(start + 2700ms, make_timing(101, 100ms)));
 }
 
 TEST_F(DeadlineEstimatorTest, ABoundAppliesToLaterChunksOnly) {
@@ -57,11 +58,11 @@ TEST_F(DeadlineEstimatorTest, ABoundAppliesToLaterChunksOnly) {
 
 TEST_F(DeadlineEstimatorTest, AfterAPauseOfTheStreamAChunkFirstGetsTimeToArrive) {
   EXPECT_TRUE(estimator.may_have_expired(start + 3s, make_sequence(101)));
-  EXPECT_EQ(get_phase(101, 3s, 3050ms), RepairPhase::hedged);
+  EXPECT_TRUE(is_due(101, 3s, 3050ms));
   estimator.add_tentative_bound(make_sequence(101), start + 2500ms);
   EXPECT_FALSE(estimator.may_have_expired(start + 3s, make_sequence(101)));
-  EXPECT_EQ(get_phase(101, 3s, 3050ms), RepairPhase::ordinary);
-  EXPECT_EQ(get_phase(101, 3s, 3300ms), RepairPhase::hedged);
+  EXPECT_FALSE(is_due(101, 3s, 3050ms));
+  EXPECT_TRUE(is_due(101, 3s, 3300ms));
 }
 
 TEST(StreamClockTest, ReplyCorrectsTheClockOfADelayedAnnouncement) {

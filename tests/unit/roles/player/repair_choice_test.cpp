@@ -54,29 +54,5 @@ TEST(RepairChoiceTest, AsksAFogNodeIfThatIsCheapestOrNoEdgeCouldAnswer) {
   }
 }
 
-TEST(RepairChoiceTest, AsksTheHomeEdgeAndThenEachOtherInTurn) {
-  constexpr EdgeOption healthy;
-  constexpr EdgeOption slow{.has_missed_response = true};
-  constexpr EdgeOption silent{.is_usable = false, .has_missed_response = true};
-  constexpr EdgeOption refusing{.is_refusing = true};
-  struct Row {
-    std::vector<EdgeOption> edges;  // The second is the home edge.
-    std::uint32_t attempt_count;
-    std::optional<std::size_t> expected;
-    bool is_urgent = false;
-  };
-  const std::vector<Row> rows{
-      {{healthy, healthy, healthy}, 5, 1},      {{healthy, healthy, healthy}, 6, 2},
-      {{healthy, healthy, healthy}, 7, 0},      {{healthy, slow, healthy}, 1, 1},
-      {{healthy, slow, healthy}, 2, 2},         {{healthy, slow, silent}, 2, 0},
-      {{healthy, refusing, healthy}, 0, 2},     {{silent, refusing, refusing}, 0, std::nullopt},
-      {{silent, silent, silent}, 3, 0},         {{healthy, healthy, healthy}, 0, 1, true},
-      {{healthy, healthy, healthy}, 1, 2, true}};
-  for (const Row& row : rows) {
-    EXPECT_EQ(choose_repair_edge(row.edges, 1, row.attempt_count, row.is_urgent), row.expected)
-        << "row " << &row - rows.data();
-  }
-}
-
 }  // namespace
 }  // namespace fogrelay::player
