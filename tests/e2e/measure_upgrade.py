@@ -1,6 +1,6 @@
 """Upgrades a playing cluster from an earlier release to this build, and rolls it back.
 
-Usage: /usr/bin/python3 tests/e2e/measure_upgrade.py EARLIER_FOGRELAY
+Usage: /usr/bin/python3 tests/e2e/measure_upgrade.py EARLIER_FOGRELAY [OPTIONS OF `fogrelay up`]
 Native players, a browser and boxes of both versions take part. It prints what each group of
 viewers gets in each phase.
 """
@@ -127,7 +127,7 @@ def measure_phases(cluster, browsers):
 with tempfile.TemporaryDirectory() as directory, start_browser() as old, start_browser() as new:
     pool = ProcessPool(Path(directory))
     try:
-        options = ["--origin-count", 3, "--site-count", 3, "--fog-count", BOX_COUNT]
+        options = ["--origin-count", 3, "--site-count", 3, "--fog-count", BOX_COUNT, *sys.argv[2:]]
         old_cluster = Cluster(pool, Path(directory) / "cluster", options, program=PROGRAMS["old"])
         measure_phases(old_cluster, {"old": old, "new": new})
     finally:

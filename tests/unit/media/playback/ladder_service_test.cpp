@@ -212,7 +212,7 @@ TEST_P(LadderServiceTest, AnEncoderRestartIsTheSameDiscontinuityInEveryRendition
     expect_equal_packagers();
     expect_aligned_renditions();
     EXPECT_NEAR(read_positions("0/").rbegin()->second.discontinuity_sequence - sequence,
-                34 / loop_seconds, 1);
+                34.0 / loop_seconds, 1);
   }
 }
 
