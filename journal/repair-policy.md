@@ -9,6 +9,7 @@ them still paid.
 
 `DeadlineEstimator` says how much time a chunk has, and `ArrivalTracker` whether a source's stripe is still on its way.
 Two functions without state, in `repair_choice.cpp`, choose whom to ask. `RepairScheduler` only keeps the requests.
+[deadline-guard.md](deadline-guard.md) has the later changes, and a second round of removals.
 
 ## What each heuristic was worth
 

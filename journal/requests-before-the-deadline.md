@@ -1,5 +1,7 @@
 # Asking an edge before every deadline
 
+[deadline-guard.md](deadline-guard.md) replaces the rules of this design.
+
 ## Problem
 
 The `skip` promise says that an edge was asked in time, and another if that one was silent. Three of 1,000
