@@ -104,3 +104,36 @@ one `join_took_withdrawn_room` went away. One revocation at 73% of the true capa
 
 Telling a returning player at once that its stripe had been shed failed 5 of 300 schedules. The checker does not count silent
 players as load, so the message looked like a revocation from an idle node. The node now answers only a repeated ticket.
+
+## Results
+
+Real processes, 126 viewers on a full system, 30 s of fault, one run each:
+
+| Fault | Viewers that skip, before | After |
+|---|---|---|
+| All edges run for half of each 100 ms | 126 | 0 |
+| A third of the fog nodes do | All | 0 |
+| A third of the fog nodes run for a fifth of each 100 ms | Not run | 16 |
+
+The supply of `match-day.toml` at scale 0.25, four seeds, with the edge's ledger in place. Neither case broke a promise.
+
+| Fault | Viewers without a skip |
+|---|---|
+| Half of the homes lose 40% of their upload, over 40 s | 99.8 to 100% |
+| 8% of the homes lose half for 20 s | 99.9 to 100% |
+
+Carried viewers with and without the new estimator and handover, one seed, before the edge had its ledger:
+
+| Scenario, scale | Before | After |
+|---|---|---|
+| `final`, 0.2 | 722 | 721 |
+| `real-final`, 0.2 | 659 | 658 |
+| `final-ladder`, 0.2 | 799 | 799 |
+| `ladder-blackout`, 0.2 | 729 | 729 |
+| `transients`, 0.3 | 539 | 539 |
+
+## What still fails
+
+One of 48 schedules with short CPU faults breaks `timeliness` (`--class transient --fault cpu_limit`, seed 15). All fog nodes lose
+40% for 1.8 s, and 16% of the viewers of a ladder skip about one chunk. Without the handover notices nobody does. Sending them at
+0.6 s of backlog hardly helps there, and costs *small* ten points.

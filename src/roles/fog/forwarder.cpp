@@ -8,12 +8,9 @@ namespace fogrelay::fog {
 namespace {
 
 constexpr std::size_t max_stored_count = 4096;
-constexpr std::size_t max_awaited_count = 16'384;
-constexpr Duration reorder_window = 20ms;
 constexpr int min_outage_count = 4;
 constexpr std::int64_t live_priority_spacing = 5;  // In chunk intervals.
 constexpr double spare_burst_seconds = 0.5;
-constexpr double min_spare_fraction = 0.01;
 
 // Spreads each subscriber's omissions evenly over chunks, and each chunk's over subscribers.
 bool should_omit(const Subscriber& subscriber, SequenceNumber sequence, double share) {
@@ -40,9 +37,6 @@ void Forwarder::set_stream(TimePoint now, double slot_rate, double drain_share) 
   chunk_interval_ =
       load > 0 ? from_seconds(chunk_seconds / load) : tracks_.get_primary().chunk_interval;
   const double spare_rate = std::max(0.0, network_.get_rate() - slot_rate * load);
-  // Long chunks leave little time, and a nearly full node would waste it.
-  offers_retransmissions_ = chunk_interval_ < settings_.playout_deadline / 16 ||
-                            spare_rate > min_spare_fraction * network_.get_rate();
   const double burst_seconds = std::max(spare_burst_seconds, 2 * to_seconds(chunk_interval_));
   spare_bucket_.set_limits(now, spare_rate, spare_rate * burst_seconds);
 }
@@ -58,14 +52,9 @@ void Forwarder::add_stripe(TimePoint now, const Stripe& stripe) {
     if (stripes_.size() == max_stored_count) return;
     stored = stripes_.emplace(stored);
   }
-  Arrival& highest = highest_arrivals_[{track_id, stripe.header.stripe_index}];
-  const bool is_late = sequence < highest.sequence && now - highest.time > reorder_window;
-  if (sequence > highest.sequence) {
-    if (now - highest.time > reorder_window) highest.time = now;
-    highest.sequence = sequence;
-  }
+  SequenceNumber& highest = highest_sequences_[{track_id, stripe.header.stripe_index}];
+  highest = std::max(highest, sequence);
   stored->header = stripe.header;
-  stored->header.is_repair |= is_late;
   stored->arrival_time = stored->delivery_time = now;
   stored->next_subscriber_index = 0;
   stored->data.assign(stripe.data.begin(), stripe.data.end());
@@ -76,17 +65,6 @@ void Forwarder::add_stripe(TimePoint now, const Stripe& stripe) {
     return subscriber.is_served() && subscriber.track_id == track_id &&
            subscriber.stripe_index == stripe.header.stripe_index;
   };
-  std::erase_if(awaited_retransmissions_, [&](const Retransmission& awaited) {
-    const bool has_arrived =
-        awaited.sequence == sequence && is_receiver(subscribers[awaited.subscriber_index]);
-    if (has_arrived) queue_retransmission(awaited);
-    const bool has_expired =
-        !has_arrived && now - awaited.request_time > get_discard_backlog(settings_);
-    if (has_expired)
-      subscribers[awaited.subscriber_index].get_request_flag(awaited.sequence) = false;
-    return has_arrived || has_expired;
-  });
-
   const std::size_t size = std::ranges::count_if(subscribers, is_receiver) * stripe.data.size();
   // Edges may have replaced a late stripe, so a full node sends it only on request.
   if (stored->header.is_repair &&
@@ -110,27 +88,20 @@ void Forwarder::add_retransmissions(TimePoint now, const RetransmitRequest& requ
     live_priority_end_time_ = now + chunk_interval_;
   SequenceNumber sequence = request.sequence;
   for (std::uint64_t mask = request.mask; mask != 0; mask >>= 1, ++sequence.value) {
-    if ((mask & 1) == 0 ||
-        sequence > highest_arrivals_[{subscriber.track_id, subscriber.stripe_index}].sequence)
-      continue;
+    if ((mask & 1) == 0) continue;
     const StoredStripe* stripe =
         find_stripe(subscriber.track_id, sequence, subscriber.stripe_index);
+    if (stripe == nullptr) continue;
     const bool is_in_flight =
-        stripe != nullptr &&
-        (now < stripe->delivery_time ||
-         (stripe->queued_size && request.subscriber_index >= stripe->next_subscriber_index));
-    const bool has_room = stripe != nullptr || awaited_retransmissions_.size() < max_awaited_count;
-    if (is_in_flight || !has_room || subscriber.get_request_flag(sequence) ||
+        now < stripe->delivery_time ||
+        (stripe->queued_size && request.subscriber_index >= stripe->next_subscriber_index);
+    if (is_in_flight || subscriber.get_request_flag(sequence) ||
         !charge_retransmission(now, subscriber))
       continue;
     subscriber.get_request_flag(sequence) = true;
-    const Retransmission retransmission{sequence, request.subscriber_index, now};
-    if (stripe != nullptr) {
-      queue_retransmission(retransmission);
-      next_timeout_ = std::min(next_timeout_, now);
-    } else {
-      awaited_retransmissions_.push_back(retransmission);
-    }
+    retransmissions_.push_back({sequence, request.subscriber_index});
+    std::ranges::push_heap(retransmissions_, std::greater{}, &Retransmission::sequence);
+    next_timeout_ = std::min(next_timeout_, now);
   }
 }
 
@@ -146,11 +117,6 @@ bool Forwarder::charge_retransmission(TimePoint now, Subscriber& subscriber) {
   subscriber.retransmit_time =
       allowed_time + scale_duration(chunk_interval, is_spare ? 4 : 1 / backlog_drain_ratio);
   return true;
-}
-
-void Forwarder::queue_retransmission(const Retransmission& retransmission) {
-  retransmissions_.push_back(retransmission);
-  std::ranges::push_heap(retransmissions_, std::greater{}, &Retransmission::sequence);
 }
 
 void Forwarder::send_stripes(TimePoint now) {
@@ -191,9 +157,7 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   queue_delay_ = now - stripe.arrival_time;
   if (stripe.next_subscriber_index == 0) stripe.delivery_time = now + uplink_delay_;
   const Duration backlog = std::max(queue_delay_, get_backlog());
-  // Discarding only the excess would hit the last subscribers of every chunk.
-  is_overflowing_ =
-      backlog > (is_overflowing_ ? get_backlog_budget(settings_) : get_discard_backlog(settings_));
+  const bool is_overflowing = backlog > get_discard_backlog(settings_);
   const bool is_backlogged = has_backlog();
   // The subscribers that have no slot lose their stripes before the others can. The estimator lags
   // a slow uplink, so a fault within the budget leaves a somewhat longer queue.
@@ -202,13 +166,13 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
   StripeHeader header = stripe.header;
   // Half of the bucket remains for the requests that are on their way.
   header.has_spare_capacity =
-      offers_retransmissions_ && queue_delay_ < 2 * chunk_interval_ &&
+      queue_delay_ < 2 * chunk_interval_ &&
       spare_bucket_.get_token_count(now) >
           std::max(spare_bucket_.get_depth() / 2, static_cast<double>(2 * stripe.data.size()));
   const SequenceNumber next_sequence = header.sequence.get_next();
   const bool should_drain =
       queue_delay_ > chunk_interval_ + settings_.playout_deadline / 16 &&
-      next_sequence < highest_arrivals_[{header.track_id, header.stripe_index}].sequence &&
+      next_sequence < highest_sequences_[{header.track_id, header.stripe_index}] &&
       !header.is_repair;
   std::vector<Subscriber>& subscribers = table_.get_subscribers();
   for (std::size_t& index = stripe.next_subscriber_index; index < subscribers.size(); ++index) {
@@ -218,7 +182,7 @@ bool Forwarder::send_to_subscribers(TimePoint now, StoredStripe& stripe) {
         header.sequence < subscriber.first_sequence) {
       continue;
     }
-    if (is_overflowing_ || header.sequence == subscriber.omitted_sequence ||
+    if (is_overflowing || header.sequence == subscriber.omitted_sequence ||
         (is_backlogged && subscriber.is_revocable) ||
         (is_over_budget && subscriber.state == SubscriberState::ending)) {
       ++shed_count_;

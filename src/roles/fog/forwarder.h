@@ -46,19 +46,13 @@ class Forwarder {
     std::optional<std::size_t> queued_size;  // To all its subscribers. Set while it is in queue_.
     Bytes data;
   };
-  struct Arrival {
-    SequenceNumber sequence;
-    TimePoint time;
-  };
   struct Retransmission {
     SequenceNumber sequence;
     std::size_t subscriber_index = 0;
-    TimePoint request_time;
   };
   [[nodiscard]] const StoredStripe* find_stripe(TrackId track_id, SequenceNumber sequence,
                                                 std::uint8_t index) const;
   [[nodiscard]] bool charge_retransmission(TimePoint now, Subscriber& subscriber);
-  void queue_retransmission(const Retransmission& retransmission);
   // How long the queued stripes and retransmissions take to send.
   [[nodiscard]] Duration get_backlog() const;
   // Each returns false if the upload limit stopped it.
@@ -76,19 +70,16 @@ class Forwarder {
   std::vector<std::size_t>
       queue_;  // Indices into stripes_, by arrival, and within a track by sequence number.
   std::size_t queued_size_ = 0;
-  std::size_t stripe_size_ = 0;                          // Of the latest stripe.
-  std::vector<Retransmission> retransmissions_;          // A heap, with the oldest chunk first.
-  std::vector<Retransmission> awaited_retransmissions_;  // The feed has yet to repair these.
-  TokenBucket spare_bucket_{0, 0};  // The upload that subscriptions leave unused.
-  bool offers_retransmissions_ = false;
-  bool is_overflowing_ = false;
+  std::size_t stripe_size_ = 0;                  // Of the latest stripe.
+  std::vector<Retransmission> retransmissions_;  // A heap, with the oldest chunk first.
+  TokenBucket spare_bucket_{0, 0};               // The upload that subscriptions leave unused.
   bool has_exceeded_budget_ = false;
   double drain_share_ = 0;
   Duration chunk_interval_{};  // The mean, weighted by load.
   Duration queue_delay_{};
   Duration uplink_delay_{};
   // StripeStaggerer keeps the order only within one stripe index.
-  std::map<std::pair<TrackId, std::uint8_t>, Arrival> highest_arrivals_;
+  std::map<std::pair<TrackId, std::uint8_t>, SequenceNumber> highest_sequences_;
   TimePoint live_priority_end_time_ = infinite_past;  // Until then, retransmissions go last.
   TimePoint next_timeout_ = infinite_future;
   std::uint64_t retransmitted_count_ = 0;

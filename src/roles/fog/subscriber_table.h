@@ -38,7 +38,7 @@ struct Subscriber {
   TimePoint ending_time;  // When the subscriber lost its slot.
   std::bitset<128> request_flags;
 
-  // Set while the chunk's retransmission is queued, or awaits the feed.
+  // Set while the chunk's retransmission is queued.
   [[nodiscard]] auto get_request_flag(SequenceNumber sequence) {
     return request_flags[sequence.value % request_flags.size()];
   }
