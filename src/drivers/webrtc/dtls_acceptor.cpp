@@ -4,7 +4,7 @@
 
 #include "base/address_scope.h"
 #include "base/random.h"
-#include "drivers/posix/worker_thread.h"
+#include "drivers/posix/worker_pool.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::webrtc {
@@ -15,7 +15,7 @@ constexpr Duration poll_interval = 1ms;
 }  // namespace
 
 Executor create_worker_thread() {
-  return [worker = std::make_shared<posix::WorkerThread>()](HandshakeTask task) {
+  return [worker = std::make_shared<posix::WorkerPool>(1)](HandshakeTask task) {
     worker->post_task([task = std::make_shared<HandshakeTask>(std::move(task))] { (*task)(); });
   };
 }

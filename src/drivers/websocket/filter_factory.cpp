@@ -8,7 +8,7 @@
 namespace fogrelay::websocket {
 
 posix::StreamFilterFactory create_filter_factory(std::shared_ptr<http::TlsContext> tls_context,
-                                                 std::shared_ptr<posix::WorkerThread> worker) {
+                                                 std::shared_ptr<posix::WorkerPool> worker) {
   return [tls_context = std::move(tls_context), worker = std::move(worker)](
              std::uint8_t first_byte) -> std::unique_ptr<posix::StreamFilter> {
     constexpr std::uint8_t tls_handshake_type = 22;

@@ -20,7 +20,7 @@ struct HandshakeStep {
 
 class TlsFilter final : public posix::StreamFilter {
  public:
-  TlsFilter(SSL_CTX& context, std::shared_ptr<posix::WorkerThread> worker,
+  TlsFilter(SSL_CTX& context, std::shared_ptr<posix::WorkerPool> worker,
             std::unique_ptr<posix::StreamFilter> inner_filter)
       : session_(SSL_new(&context), SSL_free),
         worker_(std::move(worker)),
@@ -96,7 +96,7 @@ class TlsFilter final : public posix::StreamFilter {
   }
 
   std::shared_ptr<SSL> session_;
-  std::shared_ptr<posix::WorkerThread> worker_;
+  std::shared_ptr<posix::WorkerPool> worker_;
   std::unique_ptr<posix::StreamFilter> inner_filter_;
   std::function<void()> resume_ = [] {};
   std::shared_ptr<HandshakeStep> step_;
@@ -107,7 +107,7 @@ class TlsFilter final : public posix::StreamFilter {
 }  // namespace
 
 std::unique_ptr<posix::StreamFilter> create_tls_filter(
-    SSL_CTX& context, std::shared_ptr<posix::WorkerThread> worker,
+    SSL_CTX& context, std::shared_ptr<posix::WorkerPool> worker,
     std::unique_ptr<posix::StreamFilter> inner_filter) {
   return std::make_unique<TlsFilter>(context, std::move(worker), std::move(inner_filter));
 }

@@ -73,7 +73,7 @@ TEST_F(WebSocketFilterTest, RefusesAPlainRequestAndAnOversizedOne) {
 TEST(FilterFactoryTest, AcceptsTlsOnlyWithACertificateAndWhileItsThreadKeepsUp) {
   constexpr std::uint8_t record_type = 22;
   EXPECT_EQ(create_filter_factory(nullptr)(record_type), nullptr);
-  const auto worker = std::make_shared<posix::WorkerThread>();
+  const auto worker = std::make_shared<posix::WorkerPool>(1);
   const auto create_filter =
       create_filter_factory(std::make_shared<http::TlsContext>(http::TlsContext::tls), worker);
   std::latch release{1};

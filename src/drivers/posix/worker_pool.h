@@ -11,17 +11,18 @@ class thread_pool;  // NOLINT(readability-identifier-naming)
 
 namespace fogrelay::posix {
 
-class WorkerThread {
+class WorkerPool {
  public:
-  WorkerThread();
-  ~WorkerThread();  // Discards the tasks that have not started.
+  explicit WorkerPool(std::size_t thread_count);
+  ~WorkerPool();  // Discards the tasks that have not started.
 
-  // Tasks run in order. The first starts the thread.
+  // Tasks start in order. The first starts the threads.
   void post_task(std::function<void()> task);
   // Of the tasks that have not ended.
   [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
 
  private:
+  std::size_t thread_count_;
   std::atomic<std::size_t> task_count_ = 0;
   std::unique_ptr<boost::asio::thread_pool> pool_;
 };
