@@ -57,6 +57,9 @@ own count is unchanged.
 | A browser's request leaves at once, unless a hello is sent at the same instant | Its first ICE check leaves 100 ms later, and it repeats a lost step on its own timer. | A request waits if no message has left since. A loss earlier in the same handshake excuses it. |
 | Between two faults, every unanswered hello is an edge that ignores the player | A restarted edge cannot answer the later steps of a DTLS handshake. | For a browser, steady losses continue the absence unless a message was ignored. |
 | A stopped track is due up to the next track's first chunk | It resumes in the middle of a keyframe interval, with chunks that the player cannot name. | They count as skipped, and a gap notice logs them. |
+| A request made at the instant of a hello waits for that handshake | A player sends its due requests on the old channel just before it reconnects. | The order of the packets decides. |
+| A player under a CPU limit can always ask in time | One that stops for 417 ms of every 500 misses the last moment, like a frozen one. | Such a skip counts in `skips_while_impaired` if it fails the check. |
+| A postponed audit may take the time at which it runs | Each limited origin then had an audit of its own, and a follower that lagged had "lost" 28 chunks. | The audit keeps its planned time. |
 
 ## Speed
 

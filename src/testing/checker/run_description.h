@@ -62,6 +62,7 @@ struct NodeDescription {
   bool is_fog_compatible = true;
   std::uint32_t isp_index = 0;  // Fog nodes and players.
   std::vector<DelaySpike> delay_spikes;
+  std::vector<Outage> cpu_limits;  // The node is frozen for a part of each period of these.
   bool is_browser = false;
 };
 

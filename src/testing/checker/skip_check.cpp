@@ -80,8 +80,10 @@ class SkipChecker {
         deadline_ > session_.final_absence->start + description_.grace_period) {
       return &excuses.expired_session_skip_count;
     }
-    if (is_impaired(description_, session_.node,
-                    {learning_time - reconnect_round_trip_count * skip_.path_rtt, deadline_})) {
+    const Period request_period{learning_time - reconnect_round_trip_count * skip_.path_rtt,
+                                deadline_};
+    if (is_impaired(description_, session_.node, request_period) ||
+        is_ever_frozen({.outages = description_.nodes[session_.node].cpu_limits}, request_period)) {
       return &excuses.impaired_skip_count;
     }
     if (chunk_.edge_time > learning_time) return &excuses.late_chunk_skip_count;

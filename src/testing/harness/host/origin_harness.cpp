@@ -71,14 +71,16 @@ void OriginHarness::apply_fault(const Action& action, const FaultState& faults) 
 void OriginHarness::handle_frame(std::size_t tick, NodeHost& host) {
   const TimePoint time{static_cast<std::int64_t>(tick) * frame_interval};
   frame_time_ = plan_.to_run_time(time);
-  host.call_role(time, [this, tick, &host](Node& role, TimePoint now) {
+  host.call_role(time, [this, tick, time, &host](Node& role, TimePoint now) {
     auto& origin = dynamic_cast<origin::Origin&>(role);
     record_inherited_chunks(origin);
     if (origin.is_active()) ledger_.active_origin = host.get_node();
     if (origin.is_ready() && std::ranges::count(audit_frame_indices_, tick) != 0) {
-      recorder_.record_audit(frame_time_);
+      // All origins' answers belong to one audit, also if a cpu_limit has postponed this call.
+      const checker::RunTime audit_time = plan_.to_run_time(time);
+      recorder_.record_audit(audit_time);
       for (TrackId id; id <= plan_.description.get_lowest_track(); ++id.value) {
-        audit_track(frame_time_, origin, id);
+        audit_track(audit_time, origin, id);
       }
     }
     for (const std::size_t frame_index : plan_.frames.find_input_frames(tick)) {

@@ -78,6 +78,10 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
   const Duration delay =
       faults.extra_delay + scale_duration(faults.cpu_period, 1 - faults.run_fraction);
   if (delay > 0us) node.delay_spikes.push_back({action.time, plan.get_event_end(action), delay});
+  if (faults.run_fraction < 1) {
+    node.cpu_limits.push_back(
+        {action.time, plan.get_event_end(action), checker::OutageKind::pause});
+  }
   add_change(node.degradations, (1 - faults.extra_loss) * (1 - faults.chunk_drop_probability) *
                                     (1 - faults.packet_drop_probability));
   // A node that has corrupted data need not be trusted again.

@@ -276,6 +276,14 @@ TEST_F(SkipTest, ExcusesAFrozenPlayerButCountsItsDelay) {
   EXPECT_EQ(json["chunks"]["skips_checked"], 0);
 }
 
+TEST_F(SkipTest, ExcusesAPlayerOnlyWhileACpuLimitStopsIt) {
+  description.nodes[player].cpu_limits = {{5s, 12s, OutageKind::pause}};
+  EXPECT_THAT(skip_chunk(), IsEmpty());
+  SetUp();
+  description.nodes[player].cpu_limits = {{5s, 11s, OutageKind::pause}};
+  EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
+}
+
 TEST_F(SkipTest, DoesNotExcuseAPlayerThatIsCutOffFromFogOnly) {
   description.nodes[player].outages = {{10s, 13s, OutageKind::partition, Role::fog}};
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));
