@@ -120,6 +120,7 @@ The supply of `match-day.toml` at scale 0.25, four seeds, with the edge's ledger
 | Fault | Viewers without a skip |
 |---|---|
 | Half of the homes lose 40% of their upload, over 40 s | 99.8 to 100% |
+| The same at full size, one seed | 99.65% |
 | 8% of the homes lose half for 20 s | 99.9 to 100% |
 
 Carried viewers with and without the new estimator and handover, one seed, before the edge had its ledger:
@@ -133,6 +134,9 @@ Carried viewers with and without the new estimator and handover, one seed, befor
 | `transients`, 0.3 | 539 | 539 |
 
 ## What still fails
+
+In the simulator, a third of the fog nodes at half of their CPU time meets the target of 75% without a skip only on average. Six
+seeds gave 77 to 83%, and 72 to 82% after later changes to the player and the edge, with a mean of 77%.
 
 One of 48 schedules with short CPU faults breaks `timeliness` (`--class transient --fault cpu_limit`, seed 15). All fog nodes lose
 40% for 1.8 s, and 16% of the viewers of a ladder skip about one chunk. Without the handover notices nobody does. Sending them at
