@@ -2,7 +2,8 @@
 
 **Decision.** A browser exchanges the native datagrams, unchanged, over one WebRTC connection per peer: a data channel
 upstream, and SRTP downstream. WebRTC authenticates nothing. The roles see a third `Transport`, and the rest is a
-driver. [protocol.md](../docs/protocol.md#browsers) has the formats.
+driver. [protocol.md](../docs/protocol.md#browsers) has the formats. [The handshake](dtls-handshake.md),
+[hole punching](browsers-behind-nats.md) and [joins](browser-joins.md) have changed since this entry.
 
 ## Problem
 
