@@ -7,6 +7,8 @@ namespace {
 
 // Of a change in the rate of a player that finds fog nodes, the edge takes at most this share.
 constexpr double cheap_edge_share = 0.25;
+// Players that ignore their offers would otherwise take all the capacity for switches.
+constexpr Duration decline_duration = 60s;
 
 void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_rate,
                    SwitchCandidate candidate, AudienceSurvey& survey) {
@@ -28,7 +30,7 @@ void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_r
   }
   survey.revocable_rate +=
       clamp_to_positive(track.get_stream_rate() - entitled_track.get_stream_rate());
-  if (session.is_settling(now)) return;
+  if (session.is_settling(now) || now - session.decline_time < decline_duration) return;
   if (index < entitled_index) add_to_list(survey.raised, entitled_index);
   if (index > limit_index) add_to_list(survey.raisable, limit_index);
 }

@@ -31,7 +31,7 @@ void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlM
 }
 
 void PlayerService::handle_close(PeerIndex peer) {
-  leave_queue(peer);
+  queue_.remove_player(peer);
   for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);
   announced_peers_.erase(peer);
   switcher_.cancel_switch(peer);
@@ -52,7 +52,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
     }
   }
   if (has_match_ended(update)) {
-    leave_queue(peer);
+    queue_.remove_player(peer);
     error = StreamError::ended;
   } else if (track != nullptr) {
     if (!update.is_leaving && track->stream != nullptr &&
@@ -115,12 +115,11 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
   if (session.has_lease() || !update.is_home) {
-    leave_queue(peer);
+    queue_.remove_player(peer);
   } else {
-    request_admission(now, peer, update);
+    queue_.add_player(now, peer, update);
+    if (queue_.find_next_player(now) == peer) admit_player(now, peer);
   }
-  counted_peers_.erase(peer);
-  if (session.queue_position && !update.is_queued_elsewhere) counted_peers_.insert(peer);
 
   if (session.state == SessionState::announced) session.state = SessionState::discovering;
   if (session.has_lease()) update_supply(now, peer, update);
@@ -161,8 +160,8 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
   sessions_.update_reservations(now, peer);
   allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
-  const bool was_searching = std::exchange(session.is_searching, !update.is_discovery_complete);
-  if (update.is_discovery_complete && (was_searching || !session.is_streaming())) {
+  if (update.is_discovery_complete &&
+      (std::exchange(session.is_searching, false) || !session.is_streaming())) {
     session.state = SessionState::streaming;
     sessions_.update_reservations(now, peer);
     if (session.is_home)
@@ -177,25 +176,6 @@ void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
   if (!peer) return;
   sessions_.end_session(now, *peer);
   context_.server.deny_channel(now, *peer, DenialCause::too_many_streams);
-}
-
-void PlayerService::request_admission(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
-  EdgeSession& session = sessions_.get_session(peer);
-  if (!session.queue_position) {
-    sessions_.read_admitted_track(peer, update.lease);
-    session.queue_position = {.is_first_join = !sessions_.was_admitted(now, peer, update.lease),
-                              .arrival_index = ++queue_counter_};
-  }
-  // The player's class changes once it knows its NAT type.
-  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
-  if (session.is_first_join && !session.is_restart() &&
-      sessions_.end_previous_session(now, session.key->viewer_id)) {
-    session.queue_position->is_first_join = false;
-    session.queue_position->is_restart = true;
-  }
-  waiting_queues_.at(static_cast<std::size_t>(session.join_class))
-      .emplace(*session.queue_position, peer);
-  if (find_next_player(now) == peer) admit_player(now, peer);
 }
 
 void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
@@ -226,12 +206,12 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
 }
 
 void PlayerService::admit_players(TimePoint now) {
-  while (const std::optional<PeerIndex> peer = find_next_player(now)) {
+  while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
     if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;
         stream != nullptr && (ended_streams_.contains(stream->name) ||
                               !context_.server.enforce_match_access(now, *peer, stream->name))) {
-      leave_queue(*peer);
+      queue_.remove_player(*peer);
       continue;
     }
     admit_player(now, *peer);
@@ -240,63 +220,19 @@ void PlayerService::admit_players(TimePoint now) {
   }
 }
 
-std::optional<PeerIndex> PlayerService::find_next_player(TimePoint now) {
-  const WaitingQueue::value_type* first = nullptr;
-  for (const WaitingQueue& queue : waiting_queues_) {
-    if (queue.empty()) continue;
-    const auto& [position, peer] = *queue.begin();
-    if ((first == nullptr || position < first->first) &&
-        (!position.is_first_join || has_room(now, peer))) {
-      first = &*queue.begin();
-    }
-  }
-  return first != nullptr && has_room(now, first->second) ? std::optional{first->second}
-                                                          : std::nullopt;
-}
-
 void PlayerService::run_maintenance(TimePoint now) {
   sessions_.remove_expired(now);
   allocator_.shed_load(now);
-  renditions_.plan_switches(now, counted_peers_.size());
+  renditions_.plan_switches(now, queue_.get_waiting_count());
   silent_count_ = sessions_.count_silent_players(now);
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
   join_classes_.measure_growth(now);
   playback_.advance_time(now);
 }
 
-bool PlayerService::has_room(TimePoint now, PeerIndex peer) {
-  const Ledger& ledger = context_.ledger;
-  const EdgeSession& session = sessions_.get_session(peer);
-  const EdgeTrack& track = renditions_.get_join_track(session);
-  if (track.get_stream_rate() == ByteRate{}) return false;
-  const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
-  // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
-  // the reserve is short, others take a leaver's fog stripes at once, so every join seems
-  // expensive.
-  const bool is_successor =
-      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
-      (ledger.get_headroom() < ByteRate{} || !join_classes_.is_expensive(session.join_class));
-  const bool is_revocation_due = cost <= renditions_.get_join_room();
-  // Restarts take the reserve only while it is whole, so together they take at most one stream.
-  const Demand demand =
-      session.is_restart() && (is_successor || ledger.get_headroom() >= ByteRate{})
-          ? Demand::restart
-      : is_successor || is_revocation_due ? Demand::successor_join
-                                          : Demand::join;
-  const ByteRate free_rate = ledger.get_budget(demand).rate;
-  const ByteRate required_rate = join_classes_.get_required_rate(now, session.join_class, cost);
-  // The limits of a class favour other joins, all of which come after this one.
-  if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
-    return std::min(cost, required_rate) <= free_rate;
-  return required_rate <= free_rate &&
-         (session.join_class != JoinClass::edge_only ||
-          ledger.get_rates().edge_only + cost <=
-              ledger.get_capacity() * context_.settings.max_edge_only_fraction);
-}
-
 void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
-  leave_queue(peer);
+  queue_.remove_player(peer);
   renditions_.admit_player(now, peer);
   session.state = SessionState::announced;
   session.is_home = session.needs_start = true;
@@ -313,15 +249,6 @@ bool PlayerService::is_admission_stale(TimePoint now, PeerIndex peer) {
   const std::optional<TimePoint> admission_time = sessions_.get_session(peer).admission_time;
   return admission_time && now - *admission_time > admission_timeout &&
          context_.ledger.get_budget(Demand::join).reason != BudgetReason::capacity;
-}
-
-void PlayerService::leave_queue(PeerIndex peer) {
-  EdgeSession& session = sessions_.get_session(peer);
-  if (!session.queue_position) return;
-  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
-  session.queue_position.reset();
-
-  counted_peers_.erase(peer);
 }
 
 void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence) {
@@ -380,7 +307,7 @@ void PlayerService::collect_metrics(MetricSink& sink) const {
   sink.add_count("edge_players_held", "Players out of contact whose bandwidth this edge holds.",
                  sessions_.get_held_count());
   sink.add_count("edge_players_waiting", "Players that wait for admission, each at its first edge.",
-                 counted_peers_.size());
+                 queue_.get_waiting_count());
   sink.add_metric("edge_players_starved", "Admitted players that were refused stripes they lack.",
                   ledger.get_starved_count());
   sink.add_count("edge_join_limit",

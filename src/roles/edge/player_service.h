@@ -1,12 +1,12 @@
 // An edge's service for players: admission in order of arrival, leases and direct stripes.
 #pragma once
 
-#include <array>
 #include <map>
 #include <set>
 #include <utility>
 
 #include "roles/edge/direct_allocator.h"
+#include "roles/edge/join_queue.h"
 #include "roles/edge/playback_statistics.h"
 #include "roles/edge/player_sessions.h"
 #include "roles/edge/rendition_planner.h"
@@ -40,24 +40,17 @@ class PlayerService {
   void collect_metrics(MetricSink& sink) const;
 
  private:
-  using WaitingQueue = std::map<QueuePosition, PeerIndex>;
-
   void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The track of `update`, or in a first join any track of its stream. Returns nullptr, and tells
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
                                                const PlayerUpdate& update);
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
-  void request_admission(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
-  // The first player in the queue for which there is room. Nobody passes one that rejoins.
-  [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now);
-  [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer);
   void admit_player(TimePoint now, PeerIndex peer);
   // True if an admission is void, provided that the player has not received it.
   [[nodiscard]] bool is_admission_stale(TimePoint now, PeerIndex peer);
-  void leave_queue(PeerIndex peer);
   void choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence);
   // Returns false, with no effect, if spare capacity cannot send the chunks from `start` in time.
   [[nodiscard]] bool reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start);
@@ -70,14 +63,11 @@ class PlayerService {
   TrackSwitcher switcher_{context_, sessions_};
   JoinClasses join_classes_{context_.ledger};
   RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
-  // The classes have different limits, so they queue apart and block nobody.
-  std::array<WaitingQueue, join_class_count> waiting_queues_;
-  std::uint64_t queue_counter_ = 0;
+  JoinQueue queue_{context_, sessions_, join_classes_, renditions_};
   std::vector<StreamClaim> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
-  std::set<PeerIndex> counted_peers_;    // A player waits at several edges, and one counts it.
   std::set<std::string> ended_streams_;
   TimePoint catch_up_end_time_;
   std::size_t silent_count_ = 0;

@@ -54,13 +54,14 @@ struct EdgeSession {
   std::optional<TimePoint> limit_time;       // Since when max_rate has excluded `track`.
   TimePoint switch_time;                     // When `track` was selected.
   ByteRate previous_fog_rate;                // What it had from fog nodes before that.
+  TimePoint decline_time = infinite_past;    // When an offer of a switch last expired.
+  bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
   bool has_played_entitlement = false;
   bool is_first_join = false;  // These three are as in the last PlayerUpdate.
   Bitrate max_rate;
   SequenceNumber playback_sequence;
   JoinClass join_class{};
-  bool is_home = false;  // These six are as in the last PlayerUpdate.
-  bool is_searching = false;
+  bool is_home = false;  // These five are as in the last PlayerUpdate.
   bool is_downlink_slow = false;
   bool needs_start = false;
   std::uint32_t fog_stripe_count = 0;

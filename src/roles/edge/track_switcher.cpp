@@ -162,6 +162,7 @@ void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& tr
       context_.ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
   session.track = &track;
   session.switch_time = now;
+  session.is_searching = true;
   session.start_sequence = {};
   session.refusal_end_time.reset();
   session.limit_time.reset();
@@ -169,8 +170,8 @@ void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& tr
 }
 
 void TrackSwitcher::cancel_switch(PeerIndex peer) {
-  pending_switches_.erase(peer);
-  sessions_.get_session(peer).next_track = nullptr;
+  if (std::exchange(sessions_.get_session(peer).next_track, nullptr) != nullptr)
+    pending_switches_.erase(peer);
 }
 
 // A switch point is complete when the second of its two chunks arrives. The player's last reported
@@ -192,7 +193,9 @@ void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
 void TrackSwitcher::update_switches(TimePoint now) {
   for (auto entry = pending_switches_.begin(); entry != pending_switches_.end();) {
     const auto& [peer, pending] = *entry++;
-    if (!pending.is_required && now - pending.start_time > offer_timeout) cancel_switch(peer);
+    if (pending.is_required || now - pending.start_time <= offer_timeout) continue;
+    sessions_.get_session(peer).decline_time = now;
+    cancel_switch(peer);
   }
   for (PeerIndex peer = 0; peer < sessions_.get_direct_grants().size(); ++peer) {
     if (apply_limits(now, peer)) send_switch(now, peer);
