@@ -82,6 +82,11 @@ rates are steady, and the formula is enough.
 that it is idle, so all spend the same capacity. In the same schedule 57 viewers switched at once on edges of 29 streams,
 and 19 skipped. Only a lone switch borrows now. The return takes 7 s instead of 5 s, with no skip.
 
+**Moving every viewer of a stopped rendition.** If the lowest one stops, its viewers can only go up. On a full system of 202
+that starved half of them, for 20 s after an outage of 1 s, and still for 8 s once revocations were faster. But input that
+never arrives is due to nobody. A viewer now moves up only within the cluster's spare capacity, and otherwise waits on its
+track as a debt. The same outage then costs 1 s of video, two switches instead of 404, and no skip.
+
 **Believing a paused player.** A player whose line carries no rendition takes nothing, and reports that it lacks nothing.
 On an edge without fog nodes, ten players that had misjudged their lines thus made room for nine further joins, and
 starved when they recovered. Their rate now stays reserved, except that half of the reserve for a cut may stand in for it.

@@ -23,6 +23,10 @@ void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_r
     candidate.bound_index = bound_index;
     if (session.next_track == nullptr) list.push_back(candidate);
   };
+  if (!track.is_live) {
+    ++survey.lowered_count;
+    return;
+  }
   if (index > entitled_index && are_aligned(track, entitled_track)) {
     ++survey.lowered_count;
     survey.lowered_rate += track.get_stream_rate();

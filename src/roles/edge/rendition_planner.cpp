@@ -145,7 +145,9 @@ ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
 // A revocation needs nothing but a keyframe, so no state of the edge blocks it.
 void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (context_.tracks.get_tracks().size() == 1) return;
-  switcher_.update_switches(now);
+  Audience audience = estimate_audience();
+  switcher_.update_switches(
+      now, (audience.capacity - audience.playing_rate) * (get_own_share(audience) * raise_gain));
   survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_);
   context_.ledger.set_switching_rate(survey_.switching_rate);
   measure_growth(now);
@@ -154,7 +156,7 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   waiting_count_ = is_full ? static_cast<std::uint32_t>(waiting_count) : 0;
   if (has_lowered_players()) shortage_end_time_ = now + shortage_duration;
   restore_players(now);
-  const Audience audience = estimate_audience();
+  audience = estimate_audience();
   revoke_raises(now, audience);
   if (!has_debt() && waiting_count_ == 0) raise_players(now, audience);
 }

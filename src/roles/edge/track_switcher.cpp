@@ -68,6 +68,14 @@ bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
   if ((session.track->is_live && !are_aligned(*session.track, *target)) ||
       must_defer_switch(now, session))
     return false;
+  // If the lowest rendition has stopped, a player waits for it unless a higher one fits.
+  const ByteRate increase =
+      target->get_stream_rate() - std::max(session.track->get_stream_rate(),
+                                           sessions_.get_admitted_track(session).get_stream_rate());
+  if (increase > ByteRate{} && session.track->get_stream_rate() > ByteRate{}) {
+    if (increase > spare_rate_) return false;
+    spare_rate_ -= increase;
+  }
   cancel_switch(peer);
   pending_switches_[peer] = {.start_time = now, .is_required = true};
   session.next_track = target;
@@ -190,7 +198,8 @@ void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
   }
 }
 
-void TrackSwitcher::update_switches(TimePoint now) {
+void TrackSwitcher::update_switches(TimePoint now, ByteRate spare_rate) {
+  spare_rate_ = spare_rate;
   for (auto entry = pending_switches_.begin(); entry != pending_switches_.end();) {
     const auto& [peer, pending] = *entry++;
     if (pending.is_required || now - pending.start_time <= offer_timeout) continue;

@@ -42,7 +42,8 @@ class TrackSwitcher {
   void cancel_switch(PeerIndex peer);
   void push_chunk(TimePoint now, const ChunkHeader& header);
   // Call a few times per second: ends expired offers, and applies every player's limits.
-  void update_switches(TimePoint now);
+  // Until the next call, players whose track has stopped may add `spare_rate` to the audience.
+  void update_switches(TimePoint now, ByteRate spare_rate);
 
   // What offer_switch reserves: the player may need all of a higher `target` from the edge.
   [[nodiscard]] ByteRate get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const;
@@ -66,6 +67,7 @@ class TrackSwitcher {
   EdgeContext& context_;
   PlayerSessions& sessions_;
   std::map<PeerIndex, PendingSwitch> pending_switches_;
+  ByteRate spare_rate_;
   TimePoint switching_end_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;
 };
