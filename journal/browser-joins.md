@@ -40,6 +40,7 @@ single seeds in both directions.
 
 | State | Failing |
 |---|---|
+| `bb1ba53`, with its own checker | 13 |
 | The faster join | 13 |
 | Also replacements for silent connections | 8 |
 | Also replacements for stalled handshakes; no wait for an edge that answers no ICE check; no verdict on UDP during a handshake; WebRTC's precedence | 6 |
