@@ -1,5 +1,7 @@
 # Adapting to a viewer's line
 
+This is the design up to commit bb1ba53. [link-estimator.md](link-estimator.md) describes its replacement.
+
 ## Problem
 
 A player has 20 sources that push, and no congestion control. It must find that its own line is too slow within about a

@@ -21,12 +21,35 @@ The player states only a limit. The edge knows both the capacity and the keyfram
 target, and `TrackSwitch` names the end of the old track and the start of the new one. That message includes the new
 track's status and keys, which saves a round trip.
 
-`PlaybackGate` holds a keyframe briefly while a switch is expected, since a played keyframe commits the player to its
-whole interval. `TrackTail` finishes the old track from edges if the player is behind. The lease names the admitted
-track, so the entitlement survives the loss of an edge.
+The lease names the admitted track, so the entitlement survives the loss of an edge.
 
-A player declines a higher rendition if its keyframe is already old. With keyframes of 8 times the mean frame, all
-looked old, and a player never returned. It now declines at most two for that reason.
+## Two subscriptions
+
+Up to commit bb1ba53, a switch destroyed and rebuilt the player's parts in place. `TrackTail` finished the old track with a
+repair path of its own, and `PlaybackGate` copied chunks in order to hold them. That second repair path had its own bugs,
+such as asking only one edge.
+
+`Timeline` now owns the current `Subscription`, and during a switch the previous one. The previous one gets an end, and the
+current one is paused until that end is reached. Both run the ordinary `RepairScheduler` and `DeadlineGuard`. A keyframe
+that a switch may replace simply stays in the assembler. `choose_answer` is the only rule on offers.
+
+| Option | Verdict |
+|---|---|
+| The previous subscription keeps its fog nodes until it ends | Not built. It saves about one round trip, but a narrow line would carry both tracks |
+| A late player declines a revocation | The former behaviour. A fog backlog of 0.6 s, as in a power cut, blocked every revocation. It now takes the offer, and edges supply the rest of the old track |
+
+`ladder-blackout.toml` at a quarter scale, with the edge of bb1ba53 and one seed, went from 909 to 917 carried. The 99th
+percentile of its main group's gaps fell from 1,100 to 780 ms. `final-ladder.toml` carried all 1,000 both times.
+
+These rules were then removed one at a time, in `ladder-blackout.toml` at a tenth of its scale. It carried 358 each time, with
+99.955% of the chunks on time before, and 99.955 to 99.959% after. They are deleted.
+
+- The old track's requests had the lowest priority in a shortage, and the new track's the highest.
+- A player accepted no raise for 1 s after a switch.
+- The limit on raises used the least playback delay of the last two seconds.
+
+A player also declined at most two raises whose keyframe looked old. One limit on the age of every keyframe, 0.8 of the playout
+deadline, replaces that. [link-estimator.md](link-estimator.md) has the rules for narrow lines.
 
 ## Offers that a player cannot use
 

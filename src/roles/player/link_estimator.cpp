@@ -27,6 +27,7 @@ constexpr Duration edge_delay_lifetime = 1s;
 constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
 constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
 constexpr double max_exclusive_peak_ratio = 1.4;
+constexpr double max_policed_peak_ratio = 2.5;
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -88,12 +89,13 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
     run_padding(now, input);
   } else if (!sample || !check_congestion(now, input, *sample)) {
     const Duration interval = probe_interval_ / (is_insufficient_ ? 3 : 1);
-    if (rate_ && now - state_time_ > interval && input.is_edge_ready) {
+    if (rate_ && now - state_time_ > interval) {
       set_state(now, State::probing);
     } else if (state_ == State::confirming) {
       set_state(now, State::monitoring);
     }
   }
+  if (rate_ && state_ == State::monitoring && get_next_rate(input, *rate_) <= *rate_) rate_.reset();
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
                                                 input.playback_delay > settings_->playout_deadline);
@@ -163,7 +165,6 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
       input.playback_delay <= min_playback_delay_ + input.chunk_interval) {
     return false;
   }
-  const TrainCounts& counts = trains_.get_counts();
   const bool is_late = input.playback_delay >= late_delay;
   // A round trip that began before the window may have spanned an interruption.
   const bool has_queue = queued_sample_count_ > 0 &&
@@ -195,30 +196,47 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
     if (state_ == State::confirming) set_state(now, State::monitoring);
-  } else if (state_ == State::monitoring) {
+  } else if (has_deficit) {
+    // A full queue may have dropped every status.
+    confirm_loss(now, input, sample,
+                 !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
+  }
+  return true;
+}
+
+void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
+                                 bool is_policed) {
+  const TrainCounts& counts = trains_.get_counts();
+  if (state_ == State::monitoring) {
     // A train would overflow the queue of a line that is known to be narrow.
     const bool is_loss_explained =
         rate_ && !is_policed_ && sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio);
-    if (!has_deficit || sample.loss < min_loss || is_loss_explained ||
+    if (sample.loss < min_loss || is_loss_explained ||
         now - state_time_ < min_confirmation_interval)
-      return true;
+      return;
     set_state(now, State::confirming);
     request_train(now, input, data_stripe_count);
     requests_.poll_interval = 0us;  // The status says whether the edge could send it in time.
-  } else if (counts.received_count >= complete_train_count) {
+    return;
+  }
+  // An edge refuses the train of a player that has used up its repairs. Then only lost direct
+  // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes.
+  const bool is_refused =
+      counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
+      sample.lost_direct_count < min_measured_count &&
+      sample.peak_rate > scale_rate(sample.received_rate, max_policed_peak_ratio);
+  if (counts.received_count >= complete_train_count || is_refused) {
     failed_train_count_ = 0;
     set_state(now, State::monitoring);
   } else if (counts.lost_count > 0 && failed_train_count_ == 0) {
     ++failed_train_count_;
     trains_ = {};
     request_train(now, input, data_stripe_count);  // The edge may have been busy for a moment.
-  } else if (counts.lost_count > 0 && has_deficit &&
-             input.playback_delay > scale_duration(deadline, saturation_delay_ratio)) {
-    // A full queue may have dropped every status.
-    record_congestion(now, sample.received_rate, sample.peak_rate,
-                      !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
+  } else if (counts.lost_count > 0 &&
+             input.playback_delay >
+                 scale_duration(settings_->playout_deadline, saturation_delay_ratio)) {
+    record_congestion(now, sample.received_rate, sample.peak_rate, is_policed);
   }
-  return true;
 }
 
 void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate,
@@ -240,10 +258,12 @@ void LinkEstimator::run_probe(TimePoint now, const LinkInput& input) {
   const TrainCounts& counts = trains_.get_counts();
   padded_rate_ = rate_.value_or(Bitrate{});
   const Bitrate stream_rate = get_wire_rate(input.current_rate);
-  if (is_insufficient_ && counts.received_count > 0 && meter_.get_peak_rate() >= stream_rate) {
+  const bool is_train_fast = counts.received_count > 0 && meter_.get_peak_rate() >= stream_rate;
+  const bool is_jitter = counts.received_count >= min_train_count && !trains_.is_spacing_regular();
+  if (is_insufficient_ && (is_train_fast || is_jitter)) {
     // The viewer has nothing to lose, so the stream itself is the padding.
     padded_rate_ = stream_rate;
-    end_probe(now, input);
+    end_probe(now);
   } else if (!is_insufficient_ &&
              // Jitter lowers the peak, so it suffices that it clearly exceeds the estimate.
              meter_.get_peak_rate() >= std::min(get_next_rate(input, padded_rate_),
@@ -255,7 +275,7 @@ void LinkEstimator::run_probe(TimePoint now, const LinkInput& input) {
         now, input,
         std::max(min_train_count, static_cast<std::uint32_t>(size / get_stripe_size(input))));
   } else if (counts.received_count + counts.lost_count == counts.requested_count) {
-    end_probe(now, input);
+    end_probe(now);
   }
 }
 
@@ -276,11 +296,11 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   if (has_ended && (lag <= max_passing_lag || is_idle)) {
     padded_rate_ = target_rate;
     return get_next_rate(input, target_rate) > target_rate ? set_state(now, State::padding)
-                                                           : end_probe(now, input);
+                                                           : end_probe(now);
   }
   if (has_ended) {
     probe_interval_ = std::min(probe_interval_ * 3 / 2, max_probe_interval / 2);
-    return end_probe(now, input);
+    return end_probe(now);
   }
   requests_.poll_interval = 2 * queue_poll_interval;
   // Padding also replaces what is lost, and what the stream does not send in a quiet scene.
@@ -291,12 +311,11 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   if (count >= min_window_size) request_train(now, input, static_cast<std::uint32_t>(count));
 }
 
-void LinkEstimator::end_probe(TimePoint now, const LinkInput& input) {
+void LinkEstimator::end_probe(TimePoint now) {
   if (padded_rate_ > rate_) {
     raise_time_ = now;
     rate_ = padded_rate_;
     peak_rate_ = std::max(peak_rate_, padded_rate_);
-    if (get_next_rate(input, padded_rate_) <= padded_rate_) rate_.reset();
   }
   // The queue and the loss that padding leaves are no evidence.
   meter_.restart_window();

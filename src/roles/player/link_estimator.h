@@ -72,11 +72,13 @@ class LinkEstimator {
   void run_measurement(TimePoint now, const LinkInput& input);
   // Returns true if playback is late, or nearly, while too little arrives.
   bool check_congestion(TimePoint now, const LinkInput& input, const LinkSample& sample);
+  void confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
+                    bool is_policed);
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
   void run_probe(TimePoint now, const LinkInput& input);
   void run_padding(TimePoint now, const LinkInput& input);
-  void end_probe(TimePoint now, const LinkInput& input);
+  void end_probe(TimePoint now);
   [[nodiscard]] std::uint32_t compute_window_size(TimePoint now, const LinkInput& input,
                                                   Bitrate rate) const;
   [[nodiscard]] Bitrate get_wire_rate(Bitrate payload_rate, double ratio = 1) const;

@@ -35,6 +35,8 @@ void LinkMeter::add_packet(TimePoint now, const StripePacket& packet, std::size_
     if (step <= 0) return;
     totals_.expected_count += static_cast<std::uint64_t>(step);
     totals_.lost_count += static_cast<std::uint64_t>(step - 1);
+    if (header.stripe_index < data_stripe_count)
+      totals_.lost_direct_count += static_cast<std::uint64_t>(step - 1);
   }
   last = {sequence, header.session_id};
 }
@@ -59,7 +61,8 @@ std::optional<LinkSample> LinkMeter::take_sample(TimePoint now, Duration chunk_i
           std::ranges::max_element(history_.begin() + 1, history_.end(), {}, &Totals::peak_rate)
               ->peak_rate,
       .loss = static_cast<double>(totals_.lost_count - first.lost_count) /
-              std::max(1.0, static_cast<double>(totals_.expected_count - first.expected_count))};
+              std::max(1.0, static_cast<double>(totals_.expected_count - first.expected_count)),
+      .lost_direct_count = totals_.lost_direct_count - first.lost_direct_count};
 }
 
 }  // namespace fogrelay::player

@@ -14,6 +14,7 @@ struct LinkSample {
   Bitrate peak_rate;      // Of a few consecutive packets.
   // From gaps in sequence numbers. A source that has failed, or has a backlog, leaves none.
   double loss = 0;
+  std::uint64_t lost_direct_count = 0;  // The same, for the stripes that only edges send.
 };
 
 class LinkMeter {
@@ -36,6 +37,7 @@ class LinkMeter {
     std::uint64_t byte_count = 0;
     std::uint64_t expected_count = 0;
     std::uint64_t lost_count = 0;
+    std::uint64_t lost_direct_count = 0;
     Bitrate peak_rate;  // These two are since the previous tick.
     Duration max_gap{};
   };

@@ -94,7 +94,9 @@ bool TransportSelector::check_transport(TimePoint now, bool is_link_policed) {
     return true;
   }
   if (transport_ == Transport::tcp || !has_reached_server_) return false;
-  std::optional<UdpFault> fault = probe_udp(now);
+  // A player on a policed line takes no stripes, so their absence is no sign of a fault.
+  std::optional<UdpFault> fault =
+      is_link_policed && !are_edges_silent(now) ? std::nullopt : probe_udp(now);
   if (!fault && start_tcp_test(now, is_link_policed)) fault = UdpFault::throttled;
   if (fault) switch_transport(now, fault);
   return fault.has_value();
