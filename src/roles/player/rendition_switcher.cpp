@@ -174,12 +174,12 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
 void RenditionSwitcher::hold_keyframe(TimePoint now) {
   ChunkAssembler& assembler = timeline_.get_assembler();
   const std::optional<TimePoint> origin_time = assembler.find_held_origin_time();
-  if (!origin_time || state_ != SwitchState::expected) {
-    hold_time_.reset();
-  } else if (const Duration deadline = settings_.playout_deadline;
-             now - *(hold_time_ = hold_time_.value_or(now)) >
-                 scale_duration(deadline, max_hold_ratio) ||
-             now - *origin_time > scale_duration(deadline, max_held_age_ratio)) {
+  const bool is_waiting = origin_time && state_ == SwitchState::expected;
+  hold_time_ = is_waiting ? std::optional{hold_time_.value_or(now)} : std::nullopt;
+  const Duration deadline = settings_.playout_deadline;
+  if (now - hold_time_.value_or(now) > scale_duration(deadline, max_hold_ratio) ||
+      (is_waiting &&
+       now - origin_time.value_or(now) > scale_duration(deadline, max_held_age_ratio))) {
     first_switch_sequence_ = assembler.get_next_sequence().get_next();
   }
   assembler.hold_keyframes(offer_                            ? offer_->message.end_sequence

@@ -19,6 +19,30 @@ TEST(SlowLineTest, SlowLineStartsOnALowerRenditionAndDoesNotOscillate) {
   expect_continuous_playback(player);
 }
 
+TEST(SlowLineTest, LineBelowTheOnlyRenditionTakesAlmostNothingUntilItRecovers) {
+  SmallCluster cluster{{}, 50, 24};
+  TestNode& player = cluster.add_player();
+  set_downlink(player, 2.5);
+  cluster.run_for(3s);
+  PlayerUpdate last_update;
+  player.observe_message = [&](const ControlMessage& message) {
+    if (const auto* update = std::get_if<PlayerUpdate>(&message)) last_update = *update;
+  };
+  player.offered_byte_count = 0;
+  cluster.run_for(10s);
+  EXPECT_LT(player.offered_byte_count * 8 / 10, 500'000);
+  EXPECT_TRUE(last_update.is_downlink_slow);
+  EXPECT_NEAR(static_cast<double>(last_update.downlink_rate.bits_per_second), 2.5e6, 0.3e6);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::downlink_too_slow));
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::starved));
+  set_downlink(player, 30);
+  cluster.run_for(4s);
+  player.played_count = player.skipped_count = 0;
+  cluster.run_for(2s);
+  EXPECT_GT(player.played_count, 30);
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
 TEST(SlowLineTest, FollowsItsLineDownAndUp) {
   for (const std::uint32_t fog_count : {0, 24}) {
     SmallCluster cluster = make_ladder_cluster(50, fog_count);
