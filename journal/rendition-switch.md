@@ -37,6 +37,7 @@ that a switch may replace simply stays in the assembler. `choose_answer` is the 
 |---|---|
 | The previous subscription keeps its fog nodes until it ends | Not built. It saves about one round trip, but a narrow line would carry both tracks |
 | A late player declines a revocation | The former behaviour. A fog backlog of 0.6 s, as in a power cut, blocked every revocation. It now takes the offer, and edges supply the rest of the old track |
+| A raise that is refused at once returns to the old track at the same keyframe | Removed. The player had discarded stripes that edges had delivered, and could then skip that chunk. It now waits for the next keyframe, which costs more skips in that rare case. Keeping the old subscription until the new one plays would avoid both, and is not built |
 
 `ladder-blackout.toml` at a quarter scale, with the edge of bb1ba53 and one seed, went from 909 to 917 carried. The 99th
 percentile of its main group's gaps fell from 1,100 to 780 ms. `final-ladder.toml` carried all 1,000 both times.

@@ -134,6 +134,7 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
   client_.restart_sessions(now);
   set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
+  discarded_keyframe_ = {offer.message.previous_track_id, offer.message.end_sequence};
   is_switch_announced_ = false;
   first_switch_sequence_ = {};
   ++switch_count_;
@@ -146,6 +147,7 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   const CatalogTrack* target = find_track(client_.get_catalog(), status.track_id);
   const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
   if (target == nullptr || !client_.get_lease().is_active() || message.end_sequence < position ||
+      std::pair{status.track_id, status.start_sequence} == discarded_keyframe_ ||
       status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {
     return {};
   }
