@@ -131,6 +131,24 @@ TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSendsOtherChunks) {
   EXPECT_EQ(sink.counts, (std::map<std::string, double>{{"asked", 1}}));
 }
 
+TEST(DeadlineGuardTest, AsksASecondEdgeAlthoughTheFirstSeemsToHaveABacklog) {
+  SmallCluster cluster{{}, 100, 0, 2};
+  TestNode& player = cluster.add_player(true);
+  cluster.run_for(3s);
+  std::optional<std::pair<Address, Bytes>> first_stripe;
+  // The home edge repeats one old stripe in place of all others.
+  player.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    if (!is_stripe_packet(datagram)) return true;
+    if (!first_stripe) first_stripe.emplace(source, datagram);
+    if (source == first_stripe->first) datagram = first_stripe->second;
+    return true;
+  };
+  const int played_count = player.played_count;
+  cluster.run_for(4s);
+  EXPECT_GT(player.played_count, played_count + 30);
+  EXPECT_EQ(player.skipped_count, 0);
+}
+
 TEST(DeadlineGuardTest, CountsTheSkipsOfASuspendedPlayerAsUnseen) {
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
