@@ -65,9 +65,12 @@ void EdgeClient::probe_all_edges(TimePoint now) {
 Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
                                             ByteView datagram) {
   // An announced admission sets the clock, and may have waited as long as the unanswered requests.
-  const bool may_have_waited = !lease_.is_active() && edge.is_awaiting_response();
-  const Duration rtt_estimate =
-      std::max(edge.get_rtt(), may_have_waited ? edge.get_silence(now) : 0us);
+  Duration rtt_estimate = edge.get_rtt();
+  if (!lease_.is_active() && edge.get_request_time() > edge.echo_time) {
+    rtt_estimate =
+        std::max(rtt_estimate, edge.is_awaiting_response() ? edge.get_silence(now)
+                                                           : now - edge.get_request_time());
+  }
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;
   if (reception.event == ChannelEvent::reset) {
@@ -108,6 +111,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
                                Duration rtt_estimate) {
   const TimePoint send_time{status.echoed_send_time};
   const bool is_reply = status.echoed_send_time != 0us;
+  if (is_reply) edge.echo_time = std::max(edge.echo_time, send_time);
   // An edge does not hold an admission that a frozen player has failed to confirm.
   if (!lease_.is_active() &&
       now - (is_reply ? edge.get_departure_time(send_time) : edge.get_request_time()) >

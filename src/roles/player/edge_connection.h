@@ -22,6 +22,7 @@ struct EdgeConnection : SiteConnection {
 
   TimePoint receive_time = infinite_past;    // Of the latest authentic packet.
   TimePoint match_end_time = infinite_past;  // Of the latest StreamError::ended.
+  TimePoint echo_time = infinite_past;       // When the latest answered update was sent.
   bool is_lease_confirmed = false;
   Duration min_rtt = Duration::max();
   Duration queue_delay{};
