@@ -83,6 +83,15 @@ class RenditionTest : public ScriptedRun {
       counts[rule["rule"]] = rule["count"];
     return counts;
   }
+  // The high track stops from 10 s to `resume_time`, and the player is on the low one from 12 s to
+  // 27 s.
+  void leave_stopped_track(RunTime resume_time, bool reports_gap) {
+    start_run({10s, resume_time});
+    play_track(high, 0s, 10s);
+    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
+    play_track(low, 12s, 27s);
+    play_track(high, 27s, end_time);
+  }
   // The fog node is down from 9 s to 20 s, and the player moves down at 10 s.
   void lower_in_a_cut() {
     description.nodes[fog].outages = {{9s, 20s}};
@@ -234,21 +243,18 @@ TEST_F(RenditionTest, PermitsLoweringForAsLongAsTheLinkIsSlow) {
 
 TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped) {
   start_run({10s, 25s});
+  join_second_player(low, 14s);
   play_track(high, 0s, 10s);
   play_track(low, 10s, 27s);
   play_track(high, 27s, end_time);
-  join_second_player(low, 14s);
   EXPECT_THAT(find_violations(), IsEmpty());
+  EXPECT_EQ(json["timeline"][20]["lowered"], 1);
   EXPECT_EQ(json["excused"]["lowered_for_stopped_rendition"], 1);
 }
 
 TEST_F(RenditionTest, AGapNoticeCoversWhatAStoppedRenditionResumesBeforeTheSwitch) {
   for (const bool reports_gap : {false, true}) {
-    start_run({10s, 11800ms});
-    play_track(high, 0s, 10s);
-    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
-    play_track(low, 12s, 14s);
-    play_track(high, 14s, end_time);
+    leave_stopped_track(11800ms, reports_gap);
     EXPECT_EQ(find_violations("skip")["skip_not_logged"], reports_gap ? 0 : 2);
     EXPECT_EQ(json["chunks"]["skipped"], 2);
   }
@@ -282,11 +288,7 @@ TEST_F(RenditionTest, OnlyAForecastPermitsAnEntitlementBelowTheFirstRendition) {
 
 TEST_F(RenditionTest, ASwitchFromAStoppedRenditionMustLogWhatItOmits) {
   for (const bool reports_gap : {false, true}) {
-    start_run({10s, 25s});
-    play_track(high, 0s, 10s);
-    if (reports_gap) get_node(player).record_notice(12s, PlayerNotice::gap);
-    play_track(low, 12s, 27s);
-    play_track(high, 27s, end_time);
+    leave_stopped_track(25s, reports_gap);
     EXPECT_EQ(find_violations(),
               (reports_gap ? RuleCounts{} : RuleCounts{{"omission_not_logged", 1}}));
     EXPECT_EQ(json["gap_ms"]["max"], 2000);
