@@ -122,6 +122,7 @@ The supply of `match-day.toml` at scale 0.25, four seeds, with the edge's ledger
 | Half of the homes lose 40% of their upload, over 40 s | 99.8 to 100% |
 | The same at full size, one seed | 99.65% |
 | 8% of the homes lose half for 20 s | 99.9 to 100% |
+| The same at full size, one seed | 99.8% |
 
 Carried viewers with and without the new estimator and handover, one seed, before the edge had its ledger:
 
@@ -137,6 +138,9 @@ Carried viewers with and without the new estimator and handover, one seed, befor
 
 In the simulator, a third of the fog nodes at half of their CPU time meets the target of 75% without a skip only on average. Six
 seeds gave 77 to 83%, and 72 to 82% after later changes to the player and the edge, with a mean of 77%.
+
+Default schedule 1398 breaks `admitted_during_overload` with edges at 62% of their CPU time. The likely cause is that an edge just
+below what its host delivers has no aging queue, and so does not count as saturated.
 
 One of 48 schedules with short CPU faults breaks `timeliness` (`--class transient --fault cpu_limit`, seed 15). All fog nodes lose
 40% for 1.8 s, and 16% of the viewers of a ladder skip about one chunk. Without the handover notices nobody does. Sending them at
