@@ -11,6 +11,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from veth_pair import LOOPBACK, Topology, wrap_command
+
 PART_SIZE = 125_000  # 250 ms of the stream.
 STREAM_BYTES_PER_SECOND = 500_000
 START_TIMEOUT_SECONDS = 10
@@ -25,13 +27,13 @@ http {{
   ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   ssl_conf_command Options KTLS; ssl_buffer_size 128k;
   ssl_certificate certificate.pem; ssl_certificate_key key.pem;
-  server {{ listen 127.0.0.1:{port} backlog=8192 {tls_flag}; root .; }}
+  server {{ listen {ip}:{port} backlog=8192 {tls_flag}; root .; }}
 }}
 """
 RTMP_CONFIG = """
 rtmp {{
   access_log off;
-  server {{ listen 127.0.0.1:{port}; chunk_size {chunk_size}; application live {{ live on; }} }}
+  server {{ listen {ip}:{port}; chunk_size {chunk_size}; application live {{ live on; }} }}
 }}
 """
 
@@ -40,6 +42,7 @@ rtmp {{
 class Peer:
     port: int
     worker_pid: int
+    topology: Topology
 
 
 def prepare_files(directory: Path) -> None:
@@ -52,34 +55,38 @@ def prepare_files(directory: Path) -> None:
 
 
 @contextlib.contextmanager
-def start_nginx(directory: Path, template: str, **parameters: object) -> Iterator[Peer]:
+def start_nginx(
+    directory: Path, template: str, topology: Topology = LOOPBACK, **parameters: object
+) -> Iterator[Peer]:
     """Runs nginx as a single process on the last core, which is where the roles run too."""
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     module = "load_module /usr/lib/nginx/modules/ngx_rtmp_module.so;" * (template == RTMP_CONFIG)
     (directory / "nginx.conf").write_text(
         f"{module} daemon off; master_process off; pid nginx.pid; error_log nginx.log;\n"
-        f"events {{ worker_connections 8192; }}\n{template.format(port=port, **parameters)}"
+        f"events {{ worker_connections 8192; }}\n"
+        + template.format(ip=topology.server_ip, port=port, **parameters)
     )
-    process = subprocess.Popen(
-        ["/usr/sbin/nginx", "-p", str(directory), "-c", "nginx.conf", "-e", "nginx.log"]
-    )
+    command = ["/usr/sbin/nginx", "-p", str(directory), "-c", "nginx.conf", "-e", "nginx.log"]
+    process = subprocess.Popen(wrap_command(topology.server_namespace, command))
     try:
         os.sched_setaffinity(process.pid, {max(os.sched_getaffinity(0))})
-        wait_until_listening(port, directory / "nginx.log")
-        yield Peer(port, process.pid)
+        peer = Peer(port, process.pid, topology)
+        wait_until_listening(peer, directory / "nginx.log")
+        yield peer
     finally:
         process.terminate()
         process.wait()
 
 
-def wait_until_listening(port: int, log_path: Path) -> None:
+def wait_until_listening(peer: Peer, log_path: Path) -> None:
+    command = wrap_command(peer.topology.server_namespace, ["ss", "-Hltn", f"sport = {peer.port}"])
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while time.monotonic() < deadline:
-        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
+        if subprocess.check_output(command):
             return
         time.sleep(0.05)
-    raise RuntimeError(f"nginx does not listen on port {port}; see {log_path}")
+    raise RuntimeError(f"nginx does not listen on port {peer.port}; see {log_path}")
 
 
 def read_cpu_seconds(pid: int) -> float:
@@ -98,7 +105,8 @@ def measure_with_wrk(
     client_cores = cores - {max(cores)} or cores
     command = ["taskset", "-c", ",".join(map(str, client_cores)), "wrk", "--timeout", "60"]
     command += [f"-t{min(4, len(client_cores))}", f"-c{connection_count}"]
-    command += [f"-d{WRK_TIMEOUT_SECONDS}", f"{scheme}://127.0.0.1:{peer.port}/part"]
+    command += [f"-d{WRK_TIMEOUT_SECONDS}", f"{scheme}://{peer.topology.server_ip}:{peer.port}/part"]
+    command = wrap_command(peer.topology.client_namespace, command)
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as wrk:
         warm_up_bytes = 4 * connection_count * PART_SIZE
         while wrk.poll() is None and read_written_bytes(peer.worker_pid) < warm_up_bytes:

@@ -2,6 +2,7 @@
 """Measures each role beside its peers and writes bench.json. docs/results.md has the method."""
 
 import argparse
+import functools
 import json
 import os
 import resource
@@ -12,12 +13,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 import peers
+from veth_pair import LOOPBACK, Topology, create_veth_pair, wrap_command
 
 Figures = dict[str, float]
 Case = Callable[[], Figures]
 
 FULL_SIZE_CORE_COUNT = 24
 MAX_BURST_MS = 10
+SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk", "site")
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
 
@@ -27,6 +30,7 @@ class Runner:
         self.directory: Path = arguments.build_directory.resolve() / "benchmark-files"
         self.core_count = len(os.sched_getaffinity(0))
         self.scale = min(1.0, self.core_count / FULL_SIZE_CORE_COUNT)
+        self.topology: Topology = LOOPBACK
 
     def scale_count(self, count: int) -> int:
         return max(1, round(count * self.scale))
@@ -34,12 +38,16 @@ class Runner:
     def run_load(self, benchmark: str, **options: object) -> Figures:
         command = [str(self.directory.parent / "bin/fogrelay-load"), benchmark]
         options = {"seconds": self.arguments.seconds, "work_directory": self.directory} | options
+        if self.topology != LOOPBACK:
+            options["server_ip"] = self.topology.server_ip
+            options["client_namespace"] = f"/run/netns/{self.topology.client_namespace}"
         if self.arguments.program_directory:
             options["program_directory"] = self.arguments.program_directory
         for name, value in options.items():
             command += ["--" + name.replace("_", "-"), str(value)]
         for setting in self.arguments.set:
             command += ["--set", *setting.split("=", 1)]
+        command = wrap_command(self.topology.server_namespace, command)
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         if result.returncode != 0:
             raise RuntimeError(result.stderr.strip())
@@ -47,6 +55,23 @@ class Runner:
         if figures.get("corrupt_count", 0) > 0:
             raise RuntimeError(f"wrong data was delivered: {figures}")
         return figures
+
+    def run_sender_only(self, case: Case) -> Figures:
+        """Runs `case` across a veth pair, where its server does not do its clients' kernel work."""
+        with create_veth_pair() as self.topology:
+            try:
+                return case()
+            finally:
+                self.topology = LOOPBACK
+
+    def run_edge_browsers(self, thread_count: int) -> Figures:
+        return self.run_load(
+            "edge",
+            webrtc=True,
+            client_count=self.scale_count(1000),
+            server_thread_count=self.scale_count(thread_count),
+            client_thread_count=self.scale_count(8),
+        )
 
     def run_edge(self, thread_count: int, has_receive_offload: bool) -> Figures:
         return self.run_load(
@@ -75,9 +100,11 @@ class Runner:
             raise RuntimeError(f"the edge exceeded its cap by over {MAX_BURST_MS} ms: {figures}")
         return figures
 
-    def run_site(self, fog_count: int, thread_count: int) -> Figures:
+    def run_site(self, fog_count: int, thread_count: int, browser_percent: int = 0) -> Figures:
         return self.run_load(
             "site",
+            webrtc=browser_percent > 0,
+            browser_percent=browser_percent,
             fog_count=self.scale_count(fog_count),
             server_thread_count=self.scale_count(thread_count),
             client_thread_count=self.scale_count(thread_count),
@@ -109,7 +136,7 @@ class Runner:
     def run_http(self, uses_tls: bool, uses_wrk: bool) -> Figures:
         count = self.scale_count(4000)
         with peers.start_nginx(
-            self.directory, peers.HTTP_CONFIG, tls_flag="ssl" * uses_tls
+            self.directory, peers.HTTP_CONFIG, self.topology, tls_flag="ssl" * uses_tls
         ) as peer:
             if uses_wrk:
                 scheme = "https" if uses_tls else "http"
@@ -134,7 +161,7 @@ class Runner:
             )
 
     def list_cases(self) -> dict[str, Case]:
-        return {
+        cases: dict[str, Case] = {
             "edge": self.run_smallest_edge,
             "nginx_tls": lambda: self.run_http(uses_tls=True, uses_wrk=False),
             "nginx_tls_wrk": lambda: self.run_http(uses_tls=True, uses_wrk=True),
@@ -143,13 +170,7 @@ class Runner:
             "nginx_http": lambda: self.run_http(uses_tls=False, uses_wrk=False),
             "nginx_http_wrk": lambda: self.run_http(uses_tls=False, uses_wrk=True),
             "nginx_rtmp_tuned": lambda: self.run_rtmp(60_000, self.scale_count(1000), 8),
-            "edge_browsers": lambda: self.run_load(
-                "edge",
-                webrtc=True,
-                client_count=self.scale_count(1000),
-                server_thread_count=self.scale_count(3),
-                client_thread_count=self.scale_count(8),
-            ),
+            "edge_browsers": lambda: self.run_edge_browsers(3),
             "handshake": lambda: self.run_load(
                 "handshake",
                 join_rate=self.scale_count(3000),
@@ -170,6 +191,13 @@ class Runner:
             "origin": lambda: self.run_origin(4),
             "origin_40_mbps": lambda: self.run_origin(40),
         }
+        sender_only_cases = {name: cases[name] for name in SENDER_ONLY_CASE_NAMES} | {
+            "edge_browsers": lambda: self.run_edge_browsers(1),
+            "site_browsers": lambda: self.run_site(4000, 8, browser_percent=70),
+        }
+        for name, case in sender_only_cases.items():
+            cases[name + "_sender_only"] = functools.partial(self.run_sender_only, case)
+        return cases
 
 
 def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]:
@@ -181,11 +209,18 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
     def get_capacity(case: str) -> float:
         return get_median(case, "viewers_per_core")
 
-    def compare_with_nginx(case: str, peer: str) -> float:
-        return get_capacity(case) / max(get_capacity(peer), get_capacity(peer + "_wrk"))
+    def compare_with_nginx(case: str, peer: str, suffix: str = "") -> float:
+        peer_capacity = max(get_capacity(peer + client + suffix) for client in ("", "_wrk"))
+        return get_capacity(case + suffix) / peer_capacity
 
     formulas: dict[str, Callable[[], float]] = {
         "edge_ratio_to_nginx_tls": lambda: compare_with_nginx("edge", "nginx_tls"),
+        "edge_ratio_to_nginx_tls_sender_only": lambda: compare_with_nginx(
+            "edge", "nginx_tls", "_sender_only"
+        ),
+        "edge_browsers_ratio_to_nginx_tls_sender_only": lambda: compare_with_nginx(
+            "edge_browsers", "nginx_tls", "_sender_only"
+        ),
         "edge_ratio_to_nginx_tls_without_gro": lambda: compare_with_nginx(
             "edge_without_gro", "nginx_tls"
         ),
@@ -197,6 +232,10 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "site_kickoff_answer_p99_ms": lambda: get_median("kickoff", "answer_p99_ms"),
         "kickoff_tripled_answers_per_s": lambda: get_median("kickoff_tripled", "answers_per_s"),
         "site_core_count": lambda: get_median("site", "cores"),
+        "site_core_count_sender_only": lambda: get_median("site_sender_only", "cores"),
+        "site_browsers_core_count_sender_only": lambda: get_median(
+            "site_browsers_sender_only", "cores"
+        ),
         "site_gbps": lambda: get_median("site", "wire_gbps"),
         "site_cores": lambda: get_median("site", "cores"),
         "site_thread_efficiency": lambda: get_capacity("site") / get_capacity("site_eighth"),

@@ -119,7 +119,9 @@ class BrowserClient final : public NodeProxy {
 // Returns a function like `create_client`, for create_udp_clients.
 auto select_transport(const Options& options, auto create_client) {
   return [&options, create_client](const ClientContext& context) -> std::unique_ptr<Node> {
-    if (options.uses_webrtc) return std::make_unique<BrowserClient>(context, create_client);
+    if (options.uses_webrtc && mix_bits(~context.index) % 100 < options.browser_percent) {
+      return std::make_unique<BrowserClient>(context, create_client);
+    }
     return create_client(context);
   };
 }

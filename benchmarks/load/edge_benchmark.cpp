@@ -18,7 +18,8 @@ constexpr Duration feed_update_interval = 333ms;
 constexpr Duration storm_duration = 2s;
 constexpr double connection_rate = 4000;
 constexpr double browser_connection_rate = 300;  // bb1ba53 completes 400 a second.
-constexpr double site_viewer_count = 3200;       // 16 Gbps, of which handshakes may use a share.
+constexpr double site_browser_connection_rate = 1500;
+constexpr double site_viewer_count = 3200;  // 16 Gbps, of which handshakes may use a share.
 constexpr Duration join_warm_up_duration = 2s;
 constexpr std::size_t players_per_fog_node = 10;
 
@@ -307,7 +308,8 @@ Json run_site_benchmark(const Options& options) {
   const pid_t pid = start_pinned_edge(cluster, options, 1.1 * viewer_count);
   Progress progress;
   std::atomic<TimePoint> storm_time = infinite_future;
-  const Duration ramp_duration = get_ramp_duration(player_count);
+  const Duration ramp_duration = get_ramp_duration(
+      player_count, options.uses_webrtc ? site_browser_connection_rate : connection_rate);
   std::array<FeedDelays, 4> feed_delays;
   const auto feeds = create_udp_clients(
       {options.fog_count, feed_delays.size()}, [&](const ClientContext& context) {
@@ -318,7 +320,7 @@ Json run_site_benchmark(const Options& options) {
       });
   const auto players = create_udp_clients(
       {player_count, options.client_thread_count, options.has_receive_offload},
-      [&](const ClientContext& context) {
+      select_transport(options, [&](const ClientContext& context) {
         const std::size_t index = context.index;
         const PlayerPlan plan{.start_delay = spread_delay(ramp_duration, index, player_count),
                               .direct_mask = index % 20 == 0 ? 0 : 1U << index % 19,
@@ -326,7 +328,7 @@ Json run_site_benchmark(const Options& options) {
                               .orphan_delay = spread_delay(
                                   storm_duration, mix_bits(index) % player_count, player_count)};
         return std::make_unique<EdgePlayer>(cluster, context, progress, plan, storm_time);
-      });
+      }));
   progress.start_time = posix::get_monotonic_time();
   feeds->start_threads();
   players->start_threads();

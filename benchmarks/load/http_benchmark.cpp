@@ -4,6 +4,7 @@
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/socket_address.h"
 #include "drivers/posix/text_file.h"
+#include "load/client_namespace.h"
 #include "load/options.h"
 #include "load/poller.h"
 
@@ -15,15 +16,13 @@ constexpr std::string_view request = "GET /part HTTP/1.1\r\nHost: localhost\r\n\
 class HttpClient final : public Endpoint {
  public:
   // `tls_context` is null for plain HTTP.
-  HttpClient(std::uint16_t port, SSL_CTX* tls_context, ByteView part, const Window& window,
+  HttpClient(const Address& server, SSL_CTX* tls_context, ByteView part, const Window& window,
              Tally& tally)
-      : descriptor_(
-            posix::check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")),
+      : descriptor_(create_client_socket(SOCK_STREAM)),
         part_(part),
         window_(window),
         tally_(tally) {
-    const posix::SocketAddress address =
-        posix::to_socket_address(Address::from_ipv4(0x7f000001, port), AF_INET);
+    const posix::SocketAddress address = posix::to_socket_address(server, AF_INET);
     posix::check_system_call(connect(get_descriptor(), &address.generic, address.get_size()),
                              "connect");
     stream_.reset(BIO_new_socket(get_descriptor(), BIO_NOCLOSE));
@@ -97,9 +96,10 @@ Json run_http_benchmark(const Options& options) {
   Window window;
   Poller poller(options.client_thread_count);
   for (std::size_t index = 0; index < options.client_count; ++index) {
-    poller.add_endpoint(index, std::make_unique<HttpClient>(
-                                   options.port, options.uses_tls ? tls_context.get() : nullptr,
-                                   to_byte_view(part), window, poller.get_tally(index)));
+    poller.add_endpoint(
+        index, std::make_unique<HttpClient>(options.get_server_address(options.port),
+                                            options.uses_tls ? tls_context.get() : nullptr,
+                                            to_byte_view(part), window, poller.get_tally(index)));
   }
   poller.start_threads();
   std::this_thread::sleep_for(2s);

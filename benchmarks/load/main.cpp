@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "load/client_namespace.h"
 #include "load/options.h"
 
 namespace fogrelay::load {
@@ -41,8 +42,15 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--receive-offload", options.has_receive_offload, "Clients use UDP GRO");
   app.add_option("--tls", options.uses_tls);
   app.add_option("--webrtc", options.uses_webrtc,
-                 "The clients of `fog`, `edge` or `kickoff` are browsers");
-  app.add_option("--port", options.port, "The peer's port on 127.0.0.1");
+                 "The clients of `fog`, `edge`, `kickoff` or `site` are browsers");
+  app.add_option("--browser-percent", options.browser_percent, "Limits --webrtc to this share")
+      ->check(CLI::Range(0, 100));
+  app.add_option("--server-ip", options.server_ip, "The address of the edge or of the web server")
+      ->check(CLI::ValidIPV4);
+  app.add_option("--client-namespace", options.client_namespace,
+                 "The clients' network namespace, in which 198.18.0.0/15 must be local")
+      ->check(CLI::ExistingFile);
+  app.add_option("--port", options.port, "The peer's port");
   app.add_option("--pid", options.pid, "The peer's worker process");
   CLI11_PARSE(app, argument_count, arguments);
   options.program_directory = std::filesystem::absolute(options.program_directory);
@@ -53,6 +61,7 @@ int run_program(int argument_count, char** arguments) {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
   std::signal(SIGPIPE, SIG_IGN);
+  set_client_namespace(options.client_namespace);
   fmt::print("{}\n", benchmarks.at(name)(options).dump());
   return 0;
 }

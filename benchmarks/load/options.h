@@ -1,8 +1,11 @@
 // The command line of fogrelay-load, and its benchmarks. Each uses the options that apply to it.
 #pragma once
 
+#include <arpa/inet.h>
+
 #include <filesystem>
 
+#include "base/address.h"
 #include "load/measurement.h"
 
 namespace fogrelay::load {
@@ -21,10 +24,16 @@ struct Options {
   bool has_receive_offload = true;
   bool uses_tls = false;
   bool uses_webrtc = false;
-  std::uint16_t port = 0;  // Of a peer that is already running.
+  std::size_t browser_percent = 100;  // Of the players, if uses_webrtc is set.
+  std::string server_ip = "127.0.0.1";
+  std::filesystem::path client_namespace;  // Empty: the clients are on loopback.
+  std::uint16_t port = 0;                  // Of a peer that is already running.
   pid_t pid = 0;
 
   [[nodiscard]] Duration get_duration() const { return from_seconds(seconds); }
+  [[nodiscard]] Address get_server_address(std::uint16_t server_port) const {
+    return Address::from_ipv4(ntohl(inet_addr(server_ip.c_str())), server_port);
+  }
 };
 
 [[nodiscard]] Json run_edge_benchmark(const Options& options);

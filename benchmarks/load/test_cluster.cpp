@@ -26,7 +26,9 @@ TestCluster::TestCluster(const Options& options)
   cluster_secret_ = launcher::read_key_file(directory_ / launcher::cluster_secret_file_name);
   token_policy_ = launcher::read_viewer_token_policy(directory_);
   ClusterInfo info = launcher::derive_public_keys(directory_);
-  info.sites = {{.id = 0, .edge = find_free_address(), .scheduler = find_free_address()}};
+  info.sites = {{.id = 0,
+                 .edge = options.get_server_address(find_free_address().port),
+                 .scheduler = find_free_address()}};
   for (const auto& [key, value] : options.settings) apply_setting(info.settings, key, value);
   posix::write_text_file(directory_ / "cluster.toml", config::format_cluster_info(info),
                          posix::FileAccess::owner_only);

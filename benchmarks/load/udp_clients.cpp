@@ -8,11 +8,11 @@
 #include "drivers/posix/clock.h"
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/socket_address.h"
+#include "load/client_namespace.h"
 
 namespace fogrelay::load {
 namespace {
 
-constexpr std::uint32_t first_client_ip = 0x7f010001;
 constexpr std::size_t batch_size = 8;
 
 struct alignas(cmsghdr) ControlBuffer {
@@ -50,17 +50,13 @@ class ClientNetwork final : public Network {
   std::uint32_t source_ip_;
 };
 
-// One socket on the loopback device, for clients with consecutive IP addresses.
+// One socket for clients with consecutive IP addresses.
 class ClientSocket final : public Endpoint {
  public:
   ClientSocket(std::uint32_t first_ip, const UdpClientOptions& options)
-      : descriptor_(
-            posix::check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                                     "cannot create a client socket")),
+      : descriptor_(create_client_socket(SOCK_DGRAM | SOCK_NONBLOCK)),
         first_ip_(first_ip),
         wire_meter_(options.wire_meter) {
-    posix::check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 3),
-                             "SO_BINDTODEVICE");
     posix::set_socket_option(get_descriptor(), IPPROTO_IP, IP_PKTINFO, 1);
     posix::set_socket_option(get_descriptor(), SOL_SOCKET, SO_RCVBUF, 4 << 20);
     posix::set_socket_option(get_descriptor(), SOL_UDP, UDP_GRO,
@@ -150,7 +146,7 @@ class ClientSocket final : public Endpoint {
 std::unique_ptr<Poller> create_udp_clients(
     const UdpClientOptions& options,
     const std::function<std::unique_ptr<Node>(const ClientContext&)>& create_client) {
-  static std::uint32_t next_ip = first_client_ip;
+  static std::uint32_t next_ip = get_first_client_ip();
   auto poller = std::make_unique<Poller>(options.thread_count);
   const std::size_t socket_count = std::min(options.client_count, options.max_socket_count);
   for (std::size_t socket_index = 0; socket_index < socket_count; ++socket_index) {

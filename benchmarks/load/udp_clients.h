@@ -1,4 +1,4 @@
-// Runs many UDP clients, each with its own loopback IP address.
+// Runs many UDP clients, each with its own IP address.
 #pragma once
 
 #include "base/node.h"
