@@ -105,7 +105,10 @@ def measure_with_wrk(
     client_cores = cores - {max(cores)} or cores
     command = ["taskset", "-c", ",".join(map(str, client_cores)), "wrk", "--timeout", "60"]
     command += [f"-t{min(4, len(client_cores))}", f"-c{connection_count}"]
-    command += [f"-d{WRK_TIMEOUT_SECONDS}", f"{scheme}://{peer.topology.server_ip}:{peer.port}/part"]
+    command += [
+        f"-d{WRK_TIMEOUT_SECONDS}",
+        f"{scheme}://{peer.topology.server_ip}:{peer.port}/part",
+    ]
     command = wrap_command(peer.topology.client_namespace, command)
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as wrk:
         warm_up_bytes = 4 * connection_count * PART_SIZE

@@ -56,9 +56,10 @@ class Runner:
             raise RuntimeError(f"wrong data was delivered: {figures}")
         return figures
 
-    def run_sender_only(self, case: Case) -> Figures:
+    def run_sender_only(self, case: Case, receive_core_count: int) -> Figures:
         """Runs `case` across a veth pair, where its server does not do its clients' kernel work."""
-        with create_veth_pair() as self.topology:
+        core_count = self.scale_count(receive_core_count)
+        with create_veth_pair(core_count, not self.arguments.no_receive_polling) as self.topology:
             try:
                 return case()
             finally:
@@ -196,7 +197,10 @@ class Runner:
             "site_browsers": lambda: self.run_site(4000, 8, browser_percent=70),
         }
         for name, case in sender_only_cases.items():
-            cases[name + "_sender_only"] = functools.partial(self.run_sender_only, case)
+            receive_core_count = 4 if name.startswith("site") else 1
+            cases[name + "_sender_only"] = functools.partial(
+                self.run_sender_only, case, receive_core_count
+            )
         return cases
 
 
@@ -286,6 +290,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--program-directory", help="measure the programs of another build")
     parser.add_argument("--repeat-count", type=int, default=1, help="rounds over all cases")
     parser.add_argument("--seconds", type=int, default=5, help="measured time of each case")
+    parser.add_argument(
+        "--no-receive-polling",
+        action="store_true",
+        help="the sender_only cases also pay for interrupting the receiving cores",
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 

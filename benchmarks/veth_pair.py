@@ -6,6 +6,7 @@ See journal/sender-alone.md.
 import contextlib
 import os
 import subprocess
+import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -13,6 +14,12 @@ from dataclasses import dataclass
 SERVER_IP = "192.0.2.1"
 GATEWAY_IP = "192.0.2.2"
 CLIENT_PREFIX = "198.18.0.0/15"
+# To an unknown unicast address, so that a bridge floods it and no host receives it.
+SEND_FRAME_SCRIPT = """
+import socket, sys
+frame = bytes.fromhex("020000000001 020000000002 88b5") + bytes(46)
+socket.socket(socket.AF_PACKET, socket.SOCK_RAW).sendto(frame, (sys.argv[1], 0))
+"""
 
 
 @dataclass(frozen=True)
@@ -38,34 +45,57 @@ def run_command(command: list[str]) -> None:
         raise RuntimeError(f"`{' '.join(command)}` (needs root) failed: {result.stderr.strip()}")
 
 
-def format_cpu_mask(cores: list[int]) -> str:
-    """Returns the format of sysfs: hexadecimal groups of 32 bits."""
-    mask = sum(1 << core for core in cores)
-    return mask.to_bytes(4 * (max(cores) // 32 + 1), "big").hex(",", 4)
+def run_ip_commands(namespace: str, *commands: str) -> None:
+    for command in commands:
+        run_command(["ip", "-netns", namespace, *command.split()])
+
+
+def select_receive_cores(namespace: str, device: str, cores: list[int]) -> None:
+    mask = sum(1 << core for core in cores).to_bytes(4 * (max(cores) // 32 + 1), "big").hex(",", 4)
+    script = f"echo {mask} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
+    run_command(wrap_command(namespace, ["bash", "-c", script]))
+
+
+def start_receive_polling(namespace: str, core: int) -> None:
+    """Keeps the receive queue of `core` scheduled, until `namespace` is deleted.
+
+    A sender interrupts a core whose queue is idle. In a virtual machine that costs more than the
+    send itself. One frame that circulates through a bridge prevents it.
+    """
+    bridge, ports = f"bridge{core}", (f"loop{core}a", f"loop{core}b")
+    run_ip_commands(
+        namespace,
+        f"link add {bridge} type bridge mcast_snooping 0",
+        f"link add {ports[0]} type veth peer name {ports[1]}",
+        *(f"link set {port} master {bridge}" for port in ports),
+    )
+    for device in (*ports, bridge):
+        select_receive_cores(namespace, device, [core])
+        run_ip_commands(namespace, f"link set {device} addrgenmode none", f"link set {device} up")
+    run_command(wrap_command(namespace, [sys.executable, "-c", SEND_FRAME_SCRIPT, ports[0]]))
 
 
 @contextlib.contextmanager
-def create_veth_pair() -> Iterator[Topology]:
-    """The first half of the cores processes what the clients receive. Servers use the last ones."""
+def create_veth_pair(receive_core_count: int, polls_receive_queues: bool) -> Iterator[Topology]:
+    """The first `receive_core_count` cores do the clients' kernel work. Servers use the last."""
     server, client = (f"fogrelay-{side}-{os.getpid()}" for side in ("server", "client"))
-    cores = sorted(os.sched_getaffinity(0))
-    receive_mask = format_cpu_mask(cores[: max(1, len(cores) // 2)])
+    cores = os.sched_getaffinity(0)
+    receive_cores = sorted(cores)[:receive_core_count]
     with contextlib.ExitStack() as stack:
         for namespace in (server, client):
             run_command(["ip", "netns", "add", namespace])
             stack.callback(run_command, ["ip", "netns", "delete", namespace])
-        for arguments in (
-            f"{server} link add veth0 type veth peer name veth0 netns {client}",
-            f"{server} address add {SERVER_IP}/24 dev veth0",
-            f"{client} address add {GATEWAY_IP}/24 dev veth0",
-            f"{server} link set lo up",
-            f"{client} link set lo up",
-            f"{server} link set veth0 up",
-            f"{client} link set veth0 up",
-            f"{server} route add {CLIENT_PREFIX} via {GATEWAY_IP}",
-            f"{client} route add local {CLIENT_PREFIX} dev lo",
-        ):
-            run_command(["ip", "-netns", *arguments.split()])
-        script = f"echo {receive_mask} > /sys/class/net/veth0/queues/rx-0/rps_cpus"
-        run_command(wrap_command(client, ["bash", "-c", script]))
+        run_ip_commands(server, f"link add veth0 type veth peer name veth0 netns {client}")
+        for namespace, ip in ((server, SERVER_IP), (client, GATEWAY_IP)):
+            run_ip_commands(
+                namespace, f"address add {ip}/24 dev veth0", "link set lo up", "link set veth0 up"
+            )
+        run_ip_commands(server, f"route add {CLIENT_PREFIX} via {GATEWAY_IP}")
+        run_ip_commands(client, f"route add local {CLIENT_PREFIX} dev lo")
+        select_receive_cores(client, "veth0", receive_cores)
+        if polls_receive_queues:
+            for core in receive_cores:
+                start_receive_polling(client, core)
+        stack.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, cores - set(receive_cores) or cores)
         yield Topology(SERVER_IP, server, client)
