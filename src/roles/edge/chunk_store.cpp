@@ -10,6 +10,8 @@ namespace {
 // With delivery after it, a wait this long still starts playback within a second.
 constexpr Duration max_start_wait = 450ms;
 constexpr std::size_t max_random_access_count = 256;
+// Feeds use up to 12 times a chunk's size in parity, all at once. Later repairs use few stripes.
+constexpr Duration parity_retention = 250ms;
 
 }  // namespace
 
@@ -20,6 +22,11 @@ ByteView StoredChunk::get_stripe(std::uint8_t index) {
   const auto [entry, is_new] = stripes_->parity_stripes.try_emplace(index, size);
   if (is_new) encode_stripe(sealed_chunk, index, entry->second);
   return entry->second;
+}
+
+void StoredChunk::release_parity_stripes() {
+  if (std::exchange(has_released_parity_, true) || stripes_->parity_stripes.empty()) return;
+  stripes_ = std::make_shared<Stripes>(Stripes{stripes_->sealed_chunk});
 }
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace moves it.
@@ -51,6 +58,10 @@ void ChunkStore::remove_expired(TimePoint now) {
          now - chunks_.begin()->second.get_origin_time() > settings_.playout_deadline) {
     expired_sequence_ = std::max(expired_sequence_, chunks_.begin()->first);
     chunks_.erase(chunks_.begin());
+  }
+  for (auto& [sequence, chunk] : chunks_) {
+    if (now - chunk.get_origin_time() <= parity_retention) break;
+    chunk.release_parity_stripes();
   }
 }
 

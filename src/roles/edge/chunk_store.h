@@ -24,7 +24,10 @@ class StoredChunk {
   [[nodiscard]] std::size_t get_stripe_size() const {
     return stripes_->sealed_chunk.size() / data_stripe_count;
   }
-  // Keeps the results of get_stripe valid, also for other threads.
+  // Frees the parity stripes that share_stripes does not keep. Only the first call has an effect,
+  // so a stripe is computed at most twice.
+  void release_parity_stripes();
+  // Keeps the results so far of get_stripe valid, also for other threads.
   [[nodiscard]] std::shared_ptr<const void> share_stripes() const { return stripes_; }
   [[nodiscard]] const ChunkHeader& get_header() const { return header_; }
   [[nodiscard]] TimePoint get_origin_time() const { return origin_time_; }
@@ -38,6 +41,7 @@ class StoredChunk {
   ChunkHeader header_;
   TimePoint origin_time_;
   std::shared_ptr<Stripes> stripes_;
+  bool has_released_parity_ = false;
 };
 
 class ChunkStore {
@@ -50,7 +54,7 @@ class ChunkStore {
   // Players skip what has expired, so the chunk is kept `clock_uncertainty` longer.
   void add_chunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk,
                  Duration clock_uncertainty = {});
-  // Drops the chunks that are past the playout deadline.
+  // Drops the chunks that are past the playout deadline, and the parity that feeds no longer need.
   void remove_expired(TimePoint now);
 
   [[nodiscard]] StoredChunk* find_chunk(SequenceNumber sequence) {

@@ -1,0 +1,31 @@
+#include "roles/edge/chunk_store.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+namespace fogrelay::edge {
+namespace {
+
+TEST(ChunkStoreTest, FreesOldParityOnceItsSenderEndsAndComputesItAgain) {
+  const Settings settings;
+  ChunkStore store{settings};
+  Bytes sealed_chunk(data_stripe_count * 64UL);
+  std::iota(sealed_chunk.begin(), sealed_chunk.end(), 0);
+  const ChunkHeader header{.sequence = SequenceNumber{1}};
+  store.add_chunk(header, TimePoint{}, sealed_chunk);
+  StoredChunk& chunk = *store.find_chunk(header.sequence);
+  const ByteView parity = chunk.get_stripe(data_stripe_count);
+  const Bytes expected_parity(parity.begin(), parity.end());
+  std::shared_ptr<const void> sender_reference = chunk.share_stripes();
+  const std::weak_ptr<const void> observer = sender_reference;
+
+  store.remove_expired(TimePoint{1s});
+  EXPECT_TRUE(std::ranges::equal(parity, expected_parity));
+  sender_reference.reset();
+  EXPECT_TRUE(observer.expired());
+  EXPECT_TRUE(std::ranges::equal(chunk.get_stripe(data_stripe_count), expected_parity));
+}
+
+}  // namespace
+}  // namespace fogrelay::edge
