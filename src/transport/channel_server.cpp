@@ -75,6 +75,7 @@ void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {
   const State state = std::exchange(channel.state, State::closed);
   if (state == State::closed) return;
   discard_reassembly(channel);
+  held_messages_.erase(peer);
   indices_by_id_.erase(channel.id);
   if (const TimePoint expiry = channel.cookie_time + cookie_lifetime; now <= expiry) {
     retired_ids_.emplace(channel.id, Bytes{});
@@ -423,7 +424,7 @@ void ChannelServer::deliver_message(TimePoint now, PeerIndex peer, ByteView mess
   if (channel.peer.role != PeerRole::server && channel.announcer.needs_update(*config_.keys)) {
     send_key_update(channel);
     if (channel.announcer.lacks_active_key(*config_.keys)) {
-      return channel.held_message.assign(message.begin(), message.end());
+      return held_messages_[peer].assign(message.begin(), message.end());
     }
   }
   network_.trace_message(Direction::received, channel.peer.address, message);
@@ -438,7 +439,7 @@ void ChannelServer::handle_key_message(TimePoint now, PeerIndex peer, ByteView b
   if (channel.announcer.handle_report(*config_.keys, *report)) {
     send_key_update(channel);
   } else if (!channel.announcer.lacks_active_key(*config_.keys)) {
-    deliver_message(now, peer, std::exchange(channel.held_message, {}));
+    if (const auto held = held_messages_.extract(peer)) deliver_message(now, peer, held.mapped());
   }
 }
 

@@ -95,7 +95,6 @@ class ChannelServer {
     TimePoint receive_time;
     std::optional<std::list<Reassembly>::iterator> reassembly;
     KeyAnnouncer announcer{0};
-    Bytes held_message;  // The latest, until the client trusts the active keys.
   };
 
   void handle_hello(TimePoint now, const Address& source, ByteView datagram);
@@ -143,6 +142,8 @@ class ChannelServer {
   boost::unordered_flat_map<ConnectionId, PeerIndex> indices_by_id_;
   // Of open channels.
   boost::unordered_flat_map<Address, PeerIndex, std::hash<Address>> indices_by_address_;
+  // The latest message of each client that does not yet trust the active keys.
+  std::unordered_map<PeerIndex, Bytes> held_messages_;
   std::list<Reassembly> reassemblies_;  // The oldest first.
   // Closed channels whose cookie may still be valid, with the body of their denial, if any. A
   // replayed connect must not derive their keys again. max_handshake_rate bounds their number.

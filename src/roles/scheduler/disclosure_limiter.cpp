@@ -6,7 +6,8 @@
 namespace fogrelay::scheduler {
 namespace {
 
-constexpr std::size_t account_overhead = 128;  // A list node, a hash node and allocator headers.
+constexpr std::size_t account_overhead =
+    128;  // A list node, a hash table slot and allocator headers.
 
 }  // namespace
 
@@ -15,10 +16,11 @@ bool DisclosureLimiter::try_disclose_node(TimePoint now, std::uint64_t account_i
   Account& account = touch_account(account_id);
   std::vector<Disclosure>& disclosures = account.disclosures;
   const auto find_position = [&] {
-    return std::ranges::lower_bound(disclosures, node_id, {}, &Disclosure::node_id);
+    return std::ranges::lower_bound(disclosures, node_id, {}, &Disclosure::get_node_id);
   };
-  if (const auto known = find_position(); known != disclosures.end() && known->node_id == node_id) {
-    known->time = now;
+  if (const auto known = find_position();
+      known != disclosures.end() && known->get_node_id() == node_id) {
+    *known = {node_id, now};
     return true;
   }
   if (disclosures.size() >= limits_.max_nodes_per_account) prune_disclosures(now, account);
@@ -40,7 +42,7 @@ std::vector<std::uint64_t> DisclosureLimiter::list_disclosed_nodes(std::uint64_t
   const auto entry = accounts_by_id_.find(account_id);
   if (entry == accounts_by_id_.end()) return {};
   std::vector<std::uint64_t> node_ids(entry->second->disclosures.size());
-  std::ranges::transform(entry->second->disclosures, node_ids.begin(), &Disclosure::node_id);
+  std::ranges::transform(entry->second->disclosures, node_ids.begin(), &Disclosure::get_node_id);
   return node_ids;
 }
 
@@ -63,7 +65,8 @@ void DisclosureLimiter::prune_disclosures(TimePoint now, Account& account) const
   // One request examines many nodes.
   if (std::exchange(account.prune_time, now) == now) return;
   std::erase_if(account.disclosures, [&](const Disclosure& disclosure) {
-    return now - disclosure.time > limits_.retention || !is_node_alive_(now, disclosure.node_id);
+    return now - disclosure.get_time() > limits_.retention ||
+           !is_node_alive_(now, disclosure.get_node_id());
   });
 }
 

@@ -1,9 +1,11 @@
 // Limits how many fog nodes' addresses one account learns, over all its players and channels.
 #pragma once
 
+#include <array>
+#include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <list>
-#include <unordered_map>
 #include <vector>
 
 #include "base/units.h"
@@ -32,9 +34,21 @@ class DisclosureLimiter {
   [[nodiscard]] std::vector<std::uint64_t> list_disclosed_nodes(std::uint64_t account_id) const;
 
  private:
-  struct Disclosure {
-    std::uint64_t node_id = 0;
-    TimePoint time;
+  using Seconds = std::chrono::duration<std::int32_t>;
+  // 12 bytes, without padding: an account has 20 or more.
+  class Disclosure {
+   public:
+    Disclosure(std::uint64_t node_id, TimePoint time)
+        : node_id_(std::bit_cast<decltype(node_id_)>(node_id)),
+          time_(std::chrono::ceil<Seconds>(time.time_since_epoch())) {}
+    [[nodiscard]] std::uint64_t get_node_id() const {
+      return std::bit_cast<std::uint64_t>(node_id_);
+    }
+    [[nodiscard]] TimePoint get_time() const { return TimePoint{time_}; }
+
+   private:
+    std::array<std::uint32_t, 2> node_id_;
+    Seconds time_;  // Rounded up.
   };
   struct Account {
     std::uint64_t id = 0;
@@ -48,7 +62,7 @@ class DisclosureLimiter {
   DisclosureLimits limits_;
   LivenessCheck is_node_alive_;
   std::list<Account> accounts_;  // The most recently active first.
-  std::unordered_map<std::uint64_t, std::list<Account>::iterator> accounts_by_id_;
+  boost::unordered_flat_map<std::uint64_t, std::list<Account>::iterator> accounts_by_id_;
   std::size_t memory_size_ = 0;
 };
 
