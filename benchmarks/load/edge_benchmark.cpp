@@ -157,6 +157,16 @@ Duration get_ramp_duration(std::size_t client_count, double rate = connection_ra
   return std::max<Duration>(2s, from_seconds(static_cast<double>(client_count) / rate));
 }
 
+void wait_until_served(const Progress& progress, std::size_t client_count, Duration ramp_duration) {
+  try {
+    wait_until("the edge serves every client", ramp_duration + 30s,
+               [&] { return progress.ready_count == client_count; });
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}; it serves {} of {}", error.what(),
+                                         progress.ready_count.load(), client_count));
+  }
+}
+
 // An edge process that serves whole streams to --client-count players.
 struct WholeStreamLoad {
   // Returns once every player is served.
@@ -180,8 +190,7 @@ struct WholeStreamLoad {
         }));
     progress.start_time = posix::get_monotonic_time();
     players->start_threads();
-    wait_until("the edge serves every player", ramp_duration + 30s,
-               [&] { return progress.ready_count == options.client_count; });
+    wait_until_served(progress, options.client_count, ramp_duration);
     std::this_thread::sleep_for(1s);
   }
 
@@ -332,8 +341,7 @@ Json run_site_benchmark(const Options& options) {
   progress.start_time = posix::get_monotonic_time();
   feeds->start_threads();
   players->start_threads();
-  wait_until("the edge serves every fog node and player", ramp_duration + 30s,
-             [&] { return progress.ready_count == options.fog_count + player_count; });
+  wait_until_served(progress, options.fog_count + player_count, ramp_duration);
   storm_time = posix::get_monotonic_time() + storm_duration + 500ms;
   std::this_thread::sleep_for(2 * storm_duration + 700ms);
   const Usage usage = measure_process(pid, progress.window, options.get_duration());
