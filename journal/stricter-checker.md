@@ -16,7 +16,10 @@ All figures are from the simulator, on seeds 1000 to 1799 of `tools/random_scena
 
 The features alone raised the failure rate from 0.3% to 2.6%. Of the 270 failures under the new rules, 251 broke
 `no_second_edge_asked`. With `DeadlineGuard` and nothing else, 164 failed, and after the checker's own faults below were
-fixed and the rendition switch was rewritten, 78.
+fixed and the rendition switch was rewritten, 78. At b498846, with the ledger and the new capacity estimate, 43 fail: 6
+mild, 6 transient and 31 severe, with 88.2% of the severe schedules' chunks on time and no failed assertion. The most
+frequent rules are `no_second_edge_asked` (16), `below_entitlement` (10) and `window_p99_over_3_s` (8). Those seeds
+guided the fixes; of 1,100 others (3000 to 4099, at 69763d3), 61 failed.
 
 ## A CPU limit
 
