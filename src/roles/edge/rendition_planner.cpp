@@ -146,8 +146,9 @@ ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
 void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   if (context_.tracks.get_tracks().size() == 1) return;
   Audience audience = estimate_audience();
-  switcher_.update_switches(
-      now, (audience.capacity - audience.playing_rate) * (get_own_share(audience) * raise_gain));
+  // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
+  const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
+  switcher_.update_switches(now, std::min(spare_rate * raise_gain, survey_.headroom));
   survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_);
   context_.ledger.set_switching_rate(survey_.switching_rate);
   measure_growth(now);
