@@ -93,6 +93,10 @@ starved when they recovered. Their rate now stays reserved, except that half of 
 
 ## Left as it was
 
+- A restoration reserves a whole stream until its player has found fog nodes. A full system with a small edge and a keyframe
+  every 2 s therefore needs more than 10 s to bring everyone back to a rendition that had stopped (schedule 72454).
+- Where feeds take a third of the edges, the feeds of a second track can leave no room for the last lowered viewers (72154).
+  Counting an edge as full for 2.5 s longer changed neither that schedule nor 72434, in which one join slips in.
 - The conditions for a withdrawal still have three guards against a low estimate of the capacity.
 - An edge that restarts waits 3 s for its players' reports. Players that are cut off for longer lose their debts.
 - A lying player can hold one stream at each of its four edges. The stream limit of an account bounds that further.
