@@ -55,8 +55,9 @@ std::optional<EpochStart> StreamInfo::find_epoch_start_after(std::uint32_t epoch
 }
 
 void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Duration rtt) {
-  // `rtt` is only an estimate for an announcement, which may have been delayed for longer.
-  if (status.echoed_send_time == 0us && status_bound_ != infinite_past) {
+  // `rtt` is only an estimate for an announcement, which may have been delayed for longer. After a
+  // switch, the previous track's clock dates even the first one.
+  if (status.echoed_send_time == 0us && (status_bound_ != infinite_past || clock_.epoch != 0)) {
     const TimePoint send_time = get_earliest_send_time(status);
     if (send_time == infinite_past) return;
     rtt = std::max(rtt, now - send_time);

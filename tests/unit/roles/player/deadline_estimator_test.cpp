@@ -65,6 +65,22 @@ TEST_F(DeadlineEstimatorTest, AfterAPauseOfTheStreamAChunkFirstGetsTimeToArrive)
   EXPECT_TRUE(is_due(101, 3s, 3300ms));
 }
 
+TEST(StreamClockTest, TheCopiedClockDatesTheFirstAnnouncementOfATrack) {
+  const Settings settings;
+  StreamInfo previous{settings, {}};
+  EdgeStatus status{.echoed_send_time = 99990ms,
+                    .latest_sequence = SequenceNumber::from_parts(1, 0),
+                    .stream_time = 10s,
+                    .chunk_interval = 100ms};
+  previous.handle_status(TimePoint{100010ms}, status, 20ms);
+  StreamInfo stream{settings, {1}};
+  stream.copy_clock(previous);
+  status.echoed_send_time = 0us;
+  status.stream_time = 11s;
+  stream.handle_status(TimePoint{103s}, status, 20ms);  // Sent at 101 s.
+  EXPECT_TRUE(stream.is_status_stale(TimePoint{103s}));
+}
+
 TEST(StreamClockTest, ReplyCorrectsTheClockOfADelayedAnnouncement) {
   const Settings settings;
   StreamInfo stream{settings, {}};
