@@ -55,6 +55,8 @@ times.
 |---|---|---|
 | `random-10083`, `random-810133` | On a long path, the start was named after its requests were due | When a chunk that may be the start is due, the player looks for the keyframe itself, and so guards it |
 | `random-810133` | An announced admission had waited for 0.8 s in TCP, and set the clock late | Its delay is taken to be as long as the edge's silence. Applying that to every announcement lowered the on-time fraction of the saved severe schedules from 85.4% to 84.0% |
+| `random-10381` | The same, after replies to earlier updates had ended the silence | The delay counts from the last update that no status has echoed |
+| `ladder-99` | A switch's offer had waited in TCP, and as its track's first status it counted as current | The previous track's clock dates it |
 | `random-44729`, seed 1708 | The second edge's handshake began one minimum RTT ahead | It begins 1, 2 or 6 smoothed RTTs ahead, for UDP, TCP and WebRTC |
 | Seeds 7200142, 7200254 | During a switch, a refusal of the new track excused the old track's requests | They are made, at the lowest priority |
 | `random-7`, seed 1463 | Abandoning an audit dropped the edges' stripes too, and later corrupt stripes spoiled the chunk again | The edges' stripes stay, and no fog stripe is added |
@@ -101,10 +103,9 @@ full system, where the edges cannot answer everyone's last request.
 
 The removals together with the spare stripe and the shrinking timeouts changed the on-time fraction by -0.04 points (0.22)
 in 100 severe schedules, and by -0.18 (0.22) in 120 with all features. `final`, `real-final`, `transients` and `final-ladder`
-carried the same numbers. Those two rules stay only because, without them,
-`SlowLineTest.LossyFogNodesAreNoSlowLine` fails. That is a fault of `LinkEstimator`, which then appears for 7 of 8 seeds:
-an edge refuses the test trains of a player that has used up its repair allowance, and the line passes for policed.
-Ignoring refused or empty trains broke the detection of real policers, which exhaust the allowance too.
+carried the same numbers. Those two rules stayed because, without them,
+`SlowLineTest.LossyFogNodesAreNoSlowLine` failed. That was a fault of `LinkEstimator`, which took the test trains that
+an edge had refused for a policer's loss. It has since been fixed, and removing the two has not been tried again.
 
 `removed-repair-heuristics.patch` restores the removed rules. Its base is the commit that removed them.
 
@@ -120,3 +121,23 @@ time to notice, but not for the time to return. The player now waits the whole b
 An edge admits nobody until each player that it has refused reports 20 stripes. Only the home edge received such reports,
 and they counted a ticket before its node had answered. Now each edge that refused or withdrew needed stripes gets updates
 until it has answered one with 20, and meanwhile connecting sources do not count.
+
+## Result
+
+Main at the removal of the heuristics, with the ledger, the new switch and the strict checker, against bb1ba53. Scenarios
+are at `--scale 0.25`, one run each.
+
+| Case | bb1ba53 | After |
+|---|---|---|
+| `final`, `real-final`, `transients`, carried | 904, 817, 445 | 904, 822, 444 |
+| `final-ladder`, `ladder-blackout` | 1,000, 909 | 1,000, 917 |
+| `beyond-reserve`, seeds 101 to 103 | 777, 782, 719 | 807, 785, 773 |
+| 200 new severe schedules without features, on time | 88.51% | 88.47% (standard error 0.25) |
+| Their skips | 84,976 | 77,844 |
+
+Of 400 new default schedules, four broke a rule of `skip`, and are not traced: 7500075 (`no_edge_asked`), 7500165
+(`no_second_edge_asked`), 7500239 (`skip_not_logged`) and 7500297 (`delivered_chunk_skipped`). In other batches, the
+requests that came too late were of players 400 ms away: over TCP on a slow line, or just after a change of transport.
+
+With a ladder in every schedule, 5 of 120 mixed schedules still break `no_edge_asked` or `no_second_edge_asked`, and
+are not traced: 7600031, 7600033, 7600045, 7600117 and 7600119 (`--class mixed --features ladder`).
