@@ -63,9 +63,13 @@ class EdgePlayer final : public ChannelPeer {
     return plan_.orphan_mask == 0 ? infinite_future : storm_time_.load() + plan_.orphan_delay;
   }
 
-  void handle_message(TimePoint /*now*/, const ControlMessage& message) override {
+  void handle_message(TimePoint now, const ControlMessage& message) override {
     const auto* status = std::get_if<EdgeStatus>(&message);
-    if (status == nullptr || !status->is_admitted) return;
+    if (status == nullptr) return;
+    const bool was_waiting = std::exchange(is_waiting_, !status->is_admitted);
+    if (is_waiting_) return;
+    // The edge withdraws an admission from its queue unless the player confirms it.
+    if (was_waiting) update_time_ = now;
     counter_.add_reference(status->latest_sequence);
     if (!status->keys.empty()) newest_key_id_ = status->keys.back().id;
     if (status->direct_mask == plan_.direct_mask && !std::exchange(is_served_, true)) {
@@ -86,6 +90,7 @@ class EdgePlayer final : public ChannelPeer {
   StripeCounter counter_;
   std::optional<TimePoint> update_time_;
   std::uint32_t newest_key_id_ = 0;
+  bool is_waiting_ = false;
   bool is_served_ = false;
 };
 
