@@ -6,6 +6,7 @@ import functools
 import json
 import os
 import resource
+import signal
 import statistics
 import subprocess
 import sys
@@ -301,6 +302,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Namespaces must be deleted.
     runner = Runner(arguments)
     cases = runner.list_cases()
     if unknown_names := set(arguments.cases) - set(cases):

@@ -14,10 +14,11 @@ from dataclasses import dataclass
 SERVER_IP = "192.0.2.1"
 GATEWAY_IP = "192.0.2.2"
 CLIENT_PREFIX = "198.18.0.0/15"
-# To an unknown unicast address, so that a bridge floods it and no host receives it.
+# A bridge forwards a copy of a broadcast. The original references its socket, which would keep the
+# namespace, and thus the loop, alive after its deletion.
 SEND_FRAME_SCRIPT = """
 import socket, sys
-frame = bytes.fromhex("020000000001 020000000002 88b5") + bytes(46)
+frame = bytes.fromhex("ffffffffffff 020000000002 88b5") + bytes(46)
 socket.socket(socket.AF_PACKET, socket.SOCK_RAW).sendto(frame, (sys.argv[1], 0))
 """
 
@@ -56,8 +57,9 @@ def select_receive_cores(namespace: str, device: str, cores: list[int]) -> None:
     run_command(wrap_command(namespace, ["bash", "-c", script]))
 
 
-def start_receive_polling(namespace: str, core: int) -> None:
-    """Keeps the receive queue of `core` scheduled, until `namespace` is deleted.
+@contextlib.contextmanager
+def poll_receive_queue(namespace: str, core: int) -> Iterator[None]:
+    """Keeps the receive queue of `core` scheduled.
 
     A sender interrupts a core whose queue is idle. In a virtual machine that costs more than the
     send itself. One frame that circulates through a bridge prevents it.
@@ -72,7 +74,11 @@ def start_receive_polling(namespace: str, core: int) -> None:
     for device in (*ports, bridge):
         select_receive_cores(namespace, device, [core])
         run_ip_commands(namespace, f"link set {device} addrgenmode none", f"link set {device} up")
-    run_command(wrap_command(namespace, [sys.executable, "-c", SEND_FRAME_SCRIPT, ports[0]]))
+    try:
+        run_command(wrap_command(namespace, [sys.executable, "-c", SEND_FRAME_SCRIPT, ports[0]]))
+        yield
+    finally:
+        run_ip_commands(namespace, f"link delete {ports[0]}")
 
 
 @contextlib.contextmanager
@@ -95,7 +101,7 @@ def create_veth_pair(receive_core_count: int, polls_receive_queues: bool) -> Ite
         select_receive_cores(client, "veth0", receive_cores)
         if polls_receive_queues:
             for core in receive_cores:
-                start_receive_polling(client, core)
+                stack.enter_context(poll_receive_queue(client, core))
         stack.callback(os.sched_setaffinity, 0, cores)
         os.sched_setaffinity(0, cores - set(receive_cores) or cores)
         yield Topology(SERVER_IP, server, client)
