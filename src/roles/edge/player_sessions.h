@@ -45,21 +45,26 @@ struct Debt {
 };
 
 struct EdgeSession {
-  std::optional<PlayerKey> key;  // From the first PlayerUpdate.
+  std::optional<PlayerKey> key;            // From the first PlayerUpdate.
+  const EdgeTrack* track = nullptr;        // Set with `key` or a lease.
+  std::uint64_t leased_stream_id = 0;      // From the lease that the player has presented.
+  const EdgeTrack* next_track = nullptr;   // Set while a switch is pending.
+  std::optional<TimePoint> limit_time;     // Since when max_rate has excluded `track`.
+  TimePoint switch_time;                   // When `track` was selected.
+  ByteRate previous_fog_rate;              // What it had from fog nodes before that.
+  TimePoint decline_time = infinite_past;  // When an offer of a switch last expired.
+  Bitrate max_rate;                        // These two are as in the last PlayerUpdate.
+  SequenceNumber playback_sequence;
+
+  // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
+  std::uint32_t playback_epoch = 0;  // These two are as in the last PlayerUpdate.
+  bool is_first_join = false;
   SessionState state = SessionState::unadmitted;
-  const EdgeTrack* track = nullptr;          // Set with `key` or a lease.
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
-  std::uint64_t leased_stream_id = 0;        // From the lease that the player has presented.
-  const EdgeTrack* next_track = nullptr;     // Set while a switch is pending.
-  std::optional<TimePoint> limit_time;       // Since when max_rate has excluded `track`.
-  TimePoint switch_time;                     // When `track` was selected.
-  ByteRate previous_fog_rate;                // What it had from fog nodes before that.
-  TimePoint decline_time = infinite_past;    // When an offer of a switch last expired.
   bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
   bool has_played_entitlement = false;
-  bool is_first_join = false;  // These three are as in the last PlayerUpdate.
-  Bitrate max_rate;
-  SequenceNumber playback_sequence;
+  bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
+  bool has_left = false;               // The viewer was admitted, and has stopped its player.
   JoinClass join_class{};
   bool is_home = false;  // These five are as in the last PlayerUpdate.
   bool is_downlink_slow = false;
@@ -67,22 +72,20 @@ struct EdgeSession {
   std::uint32_t fog_stripe_count = 0;
   std::uint32_t other_direct_count = 0;
   StripeMask direct_mask = 0;
+
   std::optional<TimePoint> refusal_end_time;
   std::optional<TimePoint> move_end_time;  // Until then the player is asked to use another edge.
   LeaseIssuer lease_issuer;
   std::optional<TimePoint> admission_time;  // Set if this edge admitted the player.
-  bool is_admission_reliable = false;       // It was sent on the current, reliable connection.
   TimePoint renewal_time;
   std::optional<Duration> send_time;
   SequenceNumber start_sequence;
-  std::uint32_t playback_epoch = 0;
   std::optional<QueuePosition> queue_position;  // Set while the player waits for admission.
   TokenBucket repair_bucket{0, 1e9};            // These two are in stripes.
   TokenBucket ordinary_repair_bucket{0, 1e9};
   std::optional<Debt> debt;
   Reservation supply;       // On `track`.
   Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
-  bool has_left = false;    // The viewer was admitted, and has stopped its player.
   TimePoint claim_time = infinite_past;  // Of the last StreamClaim.
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
