@@ -1,7 +1,7 @@
 // An origin with a synced log, and many edges' real followers.
 #include "drivers/posix/event_loop.h"
 #include "load/channel_peer.h"
-#include "roles/edge/origin_follower.h"
+#include "roles/edge/stream/origin_follower.h"
 
 namespace fogrelay::load {
 namespace {

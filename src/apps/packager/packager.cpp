@@ -5,7 +5,7 @@
 #include "apps/packager/chunk_sequencer.h"
 #include "base/map_lookup.h"
 #include "media/playback/cdn/pull_server.h"
-#include "roles/edge/origin_follower.h"
+#include "roles/edge/stream/origin_follower.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::packager {

@@ -3,13 +3,13 @@
 #include <deque>
 #include <utility>
 
-#include "roles/edge/chunk_sequencer.h"
-#include "roles/edge/egress_monitor.h"
-#include "roles/edge/feed_service.h"
-#include "roles/edge/headroom_exchange.h"
-#include "roles/edge/origin_follower.h"
-#include "roles/edge/player_service.h"
-#include "roles/edge/stream_reporter.h"
+#include "roles/edge/capacity/egress_monitor.h"
+#include "roles/edge/capacity/headroom_exchange.h"
+#include "roles/edge/egress/feed_service.h"
+#include "roles/edge/players/player_service.h"
+#include "roles/edge/players/stream_reporter.h"
+#include "roles/edge/stream/chunk_sequencer.h"
+#include "roles/edge/stream/origin_follower.h"
 #include "transport/path_probe.h"
 #include "transport/site_list.h"
 #include "wire/credentials.h"

@@ -1,10 +1,10 @@
 // The parts of an edge that its services for fog nodes and for players share.
 #pragma once
 
+#include "roles/edge/capacity/ledger.h"
 #include "roles/edge/edge.h"
-#include "roles/edge/egress_queue.h"
-#include "roles/edge/ledger.h"
-#include "roles/edge/track_set.h"
+#include "roles/edge/egress/egress_queue.h"
+#include "roles/edge/stream/track_set.h"
 #include "wire/messages.h"
 
 namespace fogrelay::edge {

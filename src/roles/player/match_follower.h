@@ -1,7 +1,7 @@
 // Ends a player's session at the end of a match, and joins the next. See journal/match-end.md.
 #pragma once
 
-#include "roles/player/edge_set.h"
+#include "roles/player/edges/edge_set.h"
 #include "roles/player/player.h"
 
 namespace fogrelay::player {

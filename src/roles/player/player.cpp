@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/input_deferral.h"
-#include "roles/player/deadline_guard.h"
-#include "roles/player/edge_client.h"
+#include "roles/player/edges/edge_client.h"
+#include "roles/player/edges/transport_selector.h"
+#include "roles/player/fog/scheduler_client.h"
 #include "roles/player/match_follower.h"
-#include "roles/player/rendition_switcher.h"
-#include "roles/player/repair_scheduler.h"
-#include "roles/player/scheduler_client.h"
-#include "roles/player/transport_selector.h"
+#include "roles/player/renditions/rendition_switcher.h"
+#include "roles/player/repair/deadline_guard.h"
+#include "roles/player/repair/repair_scheduler.h"
 
 namespace fogrelay::player {
 namespace {

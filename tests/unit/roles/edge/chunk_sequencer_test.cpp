@@ -1,4 +1,4 @@
-#include "roles/edge/chunk_sequencer.h"
+#include "roles/edge/stream/chunk_sequencer.h"
 
 #include <gmock/gmock.h>
 

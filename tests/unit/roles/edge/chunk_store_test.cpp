@@ -1,4 +1,4 @@
-#include "roles/edge/chunk_store.h"
+#include "roles/edge/stream/chunk_store.h"
 
 #include <gtest/gtest.h>
 

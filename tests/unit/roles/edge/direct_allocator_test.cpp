@@ -1,4 +1,4 @@
-#include "roles/edge/direct_allocator.h"
+#include "roles/edge/players/direct_allocator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/edge/headroom_exchange.h"
+#include "roles/edge/capacity/headroom_exchange.h"
 
 #include <gmock/gmock.h>
 

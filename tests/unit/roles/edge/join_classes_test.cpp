@@ -1,4 +1,4 @@
-#include "roles/edge/join_classes.h"
+#include "roles/edge/players/join_classes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/edge/ledger.h"
+#include "roles/edge/capacity/ledger.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/edge/overload_detector.h"
+#include "roles/edge/capacity/overload_detector.h"
 
 #include <gmock/gmock.h>
 

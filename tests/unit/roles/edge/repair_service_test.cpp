@@ -1,4 +1,4 @@
-#include "roles/edge/repair_service.h"
+#include "roles/edge/players/repair_service.h"
 
 #include <gtest/gtest.h>
 

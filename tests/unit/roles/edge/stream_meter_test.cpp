@@ -1,4 +1,4 @@
-#include "roles/edge/stream_meter.h"
+#include "roles/edge/stream/stream_meter.h"
 
 #include <gtest/gtest.h>
 

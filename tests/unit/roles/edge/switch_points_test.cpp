@@ -1,4 +1,4 @@
-#include "roles/edge/switch_points.h"
+#include "roles/edge/stream/switch_points.h"
 
 #include <gtest/gtest.h>
 

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/pause_detector.h"
-#include "roles/edge/origin_follower.h"
+#include "roles/edge/stream/origin_follower.h"
 #include "roles/origin/log_reader.h"
 #include "roles/origin/origin.h"
 #include "testing/fakes/simulated_election.h"

@@ -1,4 +1,4 @@
-#include "roles/player/arrival_tracker.h"
+#include "roles/player/repair/arrival_tracker.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // The timeout of a browser's connections to fog nodes.
 #include <gtest/gtest.h>
 
-#include "roles/player/fog_sources.h"
+#include "roles/player/fog/fog_sources.h"
 #include "support/recording_network.h"
 
 namespace fogrelay::player {

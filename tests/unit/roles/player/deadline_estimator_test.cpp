@@ -1,8 +1,8 @@
-#include "roles/player/deadline_estimator.h"
+#include "roles/player/chunks/deadline_estimator.h"
 
 #include <gtest/gtest.h>
 
-#include "roles/player/stream_info.h"
+#include "roles/player/chunks/stream_info.h"
 
 namespace fogrelay::player {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/player/deadline_guard.h"
+#include "roles/player/repair/deadline_guard.h"
 
 #include <gtest/gtest.h>
 

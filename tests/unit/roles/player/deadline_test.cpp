@@ -1,7 +1,7 @@
 // A player asks edges before each chunk's deadline, whatever it has failed to receive.
 #include <gtest/gtest.h>
 
-#include "roles/player/chunk_assembler.h"
+#include "roles/player/chunks/chunk_assembler.h"
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
 

@@ -1,8 +1,8 @@
 // Which edges a player asks, keeps and releases while some of them fail or are full.
 #include <gmock/gmock.h>
 
-#include "roles/player/direct_planner.h"
-#include "roles/player/edge_set.h"
+#include "roles/player/edges/direct_planner.h"
+#include "roles/player/edges/edge_set.h"
 #include "small_cluster.h"
 #include "wire/credentials.h"
 #include "wire/stripe_packet.h"

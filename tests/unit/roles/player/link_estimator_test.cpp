@@ -1,4 +1,4 @@
-#include "roles/player/link_estimator.h"
+#include "roles/player/renditions/link_estimator.h"
 
 #include <gtest/gtest.h>
 

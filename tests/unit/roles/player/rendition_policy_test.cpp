@@ -1,4 +1,4 @@
-#include "roles/player/rendition_policy.h"
+#include "roles/player/renditions/rendition_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/player/rendition_switcher.h"
+#include "roles/player/renditions/rendition_switcher.h"
 
 #include <gtest/gtest.h>
 

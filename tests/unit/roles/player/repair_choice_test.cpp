@@ -1,4 +1,4 @@
-#include "roles/player/repair_choice.h"
+#include "roles/player/repair/repair_choice.h"
 
 #include <gtest/gtest.h>
 

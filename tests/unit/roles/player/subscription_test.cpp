@@ -1,8 +1,8 @@
-#include "roles/player/subscription.h"
+#include "roles/player/chunks/subscription.h"
 
 #include <gmock/gmock.h>
 
-#include "roles/player/fog_sources.h"
+#include "roles/player/fog/fog_sources.h"
 #include "support/recording_network.h"
 
 namespace fogrelay::player {

@@ -1,4 +1,4 @@
-#include "roles/player/timeline.h"
+#include "roles/player/chunks/timeline.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

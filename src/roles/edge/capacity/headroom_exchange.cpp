@@ -1,0 +1,182 @@
+#include "roles/edge/capacity/headroom_exchange.h"
+
+#include <algorithm>
+
+#include "wire/stripe_packet.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr std::size_t max_neighbor_count = 8;
+constexpr Duration report_lifetime = 2s;
+// A neighbor that falls silent may be partitioned, or lose its reports in an egress queue that it
+// cannot measure. It counts as saturated, and its last counts stand, until it is presumed dead.
+constexpr Duration min_suspect_silence = 900ms;
+constexpr Duration max_suspect_silence = 10s;
+// The queue at a saturated egress delays reports before their sender has measured it.
+constexpr Duration saturated_queue_delay = 40ms;
+
+double get_headroom(const HeadroomReport& report) {
+  return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
+}
+
+}  // namespace
+
+HeadroomExchange::HeadroomExchange(const NodeConfig& config, std::uint32_t site_id,
+                                   const ClientIdentity& identity, Network& network)
+    : site_id_(site_id), neighbors_(SiteService::edge, config.resolve_address, identity, network) {
+  set_sites(*config.cluster);
+}
+
+void HeadroomExchange::set_sites(const ClusterInfo& cluster) {
+  const auto is_other = [&](const Site& site) { return site.id != site_id_; };
+  other_site_ids_.clear();
+  for (const Site& site : cluster.sites) {
+    if (is_other(site)) other_site_ids_.push_back(site.id);
+  }
+  std::vector<Site> sites =
+      rank_sites(cluster, SiteService::edge, site_id_, std::nullopt, max_neighbor_count + 1);
+  std::erase_if(sites, std::not_fn(is_other));
+  neighbors_.set_peers(std::move(sites));
+}
+
+bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  Neighbor* neighbor = neighbors_.find_server(source);
+  if (neighbor == nullptr) return false;
+  // The neighbor may also be a client of this edge, from the same address.
+  const auto message = neighbor->receive_datagram(now, datagram).message;
+  if (const auto* report = message ? std::get_if<HeadroomReport>(&*message) : nullptr) {
+    neighbor->report = *report;
+    neighbor->report_time = now;
+    neighbor->queue_delay =
+        neighbor->rtt_baseline.add_sample(now, now.time_since_epoch() - report->request_time);
+  }
+  return message.has_value();
+}
+
+void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
+  report.request_time = now.time_since_epoch();
+  reported_surplus_ = std::max(0.0, get_headroom(report));
+  for (Neighbor& neighbor : neighbors_) {
+    if (neighbors_.update_address(now, neighbor)) neighbor.rtt_baseline = {};
+    neighbor.send_request(now, report);
+  }
+}
+
+void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
+                                       OverloadDetector& detector) const {
+  const bool has_lowered_players = own_report.audience && own_report.audience->lowered_count > 0;
+  if ((own_report.has_starved_players || has_lowered_players) &&
+      neighbors_.size() < other_site_ids_.size()) {
+    detector.record_starvation(now);
+  }
+  double skipping_count = own_report.skipping_count;
+  double player_count = own_report.player_count;
+  for (const Neighbor& neighbor : neighbors_) {
+    const Duration silence = now - neighbor.report_time;
+    if (silence > max_suspect_silence) continue;
+    if (silence > min_suspect_silence) {
+      detector.record_suspicion(now);
+    } else if (neighbor.queue_delay > saturated_queue_delay) {
+      detector.record_saturation(now);
+    }
+    detector.merge_report(neighbor.report_time, neighbor.report);
+    skipping_count += neighbor.report.skipping_count;
+    player_count += neighbor.report.player_count;
+  }
+  detector.record_skips(now, skipping_count, player_count);
+}
+
+// Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
+// spend it, so each covers a part in proportion to the surplus that it last reported.
+ByteRate HeadroomExchange::get_deficit_share(TimePoint now) const {
+  const double surplus = estimate_sum(
+      now, [](const HeadroomReport& report) { return std::max(0.0, get_headroom(report)); });
+  const double deficit = surplus - estimate_sum(now, get_headroom);
+  const double proportional_share =
+      reported_surplus_ > 0 ? deficit * reported_surplus_ / (reported_surplus_ + surplus) : 0;
+  return {std::max(proportional_share, deficit - surplus)};
+}
+
+double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_value) const {
+  double sum = 0;
+  for (const Neighbor& neighbor : neighbors_) {
+    if (now - neighbor.report_time > report_lifetime) continue;
+    sum += get_value(neighbor.report);
+  }
+  return sum * static_cast<double>(other_site_ids_.size()) /
+         static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
+}
+
+RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
+  RemoteAudience audience{.player_count = estimate_sum(now, &HeadroomReport::player_count),
+                          .has_starved_players = has_starved_players(now)};
+  for (const auto rate :
+       {&AudienceReport::edge_rate, &AudienceReport::fog_rate, &AudienceReport::admitted_rate,
+        &AudienceReport::playing_rate, &AudienceReport::lowered_rate, &AudienceReport::idle_rate}) {
+    audience.report.*rate =
+        Bitrate::from_bytes_per_second(estimate_sum(now, [&](const HeadroomReport& report) {
+          return (report.audience.value_or(AudienceReport{}).*rate).get_bytes_per_second();
+        }));
+  }
+  for (const auto count : {&AudienceReport::lowered_count, &AudienceReport::waiting_count}) {
+    audience.report.*count =
+        static_cast<std::uint32_t>(estimate_sum(now, [&](const HeadroomReport& report) {
+          return report.audience.value_or(AudienceReport{}).*count;
+        }));
+  }
+  return audience;
+}
+
+const HeadroomExchange::Neighbor* HeadroomExchange::find_neighbor(
+    TimePoint now, Random& random, bool (*is_match)(const HeadroomReport&)) const {
+  const Neighbor* choice = nullptr;
+  std::uint64_t match_count = 0;
+  for (const Neighbor& neighbor : neighbors_) {
+    if (now - neighbor.report_time <= report_lifetime && is_match(neighbor.report) &&
+        random.generate_integer() % ++match_count == 0) {
+      choice = &neighbor;
+    }
+  }
+  return choice;
+}
+
+std::optional<std::uint32_t> HeadroomExchange::find_spare_neighbor(TimePoint now,
+                                                                   Random& random) const {
+  const Neighbor* neighbor = find_neighbor(
+      now, random, [](const HeadroomReport& report) { return report.has_spare_stream; });
+  return neighbor != nullptr ? std::optional{neighbor->site.id} : std::nullopt;
+}
+
+std::optional<std::uint32_t> HeadroomExchange::choose_referral(TimePoint now, bool lacks_stream,
+                                                               Random& random) const {
+  if (const auto site_id = find_spare_neighbor(now, random)) return site_id;
+  if (const Neighbor* neighbor = find_neighbor(now, random, [](const HeadroomReport& report) {
+        return report.referral_site_id.has_value();
+      })) {
+    return neighbor->report.referral_site_id;
+  }
+  if (const Neighbor* neighbor = find_neighbor(
+          now, random, [](const HeadroomReport& report) { return report.capacity > Bitrate{}; })) {
+    return lacks_stream ? std::optional{neighbor->site.id} : std::nullopt;
+  }
+  // If the neighbors lack the stream too, the origin is down, and a search would only add load.
+  const bool is_isolated =
+      find_neighbor(now, random, [](const HeadroomReport& /*report*/) { return true; }) == nullptr;
+  if (!is_isolated || other_site_ids_.empty()) return std::nullopt;
+  return other_site_ids_[random.generate_integer() % other_site_ids_.size()];
+}
+
+bool HeadroomExchange::has_silent_neighbor(TimePoint now) const {
+  return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
+    return now - neighbor.report_time > min_suspect_silence;
+  });
+}
+
+bool HeadroomExchange::has_starved_players(TimePoint now) const {
+  return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
+    return neighbor.report.has_starved_players && now - neighbor.report_time <= report_lifetime;
+  });
+}
+
+}  // namespace fogrelay::edge

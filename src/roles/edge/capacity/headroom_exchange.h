@@ -1,0 +1,70 @@
+// Samples other edges' headroom, so that the reserve holds for the system and not only per edge.
+#pragma once
+
+#include <vector>
+
+#include "policy/byte_rate.h"
+#include "roles/edge/capacity/overload_detector.h"
+#include "transport/delivery_meter.h"
+#include "transport/peer_set.h"
+
+namespace fogrelay::edge {
+
+// The estimated sums over all other edges.
+struct RemoteAudience {
+  AudienceReport report;
+  double player_count = 0;
+  bool has_starved_players = false;
+};
+
+// After a failover, the surviving edges have promised more than their share. An edge that returns
+// cold must then keep its capacity for their players, and not admit its own.
+class HeadroomExchange {
+ public:
+  // The references must outlive *this.
+  HeadroomExchange(const NodeConfig& config, std::uint32_t site_id, const ClientIdentity& identity,
+                   Network& network);
+
+  void set_sites(const ClusterInfo& cluster);
+  // Returns false if the datagram is for the edge's own channel server.
+  [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  void send_reports(TimePoint now, HeadroomReport report);
+  // Passes the neighbors' reports and this edge's `own_report` to `detector`.
+  void update_detector(TimePoint now, const HeadroomReport& own_report,
+                       OverloadDetector& detector) const;
+
+  // What this edge must keep free for other edges that are overcommitted.
+  [[nodiscard]] ByteRate get_deficit_share(TimePoint now) const;
+  using ValueGetter = std::function<double(const HeadroomReport&)>;
+  // The estimated sum over all other edges.
+  [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;
+  [[nodiscard]] RemoteAudience estimate_audience(TimePoint now) const;
+  [[nodiscard]] bool has_starved_players(TimePoint now) const;
+  [[nodiscard]] bool has_silent_neighbor(TimePoint now) const;
+  // A random neighbor that could send one more stream.
+  [[nodiscard]] std::optional<std::uint32_t> find_spare_neighbor(TimePoint now,
+                                                                 Random& random) const;
+  // A site for the clients that this edge cannot serve. If this edge `lacks_stream`, any edge that
+  // has the stream will do. nullopt: all edges that it knows of are no better.
+  [[nodiscard]] std::optional<std::uint32_t> choose_referral(TimePoint now, bool lacks_stream,
+                                                             Random& random) const;
+
+ private:
+  struct Neighbor : PeerConnection {
+    HeadroomReport report;
+    TimePoint report_time = infinite_past;
+    DelayBaseline rtt_baseline;
+    Duration queue_delay{};  // Of the last round trip, which passes both edges' egress queues.
+  };
+
+  // A random one among those whose current report satisfies `is_match`, or nullptr.
+  [[nodiscard]] const Neighbor* find_neighbor(TimePoint now, Random& random,
+                                              bool (*is_match)(const HeadroomReport&)) const;
+
+  std::uint32_t site_id_;
+  PeerSet<Neighbor> neighbors_;
+  std::vector<std::uint32_t> other_site_ids_;
+  double reported_surplus_ = 0;
+};
+
+}  // namespace fogrelay::edge

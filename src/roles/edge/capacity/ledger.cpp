@@ -1,0 +1,240 @@
+#include "roles/edge/capacity/ledger.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/invariant.h"
+#include "base/stripes.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr std::size_t max_repair_sample_count = 11;
+constexpr double max_grant_repair_ratio = 0.03;
+constexpr double max_paused_share = 0.5;    // Of the reserve.
+constexpr double min_playing_share = 0.95;  // Of the entitlements.
+constexpr double certain_supply_share = 0.9;
+// Excess repairs stop below the load at which an edge counts as saturated and joins stop.
+constexpr double max_excess_repair_utilization = 0.85;
+constexpr Duration report_delay = 2500ms;  // A player's renewal, and an edge's report.
+constexpr Duration successor_duration = 8s;
+
+}  // namespace
+
+Reservation& Reservation::operator=(Reservation&& other) noexcept {
+  if (ledger_ != nullptr) ledger_->replace_usage(*this, {});
+  ledger_ = std::exchange(other.ledger_, nullptr);
+  usage_ = std::exchange(other.usage_, {});
+  return *this;
+}
+
+Reservation::~Reservation() {
+  if (ledger_ != nullptr) ledger_->replace_usage(*this, {});
+}
+
+bool Ledger::try_reserve(Demand demand, std::span<Reservation> reservations,
+                         std::span<const Usage> usages, ByteRate kept_rate) {
+  ByteRate increase;
+  for (const Usage& usage : usages) increase += get_egress_rate(usage);
+  for (const Reservation& reservation : reservations)
+    increase -= get_egress_rate(reservation.usage_);
+  if (increase > ByteRate{} && increase > get_budget(demand).rate - kept_rate) return false;
+  for (std::size_t index = 0; index < usages.size(); ++index)
+    change_usage(reservations[index], usages[index]);
+  check_invariant(increase <= ByteRate{} || rates_.feed + rates_.direct <= capacity_,
+                  "feeds and direct stripes grow only within the capacity");
+  return true;
+}
+
+void Ledger::update_usage(Reservation& reservation, const Usage& usage) {
+  const auto count_egress = [&](const Usage& term) {
+    return term.track_id == usage.track_id ? term.stripe_counts.feed + term.stripe_counts.direct
+                                           : 0;
+  };
+  check_invariant(count_egress(usage) <= count_egress(reservation.usage_),
+                  "only try_reserve adds feeds and direct stripes");
+  change_usage(reservation, usage);
+}
+
+bool Ledger::try_reserve_excess_repair(TimePoint now, double wire_size) {
+  // The bucket may go into debt by one request, which an edge of a few streams needs.
+  if (excess_repair_bucket_.get_token_count(now) <= 0) return false;
+  excess_repair_bucket_.consume_tokens(now, wire_size);
+  return true;
+}
+
+void Ledger::change_usage(Reservation& reservation, const Usage& usage) {
+  const StripeUsage<std::uint32_t>& before = reservation.usage_.stripe_counts;
+  const StripeUsage<std::uint32_t>& after = usage.stripe_counts;
+  const bool may_have_moved =
+      after.feed < before.feed || (after.playing < before.playing && before.fog > 0) ||
+      (after.direct < before.direct && after.fog + after.direct < data_stripe_count);
+  const ByteRate committed_rate = may_have_moved ? get_committed() : ByteRate{};
+  // A client that comes and goes is counted once.
+  moved_rate_ =
+      clamp_to_positive(moved_rate_ - clamp_to_positive(get_egress_rate(usage) -
+                                                        get_egress_rate(reservation.usage_)));
+  replace_usage(reservation, usage);
+  if (may_have_moved) moved_rate_ += clamp_to_positive(committed_rate - get_committed());
+}
+
+void Ledger::replace_usage(Reservation& reservation, const Usage& usage) {
+  const ByteRate playing_rate = rates_.playing;
+  add_usage(reservation.usage_, -1);
+  add_usage(usage, 1);
+  reservation.ledger_ = this;
+  reservation.usage_ = usage;
+  update_rates();
+  // A join, a raise and a lease from another edge all take what leavers have freed.
+  const ByteRate growth = clamp_to_positive(rates_.playing - playing_rate);
+  successor_rate_ = clamp_to_positive(successor_rate_ - growth);
+  joined_rate_ += growth;
+}
+
+void Ledger::add_usage(const Usage& usage, int sign) {
+  TrackTotal& total = track_totals_[usage.track_id];
+  total.weighted_counts.add_usage(usage.stripe_counts, sign * usage.weight);
+  const int lease_count = usage.stripe_counts.playing > 0 ? sign : 0;
+  total.lease_count += lease_count;
+  lease_count_ += lease_count;
+  debt_count_ += usage.has_debt ? sign : 0;
+  starved_count_ += usage.has_debt ? lease_count : 0;
+}
+
+void Ledger::update_rates() {
+  rates_ = {};
+  for (const auto& [track_id, total] : track_totals_)
+    rates_.add_usage(total.weighted_counts, total.stripe_rate);
+}
+
+void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
+  conditions_ = conditions;
+  const double elapsed_seconds = to_seconds(now - std::exchange(now_, now));
+  const auto decay_rate = [&](ByteRate& rate, Duration time_constant) {
+    rate = rate * std::exp(-elapsed_seconds / to_seconds(time_constant));
+  };
+  decay_rate(moved_rate_, report_delay);
+  decay_rate(joined_rate_, scale_duration(report_delay, 0.5));
+  decay_rate(successor_rate_, successor_duration);
+  if (get_headroom() >= ByteRate{}) whole_time_ = now;
+  if (now - whole_time_ > max_cut_duration) successor_rate_ = {};
+  update_entitlement_limit();
+  const double remainder =
+      clamp_to_positive(capacity_ * max_excess_repair_utilization - get_load()).bytes_per_second;
+  excess_repair_bucket_.set_limits(now, remainder,
+                                   remainder * to_seconds(get_backlog_budget(settings_)));
+}
+
+// While many players switch, as when a rendition stops and returns, the rates do not show what
+// their entitlements leave free. Joins therefore keep to the room that there was before.
+void Ledger::update_entitlement_limit() {
+  if (rates_.playing < rates_.entitled * min_playing_share &&
+      now_ - limit_time_ <= max_cut_duration)
+    return;
+  const ByteRate headroom = clamp_to_positive(get_headroom() - switching_rate_);
+  const bool is_full = headroom * std::max(1, lease_count_) < rates_.entitled;
+  entitlement_limit_ = rates_.entitled + headroom + (is_full ? ByteRate{} : get_idle_fog_rate());
+  if (rates_.playing >= rates_.entitled * min_playing_share) limit_time_ = now_;
+}
+
+void Ledger::set_stripe_rate(TrackId track_id, ByteRate stripe_rate) {
+  track_totals_[track_id].stripe_rate = stripe_rate;
+  update_rates();
+}
+
+void Ledger::set_fog_population(double node_count, double size_variation, double load_variation) {
+  load_excess_ = get_cut_excess(fog_loss_reserve_, node_count, load_variation);
+  cut_excess_ = get_cut_excess(fog_loss_reserve_, node_count, size_variation);
+}
+
+void Ledger::add_repair_sample(ByteRate repair_rate) {
+  const ByteRate rise = repair_samples_.empty() ? ByteRate{} : repair_rate - repair_samples_.back();
+  next_repair_rate_ = repair_rate + clamp_to_positive(rise) / 2;
+  repair_samples_.push_back(repair_rate);
+  if (repair_samples_.size() > max_repair_sample_count) repair_samples_.pop_front();
+  std::deque<ByteRate> sorted_samples = repair_samples_;
+  std::ranges::sort(sorted_samples);
+  steady_repair_rate_ = sorted_samples[(sorted_samples.size() - 1) / 2];
+}
+
+Budget Ledger::get_budget(Demand demand) const {
+  // NATs may concentrate the load on few nodes. That is no commitment, since nodes that have just
+  // returned are idle too.
+  const ByteRate reserve = get_reserve();
+  const ByteRate concentration_reserve = get_reserve(std::max(cut_excess_, load_excess_)) - reserve;
+  LoadSnapshot snapshot{
+      .conditions = conditions_,
+      .capacity = capacity_,
+      .standing_rate = rates_.feed + rates_.direct,
+      // Further repairs serve players that lack a grant, so they must not prevent one.
+      .grant_repair_rate = std::min(steady_repair_rate_, rates_.playing * max_grant_repair_ratio),
+      .committed = get_committed(),
+      .cut_reserve = reserve,
+      .switching_rate = switching_rate_,
+      .entitlement_reserve = get_entitlement_reserve(),
+      .uncertain_rate = moved_rate_ + concentration_reserve};
+  if (limit_time_ < now_) snapshot.entitlement_room = entitlement_limit_ - rates_.entitled;
+  snapshot.conditions.has_debt |= debt_count_ > 0;
+  return AdmissionPolicy{settings_}.get_budget(demand, snapshot);
+}
+
+ByteRate Ledger::get_steady_headroom() const {
+  return get_headroom() - switching_rate_ +
+         clamp_to_positive(next_repair_rate_ - get_steady_repair_reserve());
+}
+
+const Ledger::TrackTotal& Ledger::get_total(TrackId track_id) const {
+  static const TrackTotal empty_total;
+  const auto entry = track_totals_.find(track_id);
+  return entry == track_totals_.end() ? empty_total : entry->second;
+}
+
+ByteRate Ledger::get_egress_rate(const Usage& usage) const {
+  // Whole numbers make a sum independent of the order of its terms.
+  return {std::round(get_stripe_rate(usage.track_id).bytes_per_second * usage.weight *
+                     (usage.stripe_counts.feed + usage.stripe_counts.direct))};
+}
+
+ByteRate Ledger::get_reserve(double cut_excess) const {
+  // Players have yet to report the revocable stripes that recent joins have displaced.
+  const ByteRate displaced_rate =
+      clamp_to_positive(joined_rate_ - clamp_to_positive(get_idle_fog_rate() - rates_.revocable));
+  return get_cut_reserve(settings_, fog_loss_reserve_, cut_excess, rates_.fog, capacity_,
+                         clamp_to_positive(rates_.revocable - displaced_rate));
+}
+
+ByteRate Ledger::get_idle_fog_rate() const {
+  return clamp_to_positive(get_player_supply() * certain_supply_share - rates_.fog);
+}
+
+ByteRate Ledger::get_entitlement_reserve() const {
+  // Raises are revocable, so they offset what other players lack.
+  const ByteRate lacking_rate = clamp_to_positive(rates_.entitled - rates_.playing);
+  const ByteRate fog_rate = std::min(lacking_rate, get_idle_fog_rate());
+  // Lines recover one by one, so a part of the reserve bridges the return of paused players.
+  return lacking_rate - fog_rate + fog_rate * (get_cut_ratio() + settings_.repair_reserve) +
+         clamp_to_positive(rates_.paused - get_reserve() * max_paused_share);
+}
+
+ByteRate Ledger::get_waived_repair_reserve() const {
+  if (!keeps_redundancy(rates_.fog, get_player_supply())) return {};
+  return rates_.redundant * settings_.repair_reserve;
+}
+
+ByteRate Ledger::get_growth_reserve(ByteRate fog_rate) const {
+  const bool ends_waiver = !keeps_redundancy(rates_.fog + fog_rate, get_player_supply());
+  return fog_rate * (fog_loss_reserve_ + cut_excess_ + settings_.repair_reserve) +
+         (ends_waiver ? get_waived_repair_reserve() : ByteRate{});
+}
+
+ByteRate Ledger::get_steady_repair_reserve() const {
+  return std::max(rates_.playing * settings_.repair_reserve - get_waived_repair_reserve(),
+                  steady_repair_rate_);
+}
+
+ByteRate Ledger::get_committed() const {
+  return rates_.feed + rates_.direct + rates_.unfilled - switching_rate_ + get_reserve() +
+         std::max(get_steady_repair_reserve(), next_repair_rate_);
+}
+
+}  // namespace fogrelay::edge

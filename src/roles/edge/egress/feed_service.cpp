@@ -1,0 +1,157 @@
+#include "roles/edge/egress/feed_service.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr double max_drain_utilization = 0.8;
+
+double compute_variation(const std::vector<double>& values) {
+  const double sum = std::accumulate(values.begin(), values.end(), 0.0);
+  if (sum == 0) return 0;
+  const double square_sum = std::inner_product(values.begin(), values.end(), values.begin(), 0.0);
+  return std::sqrt(
+      std::max(0.0, square_sum * static_cast<double>(values.size()) / (sum * sum) - 1));
+}
+
+}  // namespace
+
+void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate& update) {
+  Feed& feed = feeds_[peer];
+  if (update.send_time < feed.send_time || update.stripe_indices.size() > 2 * data_stripe_count) {
+    return;
+  }
+  feed.send_time = update.send_time;
+  feed.slot_count = std::min(update.slot_count, max_slot_count);
+  feed.needed_count = std::min(update.needed_count, feed.slot_count);
+  const std::vector<TrackFeed> tracks = list_tracks(update);
+  const bool has_room =
+      update_feed(peer, feed, tracks.empty() ? Bytes{} : update.stripe_indices, tracks);
+  context_.send_message(peer, make_status(now, update, has_room));
+  if (feed.stripe_indices == update.stripe_indices) resend_chunks(now, peer, feed, tracks);
+}
+
+std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const {
+  std::vector<TrackFeed> tracks;
+  const auto add_track = [&](const TrackFeed& track) {
+    if (context_.tracks.find_track(track.track_id) != nullptr &&
+        std::ranges::count(tracks, track.track_id, &TrackFeed::track_id) == 0) {
+      tracks.push_back(track);
+    }
+  };
+  add_track({update.track_id, update.resume_sequence, update.missing_stripes});
+  std::ranges::for_each(update.other_tracks, add_track);
+  return tracks;
+}
+
+bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_indices,
+                              const std::vector<TrackFeed>& tracks) {
+  Ledger& ledger = context_.ledger;
+  const auto stripe_count = static_cast<std::uint32_t>(stripe_indices.size());
+  std::vector<Usage> usages(std::max(tracks.size(), feed.reservations.size()));
+  std::ranges::transform(tracks, usages.begin(), [&](const TrackFeed& track) {
+    return Usage{track.track_id, context_.get_weight(peer), {.feed = stripe_count}};
+  });
+  const std::size_t previous_count = feed.reservations.size();
+  feed.reservations.resize(usages.size());
+  const bool is_reserved = ledger.try_reserve(Demand::feed, feed.reservations, usages);
+  feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
+  if (!is_reserved) return false;
+  feed.stripe_indices = stripe_indices;
+  ledger.update_usage(feed.supply, {context_.tracks.get_largest_track().id,
+                                    context_.get_weight(peer),
+                                    {.supply = stripe_count == 0 ? 0 : feed.slot_count}});
+  if (stripe_count == 0) context_.queue.cancel_all(peer);
+  // An edge that has lost capacity sends its feeds elsewhere until the rest fit.
+  return ledger.get_rates().feed <= ledger.get_capacity();
+}
+
+FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, bool has_room) const {
+  const bool is_unavailable = context_.is_unavailable || !has_room;
+  FeedStatus status{.echoed_send_time = update.send_time,
+                    .is_unavailable = is_unavailable,
+                    .edge_time = now < context_.stale_input_end_time ? 0us : now.time_since_epoch(),
+                    .referral_site_id = is_unavailable ? context_.referral_site_id : std::nullopt,
+                    .track_id = update.track_id};
+  // The node's players may have other edges, which have at least their reserve to spare.
+  const ByteRate fog_rate = std::max(ByteRate{1}, context_.ledger.get_rates().fog);
+  status.drain_share = static_cast<std::uint32_t>(
+      1000 * std::min(backlog_drain_ratio, context_.ledger.get_budget(Demand::drain).rate *
+                                               max_drain_utilization / fog_rate));
+  for (const auto& [id, track] : context_.tracks.get_tracks()) {
+    const TrackStatus entry{id, track.store.get_latest_header().sequence,
+                            track.meter.get_planning_cost().rate.to_bitrate(),
+                            track.meter.get_chunk_interval()};
+    if (!track.is_live) continue;
+    if (id != update.track_id) {
+      status.other_tracks.push_back(entry);
+      continue;
+    }
+    status.latest_sequence = entry.latest_sequence;
+    status.stripe_rate = entry.stripe_rate;
+    status.chunk_interval = entry.chunk_interval;
+  }
+  return status;
+}
+
+void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
+                                const std::vector<TrackFeed>& tracks) {
+  // A node also asks to resume when its chunks are merely queued.
+  const bool may_resume = !context_.queue.has_queued_feed(peer);
+  const double stripe_cost = 1 / std::max(1.0, static_cast<double>(feed.stripe_indices.size()));
+  for (const TrackFeed& track : tracks) {
+    const auto resend_chunk = [&](StripeRequest request, bool is_repair) {
+      for (std::size_t position = 0; position < feed.stripe_indices.size(); ++position) {
+        if ((request.mask & get_feed_mask(position)) != 0 &&
+            feed.repair_bucket.try_consume_tokens(now, stripe_cost)) {
+          context_.queue.add_feed(peer, {track.track_id, request.sequence},
+                                  {&feed.stripe_indices[position], 1}, is_repair);
+        }
+      }
+    };
+    for (const StripeRequest& request : track.missing_stripes) resend_chunk(request, true);
+    if (!may_resume || !track.resume_sequence.is_set()) continue;
+    const auto& chunks = context_.tracks.find_track(track.track_id)->store.get_chunks();
+    for (auto entry = chunks.upper_bound(track.resume_sequence); entry != chunks.end(); ++entry) {
+      resend_chunk({entry->first, ~StripeMask{}}, false);
+    }
+  }
+}
+
+void FeedService::handle_close(PeerIndex peer) {
+  const auto entry = feeds_.find(peer);
+  if (entry == feeds_.end()) return;
+  for (Reservation& reservation : entry->second.reservations)
+    context_.ledger.update_usage(reservation, {});
+  feeds_.erase(entry);
+}
+
+void FeedService::push_chunk(const ChunkHeader& header) {
+  for (const auto& [peer, feed] : feeds_) {
+    const auto get_track_id = [](const Reservation& entry) { return entry.get_usage().track_id; };
+    if (std::ranges::count(feed.reservations, header.track_id, get_track_id) == 0) continue;
+    context_.queue.add_feed(peer, {header.track_id, header.sequence}, feed.stripe_indices, false);
+  }
+}
+
+FeedService::Population FeedService::measure_population() const {
+  std::vector<double> sizes;
+  std::vector<double> loads;
+  for (const auto& [peer, feed] : feeds_) {
+    if (feed.stripe_indices.empty() || feed.slot_count == 0) continue;
+    sizes.push_back(feed.slot_count);
+    loads.push_back(feed.needed_count);
+  }
+  return {static_cast<std::uint32_t>(sizes.size()), compute_variation(sizes),
+          compute_variation(loads)};
+}
+
+std::size_t FeedService::get_feed_count() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      feeds_, [](const auto& entry) { return !entry.second.stripe_indices.empty(); }));
+}
+
+}  // namespace fogrelay::edge

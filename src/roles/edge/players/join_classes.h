@@ -1,0 +1,57 @@
+// Tells the joins that fog nodes will serve from those that the edge would have to serve itself.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "policy/reachability.h"
+#include "roles/edge/capacity/ledger.h"
+#include "transport/path.h"
+
+namespace fogrelay::edge {
+
+// The players of one class can reach the same fog nodes.
+enum class JoinClass : std::uint8_t {
+  symmetric = static_cast<int>(Reachability::symmetric),
+  port_restricted = static_cast<int>(Reachability::port_restricted),
+  cone = static_cast<int>(Reachability::easy),
+  fog_unreachable,
+  edge_only
+};
+inline constexpr std::size_t join_class_count = 5;
+
+// An unknown NAT type counts as symmetric.
+[[nodiscard]] JoinClass get_join_class(const PlayerUpdate& update, const Path& path);
+
+// A player that finds no fog nodes takes as much of an edge as 17 that do. While the audience
+// grows, such players must leave the reserve that the idle fog slots will need.
+class JoinClasses {
+ public:
+  // `ledger` must outlive *this.
+  explicit JoinClasses(const Ledger& ledger) : ledger_(ledger) {}
+
+  // Call when a new player has finished its first search for fog nodes.
+  void record_search(TimePoint now, JoinClass join_class, std::uint32_t fog_stripe_count);
+  // Call a few times per second.
+  void measure_growth(TimePoint now);
+  // The rate that must be free to admit a player of `join_class`, to which the whole stream takes
+  // `stream_rate`.
+  [[nodiscard]] ByteRate get_required_rate(TimePoint now, JoinClass join_class,
+                                           ByteRate stream_rate) const;
+  // True if the last joins of `join_class` needed more than a few direct stripes.
+  [[nodiscard]] bool is_expensive(JoinClass join_class) const;
+
+ private:
+  struct SearchResults {
+    double missing_count = 0;       // A moving average of the stripes that no fog node supplied.
+    bool has_found_extras = false;  // In the last search.
+    std::optional<TimePoint> expiry_time;  // Until then, the last search is recent.
+  };
+
+  const Ledger& ledger_;
+  std::array<SearchResults, join_class_count> results_;
+  std::deque<std::pair<TimePoint, ByteRate>> fog_rate_samples_;
+  ByteRate projected_fog_rate_;  // That further joins will take.
+};
+
+}  // namespace fogrelay::edge

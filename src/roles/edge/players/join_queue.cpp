@@ -1,0 +1,79 @@
+#include "roles/edge/players/join_queue.h"
+
+#include <algorithm>
+
+namespace fogrelay::edge {
+
+void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  EdgeSession& session = sessions_.get_session(peer);
+  if (!session.queue_position) {
+    sessions_.read_admitted_track(peer, update.lease);
+    session.queue_position = {.is_first_join = !sessions_.was_admitted(now, peer, update.lease),
+                              .arrival_index = ++queue_counter_};
+  }
+  // The player's class changes once it knows its NAT type.
+  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
+  if (session.is_first_join && !session.is_restart() &&
+      sessions_.end_previous_session(now, session.key->viewer_id)) {
+    session.queue_position->is_first_join = false;
+    session.queue_position->is_restart = true;
+  }
+  waiting_queues_.at(static_cast<std::size_t>(session.join_class))
+      .emplace(*session.queue_position, peer);
+  counted_peers_.erase(peer);
+  if (!update.is_queued_elsewhere) counted_peers_.insert(peer);
+}
+
+void JoinQueue::remove_player(PeerIndex peer) {
+  EdgeSession& session = sessions_.get_session(peer);
+  if (!session.queue_position) return;
+  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
+  session.queue_position.reset();
+  counted_peers_.erase(peer);
+}
+
+std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
+  const WaitingQueue::value_type* first = nullptr;
+  for (const WaitingQueue& queue : waiting_queues_) {
+    if (queue.empty()) continue;
+    const auto& [position, peer] = *queue.begin();
+    if ((first == nullptr || position < first->first) &&
+        (!position.is_first_join || has_room(now, peer))) {
+      first = &*queue.begin();
+    }
+  }
+  return first != nullptr && has_room(now, first->second) ? std::optional{first->second}
+                                                          : std::nullopt;
+}
+
+bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
+  const Ledger& ledger = context_.ledger;
+  const EdgeSession& session = sessions_.get_session(peer);
+  const EdgeTrack& track = renditions_.get_join_track(session);
+  if (track.get_stream_rate() == ByteRate{}) return false;
+  const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
+  // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
+  // the reserve is short, others take a leaver's fog stripes at once, so every join seems
+  // expensive.
+  const bool is_successor =
+      ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
+      (ledger.get_headroom() < ByteRate{} || !join_classes_.is_expensive(session.join_class));
+  const bool is_revocation_due = cost <= renditions_.get_join_room();
+  // Restarts take the reserve only while it is whole, so together they take at most one stream.
+  const Demand demand =
+      session.is_restart() && (is_successor || ledger.get_headroom() >= ByteRate{})
+          ? Demand::restart
+      : is_successor || is_revocation_due ? Demand::successor_join
+                                          : Demand::join;
+  const ByteRate free_rate = ledger.get_budget(demand).rate;
+  const ByteRate required_rate = join_classes_.get_required_rate(now, session.join_class, cost);
+  // The limits of a class favour other joins, all of which come after this one.
+  if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
+    return std::min(cost, required_rate) <= free_rate;
+  return required_rate <= free_rate &&
+         (session.join_class != JoinClass::edge_only ||
+          ledger.get_rates().edge_only + cost <=
+              ledger.get_capacity() * context_.settings.max_edge_only_fraction);
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,327 @@
+#include "roles/edge/players/player_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "policy/stream_counter.h"
+#include "roles/edge/players/repair_service.h"
+#include "roles/edge/stream/track_status.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration admission_timeout = 1500ms;
+
+// The player has never been admitted, and leaves the choice of its track to the edge.
+bool is_first_join(const PlayerUpdate& update) {
+  return !update.is_rejoining && update.lease.empty() && update.needs_start &&
+         !update.admission_sequence.is_set();
+}
+
+}  // namespace
+
+void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
+  if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
+    handle_update(now, peer, *update);
+  } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
+    handle_repair_request(context_, sessions_, now, peer, *repair);
+  } else if (const auto* audit = std::get_if<AuditRequest>(&message)) {
+    handle_audit_request(context_, sessions_, now, peer, *audit);
+  }
+}
+
+void PlayerService::handle_close(PeerIndex peer) {
+  queue_.remove_player(peer);
+  for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);
+  announced_peers_.erase(peer);
+  switcher_.cancel_switch(peer);
+  sessions_.detach_session(peer);
+}
+
+const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
+                                              const PlayerUpdate& update) {
+  const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+  const Catalog& catalog = catalog_.get_catalog();
+  StreamError error = StreamError::none;
+  if (track != nullptr && is_first_join(update)) {
+    if (const CatalogStream* stream = find_stream(catalog, update.stream_name)) {
+      track = context_.tracks.find_track(stream->renditions.front().id);
+    } else if (!update.stream_name.empty()) {
+      track = nullptr;
+      if (!catalog.streams.empty()) error = StreamError::unknown;
+    }
+  }
+  if (has_match_ended(update)) {
+    queue_.remove_player(peer);
+    error = StreamError::ended;
+  } else if (track != nullptr) {
+    if (!update.is_leaving && track->stream != nullptr &&
+        !context_.server.enforce_match_access(now, peer, track->stream->name)) {
+      return nullptr;
+    }
+    if (update.is_leaving || sessions_.find_track(peer, track->id) != nullptr) return track;
+    if (track->stream != nullptr) error = StreamError::forbidden;
+  }
+  context_.send_message(peer, EdgeStatus{.echoed_send_time = update.send_time,
+                                         .retry_after = waiting_retry_interval,
+                                         .is_unavailable = true,
+                                         .track_id = update.track_id,
+                                         .catalog = catalog_.get_update(update.catalog_version),
+                                         .stream_error = error});
+  return nullptr;
+}
+
+bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
+  if (ended_streams_.empty() || update.is_leaving) return false;
+  const Catalog& catalog = catalog_.get_catalog();
+  const CatalogStream* stream = is_first_join(update)
+                                    ? find_stream(catalog, update.stream_name)
+                                    : find_stream_of_track(catalog, update.track_id);
+  return ended_streams_.contains(stream != nullptr ? stream->name : update.stream_name);
+}
+
+void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  // An edge without a catalog must still adopt leases.
+  if (catalog_.get_catalog().streams.empty() &&
+      context_.tracks.get_tracks().size() <= max_track_count &&
+      sessions_.is_lease_valid(now, peer, update.lease)) {
+    context_.tracks.add_track(update.track_id);
+  }
+  const EdgeTrack* named_track = context_.tracks.find_track(update.track_id);
+  if ((named_track == nullptr || named_track->stream == nullptr) && update.is_home &&
+      catalog_.get_catalog().version >= update.catalog_version) {
+    if (const CatalogStream* stream = find_stream(catalog_.get_catalog(), update.stream_name))
+      switcher_.offer_live_track(now, peer, update, derive_stream_id(stream->name));
+  }
+  const EdgeTrack* track = resolve_track(now, peer, update);
+  if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
+  EdgeSession& session = sessions_.get_session(peer);
+  announced_peers_.erase(peer);
+  if (update.is_leaving) return sessions_.handle_leave(now, peer);
+  // A repeated request to rejoin finds the new session, which is still in discovery.
+  if (update.is_rejoining && session.is_streaming()) sessions_.end_session(now, peer);
+  session.is_first_join = is_first_join(update);
+  if ((update.is_rejoining || session.is_first_join) && is_admission_stale(now, peer)) {
+    session.admission_time.reset();
+    sessions_.end_session(now, peer);
+  }
+  session.has_played_entitlement |=
+      update.played_count > 0 && session.has_lease() &&
+      session.track->mean_rate >= sessions_.get_admitted_track(session).mean_rate;
+  if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
+  session.max_rate = update.max_rate;
+  session.playback_sequence = update.playback_sequence;
+  session.playback_epoch = update.playback_epoch;
+  session.join_class = get_join_class(update, context_.server.get_peer(peer));
+  if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
+  if (session.has_lease() || !update.is_home) {
+    queue_.remove_player(peer);
+  } else {
+    queue_.add_player(now, peer, update);
+    if (queue_.find_next_player(now) == peer) admit_player(now, peer);
+  }
+
+  if (session.state == SessionState::announced) session.state = SessionState::discovering;
+  if (session.has_lease()) update_supply(now, peer, update);
+  switcher_.apply_limits(now, peer);
+  EdgeStatus status = sessions_.make_status(now, peer);
+  status.echoed_send_time = update.send_time;
+  if (session.has_lease()) {
+    status.catalog = catalog_.get_update(update.catalog_version);
+    add_keys(context_, *session.track, update, status);
+  }
+  status.has_starved_players =
+      context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
+  if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
+  context_.send_message(peer, status);
+  switcher_.send_switch(now, peer);
+  if (context_.config.observe_player) {
+    const Peer& viewer = context_.server.get_peer(peer);
+    context_.config.observe_player(
+        now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status});
+  }
+}
+
+void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  EdgeSession& session = sessions_.get_session(peer);
+  const Demand demand = !session.is_streaming() || update.is_urgent ? Demand::urgent_grant
+                        : update.is_optional                        ? Demand::optional_grant
+                                                                    : Demand::ordinary_grant;
+  session.is_home = update.is_home;
+  session.needs_start = update.needs_start;
+  session.is_downlink_slow = update.is_downlink_slow && update.downlink_rate != Bitrate{};
+  // A player that is about to switch down gives up its sources, and reports that it lacks nothing.
+  const bool is_leaving_track =
+      session.track->has_live_stream() &&
+      limit_track(*session.track, update.max_rate).mean_rate < session.track->mean_rate;
+  session.fog_stripe_count =
+      std::min(update.fog_stripe_count,
+               is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);
+  session.other_direct_count = std::min(update.other_direct_count, data_stripe_count);
+  sessions_.update_reservations(now, peer);
+  allocator_.request_stripes(now, peer, update.direct_mask & all_data_stripes_mask, demand);
+  if (update.is_discovery_complete &&
+      (std::exchange(session.is_searching, false) || !session.is_streaming())) {
+    session.state = SessionState::streaming;
+    sessions_.update_reservations(now, peer);
+    if (session.is_home)
+      join_classes_.record_search(now, session.join_class, update.fog_stripe_count);
+  }
+  if (session.needs_start) choose_start(now, peer, update.admission_sequence);
+  if (session.is_home) record_playback(now, peer, update);
+}
+
+void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
+  const std::optional<PeerIndex> peer = sessions_.find_peer({claim.viewer_id, claim.player_id});
+  if (!peer) return;
+  sessions_.end_session(now, *peer);
+  context_.server.deny_channel(now, *peer, DenialCause::too_many_streams);
+}
+
+void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  playback_.add_update(now, peer, update);
+  if (EdgeSession& session = sessions_.get_session(peer);
+      context_.config.max_stream_count > 0 && now - session.claim_time >= stream_claim_interval) {
+    session.claim_time = now;
+    stream_claims_.push_back({session.key->viewer_id, session.key->player_id});
+  }
+}
+
+void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
+  switcher_.push_chunk(now, header);
+  if (header.random_access_offset) {
+    for (const PeerIndex peer : std::exchange(seeking_peers_[header.track_id], {})) {
+      EdgeSession& session = sessions_.get_session(peer);
+      if (!session.needs_start || session.track->id != header.track_id) continue;
+      session.start_sequence = header.sequence;
+      announce_status(now, peer);
+    }
+  }
+  const std::vector<DirectGrant>& grants = sessions_.get_direct_grants();
+  for (PeerIndex peer = 0; peer < grants.size(); ++peer) {
+    const auto [mask, track_id] = grants[peer];
+    if (mask == 0 || track_id != header.track_id) continue;
+    context_.queue.add_stripes(peer, {track_id, header.sequence}, mask, Delivery::direct);
+  }
+}
+
+void PlayerService::admit_players(TimePoint now) {
+  while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
+    // The player may have queued before the match ended, or before the catalog named its stream.
+    if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;
+        stream != nullptr && (ended_streams_.contains(stream->name) ||
+                              !context_.server.enforce_match_access(now, *peer, stream->name))) {
+      queue_.remove_player(*peer);
+      continue;
+    }
+    admit_player(now, *peer);
+    announce_status(now, *peer);
+    announced_peers_.insert(*peer);
+  }
+}
+
+void PlayerService::run_maintenance(TimePoint now) {
+  sessions_.remove_expired(now);
+  allocator_.shed_load(now);
+  renditions_.plan_switches(now, queue_.get_waiting_count());
+  silent_count_ = sessions_.count_silent_players(now);
+  for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
+  join_classes_.measure_growth(now);
+  playback_.advance_time(now);
+}
+
+void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_.get_session(peer);
+  queue_.remove_player(peer);
+  renditions_.admit_player(now, peer);
+  session.state = SessionState::announced;
+  session.is_home = session.needs_start = true;
+  session.admission_time = now;
+  sessions_.update_reservations(now, peer);
+  choose_start(now, peer, {});
+  ++admitted_count_;
+}
+
+// An admission must not take effect seconds later, while the edge admits nobody.
+bool PlayerService::is_admission_stale(TimePoint now, PeerIndex peer) {
+  // A reliable connection delivers the admission, however late: cancelling it would be an eviction.
+  if (sessions_.get_session(peer).is_admission_reliable) return false;
+  const std::optional<TimePoint> admission_time = sessions_.get_session(peer).admission_time;
+  return admission_time && now - *admission_time > admission_timeout &&
+         context_.ledger.get_budget(Demand::join).reason != BudgetReason::capacity;
+}
+
+void PlayerService::choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence) {
+  EdgeSession& session = sessions_.get_session(peer);
+  // A player that sends `admission_sequence` has declined any earlier start as too old.
+  if (!admission_sequence.is_set() &&
+      session.start_sequence > session.track->store.get_expired_sequence()) {
+    return;
+  }
+  if (admission_sequence.is_set()) {
+    session.start_sequence = session.track->store.find_start_after(admission_sequence);
+  } else {
+    const SequenceNumber start = session.track->store.choose_start_sequence(now);
+    session.start_sequence =
+        start.is_set() && reserve_catch_up(now, *session.track, start) ? start : SequenceNumber{};
+  }
+  if (!session.start_sequence.is_set()) seeking_peers_[session.track->id].insert(peer);
+}
+
+bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start) {
+  const Ledger& ledger = context_.ledger;
+  const StripeUsage<ByteRate>& rates = ledger.get_rates();
+  // What new players cannot get from fog nodes becomes direct stripes, which precede catch-up.
+  const ByteRate idle_fog_rate = std::max(ByteRate{}, rates.supply - rates.fog);
+  const ByteRate spare_rate =
+      ledger.get_capacity() - ledger.get_load() - clamp_to_positive(rates.unfilled - idle_fog_rate);
+  const double spare_stripe_count = spare_rate / ledger.get_stripe_rate(track.id);
+  if (spare_stripe_count < 1) return false;
+  const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
+  const auto chunk_count =
+      static_cast<double>(std::distance(chunks.lower_bound(start), chunks.end()));
+  const TimePoint end_time = std::max(now, catch_up_end_time_) +
+                             scale_duration(track.meter.get_planning_cost().chunk_interval,
+                                            chunk_count * data_stripe_count / spare_stripe_count);
+  if (end_time - now > context_.settings.playout_deadline / 2) return false;
+  catch_up_end_time_ = end_time;
+  return true;
+}
+
+void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
+  if (announced_peers_.contains(peer) && is_admission_stale(now, peer)) return;
+  EdgeStatus status = sessions_.make_status(now, peer);
+  const EdgeSession& session = sessions_.get_session(peer);
+  // A repeated first join confirms the admission, although no status may have reached the player.
+  if (!session.is_confirmed() || session.is_first_join) status.catalog = catalog_.get_update({});
+  add_keys(context_, *session.track, {}, status);
+  context_.send_message(peer, status);
+}
+
+void PlayerService::collect_metrics(MetricSink& sink) const {
+  const Ledger& ledger = context_.ledger;
+  const ByteRate slot_rate = ledger.get_stripe_rate(context_.tracks.get_largest_track().id);
+  renditions_.collect_metrics(sink);
+  sink.add_metric("edge_players_admitted", "Players whose lease this edge counts.",
+                  ledger.get_lease_count());
+  sink.add_count("edge_players_held", "Players out of contact whose bandwidth this edge holds.",
+                 sessions_.get_held_count());
+  sink.add_count("edge_players_waiting", "Players that wait for admission, each at its first edge.",
+                 queue_.get_waiting_count());
+  sink.add_metric("edge_players_starved", "Admitted players that were refused stripes they lack.",
+                  ledger.get_starved_count());
+  sink.add_count("edge_join_limit",
+                 "What limits joins: 0 capacity, 1 backlog, 2 unavailable, 3 warming up, 4 frozen, "
+                 "5 admitted players lack bandwidth.",
+                 static_cast<int>(context_.ledger.get_budget(Demand::join).reason));
+  sink.add_count("edge_admissions_total", "Leases issued to new players.", admitted_count_);
+  sink.add_count("edge_refusals_total", "Refusals of stripes that no other edge could supply.",
+                 allocator_.get_refusal_count());
+  sink.add_metric("edge_direct_stripes", "Stripes pushed straight to players.",
+                  ledger.get_rates().direct / slot_rate);
+  sink.add_metric("edge_player_fog_stripes", "Stripes that this edge's players get from fog nodes.",
+                  ledger.get_rates().fog / slot_rate);
+  playback_.collect_metrics(sink);
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,78 @@
+// An edge's service for players: admission in order of arrival, leases and direct stripes.
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "roles/edge/players/direct_allocator.h"
+#include "roles/edge/players/join_queue.h"
+#include "roles/edge/players/playback_statistics.h"
+#include "roles/edge/players/player_sessions.h"
+#include "roles/edge/renditions/rendition_planner.h"
+#include "wire/catalog.h"
+
+namespace fogrelay::edge {
+
+class PlayerService {
+ public:
+  // The references must outlive *this.
+  PlayerService(EdgeContext& context, const CatalogStore& catalog)
+      : context_(context), catalog_(catalog), sessions_(context), allocator_(context, sessions_) {}
+
+  void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
+  void handle_close(PeerIndex peer);
+  void push_chunk(TimePoint now, const ChunkHeader& header);
+  void admit_players(TimePoint now);
+  // Call a few times per second.
+  void run_maintenance(TimePoint now);
+  [[nodiscard]] std::vector<StreamClaim> take_stream_claims() {
+    return std::exchange(stream_claims_, {});
+  }
+  void end_excess_stream(TimePoint now, const StreamClaim& claim);
+  void set_ended_streams(std::set<std::string> names) { ended_streams_ = std::move(names); }
+
+  [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
+  // Players out of contact. They have left, or skip and cannot report it.
+  [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
+  [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
+  [[nodiscard]] RenditionPlanner& get_renditions() { return renditions_; }
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  // The track of `update`, or in a first join any track of its stream. Returns nullptr, and tells
+  // the player, if the edge does not carry it or the viewer may not watch it.
+  [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
+                                               const PlayerUpdate& update);
+  [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
+  void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void admit_player(TimePoint now, PeerIndex peer);
+  // True if an admission is void, provided that the player has not received it.
+  [[nodiscard]] bool is_admission_stale(TimePoint now, PeerIndex peer);
+  void choose_start(TimePoint now, PeerIndex peer, SequenceNumber admission_sequence);
+  // Returns false, with no effect, if spare capacity cannot send the chunks from `start` in time.
+  [[nodiscard]] bool reserve_catch_up(TimePoint now, const EdgeTrack& track, SequenceNumber start);
+  void announce_status(TimePoint now, PeerIndex peer);
+
+  EdgeContext& context_;
+  const CatalogStore& catalog_;
+  PlayerSessions sessions_;
+  DirectAllocator allocator_;
+  TrackSwitcher switcher_{context_, sessions_};
+  JoinClasses join_classes_{context_.ledger};
+  RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
+  JoinQueue queue_{context_, sessions_, join_classes_, renditions_};
+  std::vector<StreamClaim> stream_claims_;
+  // They wait for the track's next random access point.
+  std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
+  std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
+  std::set<std::string> ended_streams_;
+  TimePoint catch_up_end_time_;
+  std::size_t silent_count_ = 0;
+  std::uint64_t admitted_count_ = 0;
+  PlaybackStatistics playback_;
+};
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,324 @@
+#include "roles/edge/players/player_sessions.h"
+
+#include <utility>
+
+#include "roles/edge/stream/track_status.h"
+#include "wire/credentials.h"
+#include "wire/overflow_url.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration rejoin_priority_duration = 4h;  // After the lease's expiry.
+constexpr std::size_t max_held_count = 400'000;
+constexpr Duration unavailable_duration = 1200ms;
+constexpr double control_stripe_count = 0.5;  // A player's control replies count towards its limit.
+constexpr double min_repair_stripe_count = 0.5;
+constexpr double max_silent_share = 0.03;
+
+bool is_silent_session(TimePoint now, const EdgeSession& session) {
+  return session.is_confirmed() && session.is_home && now - session.renewal_time > renewal_timeout;
+}
+
+}  // namespace
+
+EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
+  if (peer >= sessions_.size()) {
+    sessions_.resize(peer + 1);
+    direct_grants_.resize(peer + 1);
+  }
+  return sessions_[peer];
+}
+
+EdgeTrack* PlayerSessions::find_track(PeerIndex peer, TrackId id) {
+  EdgeTrack* track = context_.tracks.find_track(id);
+  if (track == nullptr) return nullptr;
+  const EdgeSession& session = get_session(peer);
+  if (session.has_lease() && session.track->stream == track->stream) return track;
+  const std::uint64_t stream_id = track->stream != nullptr ? track->stream->id : 0;
+  return context_.server.get_peer(peer).stream_access.allows_stream(stream_id) ? track : nullptr;
+}
+
+bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+  EdgeSession& session = get_session(peer);
+  if (update.send_time < session.send_time) return false;
+  if (!session.key) {
+    const PlayerKey key{context_.server.get_peer(peer).id, update.player_id};
+    if (const auto other = attached_peers_.find(key); other != attached_peers_.end()) {
+      if (update.send_time < sessions_[other->second].send_time) return false;
+      context_.server.close_channel(now, other->second);
+    }
+    if (auto held = held_sessions_.extract(key)) {
+      session = std::move(held.mapped());
+      session.has_left = false;
+      session.is_admission_reliable = false;  // The old channel delivers nothing more.
+      direct_grants_[peer] = {session.direct_mask, session.track->id};
+    }
+    session.key = key;
+    attached_peers_[key] = peer;
+  }
+  if (session.track == nullptr) session.track = context_.tracks.find_track(update.track_id);
+  session.send_time = update.send_time;
+  session.renewal_time = now;
+  return true;
+}
+
+void PlayerSessions::detach_session(PeerIndex peer) {
+  EdgeSession session = std::exchange(get_session(peer), {});
+  direct_grants_[peer] = {};
+  if (session.key) attached_peers_.erase(*session.key);
+  const bool is_held =
+      session.has_left ||
+      (session.is_confirmed() && (session.is_home || session.direct_mask != 0 || session.debt));
+  if (session.key && is_held && held_sessions_.size() < max_held_count) {
+    const PlayerKey key = *session.key;
+    held_sessions_.emplace(key, std::move(session));
+  }
+}
+
+void PlayerSessions::end_session(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  session.state = SessionState::unadmitted;
+  session.is_home = false;
+  session.debt.reset();
+  session.supply = {};
+  release_direct_stripes(now, peer);
+}
+
+void PlayerSessions::handle_leave(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  session.has_left = session.is_home && session.is_confirmed();
+  if (session.has_left) release_to_successor(session);
+  end_session(now, peer);
+  context_.server.close_channel(now, peer);
+}
+
+void PlayerSessions::release_to_successor(const EdgeSession& session) {
+  const auto get_stream_rate = [&](const Reservation& reservation) {
+    const Usage& usage = reservation.get_usage();
+    return context_.ledger.get_stripe_rate(usage.track_id) * usage.weight *
+           (usage.stripe_counts.playing + usage.stripe_counts.entitled);
+  };
+  context_.ledger.add_successor_rate(
+      std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
+}
+
+bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id) {
+  for (auto entry = attached_peers_.lower_bound({viewer_id});
+       entry != attached_peers_.end() && entry->first.viewer_id == viewer_id; ++entry) {
+    if (!is_silent_session(now, sessions_[entry->second])) continue;
+    context_.server.close_channel(now, entry->second);  // The session is then a held one.
+    break;
+  }
+  for (auto entry = held_sessions_.lower_bound({viewer_id});
+       entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
+    if (!entry->second.has_left && !is_silent_session(now, entry->second)) continue;
+    release_to_successor(entry->second);
+    held_sessions_.erase(entry);
+    return true;
+  }
+  return false;
+}
+
+std::optional<PeerIndex> PlayerSessions::find_peer(const PlayerKey& key) const {
+  const auto entry = attached_peers_.find(key);
+  return entry == attached_peers_.end() ? std::nullopt : std::optional{entry->second};
+}
+
+void PlayerSessions::remove_expired(TimePoint now) {
+  // If many have fallen silent together, they have more likely moved to another edge than left.
+  const bool have_left =
+      static_cast<double>(get_held_count()) < max_silent_share * context_.ledger.get_lease_count();
+  std::erase_if(held_sessions_, [&](const auto& entry) {
+    const EdgeSession& session = entry.second;
+    const Duration duration =
+        session.has_left ? context_.settings.grace_period : get_hold_duration(context_.settings);
+    if (now - session.renewal_time <= duration) return false;
+    if (have_left) release_to_successor(session);
+    return true;
+  });
+}
+
+std::size_t PlayerSessions::get_held_count() const {
+  return static_cast<std::size_t>(std::ranges::count_if(
+      held_sessions_, [](const auto& entry) { return entry.second.has_lease(); }));
+}
+
+bool PlayerSessions::is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const {
+  return context_.config.keys->verify_lease(context_.server.get_peer(peer).id, lease,
+                                            context_.config.get_wall_time(time));
+}
+
+bool PlayerSessions::was_admitted(TimePoint now, PeerIndex peer, ByteView lease) const {
+  return is_lease_valid(now - rejoin_priority_duration, peer, lease);
+}
+
+void PlayerSessions::read_admitted_track(PeerIndex peer, ByteView lease) {
+  const std::optional<Lease> content = context_.config.keys->open_lease(lease);
+  get_session(peer).admitted_track_id = content ? std::optional{content->track_id} : std::nullopt;
+  get_session(peer).leased_stream_id = content ? content->stream_id : 0;
+}
+
+bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track,
+                                 ByteView lease) {
+  EdgeSession& session = get_session(peer);
+  if (!is_lease_valid(now, peer, lease)) return session.has_lease();
+  // Several edges may have admitted the player. Its lease is from the one that it chose.
+  read_admitted_track(peer, lease);
+  if (!session.has_lease()) {
+    session.state = SessionState::streaming;
+    session.track = &track;
+    update_reservations(now, peer);
+  }
+  return true;
+}
+
+const EdgeTrack& PlayerSessions::get_admitted_track(const EdgeSession& session) const {
+  const EdgeTrack* track =
+      context_.tracks.find_track(session.admitted_track_id.value_or(session.track->id));
+  return track != nullptr && track->stream == session.track->stream ? *track : *session.track;
+}
+
+Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) const {
+  const EdgeSession& session = sessions_[peer];
+  Usage usage{.track_id = session.track->id,
+              .weight = context_.get_weight(peer),
+              .stripe_counts = {.direct = count_stripes(direct_mask)},
+              .has_debt = session.debt.has_value()};
+  if (!session.has_lease() || !session.is_home) return usage;
+  StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
+  counts.playing = data_stripe_count;
+  if (session.is_downlink_slow && session.fog_stripe_count >= data_stripe_count) {
+    counts.paused = data_stripe_count;
+    return usage;
+  }
+  // Until the player has searched for fog nodes, it may turn out to need every stripe.
+  counts.unfilled = count_missing_stripes(
+      session.is_streaming() ? session.count_supplied_stripes(direct_mask) : counts.direct);
+  if (!session.is_streaming()) return usage;
+  counts.owed = session.debt ? counts.unfilled : 0;
+  counts.fog = std::min(data_stripe_count, session.fog_stripe_count);
+  counts.revocable = session.fog_stripe_count - counts.fog;
+  counts.redundant = counts.revocable > 0 ? data_stripe_count : 0;
+  return usage;
+}
+
+void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  const std::uint32_t supplied_count = session.count_supplied_stripes(session.direct_mask);
+  // A player that stays in contact and has long stopped asking confirms that it lacks nothing.
+  if (session.debt && (supplied_count >= data_stripe_count ||
+                       now - session.debt->refusal_time > get_hold_duration(context_.settings))) {
+    session.debt.reset();
+  }
+  const Usage usage = describe_supply(peer, session.direct_mask);
+  context_.ledger.update_usage(session.supply, usage);
+  // A viewer whose line has never carried the admitted rendition claims only what it plays.
+  const EdgeTrack& admitted_track = get_admitted_track(session);
+  const bool is_limited = !session.has_played_entitlement && session.max_rate != Bitrate{} &&
+                          session.track->mean_rate < admitted_track.mean_rate;
+  const std::uint32_t entitled_count = usage.stripe_counts.playing;
+  context_.ledger.update_usage(
+      session.entitlement,
+      {is_limited ? session.track->id : admitted_track.id,
+       usage.weight,
+       {.edge_only = session.join_class == JoinClass::edge_only ? entitled_count : 0,
+        .entitled = entitled_count}});
+
+  // The limit is that of the highest rendition, since a switch fetches parts of two.
+  const EdgeTrack& top_track = session.track->has_live_stream()
+                                   ? *session.track->stream->renditions.front()
+                                   : *session.track;
+  const double rate_ratio = context_.ledger.get_stripe_rate(session.track->id) /
+                            context_.ledger.get_stripe_rate(top_track.id);
+  const double chunk_rate =
+      1 / to_seconds(top_track.meter.get_planning_cost().chunk_interval + 1us);
+  // Extra parity does not count: it comes from the same lossy nodes that make repairs necessary.
+  const double repair_stripe_count = std::max(
+      min_repair_stripe_count, max_stripes_per_player - control_stripe_count -
+                                   std::min(supplied_count, data_stripe_count) * rate_ratio);
+  const double burst_chunk_count = 2 + chunk_rate * to_seconds(context_.settings.playout_deadline);
+  session.repair_bucket.set_limits(now, repair_stripe_count * chunk_rate,
+                                   data_stripe_count * burst_chunk_count);
+  session.ordinary_repair_bucket.set_limits(now, small_repair_count * chunk_rate,
+                                            data_stripe_count * burst_chunk_count);
+}
+
+bool PlayerSessions::try_grant_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
+                                       Demand demand, ByteRate kept_rate) {
+  EdgeSession& session = sessions_[peer];
+  const Usage usage = describe_supply(peer, mask);
+  if (!context_.ledger.try_reserve(demand, {&session.supply, 1}, {&usage, 1}, kept_rate))
+    return false;
+  session.direct_mask = mask;
+  direct_grants_[peer] = {mask, session.track->id};
+  update_reservations(now, peer);
+  return true;
+}
+
+void PlayerSessions::release_direct_stripes(TimePoint now, PeerIndex peer) {
+  sessions_[peer].direct_mask = 0;
+  direct_grants_[peer] = {};
+  update_reservations(now, peer);
+}
+
+std::size_t PlayerSessions::count_silent_players(TimePoint now) const {
+  const auto is_silent = std::bind_front(is_silent_session, now);
+  return static_cast<std::size_t>(std::ranges::count_if(sessions_, is_silent) +
+                                  std::ranges::count_if(held_sessions_, [&](const auto& entry) {
+                                    return is_silent(entry.second);
+                                  }));
+}
+
+std::vector<PeerIndex> PlayerSessions::list_direct_peers() const {
+  std::vector<PeerIndex> peers;
+  for (PeerIndex peer = 0; peer < direct_grants_.size(); ++peer) {
+    if (direct_grants_[peer].mask != 0) peers.push_back(peer);
+  }
+  return peers;
+}
+
+EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_[peer];
+  EdgeStatus status{.is_admitted = session.has_lease(),
+                    .is_unavailable = context_.is_unavailable || now < session.move_end_time,
+                    .track_id = session.track->id};
+  if (status.is_unavailable || now < session.refusal_end_time) {
+    status.referral_site_id = context_.referral_site_id;
+  }
+  if (session.has_lease() || session.is_rejoining()) {
+    add_stream_position(context_, now, *session.track, session.playback_epoch, status);
+  }
+  if (!session.has_lease()) {
+    status.retry_after = context_.random.add_jitter(waiting_retry_interval);
+    const EdgeStream* stream = session.track->stream;
+    status.overflow_url = create_overflow_url(
+        context_.overflow_url,
+        {stream != nullptr ? std::string_view{stream->name} : "",
+         context_.tracks.get_stream_count(), context_.config.get_wall_time(now)},
+        *context_.config.keys);
+    return status;
+  }
+  session.is_admission_reliable = context_.server.get_peer(peer).is_reliable();
+  status.retry_after = std::max(0us, session.refusal_end_time.value_or(now) - now);
+  // The player cannot ask for chunks that this edge has not heard of, so it is told why none come.
+  if (context_.is_unavailable)
+    status.retry_after = std::max(status.retry_after, unavailable_duration);
+  status.direct_mask = session.direct_mask;
+  status.is_delayed = context_.is_egress_delayed || now < context_.stale_input_end_time;
+  status.queue_delay = std::max(0us, context_.get_excess_backlog());
+  if (session.needs_start) status.start_sequence = session.start_sequence;
+  status.awaits_start = session.needs_start && !session.start_sequence.is_set();
+  status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);
+  if (session.next_track != nullptr) status.next_track_id = session.next_track->id;
+  if (session.is_home) {
+    const EdgeStream* stream = session.track->stream;
+    status.lease = session.lease_issuer.refresh_lease(
+        context_.config, now, context_.server.get_peer(peer),
+        session.needs_start || !session.is_streaming(),
+        {*status.admitted_track_id, stream != nullptr ? stream->id : session.leased_stream_id});
+  }
+  return status;
+}
+
+}  // namespace fogrelay::edge

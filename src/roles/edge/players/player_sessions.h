@@ -1,0 +1,176 @@
+// An edge's state for each player, and what that state commits the edge to.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "roles/edge/edge_context.h"
+#include "roles/edge/players/join_classes.h"
+#include "transport/lease_issuer.h"
+
+namespace fogrelay::edge {
+
+inline constexpr Duration waiting_retry_interval = 3s;
+inline constexpr Duration renewal_timeout = 3s;  // After it, a player counts as out of contact.
+
+// Names one running player. A viewer can have several.
+struct PlayerKey {
+  std::uint64_t viewer_id = 0;
+  std::uint64_t player_id = 0;
+  auto operator<=>(const PlayerKey&) const = default;
+};
+
+struct QueuePosition {
+  bool is_first_join = true;  // Players whose earlier session has ended sort first.
+  bool is_restart = false;    // Among those, a viewer's new process follows the running ones.
+  std::uint64_t arrival_index = 0;
+  auto operator<=>(const QueuePosition&) const = default;
+};
+
+enum class SessionState : std::uint8_t {
+  unadmitted,
+  announced,    // The edge has admitted a player that may have left the queue.
+  discovering,  // The player has confirmed its admission, and searches for fog nodes.
+  streaming,    // It has finished that search, or has presented a lease.
+};
+
+struct DirectGrant {
+  StripeMask mask = 0;
+  TrackId track_id;
+};
+
+// The edge has refused or withdrawn stripes that the player needs.
+struct Debt {
+  TimePoint refusal_time;  // The latest.
+};
+
+struct EdgeSession {
+  std::optional<PlayerKey> key;            // From the first PlayerUpdate.
+  const EdgeTrack* track = nullptr;        // Set with `key` or a lease.
+  std::uint64_t leased_stream_id = 0;      // From the lease that the player has presented.
+  const EdgeTrack* next_track = nullptr;   // Set while a switch is pending.
+  std::optional<TimePoint> limit_time;     // Since when max_rate has excluded `track`.
+  TimePoint switch_time;                   // When `track` was selected.
+  ByteRate previous_fog_rate;              // What it had from fog nodes before that.
+  TimePoint decline_time = infinite_past;  // When an offer of a switch last expired.
+  Bitrate max_rate;                        // These two are as in the last PlayerUpdate.
+  SequenceNumber playback_sequence;
+
+  // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
+  std::uint32_t playback_epoch = 0;  // These two are as in the last PlayerUpdate.
+  bool is_first_join = false;
+  SessionState state = SessionState::unadmitted;
+  std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
+  bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
+  bool has_played_entitlement = false;
+  bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
+  bool has_left = false;               // The viewer was admitted, and has stopped its player.
+  JoinClass join_class{};
+  bool is_home = false;  // These five are as in the last PlayerUpdate.
+  bool is_downlink_slow = false;
+  bool needs_start = false;
+  std::uint32_t fog_stripe_count = 0;
+  std::uint32_t other_direct_count = 0;
+  StripeMask direct_mask = 0;
+
+  std::optional<TimePoint> refusal_end_time;
+  std::optional<TimePoint> move_end_time;  // Until then the player is asked to use another edge.
+  LeaseIssuer lease_issuer;
+  std::optional<TimePoint> admission_time;  // Set if this edge admitted the player.
+  TimePoint renewal_time;
+  std::optional<Duration> send_time;
+  SequenceNumber start_sequence;
+  std::optional<QueuePosition> queue_position;  // Set while the player waits for admission.
+  TokenBucket repair_bucket{0, 1e9};            // These two are in stripes.
+  TokenBucket ordinary_repair_bucket{0, 1e9};
+  std::optional<Debt> debt;
+  Reservation supply;       // On `track`.
+  Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
+  TimePoint claim_time = infinite_past;  // Of the last StreamClaim.
+
+  [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
+  [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
+  [[nodiscard]] bool is_streaming() const { return state == SessionState::streaming; }
+  // True until a player has had time to find fog nodes after its admission or switch.
+  [[nodiscard]] bool is_settling(TimePoint now) const { return now - switch_time < 3s; }
+  [[nodiscard]] bool is_switching(TimePoint now) const {
+    return next_track != nullptr || (is_settling(now) && switch_time != admission_time);
+  }
+  [[nodiscard]] std::uint32_t count_supplied_stripes(StripeMask mask) const {
+    return count_stripes(mask) + fog_stripe_count + other_direct_count;
+  }
+  // True if the player waits in place of an admitted one of the same viewer.
+  [[nodiscard]] bool is_restart() const { return queue_position && queue_position->is_restart; }
+  [[nodiscard]] bool is_rejoining() const {
+    return queue_position && !queue_position->is_first_join;
+  }
+};
+
+// A session outlives its channel: unless the player has left, the edge holds the session's
+// reservations for the grace period.
+class PlayerSessions {
+ public:
+  // `context` must outlive *this.
+  explicit PlayerSessions(EdgeContext& context) : context_(context) {
+    sessions_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
+  }
+
+  [[nodiscard]] EdgeSession& get_session(PeerIndex peer);
+  // Returns nullptr if the edge does not carry the track, or the viewer may not watch it. A renewed
+  // token that no longer lists the stream of an admitted player does not end its session.
+  [[nodiscard]] EdgeTrack* find_track(PeerIndex peer, TrackId id);
+  // Moves the session of the sender of `update` to `peer`, from the held ones or from another
+  // channel, which it closes. Returns false, with no effect, if a later update has arrived.
+  // The edge must carry update.track_id, which becomes the track of a new session.
+  [[nodiscard]] bool attach_session(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  // Call when the channel closes.
+  void detach_session(PeerIndex peer);
+  // Releases the lease and the direct stripes.
+  void end_session(TimePoint now, PeerIndex peer);
+  // Ends the session, and closes its channel.
+  void handle_leave(TimePoint now, PeerIndex peer);
+  // Ends an admitted session of `viewer_id` that has recently left, or whose renewal is overdue.
+  // Returns false if it has none.
+  [[nodiscard]] bool end_previous_session(TimePoint now, std::uint64_t viewer_id);
+  [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
+  // Ends the held sessions whose grace period is over.
+  void remove_expired(TimePoint now);
+  [[nodiscard]] bool is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const;
+  // True if `lease` proves a recent admission, even if it has expired.
+  [[nodiscard]] bool was_admitted(TimePoint now, PeerIndex peer, ByteView lease) const;
+  // Takes the admitted rendition and its stream from `lease`, even if that has expired.
+  void read_admitted_track(PeerIndex peer, ByteView lease);
+  // Adopts a lease from any edge. Returns true if the session now has one.
+  bool adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track, ByteView lease);
+  // While the stream does not list the admitted rendition, the current one stands in for it.
+  [[nodiscard]] const EdgeTrack& get_admitted_track(const EdgeSession& session) const;
+  // Call after changing a session.
+  void update_reservations(TimePoint now, PeerIndex peer);
+  // Returns false, with no effect, unless the ledger has the egress beyond `kept_rate`.
+  [[nodiscard]] bool try_grant_stripes(TimePoint now, PeerIndex peer, StripeMask mask,
+                                       Demand demand, ByteRate kept_rate);
+  void release_direct_stripes(TimePoint now, PeerIndex peer);
+  // Admitted players whose channel has closed.
+  [[nodiscard]] std::size_t get_held_count() const;
+  // The players whose lease this edge counts, and whose renewal is overdue.
+  [[nodiscard]] std::size_t count_silent_players(TimePoint now) const;
+  // Each session's direct_mask, by PeerIndex. It is dense because every chunk scans it.
+  [[nodiscard]] const std::vector<DirectGrant>& get_direct_grants() const { return direct_grants_; }
+  [[nodiscard]] std::vector<PeerIndex> list_direct_peers() const;
+
+  // The fields of a status that do not depend on a request.
+  [[nodiscard]] EdgeStatus make_status(TimePoint now, PeerIndex peer);
+
+ private:
+  [[nodiscard]] Usage describe_supply(PeerIndex peer, StripeMask direct_mask) const;
+  // Lets a successor have what `session` had.
+  void release_to_successor(const EdgeSession& session);
+
+  EdgeContext& context_;
+  std::vector<EdgeSession> sessions_;
+  std::vector<DirectGrant> direct_grants_;
+  std::map<PlayerKey, PeerIndex> attached_peers_;
+  std::map<PlayerKey, EdgeSession> held_sessions_;
+};
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,103 @@
+#include "roles/edge/players/repair_service.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration repair_refusal_duration = 150ms;
+constexpr std::size_t max_request_count = 64;
+constexpr double audit_cost = 2;  // In stripes of the player's repair budget.
+
+bool has_queue_room(const EdgeContext& context, const EdgeSession& session, StripeMask mask) {
+  const bool is_small = count_stripes(mask & ~session.direct_mask) <= small_repair_count;
+  return !AdmissionPolicy{context.settings}.is_shed(
+      is_small ? Demand::small_repair : Demand::large_repair, context.get_excess_backlog());
+}
+
+// A player must ask for every chunk that it lacks, and late answers would keep its queue full.
+bool can_arrive_in_time(const EdgeContext& context, const StoredChunk* chunk, TimePoint now,
+                        Duration downlink_delay) {
+  return chunk != nullptr &&
+         downlink_delay <=
+             std::max(0us, chunk->get_origin_time() + context.settings.playout_deadline - now);
+}
+
+// The edge keeps capacity for each player's ordinary share of repairs. The rest gets only what
+// remains, so that no small group on bad links lowers the capacity for the others.
+bool try_reserve_repair(EdgeContext& context, EdgeSession& session, TimePoint now, EdgeTrack& track,
+                        const StoredChunk& chunk, std::uint32_t stripe_count) {
+  if (!session.ordinary_repair_bucket.try_consume_tokens(now, stripe_count)) {
+    return context.ledger.try_reserve_excess_repair(
+        now, static_cast<double>(stripe_count * chunk.get_stripe_size()));
+  }
+  // What a switch fetches says nothing about losses.
+  if (!session.is_switching(now)) track.sample_repair_count += stripe_count;
+  return true;
+}
+
+}  // namespace
+
+void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
+                           PeerIndex peer, const RepairRequest& request) {
+  EdgeTrack* track = sessions.find_track(peer, request.track_id);
+  if (track == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
+      request.requests.size() > max_request_count) {
+    return;
+  }
+  EdgeSession& session = sessions.get_session(peer);
+  track->sample_omitted_count += std::min(request.omitted_count, data_stripe_count);
+  RepairRefusal refusal{.retry_after = repair_refusal_duration,
+                        .expired_sequence = track->store.get_expired_sequence(),
+                        .track_id = track->id};
+  for (const auto& [sequence, requested_mask] : request.requests) {
+    if (requested_mask == 0) {
+      context.queue.cancel_repair(peer, {track->id, sequence});
+      continue;
+    }
+    if ((requested_mask & all_data_stripes_mask) == 0) continue;
+    const StripeMask mask = requested_mask & all_data_stripes_mask &
+                            ~context.queue.get_queued_mask(peer, {track->id, sequence});
+    if (mask == 0) {
+      // Stripes that were queued as catch-up take the priority of the repeated request.
+      if (!request.is_catch_up && has_queue_room(context, session, requested_mask)) {
+        context.queue.add_stripes(peer, {track->id, sequence}, 0, Delivery::repair);
+      }
+      continue;
+    }
+    const StoredChunk* chunk = track->store.find_chunk(sequence);
+    const std::uint32_t stripe_count = count_stripes(mask);
+    if (can_arrive_in_time(context, chunk, now, request.downlink_delay) &&
+        has_queue_room(context, session, mask) &&
+        session.repair_bucket.try_consume_tokens(now, stripe_count) &&
+        (request.is_catch_up ||
+         try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
+      context.queue.add_stripes(peer, {track->id, sequence}, mask,
+                                request.is_catch_up ? Delivery::catch_up : Delivery::repair);
+    } else {
+      refusal.sequences.push_back(sequence);
+    }
+  }
+  // An empty refusal tells a player on a new channel that its lease is adopted.
+  if (!refusal.sequences.empty() || !request.lease.empty()) context.send_message(peer, refusal);
+}
+
+void handle_audit_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
+                          PeerIndex peer, const AuditRequest& request) {
+  EdgeTrack* track = sessions.find_track(peer, request.track_id);
+  StoredChunk* chunk = track == nullptr ? nullptr : track->store.find_chunk(request.sequence);
+  if (chunk == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
+      request.hashes.size() != request.stripe_indices.size() ||
+      request.hashes.size() > max_request_count ||
+      !sessions.get_session(peer).repair_bucket.try_consume_tokens(now, audit_cost)) {
+    return;
+  }
+  AuditReply reply{.sequence = request.sequence, .track_id = track->id};
+  for (std::size_t index = 0; index < request.hashes.size(); ++index) {
+    const std::uint64_t hash = hash_stripe(chunk->get_stripe(request.stripe_indices[index]));
+    if (hash == request.hashes[index]) continue;
+    reply.stripe_indices.push_back(request.stripe_indices[index]);
+    reply.hashes.push_back(hash);
+  }
+  context.send_message(peer, reply);
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,13 @@
+// Answers players' requests for missing stripes and for stripe hashes.
+#pragma once
+
+#include "roles/edge/players/player_sessions.h"
+
+namespace fogrelay::edge {
+
+void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
+                           PeerIndex peer, const RepairRequest& request);
+void handle_audit_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
+                          PeerIndex peer, const AuditRequest& request);
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,57 @@
+#include "roles/edge/players/stream_reporter.h"
+
+#include <utility>
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration max_batch_delay = 1s;
+constexpr std::size_t max_batch_size = 44;  // A claim has up to 24 bytes.
+
+}  // namespace
+
+StreamReporter::StreamReporter(const NodeConfig& config, std::uint32_t max_stream_count,
+                               const ClientIdentity& identity, Network& network,
+                               ExcessHandler handle_excess)
+    : max_stream_count_(max_stream_count),
+      schedulers_(SiteService::scheduler, config.resolve_address, identity, network),
+      handle_excess_(std::move(handle_excess)) {
+  set_sites(*config.cluster);
+}
+
+void StreamReporter::set_sites(const ClusterInfo& cluster) {
+  if (max_stream_count_ == 0) return;
+  std::vector<Site> sites = cluster.sites;
+  std::ranges::sort(sites, {}, &Site::id);  // All edges must select the same scheduler.
+  schedulers_.set_peers(std::move(sites));
+}
+
+bool StreamReporter::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  SchedulerConnection* scheduler = schedulers_.find_sender(source, datagram);
+  if (scheduler == nullptr) return false;
+  const Reception reception = scheduler->receive_datagram(now, datagram);
+  if (const auto* reply = reception.find_message<StreamReport>()) {
+    for (const StreamClaim& claim : reply->claims) handle_excess_(now, claim);
+  }
+  return true;
+}
+
+void StreamReporter::send_claims(TimePoint now, const std::vector<StreamClaim>& claims) {
+  if (max_stream_count_ == 0) return;
+  for (const StreamClaim& claim : claims) {
+    SchedulerConnection& scheduler = schedulers_[claim.viewer_id % schedulers_.size()];
+    if (scheduler.claims.empty()) scheduler.due_time = now + max_batch_delay;
+    scheduler.claims.push_back(claim);
+    if (scheduler.claims.size() == max_batch_size) send_batch(now, scheduler);
+  }
+  for (SchedulerConnection& scheduler : schedulers_) {
+    if (!scheduler.claims.empty() && now >= scheduler.due_time) send_batch(now, scheduler);
+  }
+}
+
+void StreamReporter::send_batch(TimePoint now, SchedulerConnection& scheduler) {
+  schedulers_.update_address(now, scheduler);
+  scheduler.send_request(now, StreamReport{max_stream_count_, std::exchange(scheduler.claims, {})});
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,330 @@
+#include "roles/edge/renditions/rendition_planner.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration growth_window = 3s;
+constexpr Duration max_restore_wait = 6s;
+constexpr Duration raise_pause = 4s;        // After the edge's last revocation.
+constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
+constexpr Duration cut_onset_duration = 3s;
+// The other edges spend the same budget, and their reports lag.
+constexpr double raise_gain = 0.5;
+constexpr double min_idle_fog_share = 0.03;
+constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
+// One viewer without fog nodes is entitled to this share of what is left for direct stripes.
+constexpr double direct_entitlement_share = 0.05;
+constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
+// These are shares of the reserve.
+constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
+constexpr double min_cut_share = 0.25;
+constexpr double max_cut_share = 0.75;
+
+std::vector<ByteRate> list_rates(const EdgeStream& stream) {
+  std::vector<ByteRate> rates(stream.renditions.size());
+  std::ranges::transform(stream.renditions, rates.begin(), &EdgeTrack::get_stream_rate);
+  return rates;
+}
+
+ByteRate to_byte_rate(Bitrate rate) { return {rate.get_bytes_per_second()}; }
+
+}  // namespace
+
+const EdgeTrack& RenditionPlanner::get_join_track(const EdgeSession& session) const {
+  return *choose_join(session).track;
+}
+
+void RenditionPlanner::admit_player(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_.get_session(peer);
+  const JoinChoice choice = choose_join(session);
+  switcher_.set_track(now, peer, *choice.track);
+  session.admitted_track_id = choice.admitted_track->id;
+  session.switch_time = now;
+  join_credit_ = choice.credit;
+}
+
+RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& session) const {
+  const EdgeStream* stream = session.track->stream;
+  // A player that rejoins has chunks to account for, so it continues on its track.
+  if (!session.is_first_join || !session.track->has_live_stream()) {
+    return {&sessions_.get_admitted_track(session), session.track, join_credit_};
+  }
+  const Ledger& ledger = context_.ledger;
+  const std::vector<ByteRate> rates = list_rates(*stream);
+  const Audience audience = estimate_audience();
+  ByteRate budget = get_join_budget(rates, audience);
+  if (expected_count_ > 0) {
+    // A join that does not fit starts lower, and is raised when a revocation has made room.
+    ByteRate free_rate = std::max(survey_.headroom, get_join_room());
+    if (session.join_class >= JoinClass::fog_unreachable) {
+      // The edge must also keep the reserve for the fog slots that the expected audience will fill.
+      const ByteRate expected_rate =
+          budget * std::max(0.0, audience.expected_count - audience.player_count) *
+          get_own_share(audience);
+      const ByteRate idle_rate =
+          clamp_to_positive(ledger.get_player_supply() - ledger.get_rates().fog);
+      free_rate =
+          (survey_.headroom - ledger.get_growth_reserve(std::min(idle_rate, expected_rate))) *
+          direct_entitlement_share;
+    }
+    if (free_rate < budget) budget = rates[find_rendition(rates, free_rate)];
+  }
+  const std::size_t index = choose_join_rendition(rates, budget, join_credit_);
+  return {stream->renditions[index],
+          stream->renditions[std::max(index, find_rendition_index(*stream, session.max_rate))],
+          join_credit_ + budget - rates[index]};
+}
+
+ByteRate RenditionPlanner::get_join_room() const {
+  const Ledger& ledger = context_.ledger;
+  return std::min(survey_.revocable_rate, ledger.get_reserve() * min_cut_share) +
+         std::min(ByteRate{}, ledger.get_headroom() + cut_rate_);
+}
+
+std::optional<AudienceReport> RenditionPlanner::get_report() const {
+  if (!context_.tracks.has_ladder()) return std::nullopt;
+  const Ledger& ledger = context_.ledger;
+  const StripeUsage<ByteRate>& rates = ledger.get_rates();
+  return AudienceReport{.edge_rate = (ledger.get_admission_capacity() - rates.feed).to_bitrate(),
+                        .fog_rate = rates.supply.to_bitrate(),
+                        .admitted_rate = rates.entitled.to_bitrate(),
+                        .playing_rate = (rates.playing + survey_.playing_change).to_bitrate(),
+                        .lowered_rate = survey_.lowered_rate.to_bitrate(),
+                        .lowered_count = survey_.lowered_count,
+                        .waiting_count = waiting_count_,
+                        .idle_rate = survey_.lowered_count > 0
+                                         ? Bitrate{}
+                                         : ledger.get_budget(Demand::restore).rate.to_bitrate()};
+}
+
+Audience RenditionPlanner::estimate_audience() const {
+  const Ledger& ledger = context_.ledger;
+  const AudienceReport own = get_report().value_or(AudienceReport{});
+  const auto sum_rates = [&](Bitrate AudienceReport::*rate) {
+    return to_byte_rate(own.*rate) + to_byte_rate(remote_.report.*rate);
+  };
+  const double repair_ratio =
+      std::max(context_.settings.repair_reserve,
+               std::min(ledger.get_repair_ratio(), max_planned_repair_ratio));
+  return {.capacity = get_viewer_capacity(sum_rates(&AudienceReport::edge_rate),
+                                          sum_rates(&AudienceReport::fog_rate),
+                                          ledger.get_cut_ratio(), repair_ratio),
+          .admitted_rate = sum_rates(&AudienceReport::admitted_rate),
+          .playing_rate = sum_rates(&AudienceReport::playing_rate),
+          .lowered_rate = sum_rates(&AudienceReport::lowered_rate),
+          .join_rate = join_rate_,
+          .player_count = ledger.get_lease_count() + remote_.player_count,
+          .expected_count = static_cast<double>(expected_count_),
+          .lowered_count = 1.0 * own.lowered_count + remote_.report.lowered_count,
+          .waiting_count = 1.0 * own.waiting_count + remote_.report.waiting_count};
+}
+
+double RenditionPlanner::get_own_share(const Audience& audience) const {
+  return context_.ledger.get_lease_count() / std::max(1.0, audience.player_count);
+}
+
+bool RenditionPlanner::has_debt() const {
+  return context_.ledger.get_starved_count() > 0 || remote_.has_starved_players ||
+         has_lowered_players();
+}
+
+bool RenditionPlanner::has_idle_fog() const {
+  const Ledger& ledger = context_.ledger;
+  return ledger.get_rates().fog < ledger.get_player_supply() * (1 - min_idle_fog_share);
+}
+
+ByteRate RenditionPlanner::get_own_raise_budget(const Audience& audience,
+                                                const EdgeTrack& track) const {
+  return get_raise_budget(audience, track.stream->renditions.back()->get_stream_rate()) *
+         get_own_share(audience);
+}
+
+// A revocation needs nothing but a keyframe, so no state of the edge blocks it.
+void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
+  if (context_.tracks.get_tracks().size() == 1) return;
+  Audience audience = estimate_audience();
+  // The estimate of the capacity may count fog slots that are out of reach. The headroom does not.
+  const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
+  switcher_.update_switches(now, std::min(spare_rate * raise_gain, survey_.headroom));
+  survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_);
+  context_.ledger.set_switching_rate(survey_.switching_rate);
+  measure_growth(now);
+  update_cut_rate(now);
+  const bool is_full = survey_.headroom < context_.tracks.get_largest_track().get_stream_rate();
+  waiting_count_ = is_full ? static_cast<std::uint32_t>(waiting_count) : 0;
+  if (has_lowered_players()) shortage_end_time_ = now + shortage_duration;
+  restore_players(now);
+  audience = estimate_audience();
+  revoke_raises(now, audience);
+  if (!has_debt() && waiting_count_ == 0) raise_players(now, audience);
+}
+
+void RenditionPlanner::measure_growth(TimePoint now) {
+  const double player_count = context_.ledger.get_lease_count() + remote_.player_count;
+  player_counts_.emplace_back(now, player_count);
+  while (now - player_counts_.front().first > growth_window) player_counts_.pop_front();
+  join_rate_ = (player_count - player_counts_.front().second) / to_seconds(growth_window);
+}
+
+// The reserve exists for a sudden cut, so no raise is revoked for that. A deficit that grows
+// afterwards is a gradual loss of supply, which would exceed any reserve.
+void RenditionPlanner::update_cut_rate(TimePoint now) {
+  const ByteRate reserve = context_.ledger.get_reserve();
+  const ByteRate deficit = ByteRate{} - survey_.headroom;
+  if (deficit <= reserve * noise_share) surplus_time_ = now;
+  if (has_debt() || now - surplus_time_ > max_cut_duration) {
+    cut_rate_ = {};
+  } else if (now - surplus_time_ <= cut_onset_duration) {
+    cut_rate_ = deficit > reserve * min_cut_share ? reserve * max_cut_share : ByteRate{};
+  }
+}
+
+void RenditionPlanner::restore_players(TimePoint now) {
+  const Ledger& ledger = context_.ledger;
+  Audience audience = estimate_audience();
+  ByteRate spare_rate = audience.capacity - audience.playing_rate;
+  audience.capacity += ledger.get_reserve() * (max_cut_share * audience.player_count /
+                                               std::max(1, ledger.get_lease_count()));
+  const ByteRate level = get_restore_level(audience);
+  const bool is_behind = ledger.get_starved_count() > 0 ||
+                         context_.get_excess_backlog() > context_.settings.playout_deadline / 8;
+  for (const SwitchCandidate& candidate : survey_.lowered) {
+    const bool has_waited = now - candidate.switch_time > max_restore_wait;
+    const EdgeTrack* target = candidate.find_target(level);
+    // Feeds can keep one edge behind indefinitely, while the others have room.
+    if (target == nullptr || (is_behind && !has_waited)) continue;
+    // If the supply carries the restored player, its switch may take the whole reserve.
+    const ByteRate unfilled_rate = ledger.get_rates().unfilled;
+    const bool is_covered =
+        target->get_stream_rate() - candidate.track->get_stream_rate() <= spare_rate;
+    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate - unfilled_rate
+                                    : ledger.get_budget(Demand::restore).rate;
+    // On a small edge, a switch also needs what other edges can grant. Others may be first to take
+    // the fog slots that the player leaves, so those count only if it has no other prospect.
+    if (unfilled_rate < ByteRate{1}) {
+      const Usage& usage = sessions_.get_session(candidate.peer).supply.get_usage();
+      free_rate +=
+          to_byte_rate(remote_.report.idle_rate) * (has_waited ? 1 : get_own_share(audience)) +
+          ledger.get_stripe_rate(usage.track_id) * (has_waited ? usage.stripe_counts.fog : 0);
+    }
+    if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
+    start_switch(now, candidate, *target);
+    spare_rate -= target->get_stream_rate() - candidate.track->get_stream_rate();
+    if (target != target->stream->renditions[candidate.bound_index]) continue;
+    --survey_.lowered_count;
+    survey_.lowered_rate -= candidate.track->get_stream_rate();
+  }
+}
+
+ByteRate RenditionPlanner::get_revocation_demand(const Audience& audience) const {
+  const Ledger& ledger = context_.ledger;
+  const double own_share = get_own_share(audience);
+  const ByteRate mean_rate = audience.get_mean_entitlement();
+  ByteRate needed_rate = mean_rate * waiting_count_;
+  if (!has_idle_fog()) {
+    for (const SwitchCandidate& candidate : survey_.raisable) {
+      if (!survey_.is_far_below(candidate)) break;
+      if (const EdgeTrack* target = candidate.find_target({}))
+        needed_rate += target->get_stream_rate() - candidate.track->get_stream_rate();
+    }
+  }
+  const ByteRate noise_rate =
+      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * noise_share;
+  // A debt proves that nothing is free, whatever the estimates say.
+  const double debt_count =
+      has_debt() ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
+                 : 0;
+  return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, noise_rate),
+                   mean_rate * debt_count + std::min(ByteRate{}, survey_.playing_change),
+                   ByteRate{} - get_own_raise_budget(audience, *survey_.raised.back().track)});
+}
+
+void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
+  if (survey_.raised.empty()) return;
+  ByteRate demand = get_revocation_demand(audience);
+  if (demand <= ByteRate{}) return;
+  const Ledger& ledger = context_.ledger;
+  const ByteRate level =
+      has_debt()
+          ? ByteRate{}
+          : audience.capacity / std::max(1.0, audience.player_count + audience.waiting_count);
+  std::vector<SwitchCandidate> candidates = survey_.raised;
+  if (has_idle_fog() && survey_.headroom < ByteRate{})
+    std::ranges::stable_sort(candidates, {}, &SwitchCandidate::edge_share);
+  // A revocation frees more than it takes, so only its catch-up limits how many run at once. It may
+  // put as many players at risk as are starved already.
+  const ByteRate max_rate =
+      std::max({ledger.get_budget(Demand::ordinary_grant).rate / 2,
+                ledger.get_capacity() * min_revocation_share,
+                audience.get_mean_entitlement() * ledger.get_starved_count()});
+  for (const SwitchCandidate& candidate : std::views::reverse(candidates)) {
+    const EdgeTrack* target = candidate.find_target(level);
+    if (target == nullptr) continue;
+    if (demand <= ByteRate{} || survey_.revoked_rate > max_rate) return;
+    start_switch(now, candidate, *target);
+    demand -= candidate.track->get_stream_rate() - target->get_stream_rate();
+    raise_start_time_ = now + raise_pause;
+    shortage_end_time_ = now + 2 * shortage_duration;
+  }
+}
+
+void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
+  if (survey_.raisable.empty()) return;
+  const Ledger& ledger = context_.ledger;
+  ByteRate budget =
+      now < raise_start_time_
+          ? ByteRate{}
+          : get_own_raise_budget(audience, *survey_.raisable.front().track) * raise_gain;
+  const ByteRate level = audience.capacity / std::max(1.0, audience.player_count);
+  for (const SwitchCandidate& candidate : survey_.raisable) {
+    const bool is_far_below = survey_.is_far_below(candidate);
+    if (!is_far_below && budget <= ByteRate{}) return;
+    // At least one join must still fit, unless revocations have been made for this raise.
+    const ByteRate free_rate =
+        survey_.headroom +
+        (is_far_below ? cut_rate_
+                      : ByteRate{} - candidate.track->stream->renditions.back()->get_stream_rate());
+    const auto get_increase = [&](const EdgeTrack* target) {
+      return target->get_stream_rate() - candidate.track->get_stream_rate();
+    };
+    const auto has_room = [&](const EdgeTrack* target) {
+      return target != nullptr && get_increase(target) * candidate.edge_share <= free_rate;
+    };
+    const EdgeTrack* target = candidate.find_target(level);
+    if (!has_room(target)) target = candidate.find_target({});
+    if (!has_room(target) || sessions_.get_session(candidate.peer).next_track != nullptr) continue;
+    if (switcher_.get_reserved_rate(candidate.peer, *target) >
+        ledger.get_budget(Demand::raise).rate)
+      return;
+    start_switch(now, candidate, *target);
+    budget -= get_increase(target);
+  }
+}
+
+void RenditionPlanner::start_switch(TimePoint now, const SwitchCandidate& candidate,
+                                    const EdgeTrack& target) {
+  switcher_.offer_switch(now, candidate.peer, target);
+  const ByteRate reserved_rate = switcher_.get_pending_rate(candidate.peer);
+  survey_.headroom -= reserved_rate;
+  survey_.add_switch(sessions_.get_session(candidate.peer), reserved_rate, candidate.edge_share);
+  context_.ledger.set_switching_rate(survey_.switching_rate);
+}
+
+void RenditionPlanner::collect_metrics(MetricSink& sink) const {
+  sink.add_count("edge_expected_viewers", "The audience forecast for the cluster, or 0.",
+                 expected_count_);
+  sink.add_count("edge_players_lowered", "Players below the rendition that they were admitted to.",
+                 survey_.below_count);
+  sink.add_count("edge_players_raised", "Players above the rendition that they were admitted to.",
+                 survey_.above_count);
+  sink.add_count("edge_rendition_switches_total", "Changes of rendition by this edge's players.",
+                 switcher_.get_switch_count());
+  sink.add_metric(
+      "edge_dbg_capacity", "",
+      (estimate_audience().capacity * get_own_share(estimate_audience())).bytes_per_second);
+}
+
+}  // namespace fogrelay::edge

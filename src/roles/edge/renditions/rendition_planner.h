@@ -1,0 +1,86 @@
+// Applies the policies of policy/rendition_mix.h to the players of one edge.
+#pragma once
+
+#include <deque>
+
+#include "policy/rendition_mix.h"
+#include "roles/edge/capacity/headroom_exchange.h"
+#include "roles/edge/renditions/audience_survey.h"
+
+namespace fogrelay::edge {
+
+// In order of priority: a lowered player's return to its entitlement, a join, and a raise above the
+// entitlement, which is revoked for either of the others. Raises level the audience from the
+// bottom.
+class RenditionPlanner {
+ public:
+  // The references must outlive *this.
+  RenditionPlanner(EdgeContext& context, PlayerSessions& sessions, TrackSwitcher& switcher,
+                   const JoinClasses& join_classes)
+      : context_(context),
+        sessions_(sessions),
+        switcher_(switcher),
+        join_classes_(join_classes),
+        expected_count_(context.settings.expected_viewers) {}
+
+  void set_expected_viewers(std::uint32_t viewer_count) { expected_count_ = viewer_count; }
+  void set_remote_audience(const RemoteAudience& audience) { remote_ = audience; }
+  // The track on which the waiting `session` would start.
+  [[nodiscard]] const EdgeTrack& get_join_track(const EdgeSession& session) const;
+  // Sets the track and the entitlement of a player that is being admitted.
+  void admit_player(TimePoint now, PeerIndex peer);
+  // Call a few times per second. `waiting_count` players wait for admission.
+  void plan_switches(TimePoint now, std::size_t waiting_count);
+
+  // How much of the reserve joins may take, because revocations will return it.
+  [[nodiscard]] ByteRate get_join_room() const;
+  // True while a player of any edge waits for capacity to return to its entitlement.
+  [[nodiscard]] bool has_lowered_players() const {
+    return survey_.lowered_count + remote_.report.lowered_count > 0;
+  }
+  // True while players should exchange their direct stripes for fog slots that switches have freed.
+  [[nodiscard]] bool needs_direct_stripes(TimePoint now) const { return now < shortage_end_time_; }
+  [[nodiscard]] std::optional<AudienceReport> get_report() const;
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  struct JoinChoice {
+    const EdgeTrack* admitted_track = nullptr;
+    const EdgeTrack* track = nullptr;
+    ByteRate credit;
+  };
+
+  [[nodiscard]] JoinChoice choose_join(const EdgeSession& session) const;
+  [[nodiscard]] Audience estimate_audience() const;
+  [[nodiscard]] double get_own_share(const Audience& audience) const;
+  [[nodiscard]] ByteRate get_own_raise_budget(const Audience& audience,
+                                              const EdgeTrack& track) const;
+  [[nodiscard]] bool has_debt() const;
+  // True if fog slots are idle, so that only the edge's own capacity is scarce.
+  [[nodiscard]] bool has_idle_fog() const;
+  void measure_growth(TimePoint now);
+  void update_cut_rate(TimePoint now);
+  void restore_players(TimePoint now);
+  [[nodiscard]] ByteRate get_revocation_demand(const Audience& audience) const;
+  void revoke_raises(TimePoint now, const Audience& audience);
+  void raise_players(TimePoint now, const Audience& audience);
+  void start_switch(TimePoint now, const SwitchCandidate& candidate, const EdgeTrack& target);
+
+  EdgeContext& context_;
+  PlayerSessions& sessions_;
+  TrackSwitcher& switcher_;
+  const JoinClasses& join_classes_;
+  std::uint32_t expected_count_;
+  AudienceSurvey survey_;
+  std::uint32_t waiting_count_ = 0;
+  RemoteAudience remote_;
+  ByteRate join_credit_;
+  std::deque<std::pair<TimePoint, double>> player_counts_;  // Of the cluster.
+  double join_rate_ = 0;
+  TimePoint surplus_time_;                     // When the reserve was last whole.
+  ByteRate cut_rate_;                          // The part of the reserve that is in use for a cut.
+  std::optional<TimePoint> raise_start_time_;  // No raise before it.
+  std::optional<TimePoint> shortage_end_time_;
+};
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,232 @@
+#include "roles/edge/renditions/track_switcher.h"
+
+#include "roles/edge/stream/track_status.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration offer_timeout = 12s;  // Longer than any usual keyframe interval.
+// A required switch may go back to a keyframe of this age, as a share of the playout deadline.
+constexpr double max_start_age_ratio = 0.75;
+// A track leaves the catalog after a longer silence, so it has not had such a keyframe.
+constexpr Duration max_successor_age = 600ms;
+constexpr Duration max_position_age = 100ms;
+constexpr double max_deferral_ratio = 0.5;  // Of the playout deadline.
+constexpr Duration switch_duration = 1s;    // A switch takes about this much stream from the edge.
+constexpr double switching_share = 0.5;     // Of the spare capacity. Repairs need the rest.
+
+}  // namespace
+
+std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate) {
+  std::size_t index = 0;
+  while (max_rate != Bitrate{} && index + 1 < stream.renditions.size() &&
+         stream.renditions[index]->mean_rate > max_rate) {
+    ++index;
+  }
+  return index;
+}
+
+const EdgeTrack& limit_track(const EdgeTrack& track, Bitrate max_rate) {
+  const EdgeStream& stream = *track.stream;
+  const std::size_t limit_index = find_rendition_index(stream, max_rate);
+  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate) return track;
+  return *stream.renditions[std::max(limit_index, find_rendition_index(stream, track.mean_rate))];
+}
+
+bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
+  return track.switch_points.find_common_point(target.switch_points, {}, infinite_past).has_value();
+}
+
+void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack& target) {
+  PendingSwitch& pending = pending_switches_[peer];
+  pending.start_time = now;
+  context_.ledger.update_usage(
+      pending.reservation,
+      {target.id, context_.get_weight(peer), {.unfilled = count_reserved_stripes(peer, target)}});
+  sessions_.get_session(peer).next_track = &target;
+  context_.send_message(peer, sessions_.make_status(now, peer));
+}
+
+bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
+  EdgeSession& session = sessions_.get_session(peer);
+  if (!session.is_confirmed() || !session.is_home || !session.track->has_live_stream()) {
+    cancel_switch(peer);
+    return false;
+  }
+  const EdgeTrack* target = &limit_track(*session.track, session.max_rate);
+  if (target == session.track) {
+    session.limit_time.reset();
+    if (session.next_track != nullptr &&
+        (pending_switches_.at(peer).is_required ||
+         &limit_track(*session.next_track, session.max_rate) != session.next_track)) {
+      cancel_switch(peer);
+    }
+    return false;
+  }
+  if (target == session.next_track && pending_switches_.at(peer).is_required) return false;
+  // A player on a slow link gives up its sources as soon as its switch is pending.
+  if ((session.track->is_live && !are_aligned(*session.track, *target)) ||
+      must_defer_switch(now, session))
+    return false;
+  // If the lowest rendition has stopped, a player waits for it unless a higher one fits.
+  const ByteRate increase =
+      target->get_stream_rate() - std::max(session.track->get_stream_rate(),
+                                           sessions_.get_admitted_track(session).get_stream_rate());
+  if (increase > ByteRate{} && session.track->get_stream_rate() > ByteRate{}) {
+    if (increase > spare_rate_) return false;
+    spare_rate_ -= increase;
+  }
+  cancel_switch(peer);
+  pending_switches_[peer] = {.start_time = now, .is_required = true};
+  session.next_track = target;
+  return true;
+}
+
+// A player lives on the edges during its switch. If many links slow down at once, the edges cannot
+// carry them all, and the others do better to keep their sources: the fault may be a short one.
+bool TrackSwitcher::must_defer_switch(TimePoint now, EdgeSession& session) {
+  if (!session.limit_time) session.limit_time = now;
+  if (session.max_rate == lowest_rate || !session.track->is_live ||
+      now - *session.limit_time >=
+          scale_duration(context_.settings.playout_deadline, max_deferral_ratio)) {
+    return false;
+  }
+  const double spare_count =
+      context_.ledger.get_budget(Demand::urgent_grant).rate / session.track->get_stream_rate();
+  const TimePoint end_time =
+      std::max(now, switching_end_time_) +
+      scale_duration(switch_duration, 1 / std::max(1.0, spare_count * switching_share));
+  if (end_time - now > switch_duration) return true;
+  switching_end_time_ = end_time;
+  return false;
+}
+
+void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer) {
+  send_switch(now, peer,
+              now - scale_duration(context_.settings.playout_deadline, max_start_age_ratio));
+}
+
+void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_origin_time) {
+  const EdgeSession& session = sessions_.get_session(peer);
+  if (session.next_track == nullptr) return;
+  const EdgeTrack& track = *session.track;
+  const EdgeTrack& target = *session.next_track;
+  auto position = track.switch_points.find_common_point(target.switch_points,
+                                                        session.playback_sequence, min_origin_time);
+  const bool has_gap = !position && !track.is_live;
+  if (has_gap) position = track.switch_points.find_successor(target.switch_points, min_origin_time);
+  if (!position) return;
+  send_offer(
+      now, peer, target,
+      {track.id, position->end_sequence, has_gap, {.start_sequence = position->start_sequence}});
+}
+
+void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+                                     std::uint64_t stream_id) {
+  const EdgeStream* stream = context_.tracks.find_live_stream(stream_id);
+  if (stream == nullptr || !context_.server.get_peer(peer).stream_access.allows_stream(stream_id) ||
+      (!sessions_.get_session(peer).has_lease() &&
+       !sessions_.is_lease_valid(now, peer, update.lease))) {
+    return;
+  }
+  const EdgeSession& session = sessions_.get_session(peer);
+  if (!session.has_lease()) sessions_.read_admitted_track(peer, update.lease);
+  const auto admitted = std::ranges::find_if(stream->renditions, [&](const EdgeTrack* track) {
+    return track->id == session.admitted_track_id;
+  });
+  const EdgeTrack& target = admitted == stream->renditions.end()
+                                ? *stream->renditions.back()
+                                : limit_track(**admitted, update.max_rate);
+  // The player must play or log the chunks that this edge has of the stopped track.
+  SequenceNumber end_sequence = update.playback_sequence;
+  if (const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+      track != nullptr && track->store.get_latest_header().sequence.is_set()) {
+    end_sequence = std::max(end_sequence, track->store.get_latest_header().sequence.get_next());
+  }
+  if (const auto position =
+          SwitchPoints{}.find_successor(target.switch_points, now - max_successor_age)) {
+    send_offer(now, peer, target,
+               {update.track_id, end_sequence, true, {.start_sequence = position->start_sequence}});
+  }
+}
+
+void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
+                               TrackSwitch message) {
+  EdgeStatus& status = message.status;
+  status.is_admitted = true;
+  status.track_id = target.id;
+  add_stream_position(context_, now, target, status.start_sequence.get_epoch(), status);
+  add_keys(context_, target, {}, status);
+  context_.send_message(peer, message);
+}
+
+void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& track) {
+  EdgeSession& session = sessions_.get_session(peer);
+  if (session.track == &track) return;
+  switch_count_ += session.next_track != nullptr ? 1 : 0;
+  cancel_switch(peer);
+  const Usage& usage = session.supply.get_usage();
+  session.previous_fog_rate =
+      context_.ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
+  session.track = &track;
+  session.switch_time = now;
+  session.is_searching = true;
+  session.start_sequence = {};
+  session.refusal_end_time.reset();
+  session.limit_time.reset();
+  sessions_.release_direct_stripes(now, peer);
+}
+
+void TrackSwitcher::cancel_switch(PeerIndex peer) {
+  if (std::exchange(sessions_.get_session(peer).next_track, nullptr) != nullptr)
+    pending_switches_.erase(peer);
+}
+
+// A switch point is complete when the second of its two chunks arrives. The player's last reported
+// position may be before earlier ones, which it has since passed.
+void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
+  if (!header.switch_point) return;
+  for (const auto& [peer, pending] : pending_switches_) {
+    EdgeSession& session = sessions_.get_session(peer);
+    if (header.track_id != session.track->id && header.track_id != session.next_track->id) continue;
+    if (pending.is_required && now - session.renewal_time < max_position_age) {
+      // On a slow link, the offer of a later point could arrive in place of an earlier one.
+      send_switch(now, peer);
+    } else if (const auto time = session.next_track->switch_points.find_origin_time(header)) {
+      send_switch(now, peer, *time);
+    }
+  }
+}
+
+void TrackSwitcher::update_switches(TimePoint now, ByteRate spare_rate) {
+  spare_rate_ = spare_rate;
+  for (auto entry = pending_switches_.begin(); entry != pending_switches_.end();) {
+    const auto& [peer, pending] = *entry++;
+    if (pending.is_required || now - pending.start_time <= offer_timeout) continue;
+    sessions_.get_session(peer).decline_time = now;
+    cancel_switch(peer);
+  }
+  for (PeerIndex peer = 0; peer < sessions_.get_direct_grants().size(); ++peer) {
+    if (apply_limits(now, peer)) send_switch(now, peer);
+  }
+}
+
+std::uint32_t TrackSwitcher::count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const {
+  if (target.mean_rate < sessions_.get_session(peer).track->mean_rate) return 0;
+  const ByteRate released_rate =
+      context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
+  const double released_count = released_rate / context_.get_stripe_rate(target.id, peer);
+  return count_missing_stripes(static_cast<std::size_t>(released_count));
+}
+
+ByteRate TrackSwitcher::get_pending_rate(PeerIndex peer) const {
+  const Usage& usage = pending_switches_.at(peer).reservation.get_usage();
+  return context_.ledger.get_stripe_rate(usage.track_id) * usage.weight *
+         usage.stripe_counts.unfilled;
+}
+
+ByteRate TrackSwitcher::get_reserved_rate(PeerIndex peer, const EdgeTrack& target) const {
+  return context_.get_stripe_rate(target.id, peer) * count_reserved_stripes(peer, target);
+}
+
+}  // namespace fogrelay::edge

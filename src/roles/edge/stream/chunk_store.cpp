@@ -1,0 +1,81 @@
+#include "roles/edge/stream/chunk_store.h"
+
+#include <utility>
+
+#include "wire/coding/erasure_code.h"
+
+namespace fogrelay::edge {
+namespace {
+
+// With delivery after it, a wait this long still starts playback within a second.
+constexpr Duration max_start_wait = 450ms;
+constexpr std::size_t max_random_access_count = 256;
+// Feeds use up to 12 times a chunk's size in parity, all at once. Later repairs use few stripes.
+constexpr Duration parity_retention = 250ms;
+
+}  // namespace
+
+ByteView StoredChunk::get_stripe(std::uint8_t index) {
+  const std::size_t size = get_stripe_size();
+  const ByteView sealed_chunk = stripes_->sealed_chunk;
+  if (index < data_stripe_count) return sealed_chunk.subspan(index * size, size);
+  const auto [entry, is_new] = stripes_->parity_stripes.try_emplace(index, size);
+  if (is_new) encode_stripe(sealed_chunk, index, entry->second);
+  return entry->second;
+}
+
+void StoredChunk::release_parity_stripes() {
+  if (std::exchange(has_released_parity_, true) || stripes_->parity_stripes.empty()) return;
+  stripes_ = std::make_shared<Stripes>(Stripes{stripes_->sealed_chunk});
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): try_emplace moves it.
+void ChunkStore::add_chunk(const ChunkHeader& header, TimePoint origin_time, Bytes sealed_chunk,
+                           Duration clock_uncertainty) {
+  if (header.sequence > latest_header_.sequence) {
+    latest_header_ = header;
+    latest_origin_time_ = origin_time;
+  }
+  if (random_access_sequences_.size() < max_random_access_count) {
+    history_sequence_ = std::min(history_sequence_, header.sequence);
+  }
+  if (header.random_access_offset) {
+    random_access_sequences_.insert(header.sequence);
+    if (random_access_sequences_.size() > max_random_access_count) {
+      random_access_sequences_.erase(random_access_sequences_.begin());
+      history_sequence_ = *random_access_sequences_.begin();
+    }
+    if (header.sequence == *random_access_sequences_.rbegin()) {
+      random_access_interval_ = origin_time - std::exchange(random_access_time_, origin_time);
+    }
+  }
+  chunks_.try_emplace(header.sequence, header, origin_time + clock_uncertainty,
+                      std::move(sealed_chunk));
+}
+
+void ChunkStore::remove_expired(TimePoint now) {
+  while (!chunks_.empty() &&
+         now - chunks_.begin()->second.get_origin_time() > settings_.playout_deadline) {
+    expired_sequence_ = std::max(expired_sequence_, chunks_.begin()->first);
+    chunks_.erase(chunks_.begin());
+  }
+  for (auto& [sequence, chunk] : chunks_) {
+    if (now - chunk.get_origin_time() <= parity_retention) break;
+    chunk.release_parity_stripes();
+  }
+}
+
+SequenceNumber ChunkStore::choose_start_sequence(TimePoint now) const {
+  const Duration age = now - random_access_time_;
+  const bool is_next_near = random_access_interval_ - max_start_wait <= age;
+  return is_next_near || age > settings_.playout_deadline / 2 ? SequenceNumber{}
+                                                              : *random_access_sequences_.rbegin();
+}
+
+SequenceNumber ChunkStore::find_start_after(SequenceNumber sequence) const {
+  if (!chunks_.empty() && sequence.get_next() < history_sequence_) return sequence.get_next();
+  const auto start = random_access_sequences_.upper_bound(sequence);
+  return start == random_access_sequences_.end() ? SequenceNumber{} : *start;
+}
+
+}  // namespace fogrelay::edge

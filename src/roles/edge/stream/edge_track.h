@@ -1,0 +1,47 @@
+// An edge's state for one track. Each session and each feed refers to its track.
+#pragma once
+
+#include "roles/edge/stream/chunk_store.h"
+#include "roles/edge/stream/stream_meter.h"
+#include "roles/edge/stream/switch_points.h"
+#include "wire/epoch_history.h"
+
+namespace fogrelay::edge {
+
+struct EdgeTrack;
+
+struct EdgeStream {
+  std::string name;
+  std::uint64_t id = 0;  // From derive_stream_id.
+  // Those in the catalog of which the edge has had a chunk, highest rate first.
+  std::vector<const EdgeTrack*> renditions;
+};
+
+struct EdgeTrack {
+  // `settings` must outlive *this.
+  EdgeTrack(const Settings& settings, TrackId id) : id(id), store(settings), meter(settings) {}
+
+  // The planning wire rate to one player. It is zero before the first chunk.
+  [[nodiscard]] ByteRate get_stream_rate() const {
+    return meter.get_planning_cost().rate * data_stripe_count;
+  }
+
+  [[nodiscard]] bool has_live_stream() const {
+    return stream != nullptr && !stream->renditions.empty();
+  }
+
+  TrackId id;
+  // These two are from the last catalog that listed the track. `stream` is null before that.
+  const EdgeStream* stream = nullptr;
+  Bitrate mean_rate;
+  bool is_live = false;  // It is among its stream's renditions.
+  ChunkStore store;
+  StreamMeter meter;
+  EpochHistory epochs;
+  SwitchPoints switch_points;
+  std::uint64_t sample_chunk_count = 0;  // These count since the last repair sample.
+  std::uint64_t sample_repair_count = 0;
+  std::uint64_t sample_omitted_count = 0;  // Of the repairs, those that drain fog nodes.
+};
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,187 @@
+#include "roles/edge/stream/origin_follower.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration poll_interval = 100ms;
+constexpr Duration answer_timeout = 1s;
+constexpr Duration leader_silence_timeout = 300ms;
+// A download that takes longer than this is no longer considered to be in flight.
+constexpr Duration download_timeout = 750ms;
+constexpr Duration push_arrival_delay = 3ms;
+constexpr Duration min_history_duration = 3s;
+constexpr std::uint32_t gap_window_size = 16;
+constexpr std::size_t max_remembered_count = 8192;
+constexpr std::size_t max_requested_epoch_count = 16;
+
+}  // namespace
+
+OriginFollower::OriginFollower(const ClusterInfo& cluster, const std::vector<Address>& origins,
+                               const ClientIdentity& identity, Network& network,
+                               ChunkListener& listener, TimePoint now)
+    : history_duration_{std::max(min_history_duration, cluster.settings.playout_deadline + 1s)},
+      listener_{listener},
+      client_{origins, identity, network, *this},
+      poll_time_{now},
+      tracks_{{cluster.initial_track_id, {}}} {}
+
+bool OriginFollower::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  if (!client_.is_origin(source)) return false;
+  client_.handle_datagram(now, source, datagram);
+  if (!has_caught_up_ && now - answered_time_ < answer_timeout) {
+    has_caught_up_ = client_.count_downloads_before(infinite_future) == 0;
+  }
+  return true;
+}
+
+void OriginFollower::handle_timeout(TimePoint now) {
+  client_.handle_timeout(now);
+  if (now >= poll_time_) send_polls(now);
+}
+
+TimePoint OriginFollower::get_next_timeout() const {
+  return std::min(poll_time_, client_.get_next_timeout());
+}
+
+bool OriginFollower::is_current(TimePoint now) const {
+  return has_caught_up_ && now - answered_time_ < answer_timeout &&
+         client_.count_downloads_before(now - download_timeout) == 0;
+}
+
+Duration OriginFollower::get_clock_uncertainty(TimePoint now) const {
+  const std::vector<ClockReading> readings = client_.get_clocks().get_readings(now);
+  return readings.empty() ? 0us : std::min(readings.front().uncertainty, answer_timeout);
+}
+
+void OriginFollower::send_polls(TimePoint now) {
+  poll_time_ = now + poll_interval;
+  const std::vector<OriginLink>& links = client_.get_links();
+  const auto is_heard = [&](const OriginLink& link) {
+    return link.status.role != OriginRole::recovering &&
+           now - link.answered_time < leader_silence_timeout + link.round_trip_time.value_or(0us);
+  };
+  bool has_source = std::ranges::any_of(links, [&](const OriginLink& link) {
+    return is_heard(link) && link.status.role == OriginRole::leader && link.status.epoch == epoch_;
+  });
+  for (std::size_t index = 0; index < links.size(); ++index) {
+    const bool needs_relay =
+        !has_source && is_heard(links[index]) && links[index].status.epoch == epoch_;
+    has_source |= needs_relay;
+    for (const auto& [track_id, track] : tracks_) {
+      OriginPoll poll{.kind = OriginClientKind::edge,
+                      .needs_relay = needs_relay,
+                      .latest_sequence = track.latest_header.sequence,
+                      .key_id = track.latest_header.key_id,
+                      .overload = local_overload_.get_ages(now),
+                      .track_id = track_id};
+      listener_.prepare_poll(poll);
+      client_.send_poll(now, index, poll);
+    }
+  }
+}
+
+void OriginFollower::add_catalog_tracks(TimePoint now) {
+  for (const CatalogStream& stream : get_catalog_store().get_catalog().streams) {
+    for (const CatalogTrack& rendition : stream.renditions) {
+      if (tracks_.try_emplace(rendition.id).second) poll_time_ = now;
+    }
+  }
+}
+
+void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
+                                   const OriginStatus& status) {
+  if (status.role == OriginRole::recovering) return;
+  epoch_ = std::max(epoch_, status.epoch);
+  source_index_ = link_index;
+  cluster_overload_.merge_ages(now, status.overload);
+  add_catalog_tracks(now);
+  listener_.handle_status(now, status);
+  if (now - answered_time_ >= answer_timeout) {
+    has_caught_up_ = false;
+    for (auto& [track_id, track] : tracks_) {
+      for (const std::uint32_t epoch : std::exchange(track.requested_epochs, {})) {
+        request_epoch_start(now, track_id, epoch);
+      }
+    }
+  }
+  answered_time_ = std::max(answered_time_, client_.get_links()[link_index].answered_time);
+  // Neither a follower nor a new leader knows yet which chunks the previous leader has left.
+  if (status.role == OriginRole::leader && status.published_sequence.get_epoch() == epoch_) {
+    confirmation_time_ =
+        std::max(confirmation_time_, client_.get_links()[link_index].answered_time);
+  }
+  if (status.published_sequence > tracks_.at(status.track_id).latest_header.sequence) {
+    client_.request_chunk(now, {{status.track_id, status.published_sequence},
+                                link_index,
+                                push_arrival_delay,
+                                history_duration_});
+  }
+}
+
+bool OriginFollower::needs_chunk(ChunkId chunk_id) const {
+  const auto [track_id, sequence] = chunk_id;
+  const Track& track = tracks_.at(track_id);
+  return sequence > track.latest_header.sequence ||
+         (sequence > track.forgotten_sequence && !track.received_sequences.contains(sequence));
+}
+
+void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) {
+  Track& track = tracks_.at(header.track_id);
+  track.received_sequences.insert(track.received_sequences.end(), header.sequence);
+  if (track.received_sequences.size() > max_remembered_count) {
+    track.forgotten_sequence =
+        track.received_sequences.extract(track.received_sequences.begin()).value();
+  }
+  const bool is_latest = header.sequence > track.latest_header.sequence;
+  const std::uint32_t epoch = header.sequence.get_epoch();
+  if (header.sequence.get_index() == 0) {
+    listener_.handle_epoch_start(header);
+    track.requested_epochs.erase(epoch);
+    if (header.predecessor.is_set()) {
+      request_epoch_start(now, header.track_id, header.predecessor.get_epoch());
+    }
+  } else if (epoch > track.latest_header.sequence.get_epoch()) {
+    request_epoch_start(now, header.track_id, epoch);
+  }
+  if (is_latest) track.latest_header = header;
+  std::optional<TimePoint> origin_time = client_.get_clocks().find_origin_time(header);
+  // The announcement of a new epoch can be lost. The next poll then supplies its clock.
+  if (!origin_time && is_latest) origin_time = now - track.latest_age;
+  if (!origin_time) return;
+  const Duration age = std::max(now - *origin_time, 0us);
+  if (is_latest) track.latest_age = std::min(age, poll_interval);
+  confirmation_time_ = std::max(confirmation_time_, now - age);
+  if (age < history_duration_) request_predecessors(now, header, history_duration_ - age);
+  if (age < history_duration_ || is_latest) {
+    listener_.handle_chunk(now, header, now - age, std::move(sealed_chunk));
+  }
+}
+
+// The predecessor of an epoch's first chunk tells players which earlier chunks they have missed.
+void OriginFollower::request_epoch_start(TimePoint now, TrackId track_id, std::uint32_t epoch) {
+  Track& track = tracks_.at(track_id);
+  const ChunkId chunk_id{track_id, SequenceNumber::from_parts(epoch, 0)};
+  if (!needs_chunk(chunk_id)) return;
+  track.requested_epochs.insert(epoch);
+  if (track.requested_epochs.size() > max_requested_epoch_count) {
+    track.requested_epochs.erase(track.requested_epochs.begin());
+  }
+  client_.request_chunk(now, {chunk_id, source_index_, 0us, history_duration_});
+}
+
+// Indices are consecutive within an epoch, so a gap is fetched a window at a time.
+void OriginFollower::request_predecessors(TimePoint now, const ChunkHeader& header,
+                                          Duration lifetime) {
+  const SequenceNumber predecessor = header.predecessor;
+  const std::uint32_t window_size = std::min(gap_window_size - 1, predecessor.get_index()) + 1;
+  for (std::uint32_t distance = 0; distance < window_size; ++distance) {
+    const ChunkId chunk_id{header.track_id, {predecessor.value - distance}};
+    if (!needs_chunk(chunk_id)) break;
+    client_.request_chunk(now, {chunk_id, source_index_, 0us, lifetime});
+  }
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,53 @@
+#include "roles/edge/stream/track_status.h"
+
+#include "wire/credentials.h"
+
+namespace fogrelay::edge {
+
+void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTrack& track,
+                         std::uint32_t playback_epoch, EdgeStatus& status) {
+  const ChunkStore& store = track.store;
+  status.latest_sequence = store.get_latest_header().sequence;
+  status.expired_sequence = store.get_expired_sequence();
+  status.stream_time = store.get_stream_time(now);
+  status.latest_age = status.stream_time - store.get_latest_header().origin_time;
+  status.origin_silence = now - context.origin_answer_time;
+  status.chunk_interval = track.meter.get_chunk_interval();
+  // A player that has no position yet may start just before the latest epoch.
+  const std::uint32_t epoch =
+      playback_epoch != 0 ? playback_epoch : status.latest_sequence.get_epoch() - 1;
+  status.epoch_starts = track.epochs.list_starts_after(epoch, max_status_epoch_count);
+}
+
+void add_keys(const EdgeContext& context, const EdgeTrack& track, const PlayerUpdate& update,
+              EdgeStatus& status) {
+  const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
+  if (chunks.empty()) return;
+  const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
+  const std::uint32_t current_id = track.store.get_latest_header().key_id;
+  const auto add_key = [&](std::uint32_t id) {
+    status.keys.push_back(context.config.keys->derive_content_key(track.id, id));
+  };
+  // The ids of a staged generation. They wait for a status without a catalog, which has the room.
+  const Generation generation =
+      status.catalog.empty() ? context.config.keys->get_newest_generation() : 0;
+  const std::uint32_t staged_id = move_key_id(current_id, generation);
+  const std::uint32_t newest_id = move_key_id(current_id + 1, generation);
+  if (update.newest_key_id == newest_id && !update.missing_key_id) return;
+  if (oldest_id != current_id) add_key(oldest_id);
+  // A rotation can directly follow a regular change of the key.
+  const auto has_missing_id = [&](const auto& entry) {
+    return entry.second.get_header().key_id == update.missing_key_id;
+  };
+  if (update.missing_key_id > oldest_id && update.missing_key_id < current_id &&
+      std::ranges::any_of(chunks, has_missing_id)) {
+    add_key(*update.missing_key_id);
+  }
+  add_key(current_id);
+  add_key(current_id + 1);
+  if (staged_id == current_id) return;
+  add_key(staged_id);
+  add_key(newest_id);
+}
+
+}  // namespace fogrelay::edge

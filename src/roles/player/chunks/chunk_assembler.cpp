@@ -1,0 +1,455 @@
+#include "roles/player/chunks/chunk_assembler.h"
+
+#include <algorithm>
+
+namespace fogrelay::player {
+namespace {
+
+// Fog nodes are not trusted, so what they alone claim about the stream is bounded.
+constexpr std::uint32_t max_unconfirmed_lead = 1024;
+constexpr std::ptrdiff_t max_unconfirmed_count = 12;  // Per node.
+constexpr std::size_t certain_stripe_count = 8;
+constexpr std::size_t max_pending_count = 4096;
+constexpr std::size_t max_unused_count = 3;
+constexpr std::size_t max_unaudited_count = 16;
+
+constexpr std::int64_t completion_lag_decay_count = 32;  // In chunks.
+constexpr double near_deadline_ratio = 0.65;
+constexpr Duration max_skip_uncertainty = 500ms;
+constexpr Duration skip_tick_margin = 15ms;
+constexpr Duration edge_clock_error = 5ms;
+constexpr Duration max_transit_credit = 50ms;  // A measured round trip may include retransmissions.
+
+// A chunk that plays at once borrows this buffer, which therefore stays in the processor's cache
+// however many players share the thread.
+Bytes& get_spare_buffer() {
+  thread_local Bytes buffer;
+  return buffer;
+}
+
+}  // namespace
+
+ChunkAssembler::ChunkAssembler(const ClusterInfo& cluster, const PlayerHooks& hooks,
+                               StreamInfo& stream, PlayerOutput& output)
+    : cluster_(cluster), hooks_(hooks), stream_(stream), log_(output) {}
+
+std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe& stripe,
+                                                    StripeSender sender) {
+  ++stripe_count_;
+  const SequenceNumber sequence = stripe.header.sequence;
+  if (sequence < get_next_sequence()) {
+    const ReleasedChunk& released = released_chunks_.at(sequence.value % released_chunks_.size());
+    return released.sequence == sequence ? std::optional{released.reference_time} : std::nullopt;
+  }
+  const auto entry = chunks_.find(sequence);
+  if (entry == chunks_.end() && !may_create_chunk(sequence, sender)) return std::nullopt;
+  PendingChunk& chunk = entry == chunks_.end() ? get_chunk(now, sequence) : entry->second;
+
+  if (!sender) stream_.add_edge_sequence(sequence);
+  if (!chunk.first_fog_node) chunk.first_fog_node = sender;
+  const bool is_second_node = sender && sender != chunk.first_fog_node;
+  if (!chunk.is_known() && (!sender || is_second_node)) add_known_sequence(now, sequence);
+  if (chunk.state != ChunkState::arriving && (is_second_node || (!has_fog_ && chunk.is_known()))) {
+    set_reference_time(now, sequence);
+  }
+  const TimePoint reference_time = std::min(now, chunk.reference_time);
+
+  const bool is_trusted = !sender || chunk.audit_state != AuditState::abandoned;
+  if (!chunk.header && is_trusted &&
+      chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
+      chunk.stripes.get_count() >= data_stripe_count && is_started()) {
+    const Duration lag = now - reference_time;
+    min_completion_lag_ = std::min(
+        lag, min_completion_lag_ + (lag - min_completion_lag_) / completion_lag_decay_count);
+    verify_pending(sequence, chunk);
+    release_chunks(now);
+  }
+  return reference_time;
+}
+
+void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
+                                        TimePoint announcement_time) {
+  if (sequence >= end_sequence_) {
+    if (end_sequence_.get_index() == 0) return;  // Only an EpochStart names its predecessor.
+    sequence.value = end_sequence_.value - 1;
+    announcement_time = infinite_future;
+  }
+  const Duration step = scale_duration(stream_.get_chunk_interval(), min_interval_ratio);
+  const bool follows_outage =
+      is_started() && stream_.get_deadlines().may_have_expired(now, find_first_unknown());
+  for (TimePoint time = now; sequence >= get_next_sequence(); --sequence.value, time -= step) {
+    if (sequence <= stream_.get_expired_sequence() || chunks_.size() >= max_pending_count) return;
+    PendingChunk& chunk = get_chunk(now, sequence);
+    chunk.max_origin_time = std::min(chunk.max_origin_time, time);
+    // Before the start, only the named chunk became known, although it proved the earlier ones.
+    if (chunk.is_known() && sequence <= stream_.get_confirmed_sequence())
+      announcement_time = std::min(announcement_time, chunk.known_time);
+    chunk.announcement_time = std::min(chunk.announcement_time, announcement_time);
+    if (!chunk.is_known()) {
+      chunk.state = ChunkState::known;
+      chunk.known_time = progress_time_ = now;
+      chunk.is_backlog = follows_outage;
+      chunk.reference_time = now + get_reference_wait();
+    }
+    if (sequence.get_index() == 0 || !is_started()) return;
+  }
+}
+
+std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& reply) {
+  if (reply.track_id != stream_.get_track_id()) return {};
+  const auto entry = chunks_.find(reply.sequence);
+  const auto evidence = unaudited_stripes_.extract(reply.sequence);
+  if (entry == chunks_.end() || !entry->second.needs_audit()) {
+    return evidence ? evidence.mapped().remove_corrupt(reply) : std::vector<std::uint64_t>{};
+  }
+  PendingChunk& chunk = entry->second;
+  const std::size_t stripe_count = chunk.stripes.get_count();
+  std::vector<std::uint64_t> node_ids = chunk.stripes.remove_corrupt(reply);
+  if (chunk.stripes.get_count() == stripe_count) return {};  // A duplicate of an earlier reply.
+  chunk.audit_state = AuditState::complete;
+  chunk.audit_retry_time.reset();
+  chunk.repairs.clear();
+  if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(reply.sequence, chunk);
+  return node_ids;
+}
+
+void ChunkAssembler::abandon_audit(SequenceNumber sequence, PendingChunk& chunk) {
+  chunk.audit_state = AuditState::abandoned;
+  chunk.stripes.remove_fog_stripes();
+  if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
+  if (!chunk.needs_audit()) return;
+  // An edge's stripe is wrong too.
+  chunk.audit_state = AuditState::abandoned;
+  chunk.stripes.clear_stripes();
+  chunk.edge_requests = {};
+}
+
+void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence) {
+  log_.set_start(start_sequence);
+  while (!chunks_.empty() && chunks_.begin()->first < start_sequence) remove_chunk(chunks_.begin());
+  // Before the start, gaps between known chunks were not recorded.
+  SequenceNumber known_sequence = stream_.get_latest_sequence();
+  for (auto& [sequence, chunk] : chunks_) {
+    if (chunk.is_known()) known_sequence = std::max(known_sequence, sequence);
+    if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
+  }
+  add_known_sequence(now, known_sequence);
+}
+
+void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
+  end_sequence_ = end_sequence;
+  chunks_.erase(chunks_.lower_bound(end_sequence), chunks_.end());
+  add_known_sequence(now, end_sequence);
+}
+
+void ChunkAssembler::release_chunks(TimePoint now) {
+  if (is_paused_) return;
+  log_.log_crossed_chunks(now, stream_);
+  while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
+  }
+}
+
+std::optional<TimePoint> ChunkAssembler::find_held_origin_time() const {
+  if (chunks_.empty() || (!is_paused_ && get_next_sequence() < hold_sequence_)) return std::nullopt;
+  const auto& [sequence, chunk] = *chunks_.begin();
+  if (sequence != get_next_sequence() || !chunk.header || !chunk.header->random_access_offset)
+    return std::nullopt;
+  return std::min(stream_.get_origin_time(*chunk.header).value_or(infinite_future),
+                  chunk.known_time);
+}
+
+void ChunkAssembler::run_tick(TimePoint now) {
+  release_chunks(now);
+  if (const auto next = chunks_.find(get_next_sequence()); next != chunks_.end() && !is_paused_) {
+    // The skip waits until the deadline is certain, which takes longer while statuses are delayed.
+    const TimePoint deadline = stream_.get_deadlines().get_min_origin_time(get_next_sequence()) +
+                               cluster_.settings.playout_deadline;
+    if (now - std::max(deadline, next->second.known_time) > max_skip_uncertainty)
+      report_gap(get_next_sequence());
+  }
+  for (auto entry = chunks_.begin(); entry != chunks_.end();) {
+    auto& [sequence, chunk] = *entry;
+    if (!chunk.is_counted && chunk.reference_time <= now) {
+      chunk.is_counted = true;
+      ++due_count_;
+    }
+    const bool is_stale = now - chunk.known_time > cluster_.settings.playout_deadline;
+    if (is_stale && (!is_started() || !is_certain(sequence, chunk))) {
+      remove_chunk(entry++);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+void ChunkAssembler::cancel_requests(SequenceNumber sequence, PendingChunk& chunk) {
+  const StripeMask received_mask = get_data_mask(chunk.stripes.get_indices());
+  for (std::size_t index = 0; index < chunk.edge_requests.size(); ++index) {
+    if ((std::exchange(chunk.edge_requests.at(index), {}).mask & ~received_mask) != 0) {
+      cancellations_.push_back({index, sequence});
+    }
+  }
+  std::erase_if(chunk.repairs,
+                [](const OutstandingRepair& repair) { return repair.edge_index.has_value(); });
+}
+
+void ChunkAssembler::forget_repairs() {
+  for (auto& [sequence, chunk] : chunks_) {
+    chunk.repairs.clear();
+    chunk.edge_requests = {};
+  }
+  cancellations_.clear();
+}
+
+SequenceNumber ChunkAssembler::find_first_unknown() const {
+  SequenceNumber unknown_sequence = get_next_sequence();
+  for (const auto& [sequence, chunk] : chunks_) {
+    if (sequence != unknown_sequence || !chunk.is_known()) break;
+    unknown_sequence = sequence.get_next();
+  }
+  return unknown_sequence;
+}
+
+bool ChunkAssembler::may_create_chunk(SequenceNumber sequence, StripeSender sender) const {
+  if (chunks_.size() >= max_pending_count || sequence >= end_sequence_) return false;
+  if (!sender) return true;
+  const SequenceNumber certain = stream_.get_confirmed_sequence();
+  const bool is_near = sequence.value <= certain.value + max_unconfirmed_lead ||
+                       sequence.get_index() <= max_unconfirmed_lead;
+  return is_near && std::ranges::count_if(chunks_, [&](const auto& entry) {
+                      return !entry.second.is_known() && entry.second.first_fog_node == sender;
+                    }) < max_unconfirmed_count;
+}
+
+PendingChunk& ChunkAssembler::get_chunk(TimePoint now, SequenceNumber sequence) {
+  auto entry = chunks_.find(sequence);
+  if (entry != chunks_.end()) return entry->second;
+  if (unused_nodes_.empty()) {
+    entry = chunks_.try_emplace(sequence).first;
+  } else {
+    unused_nodes_.back().key() = sequence;
+    entry = chunks_.insert(std::move(unused_nodes_.back())).position;
+    unused_nodes_.pop_back();
+  }
+  entry->second.known_time = now;
+  return entry->second;
+}
+
+Duration ChunkAssembler::get_reference_wait() const {
+  return 2 * stream_.get_chunk_interval() + 100ms;
+}
+
+// Earlier chunks left the fog nodes no later than this one. Later ones are still to come, however
+// long ago an edge named them: all fog nodes together fall behind during a peak.
+void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) {
+  for (auto& [other_sequence, chunk] : chunks_) {
+    if (other_sequence <= sequence) {
+      chunk.reference_time = std::min(chunk.reference_time, now);
+      if (chunk.is_known()) chunk.state = ChunkState::arriving;
+    } else if (chunk.is_known() && chunk.reference_time > now) {
+      chunk.reference_time = now + get_reference_wait();
+    }
+  }
+}
+
+void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk) {
+  if (chunk.needs_audit()) return;
+  chunk.sealed_chunk.swap(get_spare_buffer());
+  if (chunk.stripes.decode_chunk(chunk.sealed_chunk)) {
+    const std::optional<ChunkHeader> header = parse_chunk_header(chunk.sealed_chunk);
+    if (header && header->sequence == sequence && header->track_id == stream_.get_track_id() &&
+        hooks_.verify_chunk(chunk.sealed_chunk,
+                            hooks_.trusted_keys != nullptr
+                                ? hooks_.trusted_keys->get_chunk_key(header->key_id)
+                                : cluster_.origin_public_key)) {
+      chunk.header = header;
+      stream_.add_verified_chunk(*header);
+      cancel_requests(sequence, chunk);
+      return;
+    }
+  }
+  ++corrupt_count_;
+  chunk.audit_state = AuditState::pending;
+  unaudited_stripes_[sequence] = chunk.stripes;
+  if (unaudited_stripes_.size() > max_unaudited_count) {
+    unaudited_stripes_.erase(unaudited_stripes_.begin());
+  }
+}
+
+bool ChunkAssembler::release_next(TimePoint now) {
+  const auto entry = chunks_.begin();
+  if (entry == chunks_.end() || entry->first != get_next_sequence()) {
+    const SequenceNumber expired = stream_.get_expired_sequence();
+    if (get_next_sequence() > expired || get_next_sequence().get_epoch() != expired.get_epoch()) {
+      return cross_epoch(now);
+    }
+    skip_next(SkipReason::deadline, SkipEvidence::unseen);
+    return true;
+  }
+  PendingChunk& chunk = entry->second;
+  if (chunk.header && !chunk.header->random_access_offset && log_.is_before_start()) {
+    log_.set_start(entry->first.get_next());
+  } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
+    if (!is_past_deadline(now, entry)) return false;
+    const bool was_refused = chunk.was_refused || chunk.evidence == SkipEvidence::refused;
+    skip_next(chunk.was_corrupt() ? SkipReason::corrupt
+              : was_refused       ? SkipReason::refused
+                                  : SkipReason::deadline,
+              chunk.header ? SkipEvidence::missing_key : chunk.evidence);
+  }
+  remove_chunk(entry);
+  return true;
+}
+
+// Nothing is known of the next chunk. Its epoch may have ended: the first chunk of a later epoch
+// names its predecessor, which tells a gap that never existed from one that must be filled.
+bool ChunkAssembler::cross_epoch(TimePoint now) {
+  const std::uint32_t epoch = get_next_sequence().get_epoch();
+  const auto entry = std::ranges::find_if(
+      chunks_, [](const auto& candidate) { return candidate.second.is_known(); });
+  const std::optional<EpochStart> start = stream_.find_epoch_start_after(epoch);
+  // The first chunk from the next one on whose existence is certain.
+  std::optional<SequenceNumber> successor;
+  const auto add_candidate = [&](SequenceNumber sequence) {
+    if (sequence >= get_next_sequence())
+      successor = std::min(successor.value_or(sequence), sequence);
+  };
+  add_candidate(stream_.get_expired_sequence());
+  if (entry != chunks_.end()) add_candidate(entry->first);
+  if (start) {
+    add_candidate(start->predecessor);
+    add_candidate(SequenceNumber::from_parts(start->epoch, 0));
+  }
+  if (!successor) return false;
+
+  if (successor->get_epoch() == epoch) {
+    // The epoch goes on, so the next chunk exists. An expired chunk never becomes known.
+    if (get_next_sequence() > stream_.get_expired_sequence()) add_known_sequence(now, *successor);
+    if (!chunks_.contains(get_next_sequence()))
+      skip_next(SkipReason::deadline, SkipEvidence::unseen);
+    return true;
+  }
+  const auto epoch_start = SequenceNumber::from_parts(successor->get_epoch(), 0);
+  if (!start || start->epoch != epoch_start.get_epoch()) {
+    const bool awaits_first_chunk = entry != chunks_.end() && !entry->second.header &&
+                                    epoch_start > stream_.get_expired_sequence() &&
+                                    !is_past_deadline(now, entry);
+    if (awaits_epoch_start(now) || awaits_first_chunk) return false;
+    report_gap(get_next_sequence());
+  } else if (!start->predecessor.is_set() || epoch_start <= stream_.get_expired_sequence() ||
+             now - played_origin_time_ > cluster_.settings.playout_deadline / 2) {
+    // A new leader inherits only recent chunks. After a longer stall, the old one may have
+    // published chunks after the predecessor that reached no edge.
+    report_gap(get_next_sequence());
+  }
+  log_.cross_to_epoch(epoch_start.get_epoch());
+  epoch_wait_time_.reset();
+  while (!chunks_.empty() && chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
+  return true;
+}
+
+bool ChunkAssembler::awaits_epoch_start(TimePoint now) {
+  if (!epoch_wait_time_) epoch_wait_time_ = now;
+  return now - *epoch_wait_time_ < cluster_.settings.playout_deadline / 2;
+}
+
+bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
+  const ContentKey* key = stream_.find_key(header.key_id);
+  thread_local Bytes buffer;
+  const auto content = key == nullptr ? std::nullopt : open_chunk(chunk.sealed_chunk, *key, buffer);
+  if (!content) return false;
+
+  const Duration delay =
+      now - std::min(stream_.get_origin_time(header).value_or(infinite_future), chunk.known_time);
+  const std::size_t size = content->payload.size();
+  const std::size_t fog_size = size * chunk.stripes.get_fog_count() / data_stripe_count;
+  log_.play_next({.sequence = header.sequence,
+                  .payload = content->payload,
+                  .random_access_offset = header.random_access_offset,
+                  .preamble = content->preamble,
+                  .is_discontinuity = header.is_discontinuity,
+                  .delay = delay,
+                  .fog_bytes = fog_size,
+                  .edge_bytes = size - fog_size});
+  played_origin_time_ = now - delay;
+  is_near_deadline_ =
+      delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
+  // The first chunks are old by design.
+  if (static_cast<std::int64_t>(log_.get_counters().played_count) * stream_.get_chunk_interval() >
+      cluster_.settings.playout_deadline) {
+    max_delay_ = std::max(max_delay_, delay);
+  }
+  return true;
+}
+
+// A missing chunk's origin time is unknown. Each bound here is no earlier than it.
+bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const {
+  const auto& [sequence, chunk] = *entry;
+  if (sequence <= stream_.get_expired_sequence()) return true;
+  if (!is_certain(sequence, chunk)) return false;
+  const TimePoint cutoff_time = now - cluster_.settings.playout_deadline;
+  const Duration transit_time = std::min(stream_.get_min_rtt() / 2, max_transit_credit);
+  if (std::min(chunk.known_time - transit_time, chunk.announcement_time) <= cutoff_time)
+    return true;
+  if (sequence > stream_.get_verified_sequence()) return false;
+  for (; entry != chunks_.end(); ++entry) {
+    const std::optional<ChunkHeader>& header = entry->second.header;
+    if (header) return now >= get_skip_time(sequence, *header);
+  }
+  return false;
+}
+
+// The skip waits out the clock's error. If the successor would then be late, it comes sooner by up
+// to half a round trip, in which no request could be answered.
+TimePoint ChunkAssembler::get_skip_time(SequenceNumber sequence,
+                                        const ChunkHeader& successor) const {
+  const std::optional<TimePoint> origin_time = stream_.get_origin_time(successor);
+  if (!origin_time) return infinite_future;
+  const TimePoint successor_deadline = *origin_time + cluster_.settings.playout_deadline;
+  const Duration clock_error = stream_.get_clock_error();
+  if (successor.sequence == sequence) return successor_deadline + clock_error;  // It lacks its key.
+  const TimePoint latest_time = successor_deadline - successor.predecessor_age + clock_error;
+  const Duration max_advance =
+      std::clamp(std::min(stream_.get_min_rtt(), datagram_rtt_) / 2 - edge_clock_error, 0us,
+                 cluster_.settings.playout_deadline / 8);
+  return std::clamp(successor_deadline - clock_error - skip_tick_margin, latest_time - max_advance,
+                    latest_time);
+}
+
+// Two fog nodes can start repairs for a chunk that does not exist, but cannot make it skipped.
+bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chunk) const {
+  if (!chunk.is_known()) return false;
+  // A corrupt chunk had 20 stripes before they were discarded.
+  if (sequence <= stream_.get_confirmed_sequence() || chunk.was_corrupt() ||
+      chunk.stripes.get_count() >= certain_stripe_count) {
+    return true;
+  }
+  // A later chunk counts only while no edge can contradict it.
+  return stream_.get_status_time() < chunk.known_time &&
+         std::any_of(chunks_.upper_bound(sequence), chunks_.end(), [&](const auto& later) {
+           return later.first.get_epoch() == sequence.get_epoch() &&
+                  later.second.stripes.get_count() >= certain_stripe_count;
+         });
+}
+
+void ChunkAssembler::skip_next(SkipReason reason, SkipEvidence evidence) {
+  is_near_deadline_ = false;
+  log_.skip_next(reason, evidence);
+}
+
+void ChunkAssembler::remove_chunk(ChunkMap::iterator entry) {
+  PendingChunk& chunk = entry->second;
+  stream_.get_deadlines().remove_before(get_next_sequence());
+  if (chunk.is_known()) {
+    due_count_ += chunk.is_counted ? 0 : 1;
+    released_chunks_.at(entry->first.value % released_chunks_.size()) = {entry->first,
+                                                                         chunk.reference_time};
+  }
+  chunk.stripes.clear_stripes();
+  if (get_spare_buffer().empty()) chunk.sealed_chunk.swap(get_spare_buffer());
+  chunk = {.stripes = std::move(chunk.stripes)};
+  ChunkMap::node_type node = chunks_.extract(entry);
+  if (unused_nodes_.size() < max_unused_count) unused_nodes_.push_back(std::move(node));
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,156 @@
+// Rebuilds and verifies chunks, releases them in order, and skips those that miss the deadline.
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "roles/player/chunks/release_log.h"
+#include "roles/player/player.h"
+#include "wire/stripe_packet.h"
+
+namespace fogrelay::player {
+
+// An edge may drop these queued stripes: the chunk no longer needs them.
+struct RepairCancellation {
+  std::size_t edge_index = 0;
+  SequenceNumber sequence;
+};
+
+class ChunkAssembler {
+ public:
+  using ChunkMap = std::map<SequenceNumber, PendingChunk>;
+
+  // The references must outlive *this.
+  ChunkAssembler(const ClusterInfo& cluster, const PlayerHooks& hooks, StreamInfo& stream,
+                 PlayerOutput& output);
+
+  // Returns the chunk's reference time, if it has one.
+  std::optional<TimePoint> add_stripe(TimePoint now, const Stripe& stripe, StripeSender sender);
+  // Records that `sequence` and the earlier chunks of its epoch exist.
+  void add_known_sequence(TimePoint now, SequenceNumber sequence,
+                          TimePoint announcement_time = infinite_future);
+  // Returns the fog nodes that sent corrupt stripes.
+  [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
+  // Gives up the pending audit of `chunk`, and every stripe from fog nodes with it.
+  void abandon_audit(SequenceNumber sequence, PendingChunk& chunk);
+  void start_playback(TimePoint now, SequenceNumber start_sequence);
+  // Waits for another start. Requires !has_released().
+  void cancel_start() { log_.set_start({}); }
+  // Makes the chunks before `end_sequence` known. Later ones are neither kept nor released.
+  void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
+  // The release stops before a verified keyframe from `first_sequence` on.
+  void hold_keyframes(SequenceNumber first_sequence) { hold_sequence_ = first_sequence; }
+  // While it is paused, the assembler releases and logs nothing.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
+  void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
+  // Only such a round trip bounds that of the path. Those over TCP may all include retransmissions.
+  void set_datagram_rtt(Duration rtt) { datagram_rtt_ = rtt; }
+  // Plays and skips what is due.
+  void release_chunks(TimePoint now);
+  void run_tick(TimePoint now);
+  // Withdraws the requests to edges that are not yet answered.
+  void cancel_requests(SequenceNumber sequence, PendingChunk& chunk);
+  // Call when the indices of the edges change, by which repairs refer to them.
+  void forget_repairs();
+  // Logs that the chunks from `first_sequence` to the next played one may be lost.
+  void report_gap(SequenceNumber first_sequence) { log_.report_gap(first_sequence); }
+
+  [[nodiscard]] bool is_started() const { return get_next_sequence().is_set(); }
+  [[nodiscard]] bool is_finished() const { return get_next_sequence() >= end_sequence_; }
+  [[nodiscard]] bool has_released() const { return log_.has_released(); }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return log_.get_next_sequence(); }
+  [[nodiscard]] const ReleaseLog& get_log() const { return log_; }
+  // When the next chunk reached the origin, if it is verified, and held or paused.
+  [[nodiscard]] std::optional<TimePoint> find_held_origin_time() const;
+  [[nodiscard]] bool has_pending_work() const {
+    return !chunks_.empty() || !cancellations_.empty();
+  }
+  // True if the oldest chunk lacks several stripes, none of which has been requested.
+  [[nodiscard]] bool is_far_from_release() const {
+    if (chunks_.empty()) return false;
+    const PendingChunk& chunk = chunks_.begin()->second;
+    return chunk.repairs.empty() && chunk.stripes.get_count() + 1 < data_stripe_count;
+  }
+  // Recent chunks suggest that the oldest one will not be complete before this time. Near the
+  // deadline, where a late tick could cost a skip, there is no such estimate.
+  [[nodiscard]] TimePoint get_earliest_release_time() const {
+    if (is_near_deadline_ || !is_far_from_release() ||
+        chunks_.begin()->second.state != ChunkState::arriving)
+      return infinite_past;
+    return chunks_.begin()->second.reference_time + min_completion_lag_;
+  }
+  [[nodiscard]] ChunkMap& get_chunks() { return chunks_; }
+  // How many chunks have passed their reference time.
+  [[nodiscard]] std::uint64_t get_due_count() const { return due_count_; }
+  // True if the last chunk played with little time to spare.
+  [[nodiscard]] bool is_near_deadline() const { return is_near_deadline_; }
+  [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
+  // When the last played chunk reached the origin.
+  [[nodiscard]] TimePoint get_played_origin_time() const { return played_origin_time_; }
+  [[nodiscard]] PlaybackCounters get_counters() const {
+    PlaybackCounters counters = log_.get_counters();
+    counters.stripe_count = stripe_count_;
+    counters.corrupt_count = corrupt_count_;
+    return counters;
+  }
+  [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
+  [[nodiscard]] std::vector<RepairCancellation>& get_cancellations() { return cancellations_; }
+
+ private:
+  struct ReleasedChunk {
+    SequenceNumber sequence;
+    TimePoint reference_time;
+  };
+
+  // The first chunk from the next one on that is not known to exist.
+  [[nodiscard]] SequenceNumber find_first_unknown() const;
+  [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
+  [[nodiscard]] PendingChunk& get_chunk(TimePoint now, SequenceNumber sequence);
+
+  [[nodiscard]] Duration get_reference_wait() const;
+  void set_reference_time(TimePoint now, SequenceNumber sequence);
+  void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
+  // Each returns false if the player must wait.
+  [[nodiscard]] bool release_next(TimePoint now);
+  [[nodiscard]] bool cross_epoch(TimePoint now);
+  [[nodiscard]] bool play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header);
+  // True while an edge may yet name the predecessor of the next epoch's first chunk.
+  [[nodiscard]] bool awaits_epoch_start(TimePoint now);
+  [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
+  // When to skip `sequence`. `successor` is the first verified chunk from `sequence` on.
+  [[nodiscard]] TimePoint get_skip_time(SequenceNumber sequence,
+                                        const ChunkHeader& successor) const;
+  [[nodiscard]] bool is_certain(SequenceNumber sequence, const PendingChunk& chunk) const;
+  void skip_next(SkipReason reason, SkipEvidence evidence);
+  void remove_chunk(ChunkMap::iterator entry);
+
+  const ClusterInfo& cluster_;
+  const PlayerHooks& hooks_;
+  StreamInfo& stream_;
+  ReleaseLog log_;
+  ChunkMap chunks_;
+  // Of the latest failed verifications. An audit's reply may come after its chunk has been
+  // replaced.
+  std::map<SequenceNumber, StripeBuffer> unaudited_stripes_;
+  std::vector<ChunkMap::node_type> unused_nodes_;  // Keep their buffers.
+  std::array<ReleasedChunk, 32> released_chunks_{};
+  std::vector<RepairCancellation> cancellations_;
+  SequenceNumber end_sequence_{UINT64_MAX};
+  SequenceNumber hold_sequence_{UINT64_MAX};
+  bool is_paused_ = false;
+  std::optional<TimePoint> epoch_wait_time_;
+  TimePoint played_origin_time_ = infinite_past;
+  bool has_fog_ = false;
+  bool is_near_deadline_ = false;
+  std::uint64_t due_count_ = 0;
+  TimePoint progress_time_ = infinite_past;
+  Duration min_completion_lag_{};  // From the reference time. It decays upward.
+  Duration max_delay_{};
+  Duration datagram_rtt_{};
+  std::uint64_t stripe_count_ = 0;
+  std::uint64_t corrupt_count_ = 0;
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,81 @@
+#include "roles/player/chunks/pending_chunk.h"
+
+#include <algorithm>
+
+#include "wire/coding/erasure_code.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr std::size_t max_stripe_count = 48;
+constexpr std::size_t max_data_size = 1 << 19;  // Bounds a cycle of corrupt stripes and audits.
+
+}  // namespace
+
+bool StripeBuffer::add_stripe(std::uint8_t index, ByteView data, StripeSender sender) {
+  if (indices_[index] || entries_.size() == max_stripe_count || data_.size() > max_data_size) {
+    return false;
+  }
+  if (data_.empty()) data_.reserve(data.size() * data_stripe_count);
+  indices_.set(index);
+  entries_.push_back({index, static_cast<std::uint16_t>(data.size()),
+                      static_cast<std::uint32_t>(data_.size()), sender});
+  data_.insert(data_.end(), data.begin(), data.end());
+  return true;
+}
+
+bool StripeBuffer::decode_chunk(Bytes& sealed_chunk) const {
+  std::array<IndexedStripe, data_stripe_count> stripes{};
+  const std::size_t size = entries_.front().size;
+  for (std::size_t position = 0; position < data_stripe_count; ++position) {
+    const Entry& entry = entries_[position];
+    if (entry.size != size) return false;
+    stripes[position] = {.index = entry.index, .data = &data_[entry.offset]};
+  }
+  sealed_chunk.resize(size * data_stripe_count);
+  decode_stripes(stripes, sealed_chunk);
+  return true;
+}
+
+AuditRequest StripeBuffer::make_audit_request(SequenceNumber sequence) const {
+  AuditRequest request{.sequence = sequence};
+  for (const Entry& entry : entries_) {
+    request.stripe_indices.push_back(entry.index);
+    request.hashes.push_back(hash_stripe(get_data(entry)));
+  }
+  return request;
+}
+
+std::vector<std::uint64_t> StripeBuffer::remove_corrupt(const AuditReply& reply) {
+  std::vector<std::uint64_t> node_ids;
+  for (std::size_t position = 0;
+       position < std::min(reply.stripe_indices.size(), reply.hashes.size()); ++position) {
+    const auto entry = std::ranges::find(entries_, reply.stripe_indices[position], &Entry::index);
+    if (entry == entries_.end() || hash_stripe(get_data(*entry)) == reply.hashes[position])
+      continue;
+    if (const StripeSender sender = entry->sender) node_ids.push_back(*sender);
+    indices_.reset(entry->index);
+    entries_.erase(entry);
+  }
+  return node_ids;
+}
+
+void StripeBuffer::remove_fog_stripes() {
+  std::erase_if(entries_, [](const Entry& entry) { return entry.sender.has_value(); });
+  indices_.reset();
+  for (const Entry& entry : entries_) indices_.set(entry.index);
+}
+
+void StripeBuffer::clear_stripes() {
+  indices_.reset();
+  entries_.clear();
+  data_.clear();
+}
+
+std::size_t StripeBuffer::get_fog_count() const {
+  return static_cast<std::size_t>(
+      std::count_if(entries_.begin(), entries_.begin() + data_stripe_count,
+                    [](const Entry& entry) { return entry.sender.has_value(); }));
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,46 @@
+// Selects the chunk at which playback starts: the latest keyframe, or the next one if the path or
+// the downlink could not fetch the backlog in time. See journal/requests-before-the-deadline.md.
+#pragma once
+
+#include "roles/player/chunks/chunk_assembler.h"
+
+namespace fogrelay::player {
+
+class StartSelector {
+ public:
+  // The references must outlive *this.
+  StartSelector(const Settings& settings, StreamInfo& stream, ChunkAssembler& assembler)
+      : settings_(settings), stream_(stream), assembler_(assembler) {}
+
+  void record_admission(TimePoint now, SequenceNumber latest_sequence) {
+    admission_sequence_ = searched_sequence_ = latest_sequence;
+    start_request_time_ = now;
+  }
+  void handle_status(TimePoint now, const EdgeStatus& status);
+  // Starts, unless playback has, at the first keyframe that follows what edges have searched.
+  void search_keyframe(TimePoint now);
+  // Waits for the next keyframe instead, if the start preceded the admission and the line could not
+  // fetch that backlog in time. `link_load` is the share of the line that the live stream takes.
+  void limit_backlog(TimePoint now, double link_load);
+
+  // The first chunk that the player must play or skip. It is not set before the first admission.
+  [[nodiscard]] SequenceNumber get_playback_position() const;
+  [[nodiscard]] SequenceNumber get_admission_sequence() const { return admission_sequence_; }
+  // No edge has found a start up to this chunk.
+  [[nodiscard]] SequenceNumber get_searched_sequence() const { return searched_sequence_; }
+
+ private:
+  // True if the start is a past chunk that could not be fetched and repaired by its deadline.
+  [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
+
+  const Settings& settings_;
+  StreamInfo& stream_;
+  ChunkAssembler& assembler_;
+  SequenceNumber admission_sequence_;
+  SequenceNumber searched_sequence_;
+  TimePoint start_request_time_;  // Later updates ask for the first start after admission.
+  bool has_search_gap_ = false;
+  bool is_downlink_narrow_ = false;
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,87 @@
+#include "roles/player/chunks/subscription.h"
+
+namespace fogrelay::player {
+
+Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
+                           PlayerOutput& output)
+    : settings_(cluster.settings),
+      stream_(settings_, track_id),
+      assembler_(cluster, hooks, stream_, output),
+      receiver_(track_id) {}
+
+void Subscription::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
+  end_sequence_ = end_sequence;
+  // The chunk before the first one of an epoch is known only from that one.
+  if (end_sequence.get_index() > 0) stream_.add_edge_sequence({end_sequence.value - 1});
+  assembler_.set_end_sequence(now, end_sequence);
+}
+
+void Subscription::expire_chunks(TimePoint now) {
+  const SequenceNumber end = end_sequence_.value_or(SequenceNumber{});
+  stream_.add_expired_sequence({end.value - (end.get_index() > 0 ? 1 : 0)});
+  assembler_.release_chunks(now);
+  if (!assembler_.is_finished()) assembler_.report_gap(assembler_.get_next_sequence());
+}
+
+void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
+  stream_.handle_status(now, status, rtt);
+  start_.handle_status(now, status);
+  assembler_.add_known_sequence(now, status.latest_sequence, stream_.get_latest_send_time(status));
+  for (const EpochStart& start : status.epoch_starts) {
+    if (start.predecessor.is_set()) assembler_.add_known_sequence(now, start.predecessor);
+  }
+  assembler_.release_chunks(now);
+}
+
+void Subscription::handle_edge_stripe(TimePoint now, EdgeConnection& edge,
+                                      const StripePacket& packet) {
+  if (!edge.has_keys() || packet.header.session_id != get_session_id(stream_.get_track_id()))
+    return;
+  receiver_.add_reference(assembler_.get_next_sequence());
+  receiver_.add_reference(stream_.get_latest_sequence());
+  const auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
+  if (!stripe) return;
+  edge.receive_time = now;
+  const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
+  if (stripe->header.is_repair) {
+    edge.record_response();
+    return;
+  }
+  if (end_sequence_) return;  // The grants are of the next track.
+  edge.data_time = now;
+  edge.tracker.add_arrival(now, stripe->header, reference_time, stream_.get_chunk_interval());
+}
+
+std::uint32_t Subscription::count_missing_stripes() {
+  std::uint32_t count = 0;
+  for (const auto& [sequence, chunk] : assembler_.get_chunks()) {
+    if (chunk.is_known() && !chunk.header)
+      count += fogrelay::count_missing_stripes(chunk.stripes.get_count());
+  }
+  return count;
+}
+
+bool Subscription::lacks_stream(TimePoint now) const {
+  return stream_.is_edge_behind() &&
+         now - assembler_.get_progress_time() > settings_.playout_deadline / 2;
+}
+
+bool Subscription::is_position_stale(TimePoint now) const {
+  if (lacks_stream(now)) return true;
+  // Each status covers the chunks up to its latest_sequence, and says whether playback can start.
+  if (!stream_.is_status_stale(now)) return false;
+  const DeadlineEstimator& deadlines = stream_.get_deadlines();
+  return deadlines.get_min_origin_time(assembler_.get_next_sequence()) <=
+         deadlines.get_due_origin_time(now);
+}
+
+void Subscription::report_gap(TimePoint now) {
+  const SequenceNumber position = start_.get_playback_position();
+  const TimePoint news_time =
+      std::max(assembler_.get_played_origin_time(), stream_.get_status_bound());
+  if (position.is_set() && (now - news_time > settings_.playout_deadline || lacks_stream(now))) {
+    assembler_.report_gap(position);
+  }
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,45 @@
+// One track at a player: its chunks, and where its playback starts and ends.
+#pragma once
+
+#include "roles/player/chunks/start_selector.h"
+#include "roles/player/edges/edge_connection.h"
+
+namespace fogrelay::player {
+
+// It owns no connection, no fog source and no lease, so those outlast a change of the track.
+class Subscription {
+ public:
+  // The references must outlive *this.
+  Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
+               PlayerOutput& output);
+
+  // Makes the chunks before `end_sequence` certain, and drops the others.
+  void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
+  // Skips every chunk before the end that has not been verified.
+  void expire_chunks(TimePoint now);
+  // `rtt` is the round trip that `status` completed, or an estimate.
+  void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
+  void handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
+  // Logs a gap if chunks may have passed their deadline without the player's knowledge.
+  void report_gap(TimePoint now);
+
+  // True if no new chunk comes, and the edges have lost the origin, so that they may miss chunks.
+  [[nodiscard]] bool lacks_stream(TimePoint now) const;
+  // True if chunks may be nearing their deadline without the player's knowledge.
+  [[nodiscard]] bool is_position_stale(TimePoint now) const;
+  // Of the chunks that are known and not verified.
+  [[nodiscard]] std::uint32_t count_missing_stripes();
+  [[nodiscard]] StreamInfo& get_stream() { return stream_; }
+  [[nodiscard]] ChunkAssembler& get_assembler() { return assembler_; }
+  [[nodiscard]] StartSelector& get_start() { return start_; }
+
+ private:
+  const Settings& settings_;
+  StreamInfo stream_;
+  ChunkAssembler assembler_;
+  StartSelector start_{settings_, stream_, assembler_};
+  StripeReceiver receiver_;  // For all edges.
+  std::optional<SequenceNumber> end_sequence_;
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,144 @@
+#include "roles/player/chunks/timeline.h"
+
+#include "base/invariant.h"
+
+namespace fogrelay::player {
+namespace {
+
+void add_counters(PlaybackCounters& total, const PlaybackCounters& counters) {
+  for (const auto member :
+       {&PlaybackCounters::played_count, &PlaybackCounters::skipped_count,
+        &PlaybackCounters::fog_byte_count, &PlaybackCounters::edge_byte_count,
+        &PlaybackCounters::stripe_count, &PlaybackCounters::corrupt_count,
+        &PlaybackCounters::refused_skip_count, &PlaybackCounters::corrupt_skip_count}) {
+    total.*member += counters.*member;
+  }
+  for (std::size_t index = 0; index < total.evidence_counts.size(); ++index)
+    total.evidence_counts.at(index) += counters.evidence_counts.at(index);
+}
+
+}  // namespace
+
+Timeline::Timeline(const ClusterInfo& cluster, const PlayerHooks& hooks, Network& network,
+                   Random& random, PlayerOutput& output)
+    : cluster_(cluster),
+      hooks_(hooks),
+      output_(output),
+      current_{std::make_unique<Subscription>(cluster.initial_track_id, cluster, hooks,
+                                              static_cast<PlayerOutput&>(*this))},
+      fog_(cluster.settings, network, random, get_stream(), get_assembler()) {}
+
+void Timeline::select_track(TimePoint now, TrackId track_id) {
+  check_invariant(!has_released_, "only a switch changes the track of a player that has released");
+  append_segment(now, track_id);
+  previous_ = {};
+}
+
+void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint receive_time,
+                            Duration rtt) {
+  check_invariant(
+      find_previous() == nullptr && get_assembler().get_next_sequence() <= offer.end_sequence,
+      "a switch starts at or after the position of the only subscription");
+  has_switched_ = true;
+  if (offer.has_gap) current_.gap_sequence = offer.end_sequence;
+  get_current().set_end_sequence(now, offer.end_sequence);
+  append_segment(now, offer.status.track_id);
+  get_assembler().set_paused(true);
+  get_current().get_start().record_admission(receive_time, {offer.status.start_sequence.value - 1});
+  get_current().handle_status(receive_time, offer.status, rtt);
+  finish_previous(now);
+}
+
+void Timeline::append_segment(TimePoint now, TrackId track_id) {
+  previous_ =
+      std::exchange(current_, {std::make_unique<Subscription>(track_id, cluster_, hooks_,
+                                                              static_cast<PlayerOutput&>(*this))});
+  get_stream().copy_clock(find_previous()->get_stream());
+  fog_.change_track(now, get_stream(), get_assembler());
+  switch_time_ = start_time_ = now;
+}
+
+void Timeline::handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet) {
+  get_current().handle_edge_stripe(now, edge, packet);
+  if (Subscription* previous = find_previous()) previous->handle_edge_stripe(now, edge, packet);
+}
+
+void Timeline::forget_repairs() {
+  get_assembler().forget_repairs();
+  if (Subscription* previous = find_previous()) previous->get_assembler().forget_repairs();
+}
+
+void Timeline::run_tick(TimePoint now) {
+  if (find_previous() != nullptr) finish_previous(now);
+  get_assembler().run_tick(now);
+  if (find_previous() == nullptr) get_current().report_gap(now);
+  if (!get_assembler().is_started()) start_time_ = now;
+}
+
+void Timeline::finish_previous(TimePoint now) {
+  ChunkAssembler& assembler = find_previous()->get_assembler();
+  assembler.run_tick(now);
+  if (assembler.is_started() && !assembler.is_finished()) {
+    // Every chunk of the previous track is older than the first one of the current track. No
+    // request can be answered in the last half round trip, so a skip may be that early.
+    const Duration deadline = cluster_.settings.playout_deadline;
+    const Duration max_advance = std::min(get_stream().get_min_rtt() / 2, deadline / 8);
+    const std::optional<TimePoint> origin_time = get_assembler().find_held_origin_time();
+    if (now < (origin_time ? *origin_time - max_advance : switch_time_) + deadline) return;
+    find_previous()->expire_chunks(now);
+  }
+  if (previous_.gap_sequence)
+    report_notice(PlayerNotice::gap, std::to_string(previous_.gap_sequence->value));
+  add_counters(earlier_counters_, assembler.get_counters());
+  previous_ = {};
+  get_assembler().set_paused(false);
+}
+
+Duration Timeline::get_playback_delay(TimePoint now) const {
+  const TimePoint origin_time = get_assembler().get_played_origin_time();
+  return now - (origin_time != infinite_past ? origin_time : start_time_);
+}
+
+std::uint32_t Timeline::count_missing_stripes() const {
+  return get_current().count_missing_stripes() +
+         (find_previous() != nullptr ? find_previous()->count_missing_stripes() : 0);
+}
+
+PlaybackCounters Timeline::get_counters() const {
+  PlaybackCounters counters = earlier_counters_;
+  add_counters(counters, get_assembler().get_counters());
+  if (Subscription* previous = find_previous())
+    add_counters(counters, previous->get_assembler().get_counters());
+  return counters;
+}
+
+void Timeline::play_chunk(const PlayedChunk& chunk) {
+  const RenditionChange rendition = report_front_rendition();
+  PlayedChunk labeled_chunk = chunk;
+  labeled_chunk.track_id = rendition.track_id;
+  labeled_chunk.can_switch = rendition.can_switch;
+  has_released_ = true;
+  output_.play_chunk(labeled_chunk);
+}
+
+void Timeline::report_skip(SequenceNumber sequence, SkipReason reason) {
+  report_front_rendition();
+  has_released_ = true;
+  output_.report_skip(sequence, reason);
+}
+
+void Timeline::report_notice(PlayerNotice notice, std::string_view detail) {
+  report_front_rendition();
+  output_.report_notice(notice, detail);
+}
+
+RenditionChange Timeline::report_front_rendition() {
+  Segment& front = find_previous() != nullptr ? previous_ : current_;
+  if (front.rendition && !std::exchange(front.is_reported, true)) {
+    earlier_counters_.switch_reason = front.rendition->reason;
+    output_.report_rendition(*front.rendition);
+  }
+  return front.rendition.value_or(RenditionChange{});
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,79 @@
+// A player's subscriptions, whose ranges meet on the stream's timeline. See
+// journal/rendition-switch.md.
+#pragma once
+
+#include <memory>
+
+#include "roles/player/chunks/subscription.h"
+#include "roles/player/fog/fog_sources.h"
+
+namespace fogrelay::player {
+
+// There is one subscription, and during a switch also the previous one, which ends at the keyframe
+// where the current one starts. The current one releases nothing until the previous one has
+// released or logged every chunk, so no moment plays twice and none is omitted without a record.
+class Timeline final : PlayerOutput {
+ public:
+  // The references must outlive *this.
+  Timeline(const ClusterInfo& cluster, const PlayerHooks& hooks, Network& network, Random& random,
+           PlayerOutput& output);
+
+  // Replaces a subscription that has released nothing.
+  void select_track(TimePoint now, TrackId track_id);
+  // Ends the current subscription at the keyframe of `offer`, and starts that of its track there.
+  // Requires that there is no previous one, and that playback has not passed the keyframe.
+  void switch_track(TimePoint now, const TrackSwitch& offer, TimePoint receive_time, Duration rtt);
+  // The output learns it before the first chunk, skip or gap of the current subscription.
+  void set_rendition(const RenditionChange& rendition) { current_.rendition = rendition; }
+  void handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
+  // Call when the indices of the edges change.
+  void forget_repairs();
+  // Plays, skips and logs what is due.
+  void run_tick(TimePoint now);
+
+  [[nodiscard]] Subscription& get_current() const { return *current_.subscription; }
+  [[nodiscard]] Subscription* find_previous() const { return previous_.subscription.get(); }
+  // These two are of the current subscription.
+  [[nodiscard]] StreamInfo& get_stream() const { return get_current().get_stream(); }
+  [[nodiscard]] ChunkAssembler& get_assembler() const { return get_current().get_assembler(); }
+  [[nodiscard]] FogSources& get_fog() { return fog_; }
+  // The age of the current subscription's last played chunk, or else the time since its start.
+  [[nodiscard]] Duration get_playback_delay(TimePoint now) const;
+  // Of the known chunks of both subscriptions.
+  [[nodiscard]] std::uint32_t count_missing_stripes() const;
+  // These two cover all subscriptions so far.
+  [[nodiscard]] PlaybackCounters get_counters() const;
+  [[nodiscard]] bool has_released() const { return has_released_; }
+  [[nodiscard]] bool has_switched() const { return has_switched_; }
+
+ private:
+  struct Segment {
+    std::unique_ptr<Subscription> subscription;
+    std::optional<RenditionChange> rendition;
+    bool is_reported = false;
+    std::optional<SequenceNumber> gap_sequence;  // Its track stopped there.
+  };
+
+  void play_chunk(const PlayedChunk& chunk) override;
+  void report_skip(SequenceNumber sequence, SkipReason reason) override;
+  void report_notice(PlayerNotice notice, std::string_view detail) override;
+  // Returns the rendition of the segment that releases chunks, which the output then knows.
+  RenditionChange report_front_rendition();
+  // Makes the current segment the previous one.
+  void append_segment(TimePoint now, TrackId track_id);
+  void finish_previous(TimePoint now);
+
+  const ClusterInfo& cluster_;
+  const PlayerHooks& hooks_;
+  PlayerOutput& output_;
+  Segment previous_;
+  Segment current_;
+  FogSources fog_;  // They serve the current subscription.
+  TimePoint switch_time_;
+  TimePoint start_time_;  // When the current subscription last lacked its start.
+  PlaybackCounters earlier_counters_;
+  bool has_released_ = false;
+  bool has_switched_ = false;
+};
+
+}  // namespace fogrelay::player

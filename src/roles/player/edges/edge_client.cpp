@@ -1,0 +1,458 @@
+#include "roles/player/edges/edge_client.h"
+
+#include <algorithm>
+
+#include "policy/capacity.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr std::size_t max_request_size = 30;  // A StripeRequest, with its share of the lease.
+constexpr Duration renewal_interval = 2s;
+constexpr Duration failed_edge_interval = 1500ms;
+// "Unavailable" expires, because the player may not be polling that edge. A poll renews it in time.
+constexpr Duration unavailable_duration = 2 * failed_edge_interval;
+constexpr Duration stalled_probe_interval = 300ms;
+constexpr Duration max_probe_interval = 800ms;
+constexpr Duration supply_report_interval = 100ms;
+constexpr Duration idle_close_timeout = 5s;  // Before the edge would time the channel out.
+// A scheduler's handshake and answer, a subscription, and the first stripe.
+constexpr std::int64_t fog_search_round_trip_count = 4;
+constexpr double max_fog_search_ratio = 0.4;  // Of the playout deadline.
+
+}  // namespace
+
+EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& random,
+                       PlayerLease& lease, EdgeSet& edges, Timeline& timeline)
+    : config_(config),
+      sites_(sites),
+      random_(random),
+      lease_(lease),
+      edges_(edges),
+      timeline_(timeline),
+      player_id_(random.generate_integer()) {}
+
+void EdgeClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
+  const bool is_fallback = edges_.have_all_timed_out(now) ||
+                           (lease_.is_active() && timeline_.get_current().is_position_stale(now));
+  // A removed site would otherwise hold the session for the grace period.
+  for (EdgeConnection& edge : edges_) {
+    const bool is_listed = std::ranges::count(sites_.get_cluster().sites, edge.site.id, &Site::id);
+    if (!is_fallback && !is_listed) leave_edge(now, edge);
+  }
+  const std::vector<Site> new_sites = edges_.add_kept_sites(now, sites, is_fallback);
+  for (EdgeConnection& edge : edges_) {
+    if (!edge.has_keys() || edge.sent_mask == 0 ||
+        std::ranges::count(new_sites, edge.site.id, &Site::id) > 0)
+      continue;
+    edge.is_home = false;
+    edge.requested_mask = 0;
+    edge.use_time = now;
+    send_update(now, edge);
+  }
+  edges_.connect_sites(now, new_sites);
+  if (is_fallback) probe_all_edges(now);
+}
+
+// Whichever answers first will do, so all are asked together.
+void EdgeClient::probe_all_edges(TimePoint now) {
+  for (EdgeConnection& edge : edges_) {
+    edge.is_home |= !lease_.is_active();
+    probe_edge(now, edge);
+  }
+}
+
+Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
+                                            ByteView datagram) {
+  // An announced admission sets the clock, and may have waited as long as the unanswered requests.
+  Duration rtt_estimate = edge.get_rtt();
+  if (!lease_.is_active() && edge.get_request_time() > edge.echo_time) {
+    rtt_estimate =
+        std::max(rtt_estimate, edge.is_awaiting_response() ? edge.get_silence(now)
+                                                           : now - edge.get_request_time());
+  }
+  Reception reception = edge.receive_datagram(now, datagram);
+  if (reception.message) edge.receive_time = now;
+  if (reception.event == ChannelEvent::reset) {
+    // The edge may still hold the direct stripes, so the next update asks for the same.
+    edge.is_lease_confirmed = false;
+    edge.next_request_time = now;
+    // It has not read the updates on the closed channel, so the next one repeats their counts.
+    if (edge.is_home) reported_counters_ = acknowledged_counters_;
+  } else if (reception.event == ChannelEvent::new_keys) {
+    if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
+      edge.next_request_time = now;
+  } else if (reception.event == ChannelEvent::denied) {
+    edge.is_lease_confirmed = edge.is_awaiting_status = false;
+    edge.record_response();
+    edge.requested_mask = edge.granted_mask = edge.previous_mask = 0;
+    edge.next_request_time = now + random_.add_jitter(failed_edge_interval);
+    edge.set_unavailable(true, now + unavailable_duration);
+  } else if (const auto* status = reception.find_message<EdgeStatus>()) {
+    catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
+    // The edge selects the track of a first join.
+    const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
+    const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
+    if (is_first_join && status->is_admitted && !is_own_track) {
+      // The player could not name the rendition that it plays. The next reply has the catalog.
+      if (find_track(get_catalog(), status->track_id) == nullptr) return reception;
+      timeline_.select_track(now, status->track_id);
+    }
+    if (is_first_join || is_own_track) handle_status(now, edge, *status, rtt_estimate);
+  } else if (const auto* page = reception.find_message<SiteListPage>()) {
+    sites_.get_site_list().handle_page(now, *page, edge.get_trusted_keys().get_origin_keys());
+  } else if (reception.message) {
+    edge.is_lease_confirmed = true;
+  }
+  return reception;
+}
+
+void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status,
+                               Duration rtt_estimate) {
+  const TimePoint send_time{status.echoed_send_time};
+  const bool is_reply = status.echoed_send_time != 0us;
+  if (is_reply) edge.echo_time = std::max(edge.echo_time, send_time);
+  // An edge does not hold an admission that a frozen player has failed to confirm.
+  if (!lease_.is_active() &&
+      now - (is_reply ? edge.get_departure_time(send_time) : edge.get_request_time()) >
+          channel_idle_timeout)
+    return;
+  const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : rtt_estimate;
+  if (is_reply) edge.add_rtt_sample(rtt);
+  if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
+  if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
+  if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
+  if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
+  if (is_reply && send_time < edge.change_time) {
+    // It answers an earlier request, so only its news of the stream holds.
+    if (lease_.is_active() && status.is_admitted)
+      timeline_.get_current().handle_status(now, status, rtt);
+    return;
+  }
+  edge.is_awaiting_status &= !is_reply;
+  // An edge that does not honour the lease is of no more use than one without the stream.
+  const bool is_unavailable = status.is_unavailable || (lease_.is_active() && !status.is_admitted);
+  edge.set_unavailable(is_unavailable, now + unavailable_duration);
+  edge.is_lease_confirmed = status.is_admitted;
+  edge.queue_delay = status.queue_delay;
+  edge.free_stripe_count = std::min(status.free_stripe_count, data_stripe_count);
+  // On a long path, refusals end before the player has heard all edges, so it is never starved.
+  const bool is_refused = planner_.is_refused(now) && edges_.back().granted_mask == 0 &&
+                          now - timeline_.get_assembler().get_played_origin_time() >
+                              2 * config_.cluster->settings.playout_deadline;
+  // Urgent requests go to the edges in their order, so all usable ones have now declined.
+  const bool is_last_refusal =
+      is_reply && edge.is_urgent &&
+      count_stripes(status.direct_mask) < count_stripes(edge.sent_mask) &&
+      edges_.find_usable(edges_.get_index(edge) + 1, now) == edges_.size() &&
+      edges_.back().granted_mask == 0;
+  if (status.referral_site_id &&
+      (is_refused || is_last_refusal || edges_.find_usable(0, now) == edges_.size())) {
+    sites_.follow_referral(now, *status.referral_site_id);
+  }
+  // The log of skips goes on while the player waits.
+  if (lease_.has_ended()) timeline_.get_current().handle_status(now, status, rtt);
+  if ((lease_.has_ended() || !status.is_admitted) && status.stream_error == StreamError::none)
+    lease_.report_wait(status.overflow_url);
+  if (!status.is_admitted) {
+    // The status may have waited in the socket of a suspended player.
+    edge.next_request_time = edge.refusal_end_time = now -
+                                                     std::max(0us, rtt - edge.get_retry_timeout()) +
+                                                     std::min(status.retry_after, max_retry_after);
+    return;
+  }
+  const bool is_admission = !lease_.is_active();
+  if (is_admission && status.lease.empty()) return;
+
+  if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
+  if (is_admission)
+    timeline_.get_current().get_start().record_admission(now, status.latest_sequence);
+  timeline_.get_current().handle_status(now, status, rtt);
+  if (send_time >= edge.get_request_time() &&
+      edge.reported_supply.fog_count + edge.reported_supply.direct_count >= data_stripe_count)
+    edge.has_debt = false;
+  planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
+  if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
+  if (!is_admission) return;
+  // The edge holds an announced admission only once the player has confirmed it.
+  if (!is_reply) edge.next_request_time = now;
+  lease_.record_contact(edge.get_request_time());
+  sites_.pin_edge_site(edge.site);
+  for (std::size_t step = 1; step < edges_.size(); ++step) {
+    leave_edge(now, edges_[(edges_.get_index(edge) + step) % edges_.size()]);
+  }
+  edges_.promote_edge(edge);
+}
+
+TimePoint EdgeClient::run_join(TimePoint now) {
+  TimePoint next_time = infinite_future;
+  bool should_ask = true;
+  TimePoint failure_time = infinite_past;  // When the latest edge fell silent.
+  for (const EdgeConnection& edge : edges_) {
+    if (!edge.is_silent(now)) continue;
+    failure_time = std::max(failure_time, now - edge.get_silence(now));
+  }
+  for (EdgeConnection& edge : edges_) {
+    const bool is_first_request = !edge.is_home && should_ask;
+    // An edge that said to wait may have failed together with another.
+    const bool needs_probe = !edge.is_awaiting_status && edge.get_request_time() < failure_time;
+    if (is_first_request || (edge.is_home && (needs_probe || now >= edge.get_due_time(now)))) {
+      if (is_first_request) edge.use_time = now;
+      edge.is_home = true;
+      send_update(now, edge);
+    }
+    if (!edge.is_home) break;
+    // The next edge is asked once this one has said to wait, or is slow to answer.
+    should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.get_retry_timeout();
+    next_time = std::min(next_time, edge.get_due_time(now));
+  }
+  return next_time;
+}
+
+void EdgeClient::run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges) {
+  // A ticket is no proof of a source, so it does not end a debt.
+  const bool has_debt = std::ranges::any_of(edges_, &EdgeConnection::has_debt);
+  const StripeSet connecting = has_debt ? supply.expected & ~supply.live : StripeSet{};
+  fog_stripe_count_ = static_cast<std::uint32_t>((supply.tolerated & ~connecting).count());
+  const std::size_t usable_index = edges_.select_current(now);
+  for (EdgeConnection& edge : edges_) {
+    if (edge.is_silent(now) &&
+        now - edge.data_time > 3 * timeline_.get_stream().get_chunk_interval()) {
+      edge.held_mask |= edge.granted_mask;
+      edge.granted_mask = edge.previous_mask = 0;
+    }
+  }
+  // Stripes arrive, but no edge names a start, so the player looks for a keyframe itself.
+  if (timeline_.get_stream().is_status_stale(now) && supply.live.count() >= data_stripe_count)
+    timeline_.get_current().get_start().search_keyframe(now);
+  const DirectPlanner::Masks masks = plan_stripes(now, supply, stream_edges);
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    if (planner_.is_complete()) edges_[index].held_mask = 0;
+    update_edge(now, index, masks.at(index) | edges_[index].held_mask, usable_index);
+  }
+}
+
+DirectPlanner::Masks EdgeClient::plan_stripes(TimePoint now, const FogSupply& supply,
+                                              EdgeSelection stream_edges) {
+  // Direct stripes bridge a search for fog nodes that would leave too much to catch up on.
+  // On a narrow line they would add to the stripes that replace them, so repairs bridge it.
+  const bool is_search_slow =
+      downlink_rate_ == Bitrate{} &&
+      now - get_discovery_start_time() +
+              fog_search_round_trip_count * timeline_.get_stream().get_min_rtt() >
+          scale_duration(config_.cluster->settings.playout_deadline, max_fog_search_ratio);
+  DirectPlanner::Masks masks =
+      is_discovery_complete_ || is_search_slow
+          ? planner_.plan_stripes(now, edges_, supply,
+                                  get_backlog_budget(config_.cluster->settings))
+          : DirectPlanner::Masks{};
+  // If the downlink's queue is what delays the statuses, more stripes would keep it full.
+  if (downlink_delay_ >= config_.cluster->settings.playout_deadline / 4) return masks;
+  for (std::size_t index = 0; stream_edges.any() && index < edges_.size(); ++index) {
+    EdgeConnection& edge = edges_[index];
+    if (!stream_edges[index] && edge.requested_mask == 0) continue;
+    masks.at(index) = all_data_stripes_mask;
+    // After a refusal, the next periodic update repeats the request.
+    if (edge.sent_mask == all_data_stripes_mask) edge.requested_mask = all_data_stripes_mask;
+  }
+  return masks;
+}
+
+void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
+                             std::size_t usable_index) {
+  EdgeConnection& edge = edges_[index];
+  const std::size_t home_index = edges_.get_current_index();
+  const bool is_home = index == home_index;
+  const bool has_changed = is_home != edge.is_home || mask != edge.requested_mask;
+  // When a second edge fails too, the rest are tried together.
+  if (index > home_index && home_index > 0 && edges_[home_index].has_missed_response())
+    probe_edge(now, edge);
+  // Failed edges that rank above the home edge are polled, so that the player can return.
+  const bool needs_supply = is_home || edge.has_debt;
+  if (!has_changed && !needs_supply && mask == 0 && index >= usable_index &&
+      !edge.is_awaiting_status)
+    return close_if_idle(now, edge);
+  const bool has_new_supply = needs_supply && is_discovery_complete_ &&
+                              count_supply() != edge.reported_supply &&
+                              now - edge.get_request_time() > supply_report_interval;
+  if (!has_changed && !has_new_supply && now < edge.get_due_time(now) &&
+      !needs_stall_probe(now, edge, is_home)) {
+    return;
+  }
+  if (has_changed) edge.change_time = now;
+  edge.is_home = is_home;
+  edge.requested_mask = mask;
+  edge.is_urgent = planner_.is_urgent();
+  edge.use_time = now;
+  send_update(now, edge);
+}
+
+void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch) {
+  while (!batch.empty()) {
+    const QueuedRepair first = batch.front();
+    EdgeConnection& edge = edges_[first.edge_index];
+    RepairRequest message{
+        .is_catch_up = first.is_catch_up,
+        .omitted_count = timeline_.get_fog().take_omitted_count(),
+        // Edges refuse every request of a line that is below the lowest rendition.
+        .downlink_delay =
+            is_downlink_slow_ ? config_.cluster->settings.playout_deadline : downlink_delay_};
+    std::erase_if(batch, [&](const QueuedRepair& queued) {
+      if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
+          message.requests.size() == edge.get_path().get_message_limit() / max_request_size) {
+        return false;
+      }
+      message.requests.push_back(queued.request);
+      requested_count_ += count_stripes(queued.request.mask);
+      return true;
+    });
+    send_with_lease(now, edge, std::move(message), track_id);
+  }
+}
+
+void EdgeClient::restart_sessions(TimePoint now) {
+  track_time_ = now;
+  restart_discovery();
+  for (EdgeConnection& edge : edges_) {
+    if (edge.is_home || (edge.granted_mask | edge.held_mask | edge.sent_mask) != 0) {
+      edge.is_awaiting_status = true;
+      edge.next_request_time = now;
+    }
+    edge.requested_mask = edge.granted_mask = edge.previous_mask = edge.held_mask = 0;
+    edge.grant_sequence = {};
+    edge.tracker = {};
+    edge.refusal_end_time = edge.shortage_end_time = infinite_past;
+  }
+}
+
+void EdgeClient::restart_discovery() {
+  planner_ = {};
+  fog_stripe_count_ = 0;
+  is_discovery_complete_ = false;
+}
+
+void EdgeClient::connect_second_edge(TimePoint now) {
+  EdgeConnection& edge = edges_[edges_.find_alternative(now, edges_.get_current_index())];
+  edge.use_time = now;
+  if (!edge.is_established() || now - edge.get_request_time() > renewal_interval) {
+    probe_edge(now, edge);
+  }
+}
+
+SupplyCounts EdgeClient::count_supply() const {
+  SupplyCounts counts{.fog_count = std::min(fog_stripe_count_, data_stripe_count)};
+  for (const EdgeConnection& edge : edges_) counts.direct_count += count_stripes(edge.granted_mask);
+  return counts;
+}
+
+bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bool is_home) const {
+  const Duration stall_timeout = 3 * timeline_.get_stream().get_chunk_interval() + 60ms;
+  // While the stream itself is paused, every player probes.
+  const Duration progress_age = now - timeline_.get_assembler().get_progress_time();
+  const bool is_stalled =
+      (edge.granted_mask != 0 && now - edge.data_time > stall_timeout) ||
+      (is_home &&
+       (progress_age > stall_timeout || timeline_.get_assembler().is_near_deadline() ||
+        !timeline_.get_assembler().is_started() || timeline_.get_stream().get_missing_key_id()));
+  return is_stalled && (is_home || edge.is_usable(now)) &&
+         now - edge.get_request_time() >
+             std::clamp(progress_age / 4, stalled_probe_interval, max_probe_interval);
+}
+
+void EdgeClient::close_if_idle(TimePoint now, EdgeConnection& edge) {
+  if (edge.has_keys() && now - edge.use_time > idle_close_timeout) {
+    if (edge.get_path().is_reliable()) edges_.retire_edge(now, edge);
+    edge.close_channel();
+    edge.is_lease_confirmed = false;
+    edge.granted_mask = edge.previous_mask = 0;
+  }
+}
+
+void EdgeClient::probe_edge(TimePoint now, EdgeConnection& edge) {
+  if (!edge.is_awaiting_status && now - edge.get_request_time() > stalled_probe_interval) {
+    send_update(now, edge);
+  }
+}
+
+void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) const {
+  if (edge.has_keys()) {
+    edge.send_notification(now, PlayerUpdate{.send_time = now.time_since_epoch(),
+                                             .player_id = player_id_,
+                                             .is_leaving = true,
+                                             .track_id = timeline_.get_stream().get_track_id()});
+  }
+  // The edge closes the channel. A close packet could overtake the update.
+  edge.discard_channel();
+}
+
+bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time) {
+  // Fog nodes send only while they receive renewals. Stripes since previous_tick_time may have
+  // waited in the socket of a suspended player.
+  lease_.record_contact(
+      std::min(timeline_.get_assembler().get_played_origin_time(), previous_tick_time) -
+      subscription_timeout);
+  if (!lease_.end_if_expired(now)) return false;
+  restart_discovery();
+  return true;
+}
+
+void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
+  PlayerUpdate update{.send_time = std::max(now.time_since_epoch(), Duration{1}),
+                      .is_home = edge.is_home,
+                      .lease = edge.is_lease_confirmed ? Bytes{} : lease_.get_bytes(),
+                      .is_discovery_complete = is_discovery_complete_,
+                      .fog_stripe_count = fog_stripe_count_,
+                      .direct_mask = edge.requested_mask,
+                      .is_urgent = edge.is_urgent,
+                      .is_edge_only = config_.is_edge_only,
+                      .needs_start = !timeline_.get_assembler().is_started(),
+                      .missing_key_id = timeline_.get_stream().get_missing_key_id(),
+                      .newest_key_id = timeline_.get_stream().get_newest_key_id(),
+                      .site_list = sites_.get_site_list().get_progress()};
+  for (const EdgeConnection& other : edges_) {
+    if (&other != &edge) update.other_direct_count += count_stripes(other.granted_mask);
+    update.is_queued_elsewhere |=
+        !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
+  }
+  if (edge.is_home) {
+    const PlaybackCounters counters = timeline_.get_counters();
+    // A handshake keeps only its latest updates, so the counts wait for its end.
+    const PlaybackCounters reported =
+        edge.has_keys() ? std::exchange(reported_counters_, counters) : counters;
+    update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
+    update.skipped_count =
+        static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
+    update.refused_count =
+        static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
+    update.corrupt_count =
+        static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
+    update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
+    update.max_delay = timeline_.get_assembler().take_max_delay();
+  }
+  // An edge that has restarted must grant again what the player relies on.
+  update.is_optional = edge.is_optional =
+      planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
+  update.is_rejoining = lease_.has_ended();
+  update.playback_epoch = timeline_.get_assembler().get_log().get_open_epoch().value_or(
+      timeline_.get_current().get_start().get_playback_position().get_epoch());
+  update.player_id = player_id_;
+  update.track_id = timeline_.get_stream().get_track_id();
+  update.catalog_version = catalog_.get_catalog().version;
+  update.nat_type = nat_type_;
+  update.stream_name = config_.stream_name;
+  update.max_rate = max_rate_;
+  update.downlink_rate = downlink_rate_;
+  update.is_downlink_slow = is_downlink_slow_;
+  update.playback_sequence = playback_sequence_;
+  if (update.needs_start)
+    update.admission_sequence = timeline_.get_current().get_start().get_searched_sequence();
+  edge.send_request(now, update);
+  if ((edge.requested_mask & ~edge.sent_mask) != 0) edge.growth_time = now;
+  edge.sent_mask = edge.requested_mask;
+  edge.reported_supply = count_supply();
+  edge.is_awaiting_status = true;
+  edge.next_request_time =
+      now + random_.add_jitter(edge.is_usable(now) ? renewal_interval : failed_edge_interval);
+}
+
+}  // namespace fogrelay::player

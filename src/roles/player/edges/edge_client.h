@@ -1,0 +1,138 @@
+// A player's updates to its edges, and their statuses: the join, renewals and direct stripes.
+#pragma once
+
+#include "policy/site_selector.h"
+#include "roles/player/chunks/timeline.h"
+#include "roles/player/edges/direct_planner.h"
+#include "roles/player/edges/edge_set.h"
+#include "wire/catalog.h"
+
+namespace fogrelay::player {
+
+struct QueuedRepair {
+  std::size_t edge_index = 0;
+  bool is_catch_up = false;
+  StripeRequest request;
+};
+using RepairBatch = std::vector<QueuedRepair>;
+
+class EdgeClient {
+ public:
+  // The references must outlive *this.
+  EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& random, PlayerLease& lease,
+             EdgeSet& edges, Timeline& timeline);
+
+  // Changes the indices of the edges.
+  void set_sites(TimePoint now, const std::vector<Site>& sites);
+  // Leaves the answers to repairs and audits to the caller. An admission changes the indices of the
+  // edges.
+  [[nodiscard]] Reception handle_control_packet(TimePoint now, EdgeConnection& edge,
+                                                ByteView datagram);
+  // Asks for admission. Returns when to call again.
+  [[nodiscard]] TimePoint run_join(TimePoint now);
+  // The first search for fog nodes has ended, so edges must supply the rest.
+  void complete_discovery(TimePoint now) {
+    is_discovery_complete_ = true;
+    edges_.get_current().next_request_time = now;
+  }
+  // Requests all direct stripes from `stream_edges`, whatever `supply` is.
+  void run_tick(TimePoint now, const FogSupply& supply, EdgeSelection stream_edges);
+  // Checks soon whether the edge still answers.
+  void probe_edge(TimePoint now, EdgeConnection& edge);
+  void probe_all_edges(TimePoint now);
+  // Opens, or keeps open, the channel to the edge that is asked if the home edge is silent.
+  void connect_second_edge(TimePoint now);
+  // Sends a RepairRequest or an AuditRequest, by default for the subscription's track.
+  void send_with_lease(TimePoint now, EdgeConnection& edge, auto request,
+                       std::optional<TrackId> track_id = std::nullopt) const {
+    if (!edge.is_lease_confirmed) request.lease = lease_.get_bytes();
+    request.track_id = track_id.value_or(timeline_.get_stream().get_track_id());
+    edge.use_time = now;
+    edge.send_notification(now, request);
+  }
+  // Sends the requests of `batch` in as few messages as possible, and empties it.
+  void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch);
+  // Ends the session at `edge`.
+  void leave_edge(TimePoint now, EdgeConnection& edge) const;
+  // Returns true if the grace period has just ended. The player must then connect and join again.
+  [[nodiscard]] bool end_expired_session(TimePoint now, TimePoint previous_tick_time);
+  void set_nat_type(std::optional<NatType> nat_type) { nat_type_ = nat_type; }
+  // Sets these fields of the next updates and repair requests.
+  void describe_downlink(Bitrate rate, bool is_slow, Duration delay) {
+    downlink_rate_ = rate;
+    is_downlink_slow_ = is_slow;
+    downlink_delay_ = delay;
+  }
+  // Sets these fields of the next updates. Returns true if `max_rate` has changed.
+  bool set_rendition_request(Bitrate max_rate, SequenceNumber playback_sequence) {
+    playback_sequence_ = playback_sequence;
+    return std::exchange(max_rate_, max_rate) != max_rate;
+  }
+  // Moves the sessions to the track of a new subscription, which ends all direct stripes.
+  void restart_sessions(TimePoint now);
+
+  // True if a refusal of needed direct stripes is in force until the next tick: by any edge, or by
+  // `edge`.
+  [[nodiscard]] bool is_refused(TimePoint now) const {
+    return planner_.is_refused(now + get_refusal_margin());
+  }
+  [[nodiscard]] bool is_refused_by(TimePoint now, const EdgeConnection& edge) const {
+    return is_refused(now) && now + get_refusal_margin() < edge.shortage_end_time;
+  }
+  // The track of the sessions and of the direct stripes.
+  [[nodiscard]] TrackId get_track_id() const { return timeline_.get_stream().get_track_id(); }
+  [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
+  [[nodiscard]] bool is_discovery_complete() const { return is_discovery_complete_; }
+  [[nodiscard]] const PlayerLease& get_lease() const { return lease_; }
+  [[nodiscard]] TimePoint get_discovery_start_time() const {
+    return std::max(lease_.get_admission_time(), track_time_);
+  }
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_.get_catalog(); }
+  [[nodiscard]] Timeline& get_timeline() const { return timeline_; }
+  [[nodiscard]] EdgeSet& get_edges() const { return edges_; }
+  [[nodiscard]] const DirectPlanner& get_planner() const { return planner_; }
+
+ private:
+  // `rtt_estimate` applies if `status` is an announcement.
+  void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status,
+                     Duration rtt_estimate);
+  void restart_discovery();
+  [[nodiscard]] Duration get_refusal_margin() const {
+    return std::max<Duration>(15ms, timeline_.get_stream().get_chunk_interval() / 4);
+  }
+  [[nodiscard]] DirectPlanner::Masks plan_stripes(TimePoint now, const FogSupply& supply,
+                                                  EdgeSelection stream_edges);
+  // Sends an update to edges_[index] if one is due, or if `mask` or the home edge has changed.
+  // `usable_index` is that of the first usable edge.
+  void update_edge(TimePoint now, std::size_t index, StripeMask mask, std::size_t usable_index);
+  [[nodiscard]] SupplyCounts count_supply() const;
+  // True if playback or the edge's direct stripes have stalled, and it has not been asked lately.
+  [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
+                                       bool is_home) const;
+  void close_if_idle(TimePoint now, EdgeConnection& edge);
+  void send_update(TimePoint now, EdgeConnection& edge);
+
+  const PlayerConfig& config_;
+  SiteSelector& sites_;
+  Random& random_;
+  PlayerLease& lease_;
+  EdgeSet& edges_;
+  Timeline& timeline_;
+  DirectPlanner planner_;
+  CatalogStore catalog_;
+  std::uint64_t player_id_;
+  std::uint32_t fog_stripe_count_ = 0;
+  std::uint64_t requested_count_ = 0;  // Stripes in repair requests.
+  std::optional<NatType> nat_type_;
+  bool is_discovery_complete_ = false;
+  Bitrate downlink_rate_;
+  bool is_downlink_slow_ = false;
+  Duration downlink_delay_{};
+  TimePoint track_time_ = infinite_past;  // Of the last restart_sessions.
+  Bitrate max_rate_ = config_.max_rate;
+  SequenceNumber playback_sequence_;
+  PlaybackCounters reported_counters_;
+  PlaybackCounters acknowledged_counters_;  // reported_counters_ at the home edge's latest reply.
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,78 @@
+// A player's connection to one edge, and its session there.
+#pragma once
+
+#include "roles/player/repair/arrival_tracker.h"
+#include "transport/server_set.h"
+
+namespace fogrelay::player {
+
+// On a long path, a handshake is repeated before its answer is due.
+inline constexpr Duration max_hello_interval = 300ms;
+inline constexpr Duration max_retry_after = 5s;
+inline constexpr Duration max_rtt_excess = 200ms;  // Of another edge over the nearest one.
+
+struct SupplyCounts {
+  std::uint32_t fog_count = 0;  // At most data_stripe_count.
+  std::uint32_t direct_count = 0;
+  bool operator==(const SupplyCounts&) const = default;
+};
+
+struct EdgeConnection : SiteConnection {
+  ArrivalTracker tracker;  // Of direct stripes.
+
+  TimePoint receive_time = infinite_past;    // Of the latest authentic packet.
+  TimePoint match_end_time = infinite_past;  // Of the latest StreamError::ended.
+  TimePoint echo_time = infinite_past;       // When the latest answered update was sent.
+  bool is_lease_confirmed = false;
+  Duration min_rtt = Duration::max();
+  Duration queue_delay{};
+  std::uint32_t free_stripe_count = 0;
+
+  // What the player last told the edge.
+  bool is_home = false;
+  StripeMask sent_mask = 0;
+  TimePoint growth_time;          // When sent_mask last gained a stripe.
+  StripeMask requested_mask = 0;  // For the next update. A refusal lowers it.
+  bool is_urgent = false;
+  bool is_optional = false;
+  SupplyCounts reported_supply;
+  TimePoint change_time;  // When requested_mask last changed.
+  bool is_awaiting_status = false;
+  TimePoint use_time = infinite_past;
+
+  // What the edge has granted: `granted_mask` after grant_sequence, and `previous_mask` until it.
+  StripeMask granted_mask = 0;
+  StripeMask previous_mask = 0;
+  SequenceNumber grant_sequence;
+  // Granted before the edge fell silent. The edge holds them, so the player goes on asking for them
+  // until it has an answer or a replacement.
+  StripeMask held_mask = 0;
+  TimePoint data_time;
+  TimePoint refusal_end_time = infinite_past;  // When the player may ask again.
+  // Until this time, the edge's refusal of direct stripes that the player needs is in force.
+  TimePoint shortage_end_time = infinite_past;
+  // The edge has refused or withdrawn such stripes, and has yet to hear that the player has 20.
+  bool has_debt = false;
+  TimePoint repair_refusal_end_time = infinite_past;
+
+  // When to send the next update. A silent home edge may only be behind a lossy link, so the
+  // retries to it slow down gradually.
+  [[nodiscard]] TimePoint get_due_time(TimePoint now) const {
+    if (!is_awaiting_status || (!is_home && held_mask == 0 && is_silent(now)))
+      return next_request_time;
+    Duration timeout = get_retry_timeout();
+    if (is_silent(now)) {
+      // On a reliable path, more requests would only queue behind the lost one.
+      const Duration silence = std::min(get_silence(now), now - get_cookie_time());
+      timeout = std::max<Duration>(get_path().is_reliable() ? timeout : 100ms, silence / 16);
+    } else if (!has_keys()) {
+      timeout = std::min(timeout, max_hello_interval);
+    }
+    return std::min(next_request_time, get_request_time() + timeout);
+  }
+  [[nodiscard]] StripeMask get_direct_mask(SequenceNumber sequence) const {
+    return sequence > grant_sequence ? granted_mask : previous_mask;
+  }
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,170 @@
+#include "roles/player/edges/edge_set.h"
+
+namespace fogrelay::player {
+namespace {
+
+constexpr Duration unknown_path_timeout = 700ms;  // Longer than a satellite round trip.
+constexpr Duration late_answer_rtt = unknown_path_timeout / 2;  // Until the first sample.
+// An edge that was heard from within this time is more likely behind a lossy link than dead.
+constexpr Duration min_replacement_silence = 800ms;
+constexpr Duration retirement_duration = 15s;  // A lossy TCP connection can lag by several seconds.
+
+// The cookie takes the last one.
+std::int64_t count_handshake_round_trips(const EdgeConnection& edge, Transport transport) {
+  if (edge.get_network().has_socket_per_peer()) return setup_round_trip_count + 1;
+  return transport == Transport::tcp ? 2 : 1;
+}
+
+}  // namespace
+
+EdgeSet::EdgeSet(const std::vector<Site>& sites, const ClientIdentity& identity, Network& network,
+                 const PlayerLease& lease, const Timeline& timeline)
+    : ServerSet(SiteService::edge, identity, network), lease_(lease), timeline_(timeline) {
+  connect_sites({}, sites);
+}
+
+void EdgeSet::reconnect_edges(TimePoint now, Transport transport) {
+  transport_ = transport;
+  for (EdgeConnection& edge : *this) {
+    retire_edge(now, edge);
+    const StripeMask held_mask = lease_.is_active() ? edge.held_mask | edge.granted_mask : 0;
+    edge = {{make_connection({edge.site.edge.ip, edge.site.edge.port, transport}), edge.site}};
+    edge.held_mask = held_mask;
+  }
+  connect_sites(now, list_sites());
+}
+
+std::vector<Site> EdgeSet::add_kept_sites(TimePoint now, std::vector<Site> sites,
+                                          bool is_fallback) const {
+  for (const EdgeConnection& edge : *this) {
+    const bool may_answer_join =
+        !lease_.is_active() &&
+        now - std::max(edge.receive_time, edge.get_cookie_time()) < channel_idle_timeout;
+    const bool is_sending =
+        edge.has_keys() && edge.granted_mask != 0 && now - edge.data_time < min_replacement_silence;
+    if ((is_sending || (is_fallback && (edge.held_mask != 0 || may_answer_join))) &&
+        sites.size() < max_edge_link_count &&
+        std::ranges::count(sites, edge.site.id, &Site::id) == 0) {
+      sites.insert(sites.end() - 1, edge.site);
+    }
+  }
+  return sites;
+}
+
+std::vector<Site> EdgeSet::list_sites() const {
+  std::vector<Site> sites(size());
+  std::ranges::transform(*this, sites.begin(), &EdgeConnection::site);
+  return sites;
+}
+
+void EdgeSet::retire_edge(TimePoint now, const EdgeConnection& edge) {
+  if (!lease_.is_active() || !edge.has_keys()) return;
+  if (retired_edges_.size() == max_edge_link_count) retired_edges_.erase(retired_edges_.begin());
+  retired_edges_.emplace_back(edge).use_time = now;
+}
+
+std::span<EdgeConnection> EdgeSet::get_retired_edges(TimePoint now) {
+  std::erase_if(retired_edges_, [&](const EdgeConnection& edge) {
+    return !lease_.is_active() || now - edge.use_time > retirement_duration;
+  });
+  return retired_edges_;
+}
+
+void EdgeSet::connect_sites(TimePoint now, const std::vector<Site>& sites) {
+  for (EdgeConnection& edge : *this) {
+    if (std::ranges::count(sites, edge.site.id, &Site::id) > 0) continue;
+    retire_edge(now, edge);
+    // A close packet could overtake the update that releases the direct stripes.
+    if (lease_.is_active() && edge.is_awaiting_status) edge.discard_channel();
+  }
+  // A player that waits for admission has measured only its connections.
+  const Duration rtt = lease_.is_active() || empty() || !front().has_rtt()
+                           ? timeline_.get_stream().get_min_rtt()
+                           : front().get_rtt();
+  set_sites(sites, transport_);
+  for (EdgeConnection& edge : *this) edge.raise_initial_rtt(rtt);
+}
+
+void EdgeSet::resume_handshake(TimePoint now, const Site& site, ByteView cookie) {
+  if (std::vector<Site> sites = list_sites(); std::ranges::count(sites, site) == 0) {
+    sites.back() = site;
+    connect_sites(now, sites);
+  }
+  EdgeConnection& edge = *std::ranges::find(*this, site, &EdgeConnection::site);
+  edge.raise_initial_rtt(late_answer_rtt);
+  edge.send_hello();
+  (void)edge.receive_datagram(now, cookie);
+}
+
+void EdgeSet::promote_edge(EdgeConnection& edge) {
+  edge.refusal_end_time = infinite_past;
+  std::rotate(begin(), begin() + (&edge - &front()), end());
+  for (auto other = begin() + 1; other != end(); ++other) {
+    *other = {{static_cast<const Connection&>(*other), other->site}};
+    other->forget_requests();  // No update would follow to end its silence.
+  }
+  for (EdgeConnection& other : *this) other.raise_initial_rtt(timeline_.get_stream().get_min_rtt());
+}
+
+bool EdgeSet::is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const {
+  const auto is_responsive = [&](const EdgeConnection& edge) {
+    return edge.has_keys() && !has_timed_out(now, edge);
+  };
+  return std::ranges::none_of(*this, is_responsive) &&
+         make_connection(source).is_own_cookie(datagram);
+}
+
+bool EdgeSet::has_timed_out(TimePoint now, const EdgeConnection& edge) const {
+  if (edge.has_keys()) {
+    return edge.is_silent(now) &&
+           now - std::max(edge.receive_time, edge.get_cookie_time()) > min_replacement_silence;
+  }
+  return edge.is_awaiting_response() &&
+         edge.get_silence(now) >
+             std::max(edge.get_retry_timeout(), lease_.is_active() ? 0us : unknown_path_timeout);
+}
+
+bool EdgeSet::have_all_timed_out(TimePoint now) const {
+  return front().is_silent(now) && std::ranges::all_of(*this, [&](const EdgeConnection& edge) {
+           return has_timed_out(now, edge);
+         });
+}
+
+EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
+  EdgeSelection chosen;
+  chosen.set(get_current_index()).set(find_alternative(now, get_current_index()));
+  std::vector<std::size_t> open_indices;
+  for (const EdgeConnection& edge : *this) {
+    if (edge.is_open()) open_indices.push_back(get_index(edge));
+  }
+  std::ranges::sort(open_indices, std::greater{}, [&](std::size_t index) {
+    return std::tuple{chosen.test(index), (*this)[index].receive_time, index};
+  });
+  open_indices.resize(std::min<std::size_t>(open_indices.size(), 2));
+  for (const std::size_t index : open_indices) chosen.set(index);
+  return chosen;
+}
+
+TimePoint EdgeSet::get_reconnect_horizon(TimePoint now) const {
+  return now + max_rtt_excess +
+         count_handshake_round_trips(front(), Transport::tcp) *
+             timeline_.get_stream().get_min_rtt();
+}
+
+TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
+  if (!get_current().is_open()) return get_reconnect_horizon(now);
+  // A queue on the player's own link delays all edges alike, and earlier requests only lengthen it.
+  const EdgeConnection& home = get_current();
+  const Duration excess =
+      (*this)[find_alternative(now, get_current_index())].get_rtt() - home.get_rtt();
+  const Duration rtt = std::min(home.get_rtt(), home.min_rtt) + std::max(0us, excess);
+  return now + std::clamp(rtt - timeline_.get_stream().get_min_rtt(), 0us, max_rtt_excess);
+}
+
+// The handshake passes the same queues as the home edge's replies.
+TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
+  const Duration rtt = std::max(timeline_.get_stream().get_min_rtt(), get_current().get_rtt());
+  return now + count_handshake_round_trips(front(), transport_) * rtt + max_rtt_excess;
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,110 @@
+// A player's subscriptions at fog nodes: starts and renews them, and notices those that fail.
+#pragma once
+
+#include <vector>
+
+#include "roles/player/chunks/chunk_assembler.h"
+#include "roles/player/fog/fog_history.h"
+#include "roles/player/fog/fog_repair.h"
+
+namespace fogrelay::player {
+
+// Distinct stripe indices, by how far the player can rely on them. Each set includes the last.
+struct FogSupply {
+  StripeSet live;
+  StripeSet expected;    // Also subscriptions that were requested moments ago.
+  StripeSet tolerated;   // Also those that lose or corrupt a few stripes.
+  StripeSet delivering;  // Also those that are about to end, but still arrive.
+};
+
+class FogSources {
+ public:
+  // The references must outlive *this.
+  FogSources(const Settings& settings, Network& network, Random& random, const StreamInfo& stream,
+             ChunkAssembler& assembler);
+
+  void add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
+                  const Address& own_address);
+  void handle_stripe_packet(TimePoint now, const StripePacket& packet);
+  void handle_status_packet(TimePoint now, const Address& source, ByteView datagram);
+  void handle_punch(TimePoint now, const Address& source, ByteView datagram);
+  // `is_complete`: the player has 20 stripes without the sources that are to be replaced.
+  void run_tick(TimePoint now, bool is_complete);
+  // UDP may be blocked, so run_tick repeats these leave messages.
+  void leave_all(TimePoint now);
+  // Leaves all fog nodes. What the player has learned about them is kept.
+  void change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler);
+  // A narrow downlink has no room for revocable stripes.
+  void set_takes_extras(bool takes_extras) { takes_extras_ = takes_extras; }
+  // Connection timeouts grow with the round-trip time to the home edge.
+  void set_path_rtt(Duration rtt) { connect_interval_ = std::max<Duration>(180ms, rtt * 3 / 2); }
+  void set_admission_time(TimePoint time) { admission_time_ = time; }
+  // Sets these fields of each AssignmentRequest.
+  void describe_track(std::uint32_t slot_discount, std::uint32_t stream_index) {
+    slot_discount_ = slot_discount;
+    stream_index_ = stream_index;
+  }
+  void mark_corrupt(TimePoint now, std::uint64_t node_id);
+
+  // Adds the stripes that are probably still on their way to `repair.expected`.
+  void add_expected(TimePoint now, ChunkRepair& repair) const;
+  void request_retransmissions(TimePoint now, ChunkRepair& repair) {
+    plan_retransmissions(now, sources_, repair, retransmit_batch_);
+  }
+  // Sends what request_retransmissions has collected.
+  void send_retransmit_requests(TimePoint now);
+  // The omissions that nodes have announced since the last call.
+  [[nodiscard]] std::uint32_t take_omitted_count() { return std::exchange(omitted_count_, 0); }
+
+  [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
+  [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
+  // Increases whenever a needed source fails.
+  [[nodiscard]] std::uint32_t get_failure_count() const { return history_.failure_count; }
+  // True once after a node of an unreachable class has answered.
+  [[nodiscard]] bool take_path_recovery() { return std::exchange(has_path_recovered_, false); }
+  void fill_request(TimePoint now, AssignmentRequest& request);
+  // Reports on the time since the last report, and replaces the sources that lost far more than
+  // the others. `scheduler_mask` gets a bit for each scheduler that the report concerns.
+  [[nodiscard]] ReceiverReport make_report(TimePoint now, std::uint32_t& scheduler_mask);
+  [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
+
+ private:
+  void send_update(TimePoint now, FogSource& source, SubscriptionUpdate update = {});
+  void set_state(TimePoint now, FogSource& source, SourceState state);
+  void record_answer(FogSource& source);
+  void end_replaced_source(FogSource& replacement);
+  void mark_ending(FogSource& source, bool is_tolerated);
+  // Returns true if the source has ended.
+  [[nodiscard]] bool check_source(TimePoint now, FogSource& source, bool is_complete);
+  void remove_source(std::size_t index);
+  void balance_redundancy(TimePoint now);
+  void update_supply(TimePoint now);
+
+  Duration hold_duration_;
+  Network& network_;
+  Random& random_;
+  FogHistory history_;
+  const StreamInfo* stream_;
+  ChunkAssembler* assembler_;
+  std::vector<FogSource> sources_;
+  Bytes session_ids_;                   // Parallel to sources_.
+  PathClassMask unreachable_mask_ = 0;  // As in the last request.
+  bool has_path_recovered_ = false;
+  FogSupply supply_;
+  std::uint32_t slot_discount_ = 0;
+  std::uint32_t stream_index_ = 0;
+  std::uint32_t omitted_count_ = 0;
+  RetransmitBatch retransmit_batch_;
+  std::uint64_t checked_due_count_ = 0;
+  TimePoint check_time_;
+  Duration connect_interval_ = 180ms;     // Between attempts.
+  TimePoint setup_time_ = infinite_past;  // When a browser's connecting source last answered.
+  bool has_new_accusation_ = false;
+  std::optional<TimePoint> admission_time_;
+  // The last source that failed had accepted and sent nothing, so an acceptance is no reason to
+  // release a direct stripe.
+  bool requires_delivery_ = false;
+  bool takes_extras_ = true;
+};
+
+}  // namespace fogrelay::player

@@ -1,0 +1,249 @@
+#include "roles/player/fog/scheduler_client.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fogrelay::player {
+namespace {
+
+constexpr Duration min_backoff = 150ms;
+constexpr Duration max_backoff = 8s;
+constexpr Duration starved_search_interval = 1s;
+constexpr Duration extra_search_interval = 20s;
+constexpr Duration silent_retry_interval = 3s;
+constexpr Duration site_timeout = 700ms;  // Both are from the start of the join.
+constexpr Duration nat_type_timeout = 1200ms;
+constexpr std::size_t max_search_site_count = 6;
+constexpr Duration max_answer_age = 1600ms;  // With FogPool::liveness_timeout, less than 5 s.
+
+}  // namespace
+
+SchedulerClient::SchedulerClient(const PlayerConfig& config, SiteSelector& sites,
+                                 const ClientIdentity& identity, Network& network, Random& random,
+                                 FogSources& fog)
+    : config_(config),
+      sites_(sites),
+      random_(random),
+      fog_(fog),
+      locator_(sites, network, random),
+      schedulers_(identity, network) {
+  set_sites(sites.get_sites(SiteService::scheduler));
+}
+
+void SchedulerClient::set_sites(const std::vector<Site>& sites) {
+  if (schedulers_.set_own_sites(sites)) next_search_time_ = infinite_past;
+  request_.reset();
+}
+
+void SchedulerClient::locate_site(TimePoint now) {
+  locator_.handle_timeout(now);
+  start_time_ = std::min(start_time_, now);
+  // A browser's connections to nodes that it cannot reach would take longer to fail than its probe.
+  const bool awaits_nat_type = schedulers_.front().get_network().has_socket_per_peer() &&
+                               !nat_type_ && now - start_time_ < nat_type_timeout;
+  can_search_ = locator_.try_select_site(now, site_timeout) && !awaits_nat_type;
+}
+
+bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  if (locator_.handle_datagram(now, datagram)) return true;
+  SchedulerConnection* scheduler = schedulers_.find_server(source, datagram);
+  if (scheduler == nullptr) return false;
+  const Reception reception = scheduler->receive_datagram(now, datagram);
+  const bool is_pending = request_ && request_->state == RequestState::pending &&
+                          request_->scheduler_index == schedulers_.get_index(*scheduler);
+  if (is_pending && reception.event == ChannelEvent::reset) request_->state = RequestState::lost;
+
+  const auto* assignment = reception.find_message<Assignment>();
+  if (assignment == nullptr || assignment->request_id != scheduler->request_id) return true;
+  scheduler->set_unavailable(assignment->is_draining);
+  if (assignment->site_id) sites_.confirm_home_site(now, *assignment->site_id);
+  const Duration rtt = now - scheduler->get_request_time();
+  // A late answer may name nodes that have failed since.
+  if (is_pending && rtt <= max_answer_age) handle_assignment(now, *scheduler, *assignment);
+  // Without the samples of late answers, all would be late on a path that has become longer.
+  if (assignment->is_last) scheduler->add_rtt_sample(rtt);
+  return true;
+}
+
+void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& scheduler,
+                                        const Assignment& assignment) {
+  for (FogGrant grant : assignment.grants) {
+    grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
+    scheduler.request_introduction(grant);
+    fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address());
+    scheduler.use_time = now;
+  }
+  request_->received_grant_count += static_cast<std::uint32_t>(assignment.grants.size());
+  if (assignment.is_last) request_->expected_grant_count = assignment.grant_count;
+  if (request_->expected_grant_count == request_->received_grant_count) {
+    request_->state = RequestState::answered;
+    answer_time_ = now;
+  }
+  // The nodes of a draining scheduler go to the player's next one.
+  if (!assignment.is_last || assignment.is_draining) return;
+  if (search_site_ids_.empty()) {
+    search_site_ids_.push_back(scheduler.site.id);
+    asked_site_count_ = 1;
+  }
+  for (const std::uint32_t site_id : assignment.lender_site_ids) {
+    if (search_site_ids_.size() < max_search_site_count &&
+        std::ranges::count(search_site_ids_, site_id) == 0) {
+      search_site_ids_.push_back(site_id);
+    }
+  }
+}
+
+void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
+                                 const DirectPlanner& planner) {
+  const bool is_starved = planner.is_starved();
+  if (!std::exchange(was_starved_, is_starved) && is_starved) {
+    draw_release(now);
+    // The other players release their stripes now too, and little time is left.
+    backoff_ = 0us;
+    next_search_time_ = now + min_backoff;
+  }
+  if (request_) {
+    const SchedulerConnection& asked = schedulers_[request_->scheduler_index];
+    if (request_->state == RequestState::pending &&
+        now - asked.get_request_time() < 2 * asked.get_retry_timeout() + 50ms) {
+      return;
+    }
+  } else {
+    if (!can_search_ || !is_search_due(now, planner)) return;
+    search_site_ids_.clear();
+  }
+
+  AssignmentRequest request{.lease = lease,
+                            .site_id = sites_.get_home_site_id(),
+                            .is_site_confirmed = sites_.is_home_site_confirmed(),
+                            .is_repeated = !was_satisfied_};
+  fog_.fill_request(now, request);
+  const bool lacks_extras = request.extra_count < config_.cluster->settings.max_extra_stripes;
+  // A complete player asks too, since its site may have changed or its pool may have room again.
+  const bool should_ask = !request_ || request.needed_count > 0 || lacks_extras;
+  request_ = should_ask ? plan_request(now, request.needed_count > 0) : std::nullopt;
+  if (!request_) {
+    end_search(now, request.needed_count == 0);
+    if (is_starved) draw_release(now);
+    return;
+  }
+  if (request.held_node_ids.empty() && is_starved) request.claim = SlotClaim::complete;
+  request.nat_type = detect_nat_type(home_edge).value_or(NatType{});
+  SchedulerConnection& scheduler = schedulers_[request_->scheduler_index];
+  request.request_id = scheduler.request_id = ++request_id_;
+  while (!request.excluded_node_ids.empty() &&
+         encode_control_message(request).size() > scheduler.get_path().get_message_limit()) {
+    request.excluded_node_ids.pop_back();
+  }
+  if (!scheduler.has_rtt()) scheduler.add_rtt_sample(home_edge.get_rtt());
+  scheduler.send_request(now, request);
+}
+
+bool SchedulerClient::is_search_due(TimePoint now, const DirectPlanner& planner) {
+  if (std::exchange(failure_count_, fog_.get_failure_count()) != fog_.get_failure_count()) {
+    backoff_ /= 4;
+    next_search_time_ = std::min(next_search_time_, end_time_ + std::max(min_backoff, backoff_));
+  }
+  if (fog_.take_path_recovery()) {
+    backoff_ = 0us;
+    next_search_time_ = now;
+  }
+  const TimePoint need_time = planner.is_starved() ? now : planner.get_shortage_time();
+  return now >= next_search_time_ || need_time > end_time_ + starved_search_interval;
+}
+
+std::optional<SchedulerClient::Request> SchedulerClient::plan_request(TimePoint now,
+                                                                      bool needs_stripes) {
+  if (request_ && request_->state != RequestState::answered) {
+    // One lost packet must not give the player the nodes of a distant pool.
+    const SchedulerConnection& asked = schedulers_[request_->scheduler_index];
+    const bool has_timed_out = request_->state == RequestState::pending;
+    if (!has_timed_out || (!request_->is_retry && asked.has_keys() && !asked.is_silent(now))) {
+      return Request{request_->scheduler_index, request_->is_retry || has_timed_out};
+    }
+  }
+  const auto is_due = [&](std::size_t index) {
+    return !schedulers_[index].is_silent(now) ||
+           now - schedulers_[index].get_request_time() >= silent_retry_interval;
+  };
+  if (search_site_ids_.empty()) {
+    if (request_ && !needs_stripes) return std::nullopt;
+    for (std::size_t index = request_ ? request_->scheduler_index + 1 : 0;
+         index < schedulers_.get_own_count(); ++index) {
+      if (is_due(index)) return Request{index};
+    }
+    return std::nullopt;
+  }
+  const Address previous_address = schedulers_[request_->scheduler_index].get_server_address();
+  while (asked_site_count_ < search_site_ids_.size()) {
+    const auto site =
+        sites_.find_scheduler(search_site_ids_[asked_site_count_++], previous_address);
+    if (!site) continue;
+    if (const std::size_t index = schedulers_.add_lender(*site); is_due(index)) {
+      return Request{index};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<NatType> SchedulerClient::detect_nat_type(const Connection& home_edge) {
+  const auto observer = std::ranges::find_if(
+      schedulers_, [](const SchedulerConnection& scheduler) { return scheduler.has_keys(); });
+  Network& network = home_edge.get_network();
+  if (!network.has_socket_per_peer()) {
+    if (observer != schedulers_.end() && home_edge.get_observed_address()) {
+      nat_type_ = classify_nat(home_edge, *observer);
+    }
+  } else if (home_edge.get_path().can_reach_fog_nodes()) {
+    // The ports of two sockets say nothing about the NAT, so the driver probes it.
+    const Connection& scheduler = observer != schedulers_.end() ? *observer : schedulers_.front();
+    if (const std::optional<NatBehavior> behavior =
+            network.detect_nat(home_edge.get_server_address(), scheduler.get_server_address())) {
+      nat_type_ = behavior->has_dependent_mapping ? NatType::symmetric
+                  : behavior->filters_by_port     ? NatType::port_restricted
+                                                  : NatType::cone;
+    }
+  }
+  return nat_type_;
+}
+
+void SchedulerClient::restart_search() {
+  request_.reset();
+  has_searched_ = false;
+  was_satisfied_ = true;
+  backoff_ = 0us;
+  next_search_time_ = infinite_past;
+}
+
+void SchedulerClient::end_search(TimePoint now, bool is_satisfied) {
+  request_.reset();
+  has_searched_ = true;
+  was_satisfied_ = is_satisfied;
+  end_time_ = now;
+  backoff_ = is_satisfied ? 0us : std::clamp<Duration>(3 * backoff_, 2 * min_backoff, max_backoff);
+  next_search_time_ = now + random_.add_jitter(is_satisfied ? extra_search_interval : backoff_);
+}
+
+// If starved players lack d stripes each, the stripes of d/20 of them complete all the others. See
+// journal/beyond-the-reserve.md.
+void SchedulerClient::draw_release(TimePoint now) {
+  const std::size_t held_count = fog_.get_supply().expected.count();
+  // Without a scheduler, nobody else could take the slots.
+  if (held_count == 0 || now - answer_time_ > max_answer_age) return;
+  // With this probability the releases would complete the others only on average, and little time
+  // is left for a second round.
+  const double missing_fraction = 1 - static_cast<double>(held_count) / data_stripe_count;
+  if (random_.generate_fraction() < 2 * missing_fraction) fog_.leave_all(now);
+}
+
+void SchedulerClient::send_report(TimePoint now, ReceiverReport report,
+                                  std::uint32_t scheduler_mask) {
+  report.site_id = sites_.get_home_site_id();
+  for (SchedulerConnection& scheduler : schedulers_) {
+    if (((scheduler_mask >> *scheduler.id) & 1) == 0) continue;
+    scheduler.use_time = now;
+    scheduler.send_notification(now, report);
+  }
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,383 @@
+#include "roles/player/renditions/link_estimator.h"
+
+#include "policy/capacity.h"
+#include "roles/player/edges/edge_connection.h"
+
+namespace fogrelay::player {
+namespace {
+
+// These are to a rendition's wire rate.
+constexpr double fit_ratio = 1.2;  // The excess fetches repairs, and what the player is behind by.
+constexpr double ample_ratio = 1.5;
+constexpr double deficit_ratio = 0.9;
+// Playback that is this share of the playout deadline behind is late, below deficit_ratio and below
+// fit_ratio.
+constexpr double deficit_delay_ratio = 0.2;
+constexpr double saturation_delay_ratio = 0.55;
+constexpr Duration confirmation_duration = 200ms;  // Tests start this long before playback is late.
+
+constexpr Duration min_queue_delay = 50ms;
+constexpr int standing_queue_sample_count = 4;  // Jitter does not lengthen that many round trips.
+constexpr Duration rtt_sample_lifetime = 700ms;
+// An older status may precede the moment at which its edge noticed a delay of its own.
+constexpr Duration max_deciding_sample_age = 100ms;
+constexpr Duration queue_poll_interval = 30ms;
+constexpr Duration deficit_poll_interval = 300ms;
+constexpr Duration edge_delay_lifetime = 1s;
+constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
+constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
+constexpr double max_exclusive_peak_ratio = 1.4;
+constexpr double max_policed_peak_ratio = 2.5;
+
+// Feeds precede a train for up to a chunk interval, and the line has jitter.
+constexpr Duration train_timeout_margin = 60ms;
+constexpr std::uint32_t complete_train_count = 16;  // Of 20 stripes. It allows for random loss.
+constexpr std::uint32_t min_measured_count = 5;
+constexpr int max_measurement_count = 3;
+constexpr Duration min_confirmation_interval = 300ms;
+
+constexpr Duration min_probe_interval = 2500ms;
+constexpr Duration max_probe_interval = 20s;
+constexpr Duration failed_raise_window = 30s;
+constexpr Duration probe_train_duration = 80ms;  // At the estimated rate.
+constexpr std::uint32_t min_train_count = 12;    // LinkMeter needs 9 for the peak rate.
+constexpr Duration padding_duration = 800ms;     // It outlasts a shaper's burst.
+constexpr double padding_ratio = 1.15;           // To the rate that must arrive.
+constexpr Duration max_passing_lag = 50ms;
+constexpr Duration max_padding_lag = 150ms;
+constexpr Duration repair_queue_duration = 40ms;
+constexpr std::uint32_t min_window_size = 4;
+
+Bitrate scale_rate(Bitrate rate, double ratio) {
+  return Bitrate::from_bytes_per_second(rate.get_bytes_per_second() * ratio);
+}
+
+}  // namespace
+
+void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
+  meter_.add_packet(now, packet, size);
+  if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
+}
+
+void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duration rtt,
+                                   Duration min_rtt, bool is_edge_delayed) {
+  // The first sample of a site may already include a deep queue.
+  if (std::exchange(site_id_, site_id) != site_id) min_rtt_ = min_rtt + max_rtt_excess;
+  min_rtt_ = std::max(std::min(min_rtt_, rtt), min_rtt);
+  queue_delay_ = rtt - min_rtt_;
+  if (now - std::exchange(rtt_sample_time_, now) > rtt_sample_lifetime) queued_sample_count_ = 0;
+  queued_sample_count_ = queue_delay_ > min_queue_delay ? queued_sample_count_ + 1 : 0;
+  if (queued_sample_count_ == 1) queue_start_time_ = now;
+  if (is_edge_delayed) edge_delay_end_time_ = now + edge_delay_lifetime;
+}
+
+LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
+  trains_.remove_expired(now);
+  const std::optional<LinkSample> sample = meter_.take_sample(now, input.chunk_interval);
+  const bool is_too_slow = rate_ && *rate_ < get_wire_rate(input.current_rate, fit_ratio);
+  // The window of requests exceeds what rate_ needs, so a line that has recovered delivers more.
+  if (sample && is_too_slow && state_ != State::padding)
+    rate_ = std::max(*rate_, sample->received_rate);
+  if (state_ == State::measuring) {
+    run_measurement(now, input);
+  } else if (input.is_switching) {
+    set_state(now, State::monitoring);
+    min_playback_delay_ = Duration::max();
+  } else if (state_ == State::probing) {
+    run_probe(now, input);
+  } else if (state_ == State::padding) {
+    run_padding(now, input);
+  } else if (!sample || !check_congestion(now, input, *sample)) {
+    const Duration interval = probe_interval_ / (is_insufficient_ ? 3 : 1);
+    if (rate_ && now - state_time_ > interval) {
+      set_state(now, State::probing);
+    } else if (state_ == State::confirming) {
+      set_state(now, State::monitoring);
+    }
+  }
+  if (rate_ && state_ == State::monitoring && get_next_rate(input, *rate_) <= *rate_) rate_.reset();
+  // A short fault costs only delay, unless the player gives up the sources that have its backlog.
+  is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
+                                                input.playback_delay > settings_->playout_deadline);
+  if (input.supplied_count > 0) supply_time_ = now;
+  window_size_.reset();
+  // Without a queue there is nothing to overflow, and random loss would stall the window. The peak
+  // shows at once that a line has recovered.
+  if (rate_ && !is_policed_)
+    window_size_ =
+        compute_window_size(now, input, std::max(*rate_, sample.value_or(LinkSample{}).peak_rate));
+  return std::exchange(requests_, {});
+}
+
+bool LinkEstimator::is_below_lowest(const LinkInput& input) const {
+  if (!rate_ || input.current_rate != input.renditions.back().mean_rate) return false;
+  // A line with much random loss passes for a policed one, and may still play most chunks.
+  return is_policed_ ? *rate_ < get_wire_rate(input.current_rate, deficit_ratio)
+                     : std::max(*rate_, peak_rate_) < get_wire_rate(input.current_rate);
+}
+
+void LinkEstimator::set_state(TimePoint now, State state) {
+  state_ = state;
+  state_time_ = now;
+  state_byte_count_ = meter_.get_byte_count();
+  trains_ = {};
+}
+
+void LinkEstimator::request_train(TimePoint now, const LinkInput& input,
+                                  std::uint32_t stripe_count) {
+  requests_.trains.is_catch_up = state_ == State::measuring || state_ == State::padding;
+  requests_.trains.requests.push_back(
+      trains_.add_train(input.train_sequence, stripe_count,
+                        now + input.edge_rtt + input.chunk_interval + train_timeout_margin));
+}
+
+void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
+  const TrainCounts counts = trains_.get_counts();
+  const Bitrate peak_rate = meter_.get_peak_rate();
+  if (counts.received_count < complete_train_count &&
+      counts.received_count + counts.lost_count < counts.requested_count) {
+    return;
+  }
+  const bool is_valid = counts.received_count >= min_measured_count && now >= edge_delay_end_time_;
+  if (is_valid && trains_.is_spacing_regular() &&
+      peak_rate < get_wire_rate(input.renditions.front().planning_rate, ample_ratio))
+    return record_congestion(now, peak_rate, peak_rate, false);
+  if (is_valid || failed_train_count_++ == max_measurement_count) {
+    failed_train_count_ = 0;
+    return set_state(now, State::monitoring);
+  }
+  trains_ = {};
+  request_train(now, input, data_stripe_count);
+}
+
+bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
+                                     const LinkSample& sample) {
+  const Duration deadline = settings_->playout_deadline;
+  const bool has_deficit = sample.received_rate < get_wire_rate(input.current_rate, deficit_ratio);
+  // Repairs can keep one viewer on time, at the expense of the others on its line.
+  const bool has_heavy_loss = sample.loss >= 2 * min_loss;
+  const Duration late_delay = scale_duration(
+      deadline, has_deficit || has_heavy_loss ? deficit_delay_ratio : saturation_delay_ratio);
+  // The delay that a switch has left is no evidence while it shrinks.
+  min_playback_delay_ = std::min(min_playback_delay_, input.playback_delay);
+  if ((sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) && !has_heavy_loss) ||
+      input.playback_delay + confirmation_duration < late_delay ||
+      input.playback_delay <= min_playback_delay_ + input.chunk_interval) {
+    return false;
+  }
+  const bool is_late = input.playback_delay >= late_delay;
+  // A round trip that began before the window may have spanned an interruption.
+  const bool has_queue = queued_sample_count_ > 0 &&
+                         rtt_sample_time_ - queue_delay_ >= sample.start_time &&
+                         now >= edge_delay_end_time_;
+  // Otherwise the path may only have become longer.
+  const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
+  const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
+                       (input.supplied_count == 0 && queue_delay_ > 2 * repair_queue_duration);
+  requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
+  // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
+  const bool is_queue_standing = queued_sample_count_ >= standing_queue_sample_count &&
+                                 now - queue_start_time_ > input.chunk_interval * 3 / 2;
+  const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
+  if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
+      (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
+    // Without live stripes, the window and not the line may be what limits the rate.
+    const Bitrate min_rate =
+        input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
+    // A line that delivers most of its peak to this viewer is not shared, unless it is about to
+    // skip.
+    const bool is_exclusive =
+        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
+        input.playback_delay < deadline * 3 / 4;
+    record_congestion(now,
+                      std::max(min_rate, is_exclusive ? sample.peak_rate : sample.received_rate),
+                      sample.peak_rate, false);
+  } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
+    if (is_late && (is_even || sample.loss >= min_loss))
+      deficit_end_time_ = now + edge_delay_lifetime;
+    if (state_ == State::confirming) set_state(now, State::monitoring);
+  } else if (has_deficit) {
+    // A full queue may have dropped every status.
+    confirm_loss(now, input, sample,
+                 !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
+  }
+  return true;
+}
+
+void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
+                                 bool is_policed) {
+  const TrainCounts& counts = trains_.get_counts();
+  if (state_ == State::monitoring) {
+    // A train would overflow the queue of a line that is known to be narrow.
+    const bool is_loss_explained =
+        rate_ && !is_policed_ && sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio);
+    if (sample.loss < min_loss || is_loss_explained ||
+        now - state_time_ < min_confirmation_interval)
+      return;
+    set_state(now, State::confirming);
+    request_train(now, input, data_stripe_count);
+    requests_.poll_interval = 0us;  // The status says whether the edge could send it in time.
+    return;
+  }
+  // An edge refuses the train of a player that has used up its repairs. Then only lost direct
+  // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes.
+  const bool is_refused =
+      counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
+      sample.lost_direct_count < min_measured_count &&
+      sample.peak_rate > scale_rate(sample.received_rate, max_policed_peak_ratio);
+  if (counts.received_count >= complete_train_count || is_refused) {
+    failed_train_count_ = 0;
+    set_state(now, State::monitoring);
+  } else if (counts.lost_count > 0 && failed_train_count_ == 0) {
+    ++failed_train_count_;
+    trains_ = {};
+    request_train(now, input, data_stripe_count);  // The edge may have been busy for a moment.
+  } else if (counts.lost_count > 0 &&
+             input.playback_delay >
+                 scale_duration(settings_->playout_deadline, saturation_delay_ratio)) {
+    record_congestion(now, sample.received_rate, sample.peak_rate, is_policed);
+  }
+}
+
+void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate,
+                                      bool is_policed) {
+  peak_rate_ = peak_rate;
+  rate_ = rate;
+  failed_train_count_ = 0;
+  is_policed_ = is_policed;
+  probe_interval_ = now - std::exchange(raise_time_, infinite_past) < failed_raise_window
+                        ? std::min(2 * probe_interval_, max_probe_interval)
+                        : min_probe_interval;
+  min_playback_delay_ = Duration::max();
+  meter_.restart_window();
+  meter_.restart_peak();
+  set_state(now, State::monitoring);
+}
+
+void LinkEstimator::run_probe(TimePoint now, const LinkInput& input) {
+  const TrainCounts& counts = trains_.get_counts();
+  padded_rate_ = rate_.value_or(Bitrate{});
+  const Bitrate stream_rate = get_wire_rate(input.current_rate);
+  const bool is_train_fast = counts.received_count > 0 && meter_.get_peak_rate() >= stream_rate;
+  const bool is_jitter = counts.received_count >= min_train_count && !trains_.is_spacing_regular();
+  if (is_insufficient_ && (is_train_fast || is_jitter)) {
+    // The viewer has nothing to lose, so the stream itself is the padding.
+    padded_rate_ = stream_rate;
+    end_probe(now);
+  } else if (!is_insufficient_ &&
+             // Jitter lowers the peak, so it suffices that it clearly exceeds the estimate.
+             meter_.get_peak_rate() >= std::min(get_next_rate(input, padded_rate_),
+                                                scale_rate(padded_rate_, max_even_peak_ratio))) {
+    set_state(now, State::padding);
+  } else if (counts.requested_count == 0) {
+    const double size = padded_rate_.get_bytes_per_second() * to_seconds(probe_train_duration);
+    request_train(
+        now, input,
+        std::max(min_train_count, static_cast<std::uint32_t>(size / get_stripe_size(input))));
+  } else if (counts.received_count + counts.lost_count == counts.requested_count) {
+    end_probe(now);
+  }
+}
+
+// Tests one rendition after another, so that one switch reaches the highest that fits.
+void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
+  const TrainCounts& counts = trains_.get_counts();
+  const Bitrate target_rate = get_next_rate(input, padded_rate_);
+  const auto size = static_cast<double>(meter_.get_byte_count() - state_byte_count_);
+  const Duration elapsed = now - state_time_;
+  const double rate = target_rate.get_bytes_per_second();
+  const Duration lag = elapsed - min_rtt_ - from_seconds(size / rate);
+  const bool has_ended = elapsed >= padding_duration + min_rtt_ ||
+                         lag > (queued_sample_count_ > 2 ? max_passing_lag : max_padding_lag);
+  // A line that queues its excess is not the cause of a lag without a queue. A full edge is.
+  const bool is_idle = !is_policed_ && queued_sample_count_ == 0 &&
+                       now - rtt_sample_time_ < max_deciding_sample_age &&
+                       meter_.get_peak_rate() >= target_rate;
+  if (has_ended && (lag <= max_passing_lag || is_idle)) {
+    padded_rate_ = target_rate;
+    return get_next_rate(input, target_rate) > target_rate ? set_state(now, State::padding)
+                                                           : end_probe(now);
+  }
+  if (has_ended) {
+    probe_interval_ = std::min(probe_interval_ * 3 / 2, max_probe_interval / 2);
+    return end_probe(now);
+  }
+  requests_.poll_interval = 2 * queue_poll_interval;
+  // Padding also replaces what is lost, and what the stream does not send in a quiet scene.
+  const auto padding_size = static_cast<double>(counts.received_size);
+  const double stripe_size = (padding_size + get_stripe_size(input)) / (counts.received_count + 1);
+  const double due_size = padding_ratio * rate * to_seconds(elapsed) - (size - padding_size);
+  const double count = due_size / stripe_size - (counts.requested_count - counts.lost_count);
+  if (count >= min_window_size) request_train(now, input, static_cast<std::uint32_t>(count));
+}
+
+void LinkEstimator::end_probe(TimePoint now) {
+  if (padded_rate_ > rate_) {
+    raise_time_ = now;
+    rate_ = padded_rate_;
+    peak_rate_ = std::max(peak_rate_, padded_rate_);
+  }
+  // The queue and the loss that padding leaves are no evidence.
+  meter_.restart_window();
+  meter_.restart_peak();
+  min_playback_delay_ = Duration::max();
+  set_state(now, State::monitoring);
+}
+
+Bitrate LinkEstimator::get_wire_rate(Bitrate payload_rate, double ratio) const {
+  return (get_stripe_cost(*settings_, payload_rate).rate * (ratio * data_stripe_count))
+      .to_bitrate();
+}
+
+Bitrate LinkEstimator::get_next_rate(const LinkInput& input, Bitrate rate) const {
+  Bitrate next_rate = get_wire_rate(input.renditions.front().planning_rate, ample_ratio);
+  for (const CatalogTrack& track : input.renditions) {
+    const Bitrate required_rate = get_wire_rate(track.planning_rate, fit_ratio);
+    if (required_rate > rate) next_rate = required_rate;
+  }
+  return next_rate;
+}
+
+double LinkEstimator::get_stripe_size(const LinkInput& input) const {
+  const StripeCost cost = get_stripe_cost(*settings_, input.current_rate);
+  return cost.rate.bytes_per_second * to_seconds(cost.chunk_interval);
+}
+
+Bitrate LinkEstimator::get_rendition_limit(std::span<const CatalogTrack> renditions) const {
+  const auto track = std::ranges::find_if(renditions, [&](const CatalogTrack& candidate) {
+    return !rate_ || get_wire_rate(candidate.planning_rate, fit_ratio) <= *rate_;
+  });
+  if (track == renditions.begin()) return {};
+  return (track == renditions.end() ? renditions.back() : *track).mean_rate;
+}
+
+double LinkEstimator::get_load(Bitrate payload_rate) const {
+  return rate_ ? get_wire_rate(payload_rate).get_bytes_per_second() /
+                     std::max(1.0, rate_->get_bytes_per_second())
+               : 0;
+}
+
+// What the live stripes leave of a round trip, and a short queue. The line would drop any more, and
+// with it stripes that the oldest chunks need.
+std::uint32_t LinkEstimator::compute_window_size(TimePoint now, const LinkInput& input,
+                                                 Bitrate rate) const {
+  // Sources that the player has just left have filled the queue.
+  if (input.supplied_count == 0 &&
+      now + repair_queue_duration < supply_time_ + get_queue_delay(now))
+    return 0;
+  // Other traffic may keep a longer queue. The factor lets one that the window has built shrink.
+  const Duration queue_duration =
+      std::clamp(get_queue_delay(now) * 4 / 5, repair_queue_duration, 2 * repair_queue_duration);
+  const double live_rate = get_wire_rate(input.current_rate).get_bytes_per_second() *
+                           static_cast<double>(input.supplied_count) / data_stripe_count;
+  const double size =
+      std::max(0.0, rate.get_bytes_per_second() - live_rate) * to_seconds(min_rtt_) +
+      rate.get_bytes_per_second() * to_seconds(queue_duration);
+  return std::max(min_window_size, static_cast<std::uint32_t>(size / get_stripe_size(input)));
+}
+
+Duration LinkEstimator::get_queue_delay(TimePoint now) const {
+  return rate_ && now - rtt_sample_time_ < rtt_sample_lifetime ? queue_delay_ : 0us;
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,62 @@
+#include "roles/player/renditions/packet_train.h"
+
+#include <algorithm>
+
+namespace fogrelay::player {
+namespace {
+
+// An edge ignores a request for stripes that it still has queued, so the chunks rotate.
+constexpr std::uint32_t rotated_chunk_count = 3;
+constexpr std::size_t max_short_gap_count = 2;  // A shaper passes the first packets at once.
+constexpr double min_equal_gap_ratio = 0.85;
+
+}  // namespace
+
+StripeRequest PacketTrains::add_train(SequenceNumber newest_sequence, std::uint32_t stripe_count,
+                                      TimePoint deadline) {
+  const std::uint32_t age =
+      std::min(train_count_++ % rotated_chunk_count, newest_sequence.get_index());
+  const StripeRequest request{{newest_sequence.value - age},
+                              take_stripes(all_data_stripes_mask, stripe_count)};
+  counts_.requested_count += count_stripes(request.mask);
+  trains_.push_back({request, deadline});
+  return request;
+}
+
+void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
+  // Other stripes pass the same queue, and may arrive between those of a train.
+  if (arrival_times_.size() < data_stripe_count) arrival_times_.push_back(now);
+  const StripeHeader& header = packet.header;
+  if (header.stripe_index >= data_stripe_count) return;
+  const StripeMask mask = StripeMask{1} << header.stripe_index;
+  for (auto& [missing, deadline] : trains_) {
+    // A short header has only the low bits of the sequence number.
+    if (static_cast<std::uint16_t>(header.sequence.value - missing.sequence.value) != 0 ||
+        (missing.mask & mask) == 0) {
+      continue;
+    }
+    counts_.received_size += size;
+    if (packet.is_first_half()) return;
+    missing.mask &= ~mask;
+    ++counts_.received_count;
+    return;
+  }
+}
+
+void PacketTrains::remove_expired(TimePoint now) {
+  for (; !trains_.empty() && now >= trains_.front().deadline; trains_.pop_front())
+    counts_.lost_count += count_stripes(trains_.front().missing.mask);
+}
+
+bool PacketTrains::is_spacing_regular() const {
+  std::vector<Duration> gaps;
+  for (std::size_t index = 1; index < arrival_times_.size(); ++index)
+    gaps.push_back(arrival_times_[index] - arrival_times_[index - 1]);
+  std::ranges::sort(gaps);
+  // Other traffic lengthens some gaps, but a queue makes the shortest ones equal.
+  return gaps.size() > max_short_gap_count &&
+         gaps[max_short_gap_count] >=
+             scale_duration(gaps[gaps.size() * 2 / 5], min_equal_gap_ratio);
+}
+
+}  // namespace fogrelay::player

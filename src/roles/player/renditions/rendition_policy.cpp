@@ -1,0 +1,67 @@
+#include "roles/player/renditions/rendition_policy.h"
+
+#include <algorithm>
+
+namespace fogrelay::player {
+namespace {
+
+// A switch takes two round trips, and two more if a stripe is lost.
+constexpr double max_restore_delay_ratio = 0.85;
+constexpr double max_raise_delay_ratio = 0.7;
+constexpr double max_fetch_ratio = 0.8;  // By this age, the first chunk must be complete.
+constexpr double max_wait_ratio = 0.3;   // For the chunks before the keyframe.
+
+}  // namespace
+
+RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline) {
+  RateLimit limit;
+  const auto add_limit = [&](Bitrate rate, SwitchReason reason = {}) {
+    if (rate != Bitrate{} && (limit.max_rate == Bitrate{} || rate < limit.max_rate))
+      limit = {rate, reason};
+  };
+  add_limit(state.ceiling, SwitchReason::ceiling);
+  add_limit(state.downlink_limit, SwitchReason::slow_downlink);
+  // Only the lowest rendition frees enough capacity at once for all players of a large cut.
+  if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
+  if (!state.is_stable || state.playback_delay + 2 * state.rtt >
+                              scale_duration(playout_deadline, max_restore_delay_ratio)) {
+    add_limit(state.current_rate);
+  } else if (state.playback_delay + 4 * state.rtt >
+             scale_duration(playout_deadline, max_raise_delay_ratio)) {
+    add_limit(std::max(state.current_rate, state.admitted_rate));
+  }
+  return limit;
+}
+
+SwitchReason get_switch_reason(const RenditionState& state, const RateLimit& limit,
+                               Bitrate target_rate) {
+  if (target_rate > state.current_rate) {
+    return target_rate > state.admitted_rate ? SwitchReason::raised : SwitchReason::restored;
+  }
+  return limit.excludes_rate(state.current_rate) ? limit.reason : SwitchReason::revoked;
+}
+
+OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
+                          const OfferState& offer, Duration playout_deadline) {
+  using enum OfferAnswer;
+  if (offer.target_rate == Bitrate{} ||
+      offer.keyframe_age + state.rtt > scale_duration(playout_deadline, max_fetch_ratio)) {
+    return decline;
+  }
+  const bool has_timed_out = offer.wait_duration > scale_duration(playout_deadline, max_wait_ratio);
+  if (!offer.is_usable) return has_timed_out ? decline : wait;
+  if (!offer.has_stopped) {
+    const SwitchReason reason = get_switch_reason(state, limit, offer.target_rate);
+    // The present sources would not deliver the rest.
+    if (reason == SwitchReason::slow_downlink || reason == SwitchReason::shortage) return take;
+    // The edge may have answered a limit that has since changed.
+    if (offer.target_rate > state.current_rate
+            ? limit.excludes_rate(offer.target_rate) || has_timed_out
+            : reason == SwitchReason::revoked && offer.target_rate < state.admitted_rate) {
+      return decline;
+    }
+  }
+  return offer.is_reached || has_timed_out ? take : wait;
+}
+
+}  // namespace fogrelay::player

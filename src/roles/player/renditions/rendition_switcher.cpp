@@ -1,0 +1,216 @@
+#include "roles/player/renditions/rendition_switcher.h"
+
+#include "policy/capacity.h"
+
+namespace fogrelay::player {
+namespace {
+
+// All are shares of the playout deadline.
+constexpr double max_hold_ratio = 0.3;         // For which a keyframe waits for its TrackSwitch,
+constexpr double max_held_age_ratio = 0.65;    // and up to which age.
+constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended.
+
+// A congested link loses most answers.
+constexpr Duration congested_poll_interval = 50ms;
+constexpr Duration poll_interval = 250ms;
+
+}  // namespace
+
+bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
+  const StreamInfo& stream = subscription.get_stream();
+  if (offer.has_gap) return true;
+  // The previous subscription gets no statuses, which name the first keyframe and the ends of
+  // epochs.
+  const std::uint32_t epoch = offer.end_sequence.get_epoch();
+  return subscription.get_assembler().get_next_sequence().get_epoch() == epoch &&
+         stream.is_epoch_listed(epoch) &&
+         stream.get_latest_send_time(offer.status) != infinite_future;
+}
+
+void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge,
+                                       const ControlMessage& message) {
+  if (!client_.get_lease().is_active()) return;
+  if (const auto* status = std::get_if<EdgeStatus>(&message)) return handle_status(edge, *status);
+  const auto* offer = std::get_if<TrackSwitch>(&message);
+  if (offer == nullptr || !has_ladder_ || state_ >= SwitchState::offered ||
+      offer->previous_track_id != timeline_.get_stream().get_track_id() ||
+      offer->end_sequence < timeline_.get_current().get_start().get_playback_position()) {
+    return;
+  }
+  offer_ = std::make_unique<Offer>(Offer{*offer, now, edge.get_rtt()});
+  state_ = SwitchState::offered;
+  hold_keyframe(now);
+}
+
+void RenditionSwitcher::handle_status(const EdgeConnection& edge, const EdgeStatus& status) {
+  if (status.track_id != timeline_.get_stream().get_track_id()) return;
+  const Catalog& catalog = client_.get_catalog();
+  if (const CatalogStream* stream = find_stream_of_track(catalog, status.track_id)) {
+    const bool is_new_ladder = stream->renditions.size() > 1 && !std::exchange(has_ladder_, true);
+    if (is_new_ladder || rendition_.current_rate == Bitrate{})
+      set_rendition(*find_track(catalog, status.track_id), SwitchReason::admission);
+  }
+  if (const CatalogTrack* track =
+          status.admitted_track_id ? find_track(catalog, *status.admitted_track_id) : nullptr) {
+    rendition_.admitted_rate = track->mean_rate;
+  }
+  if (&edge == &client_.get_edges().get_current())
+    is_switch_announced_ = status.next_track_id.has_value();
+}
+
+void RenditionSwitcher::set_rendition(const CatalogTrack& track, SwitchReason reason) {
+  rendition_.current_rate = track.mean_rate;
+  timeline_.set_rendition({track.id, track.mean_rate, reason, has_ladder_});
+  const Catalog& catalog = client_.get_catalog();
+  Bitrate slot_rate;
+  for (const CatalogStream& stream : catalog.streams)
+    slot_rate = std::max(slot_rate, stream.renditions.front().planning_rate);
+  const double slot_share = std::min(1.0, get_stripe_cost(settings_, track.planning_rate).rate /
+                                              get_stripe_cost(settings_, slot_rate).rate);
+  timeline_.get_fog().describe_track(
+      static_cast<std::uint32_t>((1 - slot_share) * whole_slot_size),
+      static_cast<std::uint32_t>(find_stream_of_track(catalog, track.id) - catalog.streams.data()));
+}
+
+bool RenditionSwitcher::run_tick(TimePoint now) {
+  if (has_ladder_) update_limit(now);
+  const bool has_switched = offer_ && answer_offer(now, *offer_);
+  if (has_switched) update_limit(now);
+  const bool is_measuring = !link_.is_measured() && !timeline_.has_released();
+  state_ = timeline_.find_previous() != nullptr ? SwitchState::finishing
+           : offer_                             ? SwitchState::offered
+           : is_switch_announced_ || needs_lower_rendition() || is_measuring ? SwitchState::expected
+                                                                             : SwitchState::steady;
+  hold_keyframe(now);
+  if (has_ladder_) request_switch(now);
+  return has_switched;
+}
+
+void RenditionSwitcher::update_limit(TimePoint now) {
+  const TrackId track_id = timeline_.get_stream().get_track_id();
+  const CatalogStream* stream = find_stream_of_track(client_.get_catalog(), track_id);
+  has_lower_rendition_ = stream != nullptr && stream->renditions.back().id != track_id;
+  if (stream != nullptr) {
+    rendition_.current_rate = find_track(client_.get_catalog(), track_id)->mean_rate;
+    rendition_.downlink_limit = link_.get_rendition_limit(stream->renditions);
+  }
+  const Duration delay = rendition_.playback_delay = timeline_.get_playback_delay(now);
+  const DirectPlanner& planner = client_.get_planner();
+  // On a long path, refusals end before the player has heard all edges.
+  // An edge without the stream refuses every rendition alike.
+  const bool is_refused =
+      planner.is_refused(now) && client_.get_edges().get_current().is_usable(now);
+  const bool lacks_supply = (is_refused && !planner.is_complete()) || link_.has_supply_deficit(now);
+  // A short fault costs only delay, unless the player gives up the sources that have its backlog.
+  const Duration max_delay =
+      scale_duration(settings_.playout_deadline, rendition_.is_starved ? recovered_delay_ratio : 1);
+  rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
+  rendition_.ceiling = config_.max_rate;
+  rendition_.is_stable = timeline_.get_assembler().has_released();
+  rendition_.rtt = timeline_.get_stream().get_min_rtt();
+  limit_ = get_rate_limit(rendition_, settings_.playout_deadline);
+}
+
+bool RenditionSwitcher::is_link_overloaded() const {
+  // Once it plays, a player keeps its sources until the edge has agreed to carry it.
+  return RateLimit{rendition_.downlink_limit}.excludes_rate(rendition_.current_rate) &&
+         (is_switch_announced_ || !timeline_.has_released());
+}
+
+bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
+  const OfferState state = describe_offer(now, offer);
+  const OfferAnswer answer = choose_answer(rendition_, limit_, state, settings_.playout_deadline);
+  if (answer == OfferAnswer::wait) return false;
+  const std::unique_ptr<Offer> owner = std::move(offer_);
+  if (answer == OfferAnswer::decline) {
+    if (offer.message.has_gap) return false;  // Its end is no keyframe, and does not move.
+    first_switch_sequence_ =
+        std::max(first_switch_sequence_, offer.message.end_sequence.get_next());
+    return false;
+  }
+  const SwitchReason reason = state.has_stopped
+                                  ? SwitchReason::rendition_stopped
+                                  : get_switch_reason(rendition_, limit_, state.target_rate);
+  timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
+  client_.restart_sessions(now);
+  set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
+  discarded_keyframe_ = {offer.message.previous_track_id, offer.message.end_sequence};
+  is_switch_announced_ = false;
+  first_switch_sequence_ = {};
+  ++switch_count_;
+  return true;
+}
+
+OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) const {
+  const TrackSwitch& message = offer.message;
+  const EdgeStatus& status = message.status;
+  const CatalogTrack* target = find_track(client_.get_catalog(), status.track_id);
+  const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
+  if (target == nullptr || !client_.get_lease().is_active() || message.end_sequence < position ||
+      std::pair{status.track_id, status.start_sequence} == discarded_keyframe_ ||
+      status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {
+    return {};
+  }
+  // An edge that has just restarted may not know the viewer's ceiling yet.
+  if (RateLimit{config_.max_rate}.excludes_rate(target->mean_rate) &&
+      target->mean_rate > rendition_.current_rate &&
+      target != &find_stream_of_track(client_.get_catalog(), target->id)->renditions.back()) {
+    return {};
+  }
+  // The message may have waited in a queue, or for a frozen player.
+  const TimePoint send_time = timeline_.get_stream().get_earliest_send_time(status);
+  const Duration transit_time = send_time == infinite_past ? 0us : offer.receive_time - send_time;
+  return {.target_rate = target->mean_rate,
+          .is_usable = is_offer_usable(timeline_.get_current(), message),
+          .has_stopped = message.has_gap ||
+                         find_track(client_.get_catalog(), message.previous_track_id) == nullptr,
+          .is_reached = !timeline_.get_assembler().is_started() || position == message.end_sequence,
+          .wait_duration = now - offer.receive_time,
+          .keyframe_age = now - offer.receive_time + std::max(transit_time, rendition_.rtt) +
+                          status.latest_age +
+                          (status.latest_sequence.get_index() - status.start_sequence.get_index()) *
+                              status.chunk_interval};
+}
+
+// A played keyframe commits the player to its whole interval.
+void RenditionSwitcher::hold_keyframe(TimePoint now) {
+  ChunkAssembler& assembler = timeline_.get_assembler();
+  const std::optional<TimePoint> origin_time = assembler.find_held_origin_time();
+  const bool is_waiting = origin_time && state_ == SwitchState::expected;
+  hold_time_ = is_waiting ? std::optional{hold_time_.value_or(now)} : std::nullopt;
+  const Duration deadline = settings_.playout_deadline;
+  if (now - hold_time_.value_or(now) > scale_duration(deadline, max_hold_ratio) ||
+      (is_waiting &&
+       now - origin_time.value_or(now) > scale_duration(deadline, max_held_age_ratio))) {
+    first_switch_sequence_ = assembler.get_next_sequence().get_next();
+  }
+  assembler.hold_keyframes(offer_                            ? offer_->message.end_sequence
+                           : state_ == SwitchState::expected ? first_switch_sequence_
+                                                             : SequenceNumber{UINT64_MAX});
+  if (origin_time) assembler.release_chunks(now);
+}
+
+void RenditionSwitcher::request_switch(TimePoint now) {
+  const bool has_changed = client_.set_rendition_request(
+      limit_.max_rate, std::max(timeline_.get_current().get_start().get_playback_position(),
+                                first_switch_sequence_));
+  if (state_ >= SwitchState::offered || !client_.get_lease().is_active()) return;
+  EdgeConnection& edge = client_.get_edges().get_current();
+  if (needs_lower_rendition()) {
+    edge.expedite_request(now, has_changed ? 0us
+                               : limit_.reason == SwitchReason::slow_downlink
+                                   ? congested_poll_interval
+                                   : poll_interval);
+  } else if ((is_switch_announced_ && hold_time_) ||
+             (has_changed && rendition_.current_rate < rendition_.admitted_rate)) {
+    edge.expedite_request(now, poll_interval);
+  }
+}
+
+void RenditionSwitcher::collect_metrics(MetricSink& sink) const {
+  sink.add_count("player_rendition_bits_per_second", "Declared mean rate of the rendition.",
+                 rendition_.current_rate.bits_per_second);
+  sink.add_count("player_rendition_switches_total", "Changes of rendition.", switch_count_);
+}
+
+}  // namespace fogrelay::player

@@ -1,0 +1,75 @@
+// Decides when a player changes its track. See journal/rendition-switch.md.
+#pragma once
+
+#include "roles/player/edges/edge_client.h"
+#include "roles/player/renditions/link_estimator.h"
+#include "roles/player/renditions/rendition_policy.h"
+
+namespace fogrelay::player {
+
+// True if the player can date `offer`, and account for every chunk up to its keyframe.
+[[nodiscard]] bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer);
+
+// The player states the highest rate that it can take, and its home edge selects the rendition and
+// names the keyframe. There the player gives up its sources, and starts the new track like a join.
+class RenditionSwitcher {
+ public:
+  // The references must outlive *this.
+  RenditionSwitcher(const PlayerConfig& config, Timeline& timeline, EdgeClient& client,
+                    const LinkEstimator& link)
+      : config_(config), timeline_(timeline), client_(client), link_(link) {}
+
+  // Call for each message from an edge, after EdgeClient has handled it.
+  void handle_message(TimePoint now, const EdgeConnection& edge, const ControlMessage& message);
+  // Returns true if the track has changed. The player must then search for fog nodes.
+  [[nodiscard]] bool run_tick(TimePoint now);
+
+  [[nodiscard]] SwitchState get_state() const { return state_; }
+  // True from the moment that a lower rendition is needed until the previous track has ended.
+  [[nodiscard]] bool is_lowering() const {
+    return state_ == SwitchState::finishing || needs_lower_rendition();
+  }
+  // True while the player must leave its sources, which would overload its line.
+  [[nodiscard]] bool is_link_overloaded() const;
+  void collect_metrics(MetricSink& sink) const;
+
+ private:
+  struct Offer {
+    TrackSwitch message;
+    TimePoint receive_time;
+    Duration rtt{};
+  };
+
+  void handle_status(const EdgeConnection& edge, const EdgeStatus& status);
+  void set_rendition(const CatalogTrack& track, SwitchReason reason);
+  void update_limit(TimePoint now);
+  // Takes, keeps or declines offer_. Returns true if it has taken it.
+  [[nodiscard]] bool answer_offer(TimePoint now, const Offer& offer);
+  [[nodiscard]] OfferState describe_offer(TimePoint now, const Offer& offer) const;
+  // Holds a keyframe while a switch may replace it, and for no longer than the deadline allows.
+  void hold_keyframe(TimePoint now);
+  void request_switch(TimePoint now);
+  [[nodiscard]] bool needs_lower_rendition() const {
+    return limit_.excludes_rate(rendition_.current_rate) && has_lower_rendition_;
+  }
+
+  const PlayerConfig& config_;
+  const Settings& settings_ = config_.cluster->settings;
+  Timeline& timeline_;
+  EdgeClient& client_;
+  const LinkEstimator& link_;
+  SwitchState state_ = SwitchState::steady;
+  std::unique_ptr<Offer> offer_;
+  RenditionState rendition_;
+  RateLimit limit_;
+  bool has_ladder_ = false;  // The stream has had several renditions.
+  bool has_lower_rendition_ = false;
+  bool is_switch_announced_ = false;
+  SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
+  std::optional<TimePoint> hold_time_;
+  // The track that the last switch left, and its keyframe, whose stripes the player has discarded.
+  std::pair<TrackId, SequenceNumber> discarded_keyframe_;
+  std::uint64_t switch_count_ = 0;
+};
+
+}  // namespace fogrelay::player
