@@ -28,37 +28,38 @@ DtlsAcceptor::DtlsAcceptor(std::size_t max_handshake_count, Executor execute_tas
       listener_(listener),
       cookie_key_(generate_system_seed()) {}
 
-void DtlsAcceptor::handle_record(TimePoint now, const Address& source, const DtlsRecord& record) {
+bool DtlsAcceptor::handle_record(TimePoint now, const Address& source, const DtlsRecord& record) {
   const std::optional<HelloFragment> fragment = parse_hello_fragment(record);
   if (fragment && fragment->cookie && !admit_hello(now, source, *fragment, *fragment->cookie))
-    return;
+    return false;
   const auto entry = handshakes_.find(source);
-  if (entry == handshakes_.end() || entry->second.state != State::receiving) return;
+  if (entry == handshakes_.end() || entry->second.state != State::receiving) return true;
   Handshake& handshake = entry->second;
   if (!fragment) {
-    if (!handshake.dtls) return;
+    if (!handshake.dtls) return true;
     handshake.dtls->add_record(record);
-    if (!handshake.dtls->has_client_flight()) return;
+    if (!handshake.dtls->has_client_flight()) return true;
     handshake.state = State::computing;
     HandshakeTask task{[dtls = *std::move(handshake.dtls)] { return dtls.finish_handshake(); }};
     tasks_.push_back({source, now, task.get_future()});
     execute_task_(std::move(task));
     poll_time_ = std::min(poll_time_, now + poll_interval);
-    return;
+    return true;
   }
   if (!handshake.dtls) {
     const std::optional<HelloFragment> hello = handshake.hello.add_fragment(*fragment);
-    if (!hello) return;
+    if (!hello) return true;
     handshake.dtls = DtlsHandshake::answer_hello(*hello, exchange_key_, prefers_gcm_);
     if (!handshake.dtls) {
       handshake.state = State::failed;
-      return;
+      return true;
     }
   } else if (!fragment->cookie) {
-    return;  // Of a repeated hello, only the first fragment is answered.
+    return true;  // Of a repeated hello, only the first fragment is answered.
   }
   handshake.answer_time = now;
   listener_.send_handshake(now, source, handshake.dtls->get_hello_flight());
+  return false;
 }
 
 void DtlsAcceptor::handle_timeout(TimePoint now) {

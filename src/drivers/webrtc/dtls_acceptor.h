@@ -44,8 +44,9 @@ class DtlsAcceptor {
   DtlsAcceptor(std::size_t max_handshake_count, Executor execute_task, bool prefers_gcm,
                AcceptorListener& listener);
 
-  // For every record but application data.
-  void handle_record(TimePoint now, const Address& source, const DtlsRecord& record);
+  // For every record but application data. Returns false if it has answered or refused a hello. The
+  // caller must then drop the rest of the datagram, so that one datagram gets one reply.
+  [[nodiscard]] bool handle_record(TimePoint now, const Address& source, const DtlsRecord& record);
   // Takes the results of the thread.
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return poll_time_; }

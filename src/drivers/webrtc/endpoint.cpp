@@ -259,8 +259,10 @@ class Endpoint final : public NodeProxy, AcceptorListener {
     for (int count = 0; count < max_record_count; ++count) {
       const std::optional<DtlsRecord> record = take_record(datagram);
       if (!record) return;
-      if (record->type != RecordType::application_data)
-        acceptor_.handle_record(now_, source, *record);
+      if (record->type != RecordType::application_data &&
+          !acceptor_.handle_record(now_, source, *record)) {
+        return;
+      }
       BrowserConnection* connection = connections_->find_connection(source);
       if (connection != nullptr && record->is_encrypted())
         handle_record(source, *connection, *record);

@@ -221,6 +221,20 @@ TEST_F(EndpointTest, KeepsNoStateAndAmplifiesNothingForAShortHelloFromASpoofedAd
   EXPECT_EQ(get_metric("webrtc_pending_handshakes"), 0);
 }
 
+TEST_F(EndpointTest, AnswersOnlyOneOfTheHellosInADatagram) {
+  for (const bool has_large_hello : {false, true}) {
+    const Browser& browser = add_browser(1, has_large_hello);
+    Bytes datagram;
+    for (int count = 0; count < 6; ++count) {
+      for (const SentDatagram& fragment : browser.uplink.datagrams) {
+        datagram.insert(datagram.end(), fragment.bytes.begin(), fragment.bytes.end());
+      }
+    }
+    endpoint->handle_datagram(now, browser.address, datagram);
+    EXPECT_EQ(network.take_datagrams().size(), 1) << has_large_hello;
+  }
+}
+
 TEST_F(EndpointTest, OpensInThreeRoundTripsWithoutAmplifyingALargeHello) {
   Browser& browser = add_browser(1);
   const std::size_t fragment_size = browser.uplink.datagrams.at(0).bytes.size();
