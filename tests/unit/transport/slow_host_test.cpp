@@ -83,13 +83,17 @@ TEST(SlowHostTest, FindsTheDeliveredRateDrainsItsQueueAndRecovers) {
     double run_fraction;
     Duration period;
     double cpu_mbps;
+    Duration detection_timeout = 3s;  // A small shortfall takes longer to build a backlog.
   };
-  for (const auto& [run_fraction, period, cpu_mbps] :
-       {Case{0.5, 100ms, 40}, {0.2, 100ms, 40}, {0.5, 30ms, 40}, {0.8, 250ms, 40}, {1, 1s, 25}}) {
+  for (const auto& [run_fraction, period, cpu_mbps, detection_timeout] : {Case{0.5, 100ms, 40},
+                                                                          {0.2, 100ms, 40},
+                                                                          {0.5, 30ms, 40},
+                                                                          {0.8, 250ms, 40, 5s},
+                                                                          {1, 1s, 25}}) {
     SCOPED_TRACE(testing::Message() << run_fraction << " of " << period.count() << " us");
     const double true_mbps = run_fraction * cpu_mbps;
     LoadedSender sender;
-    sender.run_sender(5s, make_quota(run_fraction, period), cpu_mbps);
+    sender.run_sender(detection_timeout, make_quota(run_fraction, period), cpu_mbps);
     EXPECT_TRUE(sender.estimator.is_saturated());
     EXPECT_THAT(sender.get_capacity_mbps(), AllOf(Ge(0.85 * true_mbps), Le(true_mbps)));
     sender.queued_size = 0;  // The node has withdrawn the excess.

@@ -66,6 +66,11 @@ class ClusterProblemsTest : public testing::Test {
   std::vector<ServerReply> replies;
 };
 
+TEST_F(ClusterProblemsTest, WarnsWhileAViewerWaits) {
+  set_metric(Role::edge, 0, "edge_players_waiting", 1);
+  EXPECT_THAT(get_titles(), ElementsAre("New viewers wait"));
+}
+
 TEST_F(ClusterProblemsTest, TheFogShareIsUnknownWithoutViewers) {
   set_metric(Role::edge, 0, "edge_player_fog_stripes", 20);
   EXPECT_EQ(get_summary().fog_share, 1);

@@ -68,13 +68,19 @@ TEST(EdgeChoiceTest, DistantPlayerDoesNotDuplicateTheBacklogOfItsDirectStripes) 
   home.is_frozen = false;
   cluster.run_for(1s);
   int repair_count = 0;
+  int home_repair_count = 0;
   player.filter_datagram = [&](const Address& source, Bytes& datagram) {
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
-    repair_count += source == home.address && packet && packet->header.is_repair ? 1 : 0;
+    if (!packet || !packet->header.is_repair) return true;
+    ++repair_count;
+    home_repair_count += source == home.address ? 1 : 0;
     return true;
   };
   cluster.run_for(4s);
-  EXPECT_LT(repair_count, 18 * data_stripe_count);  // The chunks of the second that was missed.
+  constexpr int missed_stripe_count = 18 * data_stripe_count;  // One second of the stream.
+  EXPECT_LT(home_repair_count, missed_stripe_count);
+  // DeadlineGuard also asks the second edge for each chunk that becomes due in the backlog.
+  EXPECT_LT(repair_count, 3 * missed_stripe_count);
   EXPECT_EQ(player.skipped_count, 0);
 }
 

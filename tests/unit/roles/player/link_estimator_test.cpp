@@ -147,9 +147,9 @@ TEST(LinkEstimatorTest, LatenessLowersTheLimitOnlyIfTheLineIsItsCause) {
                                        {"slow edge", {.mbps = 2, .is_edge_delayed = true}, 0}}) {
     LineModel model;
     model.run_for(2s, {}, true);
-    model.run_for(3s, test.line, true);
+    model.run_for(2s, test.line, true);
     EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
-    EXPECT_EQ(model.get_estimator().has_supply_deficit(TimePoint{15s}), test.line.is_edge_delayed)
+    EXPECT_EQ(model.get_estimator().has_supply_deficit(TimePoint{14s}), test.line.is_edge_delayed)
         << test.name;
   }
 }

@@ -65,13 +65,20 @@ TEST(RenditionTest, RaiseIsRevokedForJoinsAndAnAdmittedRenditionIsNot) {
   const TestNode& raised_player = cluster.add_player();
   cluster.run_for(8s);
   EXPECT_THAT(raised_player.renditions, ElementsAre(Pair(1200, admission), Pair(4000, raised)));
-  const std::vector<TestNode*> players = add_players(cluster, 20);
+  const std::vector<TestNode*> players = add_players(cluster, 12);
   cluster.run_for(8s);
   EXPECT_THAT(raised_player.renditions.back(), Pair(1200, revoked));
   EXPECT_THAT(first_player.renditions, ElementsAre(Pair(4000, admission)));
   expect_continuous_playback(raised_player);
   expect_continuous_playback(*players[6]);
-  EXPECT_EQ(players.back()->played_count, 0);
+
+  // Viewers beyond the forecast get the lowest rendition until the edge is full.
+  const TestNode& last_player = *add_players(cluster, 8).back();
+  cluster.run_for(8s);
+  EXPECT_EQ(last_player.played_count, 0);
+  EXPECT_THAT(raised_player.renditions.back(), Pair(1200, revoked));
+  EXPECT_THAT(first_player.renditions, ElementsAre(Pair(4000, admission)));
+  expect_continuous_playback(raised_player);
 }
 
 TEST(RenditionTest, CutBeyondTheReserveLowersPlayersWhichThenReturnAheadOfAJoin) {

@@ -60,7 +60,7 @@ TEST(SlowLineTest, FollowsItsLineDownAndUp) {
 }
 
 TEST(SlowLineTest, TwoViewersShareOneLine) {
-  for (const double mbps : {3.2, 6.0}) {
+  for (const double mbps : {3.2, 4.5, 6.0, 7.5}) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
     TestNode& first_player = cluster.add_player();
     set_downlink(first_player, mbps);
