@@ -161,4 +161,5 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [scale](reports/scale.md): Runs on several machines.
 - [failover](reports/failover.md): Failover tests.
 - [media-and-operations](reports/media-and-operations.md): Media, fog nodes and operators' commands.
+- [test-review](reports/test-review.md): The second review of changed tests, and of the DTLS handshake.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
