@@ -21,7 +21,7 @@ Nodes use four edges, ranked by rendezvous hashing, and four schedulers, of whic
 Each edge's players are thus a sample of all pools. A node whose four
 sites are all silent or draining tries the others, three at a time. An edge that lacks the stream refers its clients
 to a neighbor that has it.
-[docs/locality.md](../docs/locality.md#matching) has the order in which a scheduler chooses nodes and lenders.
+[docs/locality.md](../docs/internals.md#assigning-fog-nodes) has the order in which a scheduler chooses nodes and lenders.
 
 ## Admission
 

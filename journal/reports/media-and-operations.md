@@ -4,7 +4,7 @@ A report of past runs. [docs/results.md](../../docs/results.md) has the latest f
 
 ## Camera to screen, recorded in efb4675
 
-`/usr/bin/python3 tests/e2e/measure_screen_delay.py` plays the [match clock](../../docs/ingest.md#the-match-clock)
+`/usr/bin/python3 tests/e2e/measure_screen_delay.py` plays the [match clock](../../docs/media-internals.md#the-match-clock)
 in headless Chromium (or `--browser firefox`) for 60 s,
 and reads the bar code of every presented frame. Every 10 ms it takes
 the age of the picture on screen, so a freeze counts in full. Meanwhile it kills five and freezes five

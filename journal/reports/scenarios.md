@@ -116,7 +116,7 @@ Capacity does not leak: in `hour-of-churn.toml` with seed 301, the mean number a
 ## The planner
 
 At commit 6fa89b5. The simulator's seed is 301, and 301 to 303 for `final`. Unequal uplinks are given to
-[`fogrelay plan`](../../docs/sizing.md) as their mean, and `--peak-ratio` is the scenario's.
+[`fogrelay plan`](../../docs/renditions.md#planning-capacity) as their mean, and `--peak-ratio` is the scenario's.
 
 | Scenario | `fogrelay plan` | `fogrelay bench` | Error |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-"""Includes under src/ point down the layers of docs/architecture.md, and form no cycle."""
+"""Includes under src/ point down the layers of docs/internals.md, and form no cycle."""
 
 import re
 from collections import defaultdict
