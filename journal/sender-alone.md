@@ -43,6 +43,27 @@ write instead, which neither column has. `--no-receive-polling` measures with th
 - Giving the site's players leases, to bypass admission, was worse: 27% delivered at a quarter of the size, and 15,061
   of 44,000 served at full size. The machine was overloaded, so the cause is unknown. It was dropped.
 
+## Results
+
+One round at a load of 15 to 30, with no wrong byte:
+
+| Case | Measured | Target |
+|---|---|---|
+| 4,000 native whole streams, one thread | 4,360 viewers per core, against nginx's 1,587 (1,400 with wrk): 2.75 times | 2 |
+| 1,000 browsers, one thread | 1,490: 0.94 times | 1 (**missed**) |
+| A site through the storm | 16.0 Gbps on 4.59 cores; feed p99 17.9 ms; 78 MiB | 3.5 cores, 52 MiB (**missed**) |
+| A quarter of a site | 4.05 Gbps on 1.22 cores; 36 MiB | |
+| A site with 70% browsers | **Never starts**: 14,000 to 17,500 of 44,000 clients are served after 57 s, in three runs | 5 cores |
+| A scheduler, on loopback | 64 MiB, at 4,310 of 5,100 joins a second | 34 MiB (**missed**) |
+
+The edge's state-machine thread limits a site. `top` showed it at 100%, and the seven send threads at 15 to 50%. At a load
+of 40 to 48 the native site timed out too, with 29,124 and 20,496 clients served. `bb1ba53` reached 43,862 in one run at
+a falling load of 40, so the thread may have become slower. That needs a comparison on an idle machine.
+
+With browsers the thread is saturated long before the site is full. The handshake thread had used only 0.5 s after 25 s.
+The guess that its low priority starves it was wrong: normal priority changed nothing. The cause is unknown, and may be
+in the scripted browsers. A sixteenth of that site does start, and delivered 88% on one saturated thread.
+
 ## Rooflines
 
 A viewer takes about 370 datagrams a second. On a quiet machine the kernel needs 0.35 µs for each in a buffer of 20, and
@@ -50,8 +71,8 @@ A viewer takes about 370 datagrams a second. On a quiet machine the kernel needs
 
 | Path | Limit | Measured |
 |---|---|---|
-| Native whole stream | 0.35 µs: 7,700 viewers per core | 0.84 µs: 3,212, or 2.2 times nginx |
-| Browser, with today's AES-GCM | 0.35 + 0.49 µs: 3,200 | 1.9 µs: 1,400, or 0.97 times nginx |
+| Native whole stream | 0.35 µs: 7,700 viewers per core | 0.62 µs: 4,360 |
+| Browser, with today's AES-GCM | 0.35 + 0.49 µs: 3,200 | 1.8 µs: 1,490 |
 | Browser, with VAES | 0.35 + 0.14 µs: 5,500 | Not built |
 
 The native profile is flat: 76% is in the kernel. The largest items are the clearing of new pages (7%), the copy into the
@@ -85,7 +106,8 @@ heaptrack, on a quarter of a site and of a scheduler's load. The gains are compu
 | `Channel`, 44,000 times on an edge and 69,500 on a scheduler | 320 bytes | 296: held messages are in a map | 1.0 and 1.6 |
 | A disclosure, 20 for each of 25,500 joins | 16 bytes | 12: the time is in seconds | 1.9 |
 
-The parity was a surprise, since only the per-client structures had grown. The goals of 52 and 34 MiB are not reached.
+The parity was a surprise, since only the per-client structures had grown. The goals of 52 and 34 MiB are not reached: the
+site has 78, so other growth since `bb1ba53`, or the backlog at the peak, has taken the computed gain.
 Sessions and channels alone are 33 MiB of a site. Channels, their three token buckets and disclosures are 35 MiB of a
 scheduler. Both start at about 14 MiB, mostly of shared libraries.
 
