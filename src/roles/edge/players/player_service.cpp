@@ -153,7 +153,7 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   // A player that is about to switch down gives up its sources, and reports that it lacks nothing.
   const bool is_leaving_track =
       session.track->has_live_stream() &&
-      limit_track(*session.track, update.max_rate).mean_rate < session.track->mean_rate;
+      limit_track(*session.track, update.max_rate)->mean_rate < session.track->mean_rate;
   session.fog_stripe_count =
       std::min(update.fog_stripe_count,
                is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);

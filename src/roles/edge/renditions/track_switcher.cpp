@@ -26,11 +26,11 @@ std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate) {
   return index;
 }
 
-const EdgeTrack& limit_track(const EdgeTrack& track, Bitrate max_rate) {
+const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate) {
   const EdgeStream& stream = *track.stream;
   const std::size_t limit_index = find_rendition_index(stream, max_rate);
-  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate) return track;
-  return *stream.renditions[std::max(limit_index, find_rendition_index(stream, track.mean_rate))];
+  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate) return &track;
+  return stream.renditions[std::max(limit_index, find_rendition_index(stream, track.mean_rate))];
 }
 
 bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
@@ -53,12 +53,12 @@ bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
     cancel_switch(peer);
     return false;
   }
-  const EdgeTrack* target = &limit_track(*session.track, session.max_rate);
+  const EdgeTrack* target = limit_track(*session.track, session.max_rate);
   if (target == session.track) {
     session.limit_time.reset();
     if (session.next_track != nullptr &&
         (pending_switches_.at(peer).is_required ||
-         &limit_track(*session.next_track, session.max_rate) != session.next_track)) {
+         limit_track(*session.next_track, session.max_rate) != session.next_track)) {
       cancel_switch(peer);
     }
     return false;
@@ -136,7 +136,7 @@ void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const Player
   });
   const EdgeTrack& target = admitted == stream->renditions.end()
                                 ? *stream->renditions.back()
-                                : limit_track(**admitted, update.max_rate);
+                                : *limit_track(**admitted, update.max_rate);
   // The player must play or log the chunks that this edge has of the stopped track.
   SequenceNumber end_sequence = update.playback_sequence;
   if (const EdgeTrack* track = context_.tracks.find_track(update.track_id);

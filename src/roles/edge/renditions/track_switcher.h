@@ -13,7 +13,7 @@ namespace fogrelay::edge {
 
 // The highest live rendition within both `track` and `max_rate`, or the lowest. The stream must
 // have one.
-[[nodiscard]] const EdgeTrack& limit_track(const EdgeTrack& track, Bitrate max_rate);
+[[nodiscard]] const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate);
 
 // True if the two tracks have recently had a keyframe in common.
 [[nodiscard]] bool are_aligned(const EdgeTrack& track, const EdgeTrack& target);
