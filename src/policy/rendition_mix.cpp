@@ -57,7 +57,9 @@ ByteRate get_raise_budget(const Audience& audience, ByteRate lowest_rate) {
     return audience.get_mean_entitlement() * expected_count +
            lowest_rate * (count - expected_count);
   };
-  const ByteRate free_rate = clamp_to_positive(audience.capacity - audience.playing_rate);
+  // In a deficit, as during a cut, each edge decides by its own headroom what to revoke.
+  const ByteRate free_rate = audience.capacity - audience.playing_rate;
+  if (free_rate < ByteRate{}) return {};
   return std::clamp(ByteRate{}, free_rate - get_join_demand(raise_horizon_seconds),
                     free_rate - get_join_demand(revocation_horizon_seconds));
 }

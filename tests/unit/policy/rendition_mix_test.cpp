@@ -60,6 +60,7 @@ TEST(RenditionMixTest, RaisesLeaveRoomForTheNextJoins) {
            {{.playing_rate = {700}, .join_rate = 1, .expected_count = 10}, 252},
            {{.playing_rate = {900}, .join_rate = 1}, 0},
            {{.playing_rate = {980}, .join_rate = 1}, -40},
+           {{.playing_rate = {1050}, .join_rate = 1}, 0},
            {{.playing_rate = {1050}}, 0}}) {  // A cut within the reserve.
     audience.capacity = {1000};
     audience.admitted_rate = {500};

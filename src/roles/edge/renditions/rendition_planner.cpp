@@ -175,7 +175,7 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
   const ByteRate reserve = context_.ledger.get_reserve();
   const ByteRate deficit = ByteRate{} - survey_.headroom;
   if (deficit <= reserve * noise_share) surplus_time_ = now;
-  if (has_debt() || now - surplus_time_ > max_cut_duration) {
+  if (now - surplus_time_ > max_cut_duration) {
     cut_rate_ = {};
   } else if (now - surplus_time_ <= cut_onset_duration) {
     cut_rate_ = deficit > reserve * min_cut_share ? reserve * max_cut_share : ByteRate{};
