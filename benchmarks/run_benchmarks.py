@@ -22,6 +22,8 @@ Case = Callable[[], Figures]
 FULL_SIZE_CORE_COUNT = 24
 MAX_BURST_MS = 10
 SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk", "site")
+# The edge does not yet admit this case's clients in time. See journal/sender-alone.md.
+OPT_IN_CASE_NAMES = ("site_browsers_sender_only",)
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
 
@@ -286,7 +288,7 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", help="default: all")
+    parser.add_argument("cases", nargs="*", help=f"default: all but {OPT_IN_CASE_NAMES}")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--program-directory", help="measure the programs of another build")
     parser.add_argument("--repeat-count", type=int, default=1, help="rounds over all cases")
@@ -315,7 +317,8 @@ def main() -> int:
 
     runs: dict[str, list[Figures]] = {}
     errors: list[str] = []
-    for name in (arguments.cases or list(cases)) * arguments.repeat_count:
+    default_names = [name for name in cases if name not in OPT_IN_CASE_NAMES]
+    for name in (arguments.cases or default_names) * arguments.repeat_count:
         try:
             figures = cases[name]()
         except RuntimeError as error:

@@ -322,9 +322,6 @@ void RenditionPlanner::collect_metrics(MetricSink& sink) const {
                  survey_.above_count);
   sink.add_count("edge_rendition_switches_total", "Changes of rendition by this edge's players.",
                  switcher_.get_switch_count());
-  sink.add_metric(
-      "edge_dbg_capacity", "",
-      (estimate_audience().capacity * get_own_share(estimate_audience())).bytes_per_second);
 }
 
 }  // namespace fogrelay::edge
