@@ -49,7 +49,6 @@ headroom therefore falls after a revocation, and a controller that follows it re
 | What a switch fetches counts as repairs | We suspect that switches raised the repair estimate, and so caused further switches. It was not measured by itself | It does not count |
 | Any deficit is revoked | The 5% cut cost 4.5% of the picture for 30 s, although the reserve had carried it | A deficit that appears within 3 s is a cut, and may take 75% of the reserve for a minute. One that grows later is revoked at once |
 | The free rate for the next joins is clamped at zero | In a cut, any noise in the join rate revoked a raise at every tick, so the rule above had no effect. Seeds 2003 and 2005 played 87.4% and 86.9% | A deficit leaves revocations to the headroom |
-| A deficit is revoked until it exceeds a quarter of the reserve | A cut takes 3 s to show. The revocations kept up with it, so it never counted as one, and five runs played 87.2 to 89.2% | Nothing is revoked in those 3 s, unless a viewer needs the room |
 | Revocations at one time take at most 15% of an edge | After the lowest rendition had stopped for 1 s, half of a full system starved for up to 20 s | As many may run as players are starved |
 | The highest raise is revoked first | With idle fog and full edges, that freed a fourteenth of its rate | Then those that the edge serves itself go first |
 
@@ -58,6 +57,22 @@ headroom therefore falls after a revocation, and a controller that follows it re
 In `match-day.toml` with half of the homes losing 40% of their upload over 40 s, the capacity falls by 18%. With
 entitlements of 85% the raises ran out, and 83% of the viewers had no skip. With 72%, but with any large deficit taken for
 a cut, it was 84%. With 75% and the rule above it was 98.9%, at half size and with the player's new switch.
+
+## Picture during a cut, or safety during a decline
+
+A cut takes about 3 s to show at an edge, and revocations start at once. They often keep up with it, so that it never counts
+as a cut, and the played share falls from about 91% to 87-89% until the power returns. We tried to wait.
+
+| Rule | Played share in `match-day.toml` | No skip while half of the homes lose 40% |
+|---|---|---|
+| Revoke at once, unless the deficit exceeds a quarter of the reserve within 3 s | 89.0, 87.2, 89.2, 90.4, 89.0% | 99.9, 92.4, 99.7, 98.7, 99.5% |
+| Revoke nothing in those 3 s ([cut-onset.patch](cut-onset.patch)) | 88.9, 90.8, 90.2, 90.9, 91.5% | 93.4, 93.8, 93.0, 92.2% |
+| The same, but revoke all if the deficit then grows by 15% of the reserve | 89.0, 87.4, 91.5% | 96.2, 99.0, 92.6, 99.2% |
+
+The rows have different seeds; on two common ones, waiting gained 2.6 and 1.2 points. It meets the aim of 90%, and makes
+one viewer in 15 skip in a decline, because the first step of a decline looks like a cut. A skip is worse than 20 s of a
+lower picture, so the first rule stays. The edge could tell the two apart by cause: in a cut nodes fall silent, and in a
+decline they advertise fewer slots. That is untried.
 
 ## Costs
 

@@ -219,7 +219,7 @@ void RenditionPlanner::restore_players(TimePoint now) {
   }
 }
 
-ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& audience) const {
+ByteRate RenditionPlanner::get_revocation_demand(const Audience& audience) const {
   const Ledger& ledger = context_.ledger;
   const double own_share = get_own_share(audience);
   const ByteRate mean_rate = audience.get_mean_entitlement();
@@ -231,23 +231,20 @@ ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& 
         needed_rate += target->get_stream_rate() - candidate.track->get_stream_rate();
     }
   }
-  // Revocations during the onset of a cut would make it look like a gradual loss.
-  const double tolerated_share =
-      now - surplus_time_ <= cut_onset_duration ? max_cut_share : noise_share;
-  const ByteRate tolerated_rate =
-      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * tolerated_share;
+  const ByteRate noise_rate =
+      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * noise_share;
   // A debt proves that nothing is free, whatever the estimates say.
   const double debt_count =
       has_debt() ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
                  : 0;
-  return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, tolerated_rate),
+  return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, noise_rate),
                    mean_rate * debt_count + std::min(ByteRate{}, survey_.playing_change),
                    ByteRate{} - get_own_raise_budget(audience, *survey_.raised.back().track)});
 }
 
 void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   if (survey_.raised.empty()) return;
-  ByteRate demand = get_revocation_demand(now, audience);
+  ByteRate demand = get_revocation_demand(audience);
   if (demand <= ByteRate{}) return;
   const Ledger& ledger = context_.ledger;
   const ByteRate level =
