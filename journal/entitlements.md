@@ -47,7 +47,7 @@ headroom therefore falls after a revocation, and a controller that follows it re
 | Raises borrow 40% of the reserve while they switch | The headroom stayed negative, so joins waited 10.8 s at p99, and each waiting join caused revocations | The borrowed part does not count against joins |
 | A join needs headroom | It waited for a keyframe and a search whenever raises had filled the system | It may take a quarter of the reserve if as much is revocable |
 | What a switch fetches counts as repairs | We suspect that switches raised the repair estimate, and so caused further switches. It was not measured by itself | It does not count |
-| Any deficit is revoked | The 5% cut cost 4.5% of the picture for 30 s, although the reserve had carried it | A deficit that appears within 3 s is a cut, and may take 75% of the reserve for a minute. One that grows later is revoked at once |
+| Any deficit is revoked | The 5% cut cost 4.5% of the picture for 30 s, although the reserve had carried it | A deficit of a quarter of the reserve that appears within 3 s is a cut, and may take 75% of the reserve for a minute. One that grows later is revoked at once |
 | The free rate for the next joins is clamped at zero | In a cut, any noise in the join rate revoked a raise at every tick, so the rule above had no effect. Seeds 2003 and 2005 played 87.4% and 86.9% | A deficit leaves revocations to the headroom |
 | Revocations at one time take at most 15% of an edge | After the lowest rendition had stopped for 1 s, half of a full system starved for up to 20 s | As many may run as players are starved |
 | The highest raise is revoked first | With idle fog and full edges, that freed a fourteenth of its rate | Then those that the edge serves itself go first |
