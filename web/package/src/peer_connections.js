@@ -40,6 +40,8 @@ async function prepareParameters() {
 export class PeerConnections {
   #worker;
   #lastSetup = Promise.resolve();
+  /** @type {{id: number, abort: () => void} | undefined} The setup that started last. */
+  #currentSetup;
   #parameters = prepareParameters();
   /** @type {Map<number, RTCPeerConnection | null>} Null until its turn to be created. */
   #peers = new Map();
@@ -54,9 +56,7 @@ export class PeerConnections {
   openConnection(request) {
     this.#peers.set(request.id, null);
     // One at a time, because 20 at once would block the page for as long as a round trip or two.
-    this.#lastSetup = this.#lastSetup
-      .then(() => this.#connectPeer(request))
-      .catch(() => this.#reportFailure(request.id));
+    this.#lastSetup = this.#lastSetup.then(() => this.#runSetup(request)).catch(() => this.#reportFailure(request.id));
   }
 
   /** @param {NatProbeRequest} request */
@@ -82,10 +82,23 @@ export class PeerConnections {
     const connection = this.#peers.get(id);
     this.#peers.delete(id);
     if (connection) releaseConnection(connection);
+    if (this.#currentSetup?.id === id) this.#currentSetup.abort();
   }
 
   closeConnections() {
     for (const id of this.#peers.keys()) this.closeConnection(id);
+  }
+
+  /**
+   * Also resolves if the connection is closed, because its pending operations then never settle.
+   * @param {PeerRequest} request
+   * @returns {Promise<void>}
+   */
+  #runSetup(request) {
+    return new Promise((resolve, reject) => {
+      this.#currentSetup = { id: request.id, abort: resolve };
+      this.#connectPeer(request).then(resolve, reject);
+    });
   }
 
   /** @param {PeerRequest} request */
