@@ -114,6 +114,8 @@ void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, do
     const std::vector<Subscriber*> subscribers = list_in_handover_order(SubscriberState::ending);
     for (auto entry = subscribers.rbegin();
          entry != subscribers.rend() && get_needed_count() < slot_count_; ++entry) {
+      const double size = usage_.get_size(*tracks_.find_track((*entry)->track_id));
+      if (usage_.get_load(&SubscriptionCounts::needed) + size > slot_count_ + load_tolerance) break;
       set_state(**entry, SubscriberState::active);
       send_status(**entry, SubscriptionState::accepted);
     }

@@ -145,7 +145,8 @@ std::size_t PlayerSessions::get_held_count() const {
 }
 
 bool PlayerSessions::is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const {
-  return context_.config.keys->verify_lease(context_.server.get_peer(peer).id, lease,
+  return !lease.empty() &&
+         context_.config.keys->verify_lease(context_.server.get_peer(peer).id, lease,
                                             context_.config.get_wall_time(time));
 }
 
