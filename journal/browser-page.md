@@ -120,6 +120,14 @@ The example's test failed in 5 of 75 runs. It replaced `cluster.json` within a s
 `cache: "no-cache"` got 304, as every later reload would have. A rollback to an older file has the same effect. The page
 now uses `no-store`, and the test gives all versions one modification time.
 
+## A closed connection stopped the queue
+
+The page sets up one connection at a time. A browser never settles the pending operations of a closed
+`RTCPeerConnection`, so closing one during its setup blocked every later one, and the viewer stayed on an edge for good.
+The usual cause was a replacement for a slow handshake, cancelled when the first connection opened. The test that
+unblocks UDP failed in 7 of 52 runs on a busy machine, and in none of 48 once closing a connection ended its setup.
+A wrong NAT type was the first guess; a time series of the connection attempts showed that none of them ever opened.
+
 ## On an overloaded machine
 
 The runs behind NATs were repeated at three loads of the 32 cores. None skipped a chunk, and each had at least 97.0% of
