@@ -3,7 +3,7 @@
 **Decision.** The HLS packager writes a second version of each segment that starts with an open GOP,
 without anything that mentions an earlier picture. The page requests it for its first segment only.
 
-The filter's fuzzer found inputs that a second pass changes again. All held the slices of several frames, so the first
+The filter's fuzzer found two inputs that a second pass changes again. Both held the slices of several frames, so the first
 frame was replaced although there was no picture to repeat; the property now excludes a replaced first frame. A loss that
 evicts every real reference frame leaves a repetition without a picture too. That case has not been tried in a browser.
 
