@@ -191,7 +191,9 @@ void BrowserNetwork::cancel_replacement(PeerConnection& connection) {
 void BrowserNetwork::remove_expired() {
   if (now_ - receive_time_ >= min_outage_duration) outage_time_ = now_;
   for (auto entry = connections_.begin(); entry != connections_.end();) {
-    entry = close_if_expired(entry->second) ? connections_.erase(entry) : std::next(entry);
+    const bool is_removable = close_if_expired(entry->second);
+    if (is_removable) connection_cache_ = {};
+    entry = is_removable ? connections_.erase(entry) : std::next(entry);
   }
 }
 
@@ -214,10 +216,14 @@ BrowserNetwork::PeerConnection& BrowserNetwork::open_if_absent(
 }
 
 BrowserNetwork::PeerConnection* BrowserNetwork::find_connection(ConnectionId id) {
-  for (auto& [peer, connection] : connections_) {
-    if (connection.id == id && connection.state <= State::open) return &connection;
+  PeerConnection*& cached = connection_cache_.at(id % connection_cache_.size());
+  if (cached == nullptr || cached->id != id) {
+    const auto entry = std::ranges::find(connections_, id,
+                                         [](const auto& candidate) { return candidate.second.id; });
+    if (entry == connections_.end()) return nullptr;
+    cached = &entry->second;
   }
-  return nullptr;
+  return cached->state <= State::open ? cached : nullptr;
 }
 
 void BrowserNetwork::send_message(PeerConnection& connection, ByteView message) {

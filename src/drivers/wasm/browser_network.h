@@ -2,6 +2,7 @@
 // address, and one WebSocket for each TCP address.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <map>
 
@@ -116,6 +117,7 @@ class BrowserNetwork final : public Network {
   TimePoint nat_probe_time_ = infinite_past;
   ConnectionId last_id_ = 0;
   std::map<Address, PeerConnection> connections_;
+  std::array<PeerConnection*, 128> connection_cache_{};  // Indexed by id, modulo its size.
 };
 
 }  // namespace fogrelay::wasm
