@@ -177,7 +177,7 @@ class LadderSchedule(FaultSchedule):
         self.set_audience(0, 20)
         self.add_downlink_limit(self.add_jitter(14), 14, 1600)
         self.add_downlink_limit(self.add_jitter(20), 12, 900)
-        self.set_audience(22, 52)
+        self.set_audience(22, 68)
         self.add_fault(self.add_jitter(34), 8, "kill", "fog", 2)
         self.add_fault(self.add_jitter(38), 10, "freeze", "player", 1)
         self.add_fault(self.add_jitter(47), 4, "kill", "origin", 1)
