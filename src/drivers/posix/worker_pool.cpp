@@ -1,6 +1,5 @@
 #include "drivers/posix/worker_pool.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -15,9 +14,10 @@ void WorkerPool::post_task(std::function<void()> task) {
   if (!pool_) pool_ = std::make_unique<boost::asio::thread_pool>(thread_count_);
   ++task_count_;
   boost::asio::post(*pool_, [this, task = std::move(task)] {
-    constexpr int lowest_priority = 19;
-    [[maybe_unused]] thread_local const int result =
-        setpriority(PRIO_PROCESS, static_cast<id_t>(gettid()), lowest_priority);
+    // On Linux, nice() changes only the calling thread. The increment gives the lowest priority,
+    // unless the operator has raised the process above other programs.
+    constexpr int niceness_increment = 19;
+    [[maybe_unused]] thread_local const int niceness = nice(niceness_increment);
     task();
     --task_count_;
   });
