@@ -19,6 +19,7 @@ from veth_pair import LOOPBACK, Topology, create_veth_pair, wrap_command
 Figures = dict[str, float]
 Case = Callable[[], Figures]
 
+SMOKE_SCENARIO_PATH = Path(__file__).resolve().parents[1] / "scenarios" / "smoke.toml"
 FULL_SIZE_CORE_COUNT = 24
 MAX_BURST_MS = 10
 SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk", "site")
@@ -137,6 +138,18 @@ class Runner:
             client_thread_count=self.scale_count(20),
         )
 
+    def run_sockets_mode(self) -> Figures:
+        """`fogrelay bench` fails if its harness runs over 10 ms late at p99."""
+        report_path = self.directory / "smoke.json"
+        scale = 1 if self.core_count >= 4 else 0.5
+        command = [str(self.directory.parent / "bin/fogrelay"), "bench", str(SMOKE_SCENARIO_PATH)]
+        command += ["--mode", "sockets", "--scale", str(scale), "--report", str(report_path)]
+        result = subprocess.run([*command, "--quiet"], capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise RuntimeError((result.stdout + result.stderr).strip())
+        harness = json.loads(report_path.read_text())["harness"]
+        return {"lateness_p99_ms": harness["lateness_p99_ms"]}
+
     def run_http(self, uses_tls: bool, uses_wrk: bool) -> Figures:
         count = self.scale_count(4000)
         with peers.start_nginx(
@@ -194,6 +207,7 @@ class Runner:
             "scheduler_overload": lambda: self.run_scheduler(4000, 20_000),
             "origin": lambda: self.run_origin(4),
             "origin_40_mbps": lambda: self.run_origin(40),
+            "sockets_mode": self.run_sockets_mode,
         }
         sender_only_cases = {name: cases[name] for name in SENDER_ONLY_CASE_NAMES} | {
             "edge_browsers": lambda: self.run_edge_browsers(1),
