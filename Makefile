@@ -1,10 +1,11 @@
 # Each target first installs the Debian 12 packages that it lacks.
 
 # A compiler process needs up to 1.5 GiB.
-JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); \
+JOB_MEMORY_KIB ?= 1500000
+JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / $(JOB_MEMORY_KIB)); \
           print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
-# End-to-end tests run in real time, so each gets four cores, and uses 0.7 on average.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 4 )))
+# A real-time test uses half a core on average, and a simulation two cores.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 FUZZ_RUNS ?= 20000
 export JOBS
 # Lets another checkout, such as the copy in tests/e2e/test_installation.py, share the cache.
@@ -18,21 +19,36 @@ CTEST = ctest --output-on-failure --no-tests=error -j $(JOBS) \
           --output-junit $(RESULT_PREFIX)-ctest.xml --test-dir
 PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadgroup \
            --junitxml $(RESULT_PREFIX)-pytest.xml
+# Only root can raise a priority. For other users, `nice` prints a warning and continues, so
+# LOW_PRIORITY is 19 levels below HIGH_PRIORITY in both cases.
+HIGH_PRIORITY = nice -n -19
+MEDIUM_PRIORITY = $(HIGH_PRIORITY) nice -n 14
+LOW_PRIORITY = $(HIGH_PRIORITY) nice -n 19
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
 .PHONY: bench build test demo package lint sanitize fuzz routers test-routers clean
+.PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound
 .PHONY: configure packages etcd test-packages ci-packages
 
 build: etcd configure
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog npm_package
 
-# Simulations and other CPU-bound tests end before the real-time tests start.
-test: test-packages configure
+# The three parts run at once. journal/test-time.md explains their priorities.
+test: build-tests
+	$(MAKE) --no-print-directory --keep-going --output-sync -j 3 \
+	  test-real-time test-unit test-cpu-bound
+
+build-tests: test-packages configure
 	ninja -C build -j $(JOBS) all fogrelay-load
-	status=0; $(CTEST) build || status=1; \
-	$(PYTEST) -m 'not real_time' --junitxml $(RESULT_PREFIX)-cpu-bound.xml || status=1; \
-	$(PYTEST) -m 'real_time and not routers and not idle' || status=1; \
-	$(PYTEST) -n 0 -m idle --junitxml $(RESULT_PREFIX)-idle.xml && exit $$status
+
+test-real-time:
+	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not routers'
+
+test-unit:
+	$(MEDIUM_PRIORITY) $(CTEST) build
+
+test-cpu-bound:
+	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time'
 
 demo: configure
 	ninja -C build -j $(JOBS) fogrelay
@@ -53,26 +69,30 @@ lint: ci-packages configure
 	tools/run-linters
 
 # The unit tests and some end-to-end tests, under ASan and UBSan.
-sanitize: test-packages
+sanitize: build-sanitize
+	$(MEDIUM_PRIORITY) $(CTEST) build/sanitize
+	FOGRELAY_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(HIGH_PRIORITY) $(PYTEST) -m sanitize
+
+build-sanitize: test-packages
 	$(CONFIGURE) -B build/sanitize -DCMAKE_BUILD_TYPE=Sanitize -DBUILD_WEB_PLAYER=OFF \
 	  -DCMAKE_CXX_FLAGS='-O1 -g1 $(SANITIZERS)'
 	ninja -C build/sanitize -j $(JOBS)
-	$(CTEST) build/sanitize
-	FOGRELAY_BUILD_DIRECTORY=$(CURDIR)/build/sanitize $(PYTEST) -m sanitize
 
 # A seeded libFuzzer run of each file in tests/fuzz.
-fuzz: packages ci-packages
+fuzz: build-fuzz
+	$(MEDIUM_PRIORITY) $(CTEST) build/fuzz -L fuzz
+
+build-fuzz: packages ci-packages
 	$(CONFIGURE) -B build/fuzz -DCMAKE_BUILD_TYPE=Fuzz -DCMAKE_CXX_COMPILER=clang++-19 -DBUILD_WEB_PLAYER=OFF \
 	  -DCMAKE_CXX_FLAGS='-O1 -g1 $(SANITIZERS) -fsanitize=fuzzer-no-link' -DFUZZ_RUNS=$(FUZZ_RUNS)
 	ninja -C build/fuzz -j $(JOBS) fuzzers
-	$(CTEST) build/fuzz -L fuzz
 
 # The static fog node for each router architecture, in build/routers/<architecture>/.
 routers: packages ci-packages
 	for architecture in amd64 arm64 armhf; do tools/build-static-fog $$architecture || exit; done
 
 test-routers: test-packages build routers
-	$(PYTEST) -m routers
+	$(HIGH_PRIORITY) $(PYTEST) -m routers
 
 configure: packages
 	$(CONFIGURE) -B build

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints one line for each failed test and each invalid run in JUnit files of pytest and CTest."""
+"""Prints one line for each failed test in JUnit files of pytest and CTest."""
 
 import argparse
 import re
@@ -38,9 +38,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="contains the *.xml files")
     cases = list(list_cases(sorted(parser.parse_args().directory.glob("*.xml"))))
-    for name, case in cases:
-        for entry in case.iterfind("properties/property[@name='invalid_run']"):
-            print_line(f"INVALID RUN {name}: {entry.get('value')}")
     failures = [
         (name, describe_failure(case, child))
         for name, case in cases

@@ -5,6 +5,7 @@ import itertools
 import pytest
 from browser import BROWSER_CLASSES, start_browser
 from cluster import Cluster
+from host_stalls import describe_longest_stall
 from namespaces import SERVER_IPV4, Internet, can_create_namespaces
 from processes import ProcessPool
 
@@ -13,6 +14,8 @@ pytest.register_assert_rewrite("stream_checks")
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_makereport(item, call):
+    if call.excinfo:
+        call.excinfo.value.add_note(describe_longest_stall())
     if call.when == "call" and call.excinfo and "browser" in item.funcargs:
         item.funcargs["browser"].add_page_description(call.excinfo.value)
 

@@ -1,91 +1,91 @@
-"""A pytest plugin that repeats a failed real-time test only if the host stalled during the run.
+"""A pytest plugin that measures host stalls, and tells which chunk deadlines they overlap.
 
-stall_monitor.cpp measures the stalls. Each test that uses the fixture `pool` also gets the marker
-`real_time`. journal/host-stalls.md explains the limits.
+stall_monitor.cpp writes the stall log. All times here are Unix times in seconds, as in a player's
+events. journal/host-stalls.md explains MIN_STALL_S.
 """
 
 import collections
+import math
 import os
 import subprocess
 import tempfile
 import time
 from pathlib import Path
 
-from _pytest.runner import runtestprotocol
 from processes import BUILD_DIRECTORY
 
 LOG_PATH_VARIABLE = "FOGRELAY_STALL_LOG"
-MAX_RUN_COUNT = 3
+PLAYOUT_DEADLINE_S = 2
+# A chunk is excused if one CPU or the disk stalls this long between its origin time and deadline.
+MIN_STALL_S = 0.5
+MAX_CHUNKS_PER_SECOND = 20  # Of a 4 Mbps stream.
+
+test_start_time = time.time()
 
 
 def pytest_configure(config):
     monitor_path = BUILD_DIRECTORY / "bin" / "stall_monitor"
     if LOG_PATH_VARIABLE in os.environ:  # An xdist worker shares its controller's monitor.
         return
+    if not monitor_path.exists():
+        return
     directory = tempfile.TemporaryDirectory()
     config.add_cleanup(directory.cleanup)
     os.environ[LOG_PATH_VARIABLE] = f"{directory.name}/stalls"
     with open(os.environ[LOG_PATH_VARIABLE], "w") as log:
-        if monitor_path.exists():  # Without it, every failure is final.
-            command = [monitor_path, f"{directory.name}/probe"]
-            monitor = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log)
-            config.add_cleanup(monitor.communicate)
+        command = [monitor_path, f"{directory.name}/probe"]
+        monitor = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log)
+        config.add_cleanup(monitor.communicate)
 
 
-def find_invalid_reason(start_time, end_time, max_stall_s=0.1, max_stalled_fraction=0.05):
-    """Describes how a CPU or the disk exceeded a limit in the interval, or returns None."""
-    durations = collections.defaultdict(list)
+def pytest_runtest_logstart():
+    global test_start_time
+    test_start_time = time.time()
+
+
+def read_stalls(start_time, end_time):
+    """Returns (resource, start time, end time) of each stall, clipped to the interval."""
+    if LOG_PATH_VARIABLE not in os.environ:
+        return []
+    clock_offset_s = time.time() - time.monotonic()
+    stalls = []
     for line in Path(os.environ[LOG_PATH_VARIABLE]).read_text().split("\n")[:-1]:
         resource, start_text, end_text = line.split()
-        overlap_s = min(end_time, float(end_text)) - max(start_time, float(start_text))
-        if overlap_s > 0:
-            durations[resource].append(overlap_s)
-    for resource, values in sorted(durations.items(), key=lambda item: -max(item[1])):
-        fraction = sum(values) / (end_time - start_time)
-        # A healthy disk often takes some milliseconds, so only its longest stall counts.
-        if max(values) > max_stall_s or (resource != "disk" and fraction > max_stalled_fraction):
-            return f"{resource} stalled up to {1000 * max(values):.0f} ms, {fraction:.1%} in all"
-    return None
+        start = max(start_time, float(start_text) + clock_offset_s)
+        end = min(end_time, float(end_text) + clock_offset_s)
+        if start < end:
+            stalls.append((resource, start, end))
+    return stalls
 
 
-def run_test(item, next_item):
-    """Returns the reports, and the reason if the test failed in an invalid run."""
-    start_time = time.monotonic()
-    reports = runtestprotocol(item, log=False, nextitem=next_item)
-    end_time = time.monotonic()
-    if not any(report.failed for report in reports):
-        return reports, None
-    # The failure may have left a module's shared cluster or browser in any state.
-    item.session._setupstate.teardown_exact(None)
-    marker = item.get_closest_marker("real_time")
-    return reports, find_invalid_reason(start_time, end_time, **(marker.kwargs if marker else {}))
+def measure_stall_s(start_time, end_time):
+    """Returns the total stall time in the interval of the resource that stalled the most."""
+    durations = collections.Counter()
+    for resource, start, end in read_stalls(start_time, end_time):
+        durations[resource] += end - start
+    return max(durations.values(), default=0)
 
 
-def pytest_itemcollected(item):
-    if "pool" in item.fixturenames and not item.get_closest_marker("real_time"):
-        item.add_marker("real_time")
+def is_chunk_excused(origin_time):
+    return measure_stall_s(origin_time, origin_time + PLAYOUT_DEADLINE_S) >= MIN_STALL_S
 
 
-def pytest_runtest_protocol(item, nextitem):
-    if not item.get_closest_marker("real_time"):
-        return None
-    item.ihook.pytest_runtest_logstart(nodeid=item.nodeid, location=item.location)
-    for _ in range(MAX_RUN_COUNT):
-        reports, invalid_reason = run_test(item, nextitem)
-        if not invalid_reason:
-            break
-        failure = next(report.longrepr for report in reports if report.failed)
-        message = str(getattr(failure, "reprcrash", failure)).partition("\n")[0]
-        item.user_properties.append(("invalid_run", f"{invalid_reason}; {message}"))
-    reports[-1].user_properties = item.user_properties
-    for report in reports:
-        item.ihook.pytest_runtest_logreport(report=report)
-    item.ihook.pytest_runtest_logfinish(nodeid=item.nodeid, location=item.location)
-    return True
+def count_excused_chunks():
+    """Returns how many chunks of the running test one viewer may have skipped: 0 without a stall.
+
+    Only for a viewer that counts its skips. For one that logs them, see assert_no_skips.
+    """
+    chunk_count = math.ceil((time.time() - test_start_time) * MAX_CHUNKS_PER_SECOND)
+    first_origin_time = test_start_time - PLAYOUT_DEADLINE_S
+    if measure_stall_s(first_origin_time, time.time()) < MIN_STALL_S:
+        return 0
+    return sum(
+        is_chunk_excused(first_origin_time + index / MAX_CHUNKS_PER_SECOND)
+        for index in range(chunk_count)
+    )
 
 
-def pytest_terminal_summary(terminalreporter):
-    for report in terminalreporter.getreports("") + terminalreporter.getreports("error"):
-        for name, value in report.user_properties if report.when == "teardown" else []:
-            if name == "invalid_run":
-                terminalreporter.write_line(f"INVALID RUN {report.nodeid}: {value}")
+def describe_longest_stall():
+    stalls = read_stalls(test_start_time, time.time())
+    resource, start, end = max(stalls, key=lambda stall: stall[2] - stall[1], default=("", 0, 0))
+    return f"Longest host stall during the test: {1000 * (end - start):.0f} ms {resource}"

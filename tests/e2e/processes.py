@@ -9,8 +9,8 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("FOGRELAY_BUILD_DIRECTORY", REPOSITORY / "build"))
 FOGRELAY = BUILD_DIRECTORY / "bin" / "fogrelay"
-# The command prefix for CPU-bound work, which must not delay the tests that run in real time.
-LOW_PRIORITY = ["chrt", "--idle", "0"]
+# The command prefix for CPU-bound work in a real-time test, which must not delay the other tests.
+LOW_PRIORITY = ["nice", "-n", "19"]
 
 
 def wait_for_value(read_value, predicate, description, timeout_s=30, interval_s=0.05):

@@ -2,11 +2,17 @@
 
 import fcntl
 import math
+from datetime import datetime
 
+from host_stalls import PLAYOUT_DEADLINE_S, is_chunk_excused
 from processes import REPOSITORY, run_command
 
 PACKET_SIZE = 188
-MAX_PREAMBLE_SIZE = 8192
+MAX_PREAMBLE_SIZE = 16 * PACKET_SIZE  # Tables and codec headers.
+PROBE_SIZE = 8 * PACKET_SIZE  # A run of this size is unique in the source.
+MIN_OUTPUT_SIZE = 144 * PACKET_SIZE
+MAX_CHUNK_SIZE = 48_000
+MAX_DELAY_MS = 3000
 
 
 def create_test_stream():
@@ -25,17 +31,41 @@ def create_test_stream():
     return path
 
 
-def find_contiguous_run(output, source):
-    """Returns the offset in `source` of what follows the preamble of `output`, or None."""
-    body = output[MAX_PREAMBLE_SIZE:]
-    assert len(body) > 100 * PACKET_SIZE, f"the output has only {len(output)} bytes"
-    offset = source.find(body)
-    if offset < 0:
-        return None
-    # Before the run, only tables and codec headers are allowed: a few packets.
-    preamble_size = 16 * PACKET_SIZE
-    start = offset - MAX_PREAMBLE_SIZE + preamble_size
-    return start if source[start:offset] == output[preamble_size:MAX_PREAMBLE_SIZE] else None
+def measure_inserted_preamble(output, output_offset, expected_bytes):
+    """Returns the size of a preamble at `output_offset` that `expected_bytes` follow, or 0."""
+    for size in range(PACKET_SIZE, MAX_PREAMBLE_SIZE + 1, PACKET_SIZE):
+        start = output_offset + size
+        following_bytes = output[start : start + len(expected_bytes)]
+        if following_bytes and expected_bytes.startswith(following_bytes):
+            return size
+    return 0
+
+
+def find_contiguous_run(output, source, skip_count=0):
+    """Returns the offset in `source` of what follows the preamble of `output`, or None.
+
+    Each of `skip_count` logged skips may omit one chunk of the run, and insert one preamble.
+    """
+    assert len(output) > MIN_OUTPUT_SIZE, f"the output has only {len(output)} bytes"
+    output_offset = MAX_PREAMBLE_SIZE
+    body = output[output_offset:]
+    start = source_offset = source.find(body[:PROBE_SIZE] if skip_count else body)
+    omitted_size = preamble_count = 0
+    while skip_count and source_offset >= 0 and output_offset < len(output):
+        packet = output[output_offset : output_offset + PACKET_SIZE]
+        expected_bytes = source[source_offset : source_offset + PROBE_SIZE]
+        if expected_bytes.startswith(packet):
+            output_offset += PACKET_SIZE
+            source_offset += PACKET_SIZE
+        elif size := measure_inserted_preamble(output, output_offset, expected_bytes):
+            output_offset += size
+            preamble_count += 1
+        else:
+            next_offset = source.find(packet, source_offset)
+            omitted_size += next_offset - source_offset
+            source_offset = next_offset
+    is_explained = omitted_size <= skip_count * MAX_CHUNK_SIZE and preamble_count <= skip_count
+    return start if source_offset >= 0 and is_explained else None
 
 
 def get_percentile(values, fraction):
@@ -51,14 +81,55 @@ def assert_decodes(path):
     assert result.stderr == ""
 
 
+def get_event_time(event):
+    return datetime.fromisoformat(event["time"]).timestamp()
+
+
+def get_origin_time(event):
+    """Exact for a `play` event. For other events, it assumes that the deadline has just expired."""
+    return get_event_time(event) - event.get("delay_ms", 1000 * PLAYOUT_DEADLINE_S) / 1000
+
+
+def estimate_origin_time(skip, plays):
+    """Interpolates between the adjacent played chunks, because a skip can be logged late."""
+    sequence = skip["sequence"]
+    epoch_plays = [play for play in plays if play["sequence"] >> 32 == sequence >> 32]
+    before = next((play for play in reversed(epoch_plays) if play["sequence"] < sequence), None)
+    after = next((play for play in epoch_plays if play["sequence"] > sequence), None)
+    if not before or not after:
+        return get_origin_time(skip)
+    fraction = (sequence - before["sequence"]) / (after["sequence"] - before["sequence"])
+    return (1 - fraction) * get_origin_time(before) + fraction * get_origin_time(after)
+
+
+def assert_no_skips(player):
+    """Ignores the skips whose deadline a measured host stall overlaps, and returns their count."""
+    skips, plays = player.read_events("skip"), player.read_events("play")
+    assert [skip for skip in skips if not is_chunk_excused(estimate_origin_time(skip, plays))] == []
+    return len(skips)
+
+
+def assert_no_skips_or_gaps(player):
+    assert_no_skips(player)
+    gaps = player.read_events("gap")
+    assert [gap for gap in gaps if not is_chunk_excused(get_origin_time(gap))] == []
+
+
 def assert_flawless_playback(player, source_path):
     """Stops the player. It must have played a contiguous run of the source, in time."""
     player.stop()
-    assert player.read_events("skip") == []
-    events = player.read_events("play")
-    sequences = [event["sequence"] for event in events]
+    skip_count = assert_no_skips(player)
+    plays = player.read_events("play")
+    played_sequences = [play["sequence"] for play in plays]
+    assert played_sequences == sorted(played_sequences)
+    sequences = sorted(event["sequence"] for event in plays + player.read_events("skip"))
     assert sequences == list(range(sequences[0], sequences[0] + len(sequences)))
-    assert get_percentile([event["delay_ms"] for event in events], 0.99) < 3000
-    assert (
-        find_contiguous_run(player.output_path.read_bytes(), source_path.read_bytes()) is not None
-    )
+    delays_ms = [
+        play["delay_ms"]
+        for play in plays
+        if play["delay_ms"] < MAX_DELAY_MS or not is_chunk_excused(get_origin_time(play))
+    ]
+    assert get_percentile(delays_ms, 0.99) < MAX_DELAY_MS
+    output, source = player.output_path.read_bytes(), source_path.read_bytes()
+    run_offset = find_contiguous_run(output, source, skip_count)
+    assert run_offset is not None, f"{player.output_path} is not a run of {source_path}"

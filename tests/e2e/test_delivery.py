@@ -74,6 +74,7 @@ def fetch_manifest(cluster):
     return {entry["sequence"]: entry for entry in map(json.loads, path.read_text().splitlines())}
 
 
+@pytest.mark.slow
 def test_restarted_origin_keeps_its_last_minute_and_raises_sequence_numbers(
     start_cluster, stream_path
 ):

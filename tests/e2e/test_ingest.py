@@ -31,7 +31,7 @@ from media_streams import (
 )
 from operator_commands import find_free_port
 from processes import ProcessPool, run_command, run_fogrelay, wait_until
-from stream_checks import PACKET_SIZE
+from stream_checks import PACKET_SIZE, assert_no_skips, find_contiguous_run
 
 pytestmark = pytest.mark.real_time
 
@@ -86,8 +86,10 @@ def assert_output_is_suffix(player, sent_bytes):
     tail = sent_bytes[-20 * PACKET_SIZE :]
     wait_until(lambda: player.output_path.read_bytes().endswith(tail), "the last input byte")
     body = player.output_path.read_bytes()[MAX_PREAMBLE_PACKET_COUNT * PACKET_SIZE :]
-    assert sent_bytes.endswith(body)
-    assert player.read_events("skip") == []
+    if skip_count := assert_no_skips(player):
+        assert find_contiguous_run(body, sent_bytes, skip_count) is not None
+    else:
+        assert sent_bytes.endswith(body)
     return len(body)
 
 
@@ -155,7 +157,8 @@ class FlvBroadcast(TsBroadcast):
             return body and self.viewer.output_path.read_bytes().endswith(body)
 
         wait_until(is_suffix, "the same last bytes at both viewers")
-        assert self.viewer.read_events("skip") == player.read_events("skip") == []
+        assert_no_skips(self.viewer)
+        assert_no_skips(player)
 
     def assert_viewers_receive(self, late_joiner, _size_before_fault):
         time.sleep(0.3)  # For the last frames.
@@ -337,7 +340,7 @@ def test_encoder_dies_without_closing_and_reconnects_at_once(pool, tmp_path, url
     broadcast.assert_hls_shows(source_hashes)
     for player in (late_joiner, broadcast.viewer):
         player.stop()
-        assert player.read_events("skip") == []
+        assert_no_skips(player)
     assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
     viewer_hashes = hash_frames(broadcast.viewer.output_path, tolerates_errors=True)
     assert_frame_run(viewer_hashes[viewer_hashes.index(source_hashes[0]) :], source_hashes)

@@ -15,8 +15,9 @@ from source_files import list_source_files
 
 pytestmark = [
     pytest.mark.skipif(not can_create_namespaces(), reason="needs network namespaces"),
-    pytest.mark.xdist_group("installation"),
+    pytest.mark.slow,
 ]
+shares_packages = pytest.mark.xdist_group("packages")
 
 
 @pytest.fixture(scope="module")
@@ -49,11 +50,11 @@ def assert_plays_offline(pool, program, state_directory):
         assert page.get_count("playing") == 1 and browser.take_console_errors() == []
 
 
+@shares_packages
 def test_package_plays_video_offline(package_root, pool, tmp_path):
     assert_plays_offline(pool, package_root / "usr/bin/fogrelay", tmp_path / "state")
 
 
-@pytest.mark.idle
 def test_source_tree_builds_and_plays_video_offline(pool, tmp_path):
     tree = tmp_path / "source"
     for path in list_source_files(REPOSITORY):
@@ -65,6 +66,7 @@ def test_source_tree_builds_and_plays_video_offline(pool, tmp_path):
     assert_plays_offline(pool, tmp_path / "bin/fogrelay", tmp_path / "state")
 
 
+@shares_packages
 def test_packaged_units_and_configuration_form_a_cluster(package_root, pool, tmp_path):
     """Follows docs/deployment.md for one machine, with every absolute path below `root`."""
     root = shutil.copytree(package_root, tmp_path / "root", symlinks=True)

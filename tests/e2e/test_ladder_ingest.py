@@ -9,6 +9,7 @@ import pytest
 from media_streams import FFMPEG, encode_stream, get_publish_command, hash_frames
 from operator_commands import Operator, find_free_address
 from processes import REPOSITORY, run_command, run_fogrelay, stop_process, wait_until
+from stream_checks import assert_no_skips
 
 ORIGIN_ONLY = ["--site-count", 1, "--fog-count", 0]
 DOCUMENTED_URL = "srt://127.0.0.1:9000"
@@ -63,7 +64,6 @@ def assert_aligned_ladder(cluster, expected_widths):
     assert "misaligned" not in read_origin_log(cluster)
 
 
-@pytest.mark.idle  # A delayed encoder catches up in a burst, which the origin measures.
 def test_documented_multiplex_meets_its_declared_contract(start_cluster, pool, tmp_path):
     source_path = encode_stream(tmp_path / "source.ts", kbps=4000)
     up_arguments, encoder_command = read_documented_commands(
@@ -163,7 +163,7 @@ def test_input_of_a_long_encoder_stall_is_discarded_up_to_a_keyframe(start_clust
     wait_until(lambda: player.get_played_size() > target_size, "playback after the stall")
     assert get_origin_metrics(cluster)["origin_discarded_input_bytes_total"] > 250_000
     assert "discards the input up to a keyframe" in read_origin_log(cluster)
-    assert player.read_events("skip") == []
+    assert_no_skips(player)
 
 
 @pytest.mark.parametrize(

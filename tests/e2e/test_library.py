@@ -1,10 +1,15 @@
 """libfogrelay, as an application uses an installed copy."""
 
 from cluster import wait_for_log
-from library_example import build_with_cmake, build_with_pkg_config, install_library
+from library_example import (
+    assert_flawless_recording,
+    build_with_cmake,
+    build_with_pkg_config,
+    install_library,
+)
 from operator_commands import Operator
 from processes import run_command
-from stream_checks import assert_decodes, find_contiguous_run
+from stream_checks import assert_decodes
 
 
 def test_example_builds_against_the_installed_library_and_records(
@@ -23,8 +28,8 @@ def test_example_builds_against_the_installed_library_and_records(
 
     cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 3)
     result = run_command(cmake_program, cluster.directory / "player.toml", output_path, 1_500_000)
-    assert "admitted" in result.stderr and "skipped 0" in result.stdout
-    assert find_contiguous_run(output_path.read_bytes(), stream_path.read_bytes()) is not None
+    assert "admitted" in result.stderr
+    assert_flawless_recording(result.stdout, output_path, stream_path)
     assert_decodes(output_path)
 
     command = [cmake_program, cluster.directory / "player.toml", output_path, 10**12]

@@ -56,6 +56,7 @@ def run_scenario(directory, *options, suffix="", bitrate_scale=0.1, **fields):
     return report
 
 
+@pytest.mark.slow
 def test_prefix_table_overrides_claims_and_a_reload_moves_a_viewer(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--site-count", 2, "--fog-count", 0)
     for member in cluster.get_members("player"):

@@ -8,6 +8,7 @@ from fleet import Fleet, PacketCounters, export_bytes, wait_for_states
 from key_rotation import add_operator, rotate_all_keys
 from operator_commands import Operator
 from processes import wait_until
+from stream_checks import assert_no_skips_or_gaps
 
 BOX_PORTS = {node_id: 6000 + node_id for node_id in range(1, 17)}
 VIEWER_COUNT = 16  # With 64 Mbps, they need more than the edges' egress.
@@ -101,6 +102,7 @@ def namespace(internet):
         yield internet
 
 
+@pytest.mark.slow
 def test_match_day(namespace, start_cluster, pool, stream_path):
     counters = count_stripe_packets(namespace)
     supply = ["--site-count", 2, "--edge-mbps", 30, "--fog-count", 0]
@@ -145,7 +147,7 @@ def test_match_day(namespace, start_cluster, pool, stream_path):
         wait_for_log(viewer.process, "The match has ended.")
     for viewer in viewers:
         viewer.stop()
-        assert viewer.read_events("skip") + viewer.read_events("gap") == []
+        assert_no_skips_or_gaps(viewer)
         assert "resumes automatically" not in viewer.read_log()
     assert_accounts_match_packets(operator, counters)
     assert operator.get_status()["fleet"]["state"] == "idle"

@@ -2,11 +2,13 @@
 
 import time
 
+import pytest
 from cluster import wait_for_log, wait_for_playback
 from fleet import Fleet, PacketCounters, wait_for_states
 from namespaces import SERVER_IPV4
 from operator_commands import Operator
 from processes import wait_until
+from stream_checks import assert_no_skips
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, send_control
 
@@ -42,7 +44,8 @@ def test_one_match_ends_while_another_plays(start_cluster):
     operator.send_control("start-match", "--stream", "main")
     wait_until(lambda: len(main_player.read_events("play")) > played_count, "the next match")
     for player in (main_player, derby_player):
-        assert player.read_events("skip") == [] and "resumes" not in player.read_log()
+        assert_no_skips(player)
+        assert "resumes" not in player.read_log()
 
 
 def test_both_pages_show_the_end_and_play_the_next_match(internet, start_servers):
@@ -62,6 +65,7 @@ def test_both_pages_show_the_end_and_play_the_next_match(internet, start_servers
             wait_until(lambda: viewer.get_text("message") == "", "the removal of the message")
 
 
+@pytest.mark.slow
 def test_idle_box_behind_a_nat_sends_little_and_wakes_within_a_minute(internet, start_servers):
     cluster = start_servers("--site-count", 1)
     send_control(cluster, "end-match")

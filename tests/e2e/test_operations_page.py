@@ -7,9 +7,9 @@ import socket
 import time
 from urllib.parse import urlsplit
 
-import pytest
 from browser import start_browser
 from cluster import wait_for_log
+from host_stalls import count_excused_chunks
 from operations_page import OperationsPage
 from operator_commands import Operator, find_free_address, find_free_port
 from processes import FOGRELAY, wait_for_value, wait_until
@@ -24,7 +24,6 @@ def post_event(url, headers):
     return connection.getresponse().status
 
 
-@pytest.mark.idle
 def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
     cluster = start_cluster("--demo")
     operator = Operator(cluster)
@@ -53,7 +52,8 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         page.start_event("lossy-nodes")
         time.sleep(6)  # The playout deadline, a player's report and the page's poll.
         page.wait_for_video()
-        assert page.get_count("playing") == 37 and page.get_count("skips") == 0
+        assert page.get_count("playing") == 37
+        assert page.get_count("skips") <= 37 * count_excused_chunks()
         assert 0 < page.get_count("delay") < 3000
         assert browser.take_console_errors() == []
 

@@ -9,7 +9,7 @@ import time
 import urllib.parse
 
 import pytest
-from cluster import wait_for_log, wait_for_playback
+from cluster import Player, wait_for_log, wait_for_playback
 from media_streams import (
     FFMPEG,
     SMALL_CLUSTER,
@@ -19,7 +19,7 @@ from media_streams import (
     start_http_player,
 )
 from processes import FOGRELAY, run_command, run_fogrelay, wait_until
-from stream_checks import PACKET_SIZE, find_contiguous_run
+from stream_checks import PACKET_SIZE, assert_no_skips, find_contiguous_run
 
 BYTES_PER_SECOND = 500_000
 
@@ -50,7 +50,7 @@ def test_ffmpeg_decodes_every_output_of_the_match_clock(start_cluster, tmp_path)
     status = json.load(open_url(player.url + "status.json"))
     player.stop()
 
-    assert status["played_count"] > 0 and status["skipped_count"] == 0
+    assert status["played_count"] > 0 and status["skipped_count"] <= assert_no_skips(player)
     file_hashes = hash_frames(player.output_path)  # Also the last frame must be whole.
     for hashes in recording_hashes.values():
         start = file_hashes.index(hashes[0])
@@ -70,14 +70,15 @@ def test_stalled_readers_return_to_live_and_harm_no_other_output(start_cluster, 
     pool.processes.append(pipe_player)
 
     steady_output = open_url(player.url + "stream.ts").read(10 * BYTES_PER_SECOND)
-    assert find_contiguous_run(steady_output, source) is not None
+    assert find_contiguous_run(steady_output, source, assert_no_skips(player)) is not None
 
     # Had the backlog been kept, 4 s of data would end 6 s behind.
     live_offset = source.find(player.output_path.read_bytes()[-10 * PACKET_SIZE :])
     for reader in (stalled_socket.makefile("rb"), pipe_player.stdout):
         tail = reader.read(4 * BYTES_PER_SECOND)[-10 * PACKET_SIZE :]
         assert source.find(tail) > live_offset
-    assert player.read_events("skip") == [] and '"skip"' not in events_path.read_text()
+    assert_no_skips(player)
+    assert_no_skips(Player(pipe_player, None, events_path))
     assert "too slow" in player.read_log()
 
     pipe_player.stdout.close()

@@ -12,9 +12,6 @@ from namespaces import SERVER_IPV4
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
 
-# Players that are short of CPU replace their sources, which changes the node's load.
-pytestmark = pytest.mark.idle
-
 LINK_MBPS = 8
 PLAYER_COUNT = 24  # One stripe each: 5.2 Mbps.
 PACKET_SIZE = 1200
@@ -71,7 +68,6 @@ def loaded_home(internet, start_servers, stream_path):
 
 
 # With 5 Mbps the link is overloaded. With 2 Mbps only the node's bursts can delay the household.
-@pytest.mark.real_time(max_stall_s=0.05, max_stalled_fraction=0.01)
 @pytest.mark.parametrize("flow_mbps", [5, 2])
 def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_home, flow_mbps):
     home, node = loaded_home

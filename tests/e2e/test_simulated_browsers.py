@@ -2,14 +2,14 @@
 
 import json
 
-from processes import FOGRELAY, LOW_PRIORITY, run_command
+from processes import FOGRELAY, run_command
 
 
 def run_scenario(tmp_path, text):
     scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
     scenario_path.write_text(f'name = "browsers"\n{text}')
     options = ["--mode", "sim", "--threads", 1, "--quiet", "--report", report_path]
-    run_command(*LOW_PRIORITY, FOGRELAY, "bench", scenario_path, *options)
+    run_command(FOGRELAY, "bench", scenario_path, *options)
     return json.loads(report_path.read_text())
 
 

@@ -34,6 +34,7 @@ def test_floors_and_scenarios_have_the_same_names():
 
 
 @pytest.mark.parametrize("name", FLOORS)
+@pytest.mark.slow
 def test_scenario_meets_its_floors(tmp_path, name):
     floors = FLOORS[name]
     reports = run_seeds(tmp_path, name, floors.get("seeds"), floors.get("options", []))

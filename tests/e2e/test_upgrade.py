@@ -5,9 +5,8 @@ import shutil
 
 import pytest
 from cluster import FogNode, wait_for_log
-from library_example import build_with_cmake, install_library
+from library_example import assert_flawless_recording, build_with_cmake, install_library
 from processes import FOGRELAY, REPOSITORY, run_command, wait_until
-from stream_checks import find_contiguous_run
 
 RELEASE_DIRECTORY = REPOSITORY / "tests" / "fixtures" / "release-0.1.0"
 INPUT_URL = "udp://127.0.0.1:14100"
@@ -110,5 +109,5 @@ def test_c_example_records_with_the_old_and_the_new_header(deployment, stream_pa
     for program in (old_program, new_program):
         output_path = tmp_path / "output.ts"
         arguments = [deployment.directory / "player.toml", output_path, 500_000]
-        assert "skipped 0" in run_command(*deployment.prefix, program, *arguments).stdout
-        assert find_contiguous_run(output_path.read_bytes(), stream_path.read_bytes()) is not None
+        result = run_command(*deployment.prefix, program, *arguments)
+        assert_flawless_recording(result.stdout, output_path, stream_path)

@@ -9,6 +9,7 @@ from pathlib import Path
 from cluster import wait_for_log, wait_for_playback
 from operator_commands import Operator
 from processes import stop_process, wait_until
+from stream_checks import assert_no_skips
 from viewer_tokens import read_token_key, sign_token
 
 
@@ -51,7 +52,7 @@ def test_revocation_and_the_stream_limit_stop_only_their_player(start_cluster, s
 
     wait_for_log(second_player.process, "too many streams", 40)
     wait_for_playback([first_player], 1)
-    assert first_player.read_events("skip") == []
+    assert_no_skips(first_player)
 
 
 def test_restart_keeps_the_admission_and_records_explain_skips(start_cluster, stream_path):

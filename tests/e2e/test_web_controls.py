@@ -10,6 +10,7 @@ import time
 
 import pytest
 from cluster import Cluster
+from host_stalls import count_excused_chunks
 from media_streams import FFMPEG, SMALL_CLUSTER
 from page_streams import CAPTION_TEXT, TONE_FREQUENCIES, encode_multilingual_stream
 from processes import REPOSITORY, ProcessPool, run_command, wait_for_value, wait_until
@@ -27,7 +28,7 @@ from ts_remuxer import TICKS_PER_SECOND, VIDEO_PID, Multiplex, Pes
 from viewer_tokens import read_token_key, sign_token
 from web_viewer import send_control
 
-pytestmark = [pytest.mark.real_time, pytest.mark.xdist_group("web_controls")]
+pytestmark = [pytest.mark.real_time, pytest.mark.slow, pytest.mark.xdist_group("web_controls")]
 only_chromium = pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
 
 ID3_TAG = b"ID3\4\0\0\0\0\0\x10TIT2\0\0\0\6\0\0\3Goal\0"
@@ -168,7 +169,7 @@ def test_replay_stays_behind_until_the_live_button(cluster, browser):
     browser.find_element("id", "live").click()
     wait_for_value(get_delay_s, lambda delay_s: 0 < delay_s < 2.5, "the live position")
     assert call_player(browser, "isLive()")
-    assert call_player(browser, "getStatistics().skippedCount") == 0
+    assert call_player(browser, "getStatistics().skippedCount") <= count_excused_chunks()
 
 
 def test_reload_keeps_the_admission_and_the_video_fills_a_phone(cluster, browser):

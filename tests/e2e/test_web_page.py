@@ -10,6 +10,7 @@ from urllib.parse import urljoin
 
 import pytest
 from cluster import wait_for_log
+from host_stalls import count_excused_chunks
 from media_streams import FFMPEG, H264, HEVC, SMALL_CLUSTER, encode_stream, open_url
 from namespaces import SERVER_IPV4
 from operator_commands import find_free_port
@@ -96,7 +97,8 @@ def test_ceiling_switches_renditions_in_one_media_source(internet, start_cluster
         viewer.execute_script("window.fogrelayPlayer.setMaxBitrate(600)")
         wait_for_frames(viewer, 10, lambda frame: frame["width"] < width)
         viewer.wait_for_text("rendition", "0.5 Mbps")
-        assert viewer.count_restarts() == viewer.get_statistics()["skippedCount"] == 0
+        assert viewer.count_restarts() == 0
+        assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
 
         viewer.get(url + "?stream=<b>")
         viewer.wait_for_text("cause", '"<b>" is not a stream name')

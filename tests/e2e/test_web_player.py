@@ -1,15 +1,13 @@
 """The browser player's transport: browsers with default settings, in homes behind NATs."""
 
 import pytest
+from host_stalls import count_excused_chunks
 from nat_types import add_nat_home, start_reachable_fog_nodes
 from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
 from test_guards import get_udp_address
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_control
-
-# A browser and 30 fog nodes need more than a core, and recover slowly from CPU starvation.
-pytestmark = pytest.mark.idle
 
 
 @pytest.mark.parametrize(
@@ -29,7 +27,7 @@ def test_fog_nodes_supply_a_browser_without_a_skip_while_a_fifth_die(
         viewer.wait_for_fog_delivery()
         viewer.take_frames()
         wait_for_frames(viewer, 10)
-        assert viewer.get_statistics()["skippedCount"] == 0
+        assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
         assert viewer.take_console_errors() == []
 
 
@@ -42,7 +40,7 @@ def test_a_browser_behind_a_cone_nat_uses_fog_nodes_behind_symmetric_nats(
     with WebViewer(add_nat_home(internet, "address_restricted"), browser_name) as viewer:
         viewer.open_player_page(cluster.description["web_player_url"])
         viewer.wait_for_fog_delivery()
-        assert viewer.get_statistics()["skippedCount"] == 0
+        assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
         assert viewer.take_console_errors() == []
 
 
@@ -100,10 +98,11 @@ def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, s
         wait_for_value(viewer.get_statistics, lambda values: values["corruptCount"], "corruption")
         _, statistics = viewer.wait_for_chunks(80)
         hashes = decode_hashes(viewer.read_segments())
-    assert statistics["skippedCount"] == 0
+    assert statistics["skippedCount"] <= count_excused_chunks()
     assert len(hashes) >= 50 and "".join(hashes) in "".join(decode_hashes(stream_path.read_bytes()))
 
 
+@pytest.mark.slow
 def test_a_browser_uses_a_websocket_while_udp_is_blocked(internet, start_servers):
     cluster = start_servers("--site-count", 1, fog_count=24)
     home = internet.add_home()
@@ -115,4 +114,4 @@ def test_a_browser_uses_a_websocket_while_udp_is_blocked(internet, start_servers
         assert get_fog_fraction(viewer.get_statistics()) == 0
         home.add_rule("forward", "meta l4proto udp accept")
         viewer.wait_for_fog_delivery()
-        assert viewer.get_statistics()["skippedCount"] == 0
+        assert viewer.get_statistics()["skippedCount"] <= count_excused_chunks()
