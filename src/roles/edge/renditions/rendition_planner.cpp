@@ -50,7 +50,9 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
   const EdgeStream* stream = session.track->stream;
   // A player that rejoins has chunks to account for, so it continues on its track.
   if (!session.is_first_join || !session.track->has_live_stream()) {
-    return {&sessions_.get_admitted_track(session), session.track, join_credit_};
+    return {std::ranges::max(&sessions_.get_admitted_track(session), session.track, {},
+                             &EdgeTrack::mean_rate),
+            session.track, join_credit_};
   }
   const Ledger& ledger = context_.ledger;
   const std::vector<ByteRate> rates = list_rates(*stream);

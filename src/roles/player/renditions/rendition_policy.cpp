@@ -6,7 +6,6 @@ namespace fogrelay::player {
 namespace {
 
 // A switch takes two round trips, and two more if a stripe is lost.
-constexpr double max_restore_delay_ratio = 0.85;
 constexpr double max_raise_delay_ratio = 0.7;
 constexpr double max_fetch_ratio = 0.8;  // By this age, the first chunk must be complete.
 constexpr double max_wait_ratio = 0.3;   // For the chunks before the keyframe.
@@ -23,11 +22,9 @@ RateLimit get_rate_limit(const RenditionState& state, Duration playout_deadline)
   add_limit(state.downlink_limit, SwitchReason::slow_downlink);
   // Only the lowest rendition frees enough capacity at once for all players of a large cut.
   if (state.is_starved) add_limit(lowest_rate, SwitchReason::shortage);
-  if (!state.is_stable || state.playback_delay + 2 * state.rtt >
-                              scale_duration(playout_deadline, max_restore_delay_ratio)) {
-    add_limit(state.current_rate);
-  } else if (state.playback_delay + 4 * state.rtt >
-             scale_duration(playout_deadline, max_raise_delay_ratio)) {
+  // Lateness never limits a player below its entitlement, so its edge keeps the debt.
+  if (!state.is_stable || state.playback_delay + 4 * state.rtt >
+                              scale_duration(playout_deadline, max_raise_delay_ratio)) {
     add_limit(std::max(state.current_rate, state.admitted_rate));
   }
   return limit;
@@ -56,7 +53,8 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
     if (reason == SwitchReason::slow_downlink || reason == SwitchReason::shortage) return take;
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate
-            ? limit.excludes_rate(offer.target_rate) || has_timed_out
+            ? limit.excludes_rate(offer.target_rate) || !state.is_stable ||
+                  (has_timed_out && reason == SwitchReason::raised)
             : reason == SwitchReason::revoked && offer.target_rate < state.admitted_rate) {
       return decline;
     }

@@ -17,8 +17,8 @@ TEST(RenditionPolicyTest, LowestLimitApplies) {
            {{.ceiling = from_kbps(3000), .downlink_limit = from_kbps(1000)},
             {from_kbps(1000), slow_downlink}},
            {{.ceiling = from_kbps(3000), .is_starved = true}, {lowest_rate, shortage}},
-           {{.is_stable = false}, {from_kbps(1200)}},
-           {{.playback_delay = 1800ms}, {from_kbps(1200)}},
+           {{.is_stable = false}, {from_kbps(2400)}},
+           {{.playback_delay = 1800ms}, {from_kbps(2400)}},
            {{.playback_delay = 400ms, .rtt = 400ms}, {from_kbps(2400)}}}) {
     state.current_rate = from_kbps(1200);
     state.admitted_rate = from_kbps(2400);
@@ -69,6 +69,15 @@ TEST(RenditionPolicyTest, AnswersAnOffer) {
         .current_rate = from_kbps(2400), .admitted_rate = admitted, .rtt = 100ms};
     EXPECT_EQ(choose_answer(state, test.limit, test.offer, 2s), test.expected_answer) << test.name;
   }
+}
+
+TEST(RenditionPolicyTest, LatePlayerReturnsToItsEntitlementOnceItsTrackHasStarted) {
+  RenditionState state{
+      .current_rate = from_kbps(500), .admitted_rate = from_kbps(2400), .playback_delay = 1800ms};
+  const OfferState offer{.target_rate = from_kbps(2400), .is_usable = true, .wait_duration = 700ms};
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::take);
+  state.is_stable = false;
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::decline);
 }
 
 }  // namespace
