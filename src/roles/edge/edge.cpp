@@ -270,7 +270,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     follower_.set_local_overload(overload_.get_history());
     renditions_.set_remote_audience(exchange_.estimate_audience(now_));
     update_conditions();
-    players_.admit_players(now_);
+    players_.run_tick(now_);
     streams_.send_claims(now_, players_.take_stream_claims());
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;

@@ -6,7 +6,9 @@
 namespace fogrelay::fog {
 namespace {
 
-// Of the time by which the track's chunk interval exceeds the shortest.
+// The queue of a viewer's line is assumed to hold this much of the stream.
+constexpr Duration max_burst_duration = 56ms;
+// Of the time by which the track's chunk interval exceeds max_burst_duration.
 constexpr double spread_share = 0.75;
 constexpr std::size_t max_delayed_count = 1024;
 
@@ -28,13 +30,10 @@ void StripeStaggerer::handle_timeout(TimePoint now) {
 }
 
 Duration StripeStaggerer::get_delay(const StripeHeader& header) const {
-  if (header.is_repair) return 0us;
+  if (header.is_repair || tracks_.get_tracks().size() == 1) return 0us;
   const Duration interval = tracks_.get_tracks().at(header.track_id).chunk_interval;
-  Duration min_interval = interval;
-  for (const auto& [id, track] : tracks_.get_tracks())
-    min_interval = std::min(min_interval, track.chunk_interval);
   const double phase = std::fmod(header.stripe_index * std::numbers::phi, 1.0);
-  return scale_duration(interval - min_interval, phase * spread_share);
+  return scale_duration(std::max(0us, interval - max_burst_duration), phase * spread_share);
 }
 
 }  // namespace fogrelay::fog

@@ -110,8 +110,9 @@ class PlayerImpl final : public Player {
         now +
         std::max(min_tick_interval,
                  is_busy() ? 0us : timeline_.get_stream().get_chunk_interval() / ticks_per_chunk);
-    must_avoid_sources_ =
-        link_.is_insufficient() || switcher_.is_link_overloaded() || has_backlog(now);
+    // A line that proves too slow could not shed new sources in time.
+    must_avoid_sources_ = link_.is_insufficient() || switcher_.is_link_overloaded() ||
+                          has_backlog(now) || (!link_.is_measured() && !timeline_.has_released());
     if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {
@@ -123,7 +124,9 @@ class PlayerImpl final : public Player {
     const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
     if (!client_.is_discovery_complete()) check_discovery(now, has_connected);
     const bool is_in_discovery = !client_.is_discovery_complete();
-    planned_supply_ = must_avoid_sources_ && !is_in_discovery ? make_complete_supply() : supply;
+    planned_supply_ = must_avoid_sources_ && (!is_in_discovery || !timeline_.has_released())
+                          ? make_complete_supply()
+                          : supply;
     // Without sources, only statuses name the new chunks.
     if (link_.get_rate() && (must_avoid_sources_ || is_in_discovery)) {
       edges_.get_current().expedite_request(
@@ -206,7 +209,8 @@ class PlayerImpl final : public Player {
  private:
   // True while ticks must not be deferred.
   [[nodiscard]] bool is_busy() const {
-    return switcher_.get_state() != SwitchState::steady || link_.is_testing();
+    return switcher_.get_state() != SwitchState::steady || link_.is_testing() ||
+           (link_.get_window_size() && timeline_.count_missing_stripes() > 0);
   }
   [[nodiscard]] bool can_use_fog() const {
     return !config_.is_edge_only && edges_.get_current().get_path().can_reach_fog_nodes();
@@ -352,8 +356,6 @@ class PlayerImpl final : public Player {
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, client_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
-    // A line that proves too slow could not shed new sources in time.
-    if (!link_.is_measured() && !timeline_.has_released()) return;
     schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner());
   }
 

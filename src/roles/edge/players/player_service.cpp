@@ -110,6 +110,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       session.track->mean_rate >= sessions_.get_admitted_track(session).mean_rate;
   if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
   session.max_rate = update.max_rate;
+  session.pacing_rate =
+      context_.server.get_peer(peer).is_reliable() ? Bitrate{} : update.downlink_rate;
   session.playback_sequence = update.playback_sequence;
   session.playback_epoch = update.playback_epoch;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
@@ -199,13 +201,24 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
   }
   const std::vector<DirectGrant>& grants = sessions_.get_direct_grants();
   for (PeerIndex peer = 0; peer < grants.size(); ++peer) {
-    const auto [mask, track_id] = grants[peer];
+    const auto [mask, track_id, burst_count] = grants[peer];
     if (mask == 0 || track_id != header.track_id) continue;
-    context_.queue.add_stripes(peer, {track_id, header.sequence}, mask, Delivery::direct);
+    push_stripes(now, {peer, {track_id, header.sequence}, mask});
   }
 }
 
-void PlayerService::admit_players(TimePoint now) {
+// A whole chunk would overflow the queue of a line that is only just fast enough.
+void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
+  const DirectGrant& grant = sessions_.get_direct_grants()[stripes.peer];
+  if (grant.track_id != stripes.chunk_id.track_id) return;
+  const StripeMask mask = take_stripes(stripes.mask &= grant.mask, grant.burst_count);
+  if (mask != 0) context_.queue.add_stripes(stripes.peer, stripes.chunk_id, mask, Delivery::direct);
+  if ((stripes.mask &= ~mask) != 0) paced_stripes_.emplace_back(now + pacing_interval, stripes);
+}
+
+void PlayerService::run_tick(TimePoint now) {
+  for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
+    push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
     if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;

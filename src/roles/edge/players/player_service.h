@@ -23,7 +23,8 @@ class PlayerService {
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
   void handle_close(PeerIndex peer);
   void push_chunk(TimePoint now, const ChunkHeader& header);
-  void admit_players(TimePoint now);
+  // Admits waiting players, and queues the paced stripes that are due.
+  void run_tick(TimePoint now);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
   [[nodiscard]] std::vector<StreamClaim> take_stream_claims() {
@@ -40,6 +41,13 @@ class PlayerService {
   void collect_metrics(MetricSink& sink) const;
 
  private:
+  struct PacedStripes {
+    PeerIndex peer = 0;
+    ChunkId chunk_id;
+    StripeMask mask = 0;
+  };
+
+  void push_stripes(TimePoint now, PacedStripes stripes);
   void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The track of `update`, or in a first join any track of its stream. Returns nullptr, and tells
   // the player, if the edge does not carry it or the viewer may not watch it.
@@ -64,6 +72,7 @@ class PlayerService {
   JoinClasses join_classes_{context_.ledger};
   RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
   JoinQueue queue_{context_, sessions_, join_classes_, renditions_};
+  std::deque<std::pair<TimePoint, PacedStripes>> paced_stripes_;  // With their due times.
   std::vector<StreamClaim> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;

@@ -20,6 +20,17 @@ bool is_silent_session(TimePoint now, const EdgeSession& session) {
   return session.is_confirmed() && session.is_home && now - session.renewal_time > renewal_timeout;
 }
 
+// What the player's line carries in pacing_interval, and at least the stream's own rate.
+std::uint8_t count_burst_stripes(const EdgeSession& session) {
+  if (session.pacing_rate == Bitrate{}) return data_stripe_count;
+  const double rate_ratio = ByteRate{session.pacing_rate.get_bytes_per_second()} /
+                            std::max(ByteRate{1}, session.track->get_stream_rate());
+  const double chunk_share =
+      std::max(1.0, rate_ratio) * to_seconds(pacing_interval) /
+      to_seconds(session.track->meter.get_planning_cost().chunk_interval + 1us);
+  return static_cast<std::uint8_t>(std::ceil(data_stripe_count * std::min(1.0, chunk_share)));
+}
+
 }  // namespace
 
 EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
@@ -212,6 +223,7 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
                        now - session.debt->refusal_time > get_hold_duration(context_.settings))) {
     session.debt.reset();
   }
+  direct_grants_[peer] = {session.direct_mask, session.track->id, count_burst_stripes(session)};
   const Usage usage = describe_supply(peer, session.direct_mask);
   context_.ledger.update_usage(session.supply, usage);
   // A viewer whose line has never carried the admitted rendition claims only what it plays.
@@ -252,14 +264,12 @@ bool PlayerSessions::try_grant_stripes(TimePoint now, PeerIndex peer, StripeMask
   if (!context_.ledger.try_reserve(demand, {&session.supply, 1}, {&usage, 1}, kept_rate))
     return false;
   session.direct_mask = mask;
-  direct_grants_[peer] = {mask, session.track->id};
   update_reservations(now, peer);
   return true;
 }
 
 void PlayerSessions::release_direct_stripes(TimePoint now, PeerIndex peer) {
   sessions_[peer].direct_mask = 0;
-  direct_grants_[peer] = {};
   update_reservations(now, peer);
 }
 

@@ -10,6 +10,7 @@
 
 namespace fogrelay::edge {
 
+inline constexpr Duration pacing_interval = 50ms;
 inline constexpr Duration waiting_retry_interval = 3s;
 inline constexpr Duration renewal_timeout = 3s;  // After it, a player counts as out of contact.
 
@@ -37,6 +38,7 @@ enum class SessionState : std::uint8_t {
 struct DirectGrant {
   StripeMask mask = 0;
   TrackId track_id;
+  std::uint8_t burst_count = data_stripe_count;  // The most stripes of a chunk per pacing_interval.
 };
 
 // The edge has refused or withdrawn stripes that the player needs.
@@ -55,6 +57,7 @@ struct EdgeSession {
   TimePoint decline_time = infinite_past;  // When an offer of a switch last expired.
   Bitrate max_rate;                        // These two are as in the last PlayerUpdate.
   SequenceNumber playback_sequence;
+  Bitrate pacing_rate;  // Of direct stripes. Zero: unpaced.
 
   // The members below 8 bytes are adjacent, to avoid padding: a site has 40,000 sessions.
   std::uint32_t playback_epoch = 0;  // These two are as in the last PlayerUpdate.

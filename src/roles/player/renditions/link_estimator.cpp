@@ -184,11 +184,9 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     // Without live stripes, the window and not the line may be what limits the rate.
     const Bitrate min_rate =
         input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
-    // A line that delivers most of its peak to this viewer is not shared, unless it is about to
-    // skip.
+    // A line that delivers most of its peak to this viewer is not shared.
     const bool is_exclusive =
-        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
-        input.playback_delay < deadline * 3 / 4;
+        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio);
     record_congestion(now,
                       std::max(min_rate, is_exclusive ? sample.peak_rate : sample.received_rate),
                       sample.peak_rate, false);

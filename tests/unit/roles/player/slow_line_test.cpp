@@ -19,6 +19,15 @@ TEST(SlowLineTest, SlowLineStartsOnALowerRenditionAndDoesNotOscillate) {
   expect_continuous_playback(player);
 }
 
+TEST(SlowLineTest, EdgePacesDirectStripesForALineWhoseQueueIsShorterThanAChunk) {
+  SmallCluster cluster = make_ladder_cluster(50, 0);
+  TestNode& player = cluster.add_player(/*is_edge_only=*/true);
+  set_downlink(player, 0.7);
+  cluster.run_for(20s);
+  EXPECT_THAT(player.renditions, ElementsAre(Pair(500, slow_downlink)));
+  expect_continuous_playback(player);
+}
+
 TEST(SlowLineTest, LineBelowTheOnlyRenditionTakesAlmostNothingUntilItRecovers) {
   SmallCluster cluster{{}, 50, 24};
   TestNode& player = cluster.add_player();
