@@ -40,14 +40,19 @@ bool has_outage(const NodeDescription& node, Period period) {
   });
 }
 
-bool is_link_sufficient(const RunDescription& description, NodeIndex player, Period period,
-                        TrackId track) {
+bool is_link_sufficient(const RunDescription& description, const SessionRecord& session,
+                        Period period, TrackId track) {
+  const NodeIndex player = session.node;
   const NodeDescription& node = description.nodes[player];
+  const std::optional<StrayStream>& stray = session.stray_stream;
+  const double stray_rate = stray && period.start < stray->end_time
+                                ? get_peak_wire_rate(description, period, stray->track)
+                                : 0;
   const double loss = 1 - (1 - node.loss) * get_ratio_range(node.degradations, period).minimum;
   if (loss > max_link_loss || is_impaired(description, player, period) ||
       static_cast<double>(node.true_cap.bits_per_second) *
               get_ratio_range(node.slowdowns, period).minimum <
-          max_draw_ratio * get_peak_wire_rate(description, period, track)) {
+          max_draw_ratio * get_peak_wire_rate(description, period, track) + stray_rate) {
     return false;
   }
   Duration rtt = 1ms;

@@ -7,9 +7,9 @@
 namespace fogrelay::checker {
 
 // True if the player reaches an edge throughout `period`, on a link with enough rate for the
-// track and its repairs, and with time for enough repairs before each deadline.
-[[nodiscard]] bool is_link_sufficient(const RunDescription& description, NodeIndex player,
-                                      Period period, TrackId track);
+// track, its repairs and any stray stream, and with time for enough repairs before each deadline.
+[[nodiscard]] bool is_link_sufficient(const RunDescription& description,
+                                      const SessionRecord& session, Period period, TrackId track);
 // True if the player's link, without any fault, lacks the rate for the lowest track and its
 // repairs.
 [[nodiscard]] bool has_slow_line(const RunDescription& description, NodeIndex player);

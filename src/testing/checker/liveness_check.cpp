@@ -95,7 +95,7 @@ class LivenessChecker {
     for (const SessionRecord& session : record_.sessions) {
       const TrackId admitted_track = session.get_admitted_track();
       const auto has_link_for = [&](TrackId track) {
-        return is_link_sufficient(description_, session.node, history, track);
+        return is_link_sufficient(description_, session, history, track);
       };
       if (!is_due(session, window) || live_tracks.back() < admitted_track ||
           !has_link_for(live_tracks.back())) {
@@ -181,7 +181,7 @@ class LivenessChecker {
   }
 
   [[nodiscard]] bool has_link(const SessionRecord& session, Period period) const {
-    return is_link_sufficient(description_, session.node, period, description_.get_lowest_track());
+    return is_link_sufficient(description_, session, period, description_.get_lowest_track());
   }
 
   const RunDescription& description_;

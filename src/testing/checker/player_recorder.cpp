@@ -63,6 +63,11 @@ class PlayerRecorder final : public SenderRecorder {
     start_session(now);
   }
 
+  void record_silent_exit(RunTime now) override {
+    if (!process_ || process_->session.segments.empty()) return;
+    stray_stream_ = {process_->session.segments.back().track, now + player_silence_timeout};
+  }
+
   void record_leave(RunTime now) override {
     if (!process_) return;
     trace_event({.time = now, .event = "leave"});
@@ -351,6 +356,7 @@ class PlayerRecorder final : public SenderRecorder {
         track.earlier_sequence = std::max(track.earlier_sequence, skip.sequence);
       }
     }
+    session.stray_stream = stray_stream_;
     shard_.record.sessions.push_back(std::move(session));
   }
 
@@ -561,6 +567,7 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   std::unique_ptr<Process> process_;
+  std::optional<StrayStream> stray_stream_;
   bool has_slow_line_ = has_slow_line(shard_.description, node_);
 };
 

@@ -45,6 +45,8 @@ class NodeRecorder {
   virtual void record_join(RunTime /*now*/) {}
   // The viewer leaves, or the player is killed or loses power. Call it before Node::shut_down.
   virtual void record_leave(RunTime /*now*/) {}
+  // Call before record_leave if the player does not tell its servers that it leaves.
+  virtual void record_silent_exit(RunTime /*now*/) {}
   // PlayerOutput.
   virtual void record_play(RunTime /*now*/, const PlayedChunk& /*chunk*/) {}
   virtual void record_skip(RunTime /*now*/, SequenceNumber /*sequence*/, SkipReason /*reason*/) {}

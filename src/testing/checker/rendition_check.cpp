@@ -51,9 +51,10 @@ class RenditionChecker {
         {.time = time, .node = session.node, .detail = std::move(detail)});
   }
 
-  [[nodiscard]] bool is_link_intact(NodeIndex player, Period period, TrackId track) const {
-    return !has_outage(description_.nodes[player], period) &&
-           is_link_sufficient(description_, player, period, track);
+  [[nodiscard]] bool is_link_intact(const SessionRecord& session, Period period,
+                                    TrackId track) const {
+    return !has_outage(description_.nodes[session.node], period) &&
+           is_link_sufficient(description_, session, period, track);
   }
 
   [[nodiscard]] bool is_stopped(TrackId track, Period period) const {
@@ -91,7 +92,7 @@ class RenditionChecker {
     const TrackId previous_track =
         std::max(session.segments[index - 1].track, session.get_admitted_track());
     const Period decision{segment.start_time - switch_timeout_, segment.start_time};
-    if (!is_link_intact(session.node, decision, previous_track)) {
+    if (!is_link_intact(session, decision, previous_track)) {
       ++record_.excuses.link_lowering_count;
       return;
     }
@@ -123,7 +124,7 @@ class RenditionChecker {
     for (auto join = joins_.upper_bound(period.start + description_.playout_deadline);
          join != joins_.end() && join->first + switch_timeout_ < period.end; ++join) {
       const auto& [time, other] = *join;
-      if (!is_link_intact(session.node, {time - link_probe_timeout, time + switch_timeout_},
+      if (!is_link_intact(session, {time - link_probe_timeout, time + switch_timeout_},
                           admitted_track) ||
           is_stopped(admitted_track, {time, time + switch_timeout_})) {
         continue;
@@ -142,8 +143,7 @@ class RenditionChecker {
     for (RunTime time = std::chrono::ceil<std::chrono::seconds>(period.start + restore_timeout);
          time < period.end; time += 1s) {
       const Period link_period{time - link_probe_timeout - switch_timeout_, time};
-      if (has_supply(time) &&
-          is_link_intact(session.node, link_period, session.get_admitted_track())) {
+      if (has_supply(time) && is_link_intact(session, link_period, session.get_admitted_track())) {
         add_violation("rendition_not_restored", time, session,
                       fmt::format("on track {} since {:.3f} s", session.segments[index].track.value,
                                   to_seconds(period.start)));

@@ -157,6 +157,17 @@ struct Segment {
   }
 };
 
+// What servers still send over a link to a player that has left without telling them.
+struct StrayStream {
+  TrackId track;
+  RunTime end_time{};
+
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.track);
+    visit(2, self.end_time);
+  }
+};
+
 // One viewer's time from a join until it leaves, or until it returns after the grace period. An
 // event that did not happen has no time.
 struct SessionRecord {
@@ -189,6 +200,7 @@ struct SessionRecord {
   // and, with a forecast, the track to which it is entitled.
   TrackId start_track;
   TrackId entitled_track;
+  std::optional<StrayStream> stray_stream;  // Of the last earlier player on the same node.
 
   [[nodiscard]] bool has_heard_of(SequenceNumber sequence) const {
     const auto last = std::ranges::lower_bound(named_epoch_ends, sequence);
@@ -223,6 +235,7 @@ struct SessionRecord {
     visit(18, self.named_epoch_ends);
     visit(19, self.start_track);
     visit(20, self.entitled_track);
+    visit(21, self.stray_stream);
   }
 };
 

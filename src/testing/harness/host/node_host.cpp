@@ -187,6 +187,7 @@ void NodeHost::start_process() {
 
 void NodeHost::stop_process(bool is_graceful) {
   if (!role_) return;
+  if (!is_graceful) recorder_.record_silent_exit(get_run_time());
   if (node_role_ == Role::player) recorder_.record_leave(get_run_time());
   if (is_graceful && is_responsive()) driven_node_->shut_down(now_ + clock_origin_);
   role_.reset();

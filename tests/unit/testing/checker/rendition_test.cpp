@@ -241,6 +241,28 @@ TEST_F(RenditionTest, PermitsLoweringForAsLongAsTheLinkIsSlow) {
   EXPECT_EQ(json["excused"]["lowered_for_link"], 1);
 }
 
+TEST_F(RenditionTest, PermitsLoweringOnlyWhileAStrayStreamFillsTheLink) {
+  struct Case {
+    bool is_exit_silent;
+    std::uint64_t link_rate;
+    RunTime lowering_time;
+    int expected_count;
+  };
+  for (const Case& test : {Case{true, 150'000, 10s, 0}, Case{false, 150'000, 10s, 1},
+                           Case{true, 200'000, 10s, 1}, Case{true, 150'000, 19s, 1}}) {
+    description.nodes[player].true_cap = {test.link_rate};
+    start_run();
+    play_track(high, 0s, 7s);
+    if (test.is_exit_silent) get_node(player).record_silent_exit(7300ms);
+    get_node(player).record_leave(7300ms);
+    admit_player(player, 8s);
+    play_track(high, 8s, test.lowering_time);
+    play_track(low, test.lowering_time, 21s);
+    play_track(high, 21s, end_time);
+    EXPECT_EQ(find_violations()["rendition_lowered"], test.expected_count);
+  }
+}
+
 TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped) {
   start_run({10s, 25s});
   join_second_player(low, 14s);
