@@ -61,6 +61,16 @@ class RenditionChecker {
     return is_track_stopped(description_, record_, catalogs_[track.value], period);
   }
 
+  // A switch needs a keyframe, and a stalled encoder produces none.
+  [[nodiscard]] Duration get_stall_duration(Period period) const {
+    Duration duration{};
+    for (const Outage& stall : description_.encoder_stalls) {
+      duration =
+          std::max(duration, std::min(stall.end, period.end) - std::max(stall.start, period.start));
+    }
+    return duration;
+  }
+
   // True if a fault took supply or interrupted the stream in the seconds up to `time`.
   bool has_recent_fault(RunTime time) {
     const RunTime end = std::chrono::ceil<std::chrono::seconds>(time);
@@ -126,7 +136,8 @@ class RenditionChecker {
       const auto& [time, other] = *join;
       if (!is_link_intact(session, {time - link_probe_timeout, time + switch_timeout_},
                           admitted_track) ||
-          is_stopped(admitted_track, {time, time + switch_timeout_})) {
+          is_stopped(admitted_track, {time, time + switch_timeout_}) ||
+          time + switch_timeout_ + get_stall_duration({time, period.end}) >= period.end) {
         continue;
       }
       rate += description_.get_rate(other->get_admitted_track()).bits_per_second;

@@ -263,6 +263,17 @@ TEST_F(RenditionTest, PermitsLoweringOnlyWhileAStrayStreamFillsTheLink) {
   }
 }
 
+TEST_F(RenditionTest, AnEncoderStallExtendsTheSwitchTimeOnlyByItsDuration) {
+  for (const Duration stall_duration : {1s, 3s}) {
+    description.encoder_stalls = {{22s, 22s + stall_duration}};
+    lower_in_a_cut();
+    play_track(low, 10s, 29s);
+    play_track(high, 29s, end_time);
+    join_second_player(high, 21s);
+    EXPECT_EQ(find_violations()["join_overtook_lowered_player"], stall_duration == 1s ? 1 : 0);
+  }
+}
+
 TEST_F(RenditionTest, PermitsLoweringAndJoinsWhileTheAdmittedRenditionIsStopped) {
   start_run({10s, 25s});
   join_second_player(low, 14s);
