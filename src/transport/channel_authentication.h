@@ -18,9 +18,9 @@ struct Principal {
   std::uint64_t id = 0;     // The fog node id, or a hash of the viewer's subject.
   TimePoint access_expiry;  // Of a viewer: until when its leases open channels.
   StreamAccess stream_access;
-  Generation token_generation = 0;  // Of a fog node or a server.
   // Of a viewer: the latest wall time at which its token is known to be valid.
   Duration token_validity_time = Duration::max();
+  Generation token_generation = 0;  // Of a fog node or a server.
 };
 
 using Authentication = std::variant<Principal, Denial>;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::inline transport {
 namespace {
 
@@ -74,15 +76,15 @@ void ChannelServer::close_channel(TimePoint now, PeerIndex peer) {
   Channel& channel = channels_[peer];
   const State state = std::exchange(channel.state, State::closed);
   if (state == State::closed) return;
-  discard_reassembly(channel);
+  discard_reassembly(peer);
   held_messages_.erase(peer);
-  indices_by_id_.erase(channel.id);
+  indices_by_id_.remove_key(channel.id);
   if (const TimePoint expiry = channel.cookie_time + cookie_lifetime; now <= expiry) {
     retired_ids_.emplace(channel.id, Bytes{});
     retired_id_expiries_.emplace_back(expiry, channel.id);
   }
   if (state == State::open) {
-    indices_by_address_.erase(channel.peer.address);
+    indices_by_address_.remove_key(channel.peer.address);
     listener_.handle_close(now, peer);
   }
   channel.peer.keys = {};
@@ -202,8 +204,8 @@ void ChannelServer::handle_sealed(TimePoint now, const Address& source, ByteView
   const bool is_connect = has_packet_type(datagram, PacketType::connect);
   const ConnectionId id = read_identifier(datagram);
   std::optional<PeerIndex> peer;
-  if (const auto entry = indices_by_id_.find(id); entry != indices_by_id_.end()) {
-    peer = entry->second;
+  if (const auto known_peer = indices_by_id_.find_index(id)) {
+    peer = known_peer;
   } else if (const auto retired = retired_ids_.find(id); retired != retired_ids_.end()) {
     send_stateless_reject(source, id, retired->second);
   } else if (is_connect) {
@@ -238,7 +240,8 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
   const auto role = static_cast<PeerRole>(datagram[role_offset]);
   TokenBucket& handshake_limit = handshake_limits_[role == PeerRole::viewer ? 0 : 1];
   TokenBucket& failure_limit = get_failure_limit(source);
-  if (failure_limit.get_token_count(now) < 1 || indices_by_id_.size() >= options_.max_peer_count ||
+  if (failure_limit.get_token_count(now) < 1 ||
+      indices_by_id_.get_size() >= options_.max_peer_count ||
       !handshake_limit.try_consume_tokens(now, 1)) {
     return std::nullopt;
   }
@@ -279,7 +282,7 @@ PeerIndex ChannelServer::add_channel(const Channel& channel) {
   const PeerIndex peer = free_indices_.back();
   free_indices_.pop_back();
   channels_[peer] = channel;
-  indices_by_id_.emplace(channel.id, peer);
+  indices_by_id_.add_index(peer);
   return peer;
 }
 
@@ -297,7 +300,7 @@ void ChannelServer::handle_fragment(TimePoint now, PeerIndex peer, ByteView plai
     }
     if (reassembly.assembler.is_complete()) {
       const Reassembly complete = std::move(reassembly);
-      discard_reassembly(channel);
+      discard_reassembly(peer);
       if (was_open) {
         renew_access(now, channel, complete.assembler.get_credential());
       } else {
@@ -315,20 +318,20 @@ void ChannelServer::handle_fragment(TimePoint now, PeerIndex peer, ByteView plai
 }
 
 ChannelServer::Reassembly& ChannelServer::get_reassembly(TimePoint now, PeerIndex peer) {
-  Channel& channel = channels_[peer];
-  if (channel.reassembly) return **channel.reassembly;
+  if (const auto* position = find_value(reassemblies_by_peer_, peer)) return **position;
   if (reassemblies_.size() >= options_.max_reassembly_count) {
     const PeerIndex oldest = reassemblies_.front().peer;
-    discard_reassembly(channels_[oldest]);
+    discard_reassembly(oldest);
     if (channels_[oldest].state == State::authenticating) close_channel(now, oldest);
   }
-  channel.reassembly = reassemblies_.insert(reassemblies_.end(), Reassembly{.peer = peer});
+  reassemblies_by_peer_[peer] = reassemblies_.insert(reassemblies_.end(), Reassembly{.peer = peer});
   return reassemblies_.back();
 }
 
-void ChannelServer::discard_reassembly(Channel& channel) {
-  if (channel.reassembly) reassemblies_.erase(*channel.reassembly);
-  channel.reassembly.reset();
+void ChannelServer::discard_reassembly(PeerIndex peer) {
+  if (const auto* position = find_value(reassemblies_by_peer_, peer))
+    reassemblies_.erase(*position);
+  reassemblies_by_peer_.erase(peer);
 }
 
 Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
@@ -351,9 +354,8 @@ Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
 void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential& credential) {
   Channel& channel = channels_[peer];
   const Address& address = channel.peer.address;
-  if (const auto other = indices_by_address_.find(address);
-      other != indices_by_address_.end() &&
-      channels_[other->second].cookie_time > channel.cookie_time) {
+  if (const auto other = indices_by_address_.find_index(address);
+      other && channels_[*other].cookie_time > channel.cookie_time) {
     return close_channel(now, peer);  // A delayed packet of the client's earlier attempt.
   }
   const Authentication authentication = authenticate_client(now, channel.peer.role, credential);
@@ -400,7 +402,7 @@ void ChannelServer::validate_path(TimePoint now, PeerIndex peer, const Address& 
     network_.send(source, make_prefix(PacketType::path_challenge, channel.id), body);
   } else if (are_secrets_equal(packet.plaintext, challenge) &&
              channel.replay_window.accept_counter(packet.counter)) {
-    indices_by_address_.erase(channel.peer.address);
+    indices_by_address_.remove_key(channel.peer.address);
     bind_address(now, peer, source);
     ++channel.migration_count;
     ++migration_count_;
@@ -408,12 +410,10 @@ void ChannelServer::validate_path(TimePoint now, PeerIndex peer, const Address& 
 }
 
 void ChannelServer::bind_address(TimePoint now, PeerIndex peer, const Address& address) {
-  if (const auto other = indices_by_address_.find(address); other != indices_by_address_.end()) {
-    close_channel(now, other->second);
-  }
+  if (const auto other = indices_by_address_.find_index(address)) close_channel(now, *other);
   channels_[peer].peer.address = address;
   channels_[peer].peer.datagram_limit = network_.get_datagram_limit(address);
-  indices_by_address_.emplace(address, peer);
+  indices_by_address_.add_index(peer);
 }
 
 void ChannelServer::deliver_message(TimePoint now, PeerIndex peer, ByteView message) {

@@ -14,6 +14,7 @@
 #include "transport/channel_authentication.h"
 #include "transport/channel_handshake.h"
 #include "transport/denial_counters.h"
+#include "transport/index_set.h"
 #include "transport/key_announcer.h"
 #include "transport/path.h"
 
@@ -54,6 +55,8 @@ class ChannelServer {
   // `config`, `network` and `listener` must outlive *this.
   ChannelServer(const ServerConfig& config, ChannelServerOptions options, Network& network,
                 ChannelListener& listener, Random& random);
+  ChannelServer(const ChannelServer&) = delete;
+  ChannelServer& operator=(const ChannelServer&) = delete;
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void send_message(PeerIndex peer, ByteView message);
@@ -93,8 +96,9 @@ class ChannelServer {
     std::uint64_t send_counter = 0;
     ReplayWindow replay_window;
     TimePoint receive_time;
-    std::optional<std::list<Reassembly>::iterator> reassembly;
     KeyAnnouncer announcer{0};
+
+    [[nodiscard]] const Address& get_address() const { return peer.address; }
   };
 
   void handle_hello(TimePoint now, const Address& source, ByteView datagram);
@@ -107,7 +111,7 @@ class ChannelServer {
   [[nodiscard]] PeerIndex add_channel(const Channel& channel);
   void handle_fragment(TimePoint now, PeerIndex peer, ByteView plaintext);
   [[nodiscard]] Reassembly& get_reassembly(TimePoint now, PeerIndex peer);
-  void discard_reassembly(Channel& channel);
+  void discard_reassembly(PeerIndex peer);
   void open_channel(TimePoint now, PeerIndex peer, const Credential& credential);
   void renew_access(TimePoint now, Channel& channel, const Credential& credential);
   void validate_path(TimePoint now, PeerIndex peer, const Address& source, ByteView datagram,
@@ -139,12 +143,12 @@ class ChannelServer {
   Key128 source_hash_key_;
   std::vector<Channel> channels_;
   std::vector<PeerIndex> free_indices_;
-  boost::unordered_flat_map<ConnectionId, PeerIndex> indices_by_id_;
-  // Of open channels.
-  boost::unordered_flat_map<Address, PeerIndex, std::hash<Address>> indices_by_address_;
+  IndexSet<Channel, &Channel::id> indices_by_id_{channels_};
+  IndexSet<Channel, &Channel::get_address> indices_by_address_{channels_};  // Of open channels.
   // The latest message of each client that does not yet trust the active keys.
   std::unordered_map<PeerIndex, Bytes> held_messages_;
   std::list<Reassembly> reassemblies_;  // The oldest first.
+  boost::unordered_flat_map<PeerIndex, std::list<Reassembly>::iterator> reassemblies_by_peer_;
   // Closed channels whose cookie may still be valid, with the body of their denial, if any. A
   // replayed connect must not derive their keys again. max_handshake_rate bounds their number.
   std::unordered_map<ConnectionId, Bytes> retired_ids_;

@@ -186,7 +186,7 @@ void Matcher::request_widths(std::size_t missing_count) {
 // The nodes that an account knows carry its players, so a scan of the emptiest does not reach them.
 void Matcher::match_disclosed(std::size_t target_count) {
   const std::vector<std::uint64_t> node_ids =
-      disclosure_limiter_->list_disclosed_nodes(account_id_);
+      disclosure_limiter_->list_disclosed_nodes(now_, account_id_);
   for (const Tier tier : {Tier::preferred, Tier::demoted}) {
     CandidateSet candidates;
     for (const std::uint64_t node_id : node_ids) {
@@ -206,7 +206,7 @@ void Matcher::match_disclosed(std::size_t target_count) {
 
 bool Matcher::try_disclose_node(const FogEntry& entry) {
   const bool is_allowed = disclosure_limiter_ == nullptr ||
-                          disclosure_limiter_->try_disclose_node(now_, account_id_, entry.node_id);
+                          disclosure_limiter_->try_disclose_node(now_, account_id_, entry.peer);
   is_at_disclosure_limit_ |= !is_allowed;
   return is_allowed;
 }

@@ -28,59 +28,77 @@ constexpr double min_ban_weight = 2.5;
 constexpr double ban_subscriber_share = 0.1;
 constexpr std::size_t max_accusation_count = 4096;
 
+// Returns nullopt if the report has too few sources to compare them.
+std::optional<double> find_median_loss(const ReceiverReport& report) {
+  std::vector<double> losses;
+  losses.reserve(report.sources.size());
+  for (const SourceReport& source : report.sources) {
+    if (source.expected_count < min_expected_count) continue;
+    losses.push_back(static_cast<double>(source.lost_count) / source.expected_count);
+  }
+  if (losses.size() < min_compared_count) return std::nullopt;
+  const auto median = losses.begin() + std::ssize(losses) / 2;
+  std::ranges::nth_element(losses, median);
+  return *median;
+}
+
 }  // namespace
 
 void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
                                const ReceiverReport& report) {
   if (report.sources.size() > max_source_count) return;
-  count_stripes(report);
-  count_loss_votes(now, viewer_id, report);
+  const std::optional<double> median_loss = find_median_loss(report);
+  for (const PoolSource& source : find_pool_sources(report)) {
+    count_stripes(*source.report);
+    if (median_loss && *median_loss <= max_voter_loss)
+      count_loss_vote(now, viewer_id, source, *median_loss);
+  }
   count_accusations(now, viewer_id, report);
 }
 
-// A player sends the same report to each of its schedulers, so each counts only its own nodes. A
-// SourceReport is scaled down to max_counted_stripe_count, which bounds the weight of a false one.
-void Reputation::count_stripes(const ReceiverReport& report) {
+// A player sends the same report to each of its schedulers, so each counts only its own nodes. This
+// loop does nothing but the lookups, so that their cache misses overlap.
+std::vector<Reputation::PoolSource> Reputation::find_pool_sources(const ReceiverReport& report) {
+  std::vector<PoolSource> sources;
+  sources.reserve(report.sources.size());
   for (const SourceReport& source : report.sources) {
     const FogEntry* entry = pool_.find_node(source.node_id);
     if (source.expected_count == 0 || entry == nullptr) continue;
-    __builtin_prefetch(&entry->needed_count);  // The cache misses of count_loss_votes then overlap.
-    const double weight = std::min(1.0, max_counted_stripe_count / source.expected_count);
-    expected_stripe_count_ += weight * source.expected_count;
-    lost_stripe_count_ += weight * std::min(source.lost_count, source.expected_count);
+    std::unique_ptr<Record>& record = records_[source.node_id];
+    if (record == nullptr) record = std::make_unique<Record>();
+    __builtin_prefetch(&entry->needed_count);
+    __builtin_prefetch(record.get());
+    sources.push_back({&source, entry, record.get()});
   }
+  return sources;
+}
+
+// `source` is scaled down to max_counted_stripe_count, which bounds the weight of a false one.
+void Reputation::count_stripes(const SourceReport& source) {
+  const double weight = std::min(1.0, max_counted_stripe_count / source.expected_count);
+  expected_stripe_count_ += weight * source.expected_count;
+  lost_stripe_count_ += weight * std::min(source.lost_count, source.expected_count);
 }
 
 // Each node is compared with the same player's median, so bad Wi-Fi affects no node's vote.
-void Reputation::count_loss_votes(TimePoint now, std::uint64_t viewer_id,
-                                  const ReceiverReport& report) {
-  std::vector<double> losses;
-  for (const SourceReport& source : report.sources) {
-    if (source.expected_count < min_expected_count) continue;
-    losses.push_back(static_cast<double>(source.lost_count) / source.expected_count);
+void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, const PoolSource& source,
+                                 double median_loss) {
+  const SourceReport& report = *source.report;
+  Record& record = *source.record;
+  if (report.expected_count < min_expected_count ||
+      std::ranges::count(record.recent_voters, viewer_id) > 0) {
+    return;
   }
-  if (losses.size() < min_compared_count) return;
-  const auto median = losses.begin() + std::ssize(losses) / 2;
-  std::ranges::nth_element(losses, median);
-  if (*median > max_voter_loss) return;
-
-  for (const SourceReport& source : report.sources) {
-    const FogEntry* entry = pool_.find_node(source.node_id);
-    if (source.expected_count < min_expected_count || entry == nullptr) continue;
-    Record& record = records_[source.node_id];
-    if (std::ranges::count(record.recent_voters, viewer_id) > 0) continue;
-    record.recent_voters.at(record.vote_count++ % record.recent_voters.size()) = viewer_id;
-    record.vote_time = now;
-    const double excess_count = source.lost_count - *median * source.expected_count;
-    const bool is_lossy =
-        excess_count >= std::max(min_excess_count, min_excess_loss * source.expected_count);
-    const double vote_count =
-        std::max(min_averaged_vote_count,
-                 averaged_report_count * (entry->needed_count + entry->revocable_count));
-    record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) / vote_count;
-    record.is_demoted =
-        record.lossy_share > (record.is_demoted ? restoration_share : demotion_share);
-  }
+  record.recent_voters.at(record.vote_count++ % record.recent_voters.size()) = viewer_id;
+  record.vote_time = now;
+  const double excess_count = report.lost_count - median_loss * report.expected_count;
+  const bool is_lossy =
+      excess_count >= std::max(min_excess_count, min_excess_loss * report.expected_count);
+  const double vote_count = std::max(
+      min_averaged_vote_count,
+      averaged_report_count * (source.entry->needed_count + source.entry->revocable_count));
+  record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) / vote_count;
+  record.is_demoted = record.lossy_share > (record.is_demoted ? restoration_share : demotion_share);
 }
 
 // A report has one unit of weight, divided among the nodes that it accuses. Players who accuse
@@ -92,7 +110,7 @@ void Reputation::count_accusations(TimePoint now, std::uint64_t viewer_id,
   for (const SourceReport& source : report.sources) {
     FogEntry* entry = source.is_corrupt ? pool_.find_node(source.node_id) : nullptr;
     if (entry == nullptr || is_banned(source.node_id)) continue;
-    auto& accusations = records_[source.node_id].accusations;
+    auto& accusations = accusations_[source.node_id];
     if (accusations.size() >= max_accusation_count) continue;
     accusations[viewer_id] = {.weight = 1 / static_cast<double>(accused_count), .time = now};
     double weight = 0;
@@ -109,20 +127,24 @@ void Reputation::count_accusations(TimePoint now, std::uint64_t viewer_id,
 
 void Reputation::remove_expired(TimePoint now) {
   std::erase_if(bans_, [&](const auto& ban) { return now >= ban.second; });
-  erase_if(records_, [&](const auto& entry) { return pool_.find_node(entry.first) == nullptr; });
-  for (auto& [node_id, record] : records_) {
-    if (now - record.vote_time > vote_lifetime) {
-      record.is_demoted = false;
-      record.lossy_share = std::min(record.lossy_share, restoration_share);
+  const auto has_left = [&](const auto& entry) { return pool_.find_node(entry.first) == nullptr; };
+  erase_if(records_, has_left);
+  for (const auto& [node_id, record] : records_) {
+    if (now - record->vote_time > vote_lifetime) {
+      record->is_demoted = false;
+      record->lossy_share = std::min(record->lossy_share, restoration_share);
     }
-    std::erase_if(record.accusations,
+  }
+  std::erase_if(accusations_, has_left);
+  for (auto& [node_id, accusations] : accusations_) {
+    std::erase_if(accusations,
                   [&](const auto& entry) { return now - entry.second.time > accusation_lifetime; });
   }
 }
 
 bool Reputation::is_demoted(std::uint64_t node_id) const {
   const auto record = records_.find(node_id);
-  return record != records_.end() && record->second.is_demoted;
+  return record != records_.end() && record->second->is_demoted;
 }
 
 std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
@@ -133,7 +155,7 @@ std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
 std::vector<std::uint64_t> Reputation::get_demoted_nodes() const {
   std::vector<std::uint64_t> node_ids;
   for (const auto& [node_id, record] : records_) {
-    if (record.is_demoted) node_ids.push_back(node_id);
+    if (record->is_demoted) node_ids.push_back(node_id);
   }
   std::ranges::sort(node_ids);
   return node_ids;

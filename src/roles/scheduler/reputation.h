@@ -31,20 +31,29 @@ class Reputation {
     double weight = 0;
     TimePoint time;
   };
-  struct Record {
-    double lossy_share = 0;  // Of recent votes.
-    bool is_demoted = false;
+  struct alignas(64) Record {  // One cache line.
+    double lossy_share = 0;    // Of recent votes.
     std::array<std::uint64_t, 4> recent_voters{};
-    std::uint64_t vote_count = 0;
     TimePoint vote_time;
-    std::map<std::uint64_t, Accusation> accusations;  // By viewer id.
+    std::uint32_t vote_count = 0;
+    bool is_demoted = false;
   };
-  void count_stripes(const ReceiverReport& report);
-  void count_loss_votes(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
+  // A source of a report that is in this pool.
+  struct PoolSource {
+    const SourceReport* report = nullptr;
+    const FogEntry* entry = nullptr;
+    Record* record = nullptr;
+  };
+  [[nodiscard]] std::vector<PoolSource> find_pool_sources(const ReceiverReport& report);
+  void count_stripes(const SourceReport& source);
+  static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, const PoolSource& source,
+                              double median_loss);
   void count_accusations(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
 
   FogPool& pool_;
-  boost::unordered_flat_map<std::uint64_t, Record> records_;
+  boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Record>> records_;
+  // By node id, and then by viewer id.
+  std::map<std::uint64_t, std::map<std::uint64_t, Accusation>> accusations_;
   std::map<std::uint64_t, TimePoint> bans_;  // The time at which each ends.
   double expected_stripe_count_ = 0;
   double lost_stripe_count_ = 0;

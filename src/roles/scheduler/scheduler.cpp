@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fixed_token_bucket.h"
 #include "policy/stream_counter.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
@@ -47,7 +48,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
         server_(config_, make_server_options(settings_), network, *this, random_),
         pool_(settings_, random_),
         reputation_(pool_),
-        disclosure_limiter_({}, std::bind_front(&SchedulerImpl::is_node_alive, this)),
+        disclosure_limiter_({}, std::bind_front(&SchedulerImpl::find_live_node, this)),
         sweep_time_(now) {
     viewer_limits_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
   }
@@ -154,9 +155,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
 
  private:
   struct ViewerLimits {
-    TokenBucket tickets{10, 75};
-    TokenBucket reports{0.5, 4};
-    TokenBucket introductions{20, 150};
+    FixedTokenBucket<100, 75> tickets;
+    FixedTokenBucket<2000, 4> reports;
+    FixedTokenBucket<50, 150> introductions;
   };
 
   void handle_open(TimePoint /*now*/, PeerIndex peer) override {
@@ -181,7 +182,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
       handle_request(now, peer, *request);
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
-      if (viewer_limits_[peer].reports.try_consume_tokens(now, 1)) {
+      if (viewer_limits_[peer].reports.try_consume_token(now)) {
         reputation_.handle_report(now, sender.id, *report);
         ledger_.handle_report(now, config_.get_wall_time(now), sender.id, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
@@ -245,7 +246,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const auto claim = introduction_tokens_.verify_token(now, token, source);
     const FogEntry* entry = claim ? pool_.find_node(claim->node_id) : nullptr;
     if (claim && entry != nullptr &&
-        viewer_limits_[claim->player].introductions.try_consume_tokens(now, 1)) {
+        viewer_limits_[claim->player].introductions.try_consume_token(now)) {
       Introduction introduction{source};
       if (entry->nat_type == NatType::symmetric) {
         introduction.ice_check.assign(request.begin() + std::ssize(token), request.end());
@@ -290,9 +291,11 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     return config_.prefix_table->get_isp_name(entry->location.isp_id);
   }
 
-  [[nodiscard]] bool is_node_alive(TimePoint now, std::uint64_t node_id) {
-    const FogEntry* entry = pool_.find_node(node_id);
-    return entry != nullptr && now - entry->alive_time < FogPool::liveness_timeout;
+  [[nodiscard]] std::optional<std::uint64_t> find_live_node(TimePoint now, PeerIndex peer) {
+    const FogEntry* entry = pool_.find_node(server_.get_peer(peer).id);
+    const bool is_alive = entry != nullptr && entry->peer == peer &&
+                          now - entry->alive_time < FogPool::liveness_timeout;
+    return is_alive ? std::optional{entry->node_id} : std::nullopt;
   }
 
   void handle_request(TimePoint now, PeerIndex peer, const AssignmentRequest& request) {
@@ -313,13 +316,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       return send_assignment(now, peer, std::move(assignment), {}, {});
     }
 
-    TokenBucket& ticket_limit = viewer_limits_[peer].tickets;
+    auto& ticket_limit = viewer_limits_[peer].tickets;
     Matcher matcher{settings_, pool_, now, request, home};
     if (has_local_pools && is_local_player) matcher.replace_remote_nodes();
     matcher.limit_disclosure(disclosure_limiter_, player.id);
     const std::vector<Match> matches =
         matcher.match_stripes(static_cast<std::size_t>(ticket_limit.get_token_count(now)));
-    ticket_limit.consume_tokens(now, static_cast<double>(matches.size()));
+    ticket_limit.consume_tokens(now, std::ssize(matches));
     ++assignment_count_;
     ticket_count_ += matches.size();
     send_assignment(now, peer, std::move(assignment), matches,

@@ -122,8 +122,20 @@ TEST_F(DisclosureTest, ReplacesTheFailedNodesOfAnAccountAtItsLimit) {
   }
 }
 
+std::optional<std::uint64_t> find_live_node(TimePoint /*now*/, PeerIndex peer) { return peer; }
+
+TEST(DisclosureLimiterTest, RestartsTheRetentionOfANodeAtEachTicket) {
+  DisclosureLimiter limiter{{.max_nodes_per_account = 1}, find_live_node};
+  for (auto time = 0h; time <= 10h; ++time) {
+    EXPECT_TRUE(limiter.try_disclose_node(TimePoint{time}, 1, 10));
+    EXPECT_FALSE(limiter.try_disclose_node(TimePoint{time + 59min}, 1, 11));
+  }
+  // This interval would overflow the stored age.
+  EXPECT_TRUE(limiter.try_disclose_node(TimePoint{10h + 59min + 256min}, 1, 11));
+}
+
 TEST(DisclosureLimiterTest, CountsANodePerAccountUntilTheRetentionEnds) {
-  DisclosureLimiter limiter{{.max_nodes_per_account = 1}, [](auto...) { return true; }};
+  DisclosureLimiter limiter{{.max_nodes_per_account = 1}, find_live_node};
   EXPECT_TRUE(limiter.try_disclose_node(TimePoint{0h}, 1, 10));
   EXPECT_TRUE(limiter.try_disclose_node(TimePoint{0h}, 2, 11));
   EXPECT_FALSE(limiter.try_disclose_node(TimePoint{2h}, 1, 11));
@@ -132,14 +144,14 @@ TEST(DisclosureLimiterTest, CountsANodePerAccountUntilTheRetentionEnds) {
 
 TEST(DisclosureLimiterTest, ForgetsOnlyTheLeastRecentlyActiveAccountsAtTheMemoryLimit) {
   DisclosureLimiter limiter{{.max_nodes_per_account = 1, .max_memory_size = 10'000},
-                            [](auto...) { return true; }};
+                            find_live_node};
   ASSERT_TRUE(limiter.try_disclose_node({}, 0, 10));
   for (std::uint64_t account_id = 1; account_id < 1000; ++account_id) {
     EXPECT_TRUE(limiter.try_disclose_node({}, account_id, 10));
     EXPECT_FALSE(limiter.try_disclose_node({}, 0, 11));
   }
   for (std::uint64_t account_id = 1; account_id <= 901; ++account_id) {
-    EXPECT_TRUE(limiter.list_disclosed_nodes(account_id).empty());
+    EXPECT_TRUE(limiter.list_disclosed_nodes({}, account_id).empty());
   }
 }
 
