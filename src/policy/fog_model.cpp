@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/stripes.h"
 #include "policy/node_width.h"
@@ -13,8 +12,12 @@ namespace {
 
 constexpr double max_link_mbps = 1e12;  // It fits in a Bitrate.
 
-double sum_counts(const ByReachability& counts) {
-  return std::reduce(counts.begin(), counts.end());
+double get_easy_viewer_share(const std::vector<ViewerClass>& viewer_classes) {
+  ByReachability shares{};
+  for (const ViewerClass& viewers : viewer_classes) {
+    if (viewers.uses_fog()) shares[static_cast<std::size_t>(viewers.reachability)] += viewers.share;
+  }
+  return shares.back() > 0 ? shares.back() / sum_counts(shares) : 0;
 }
 
 // The most stripes that can be assigned. Viewers choose in the order of their reachability, and
@@ -37,6 +40,7 @@ ByteRate get_link_rate(double limit_mbps) {
 
 FogModel::FogModel(const Supply& supply, ByteRate stripe_rate)
     : pool_count_(supply.site_count),
+      easy_viewer_share_(get_easy_viewer_share(supply.viewer_classes)),
       extra_ratio_(1.0 * supply.settings.max_extra_stripes / data_stripe_count) {
   const auto count_node_slots = [&](const FogClass& nodes) -> double {
     return get_slot_count(
@@ -71,7 +75,14 @@ FogModel::FogModel(const Supply& supply, ByteRate stripe_rate)
 
 double FogModel::count_slots() const { return sum_counts(slot_counts_); }
 
-double FogModel::count_feeds() const { return sum_counts(pool_stripe_counts_) * pool_count_; }
+double FogModel::count_feeds(const ByReachability& demands) const {
+  double stripe_count = sum_counts(pool_stripe_counts_);
+  for (std::size_t index = 0; index < reachability_count; ++index) {
+    const double pool_viewer_count = demands[index] / data_stripe_count / pool_count_;
+    stripe_count += added_stripe_counts_[index] * (1 - std::exp(-pool_viewer_count));
+  }
+  return stripe_count * pool_count_;
+}
 
 FogAssignment FogModel::assign_stripes(const ByReachability& demands) const {
   ByReachability usable_counts = slot_counts_;
@@ -82,10 +93,9 @@ FogAssignment FogModel::assign_stripes(const ByReachability& demands) const {
   const double max_issued_count = max_extra_utilization * usable_count;
   const double issued_extra_count =
       extra_ratio_ * std::min(needed_count, max_issued_count / (1 + extra_ratio_));
-  const bool is_demand_met = sum_counts(demands) - needed_count < 1;
   return {.needed_count = needed_count,
           .revocable_count = std::clamp(usable_count - needed_count, 0.0, issued_extra_count),
-          .issues_extras = extra_ratio_ > 0 && is_demand_met &&
+          .issues_extras = extra_ratio_ > 0 &&
                            needed_count + needed_count / data_stripe_count < max_issued_count};
 }
 
@@ -98,15 +108,14 @@ void FogModel::widen_reachable_nodes(const std::vector<ViewerClass>& viewer_clas
     stripe_count += pool_stripe_counts_[node_index];
     slot_count += slot_counts_[node_index] / pool_count_;
     if (std::ranges::none_of(viewer_classes, [&](const ViewerClass& viewers) {
-          return viewers.path <= ViewerPath::browser &&
-                 static_cast<std::size_t>(viewers.reachability) == index;
+          return viewers.uses_fog() && static_cast<std::size_t>(viewers.reachability) == index;
         })) {
       continue;
     }
     const double target_count =
         std::min<double>(data_stripe_count, slot_count / min_free_slots_per_stripe);
     const double added_count = std::max(0.0, target_count - stripe_count);
-    pool_stripe_counts_[node_index] += added_count;
+    added_stripe_counts_[index] = added_count;
     stripe_count += added_count;
   }
 }
@@ -115,12 +124,13 @@ void FogModel::widen_reachable_nodes(const std::vector<ViewerClass>& viewer_clas
 // join after the other nodes are full take all they need, from lenders and from widened nodes.
 double FogModel::count_usable_symmetric_slots(const ByReachability& demands) const {
   const double early_share = std::min(1.0, pool_stripe_counts_.front() / data_stripe_count);
-  const double other_demand = sum_counts(demands) - demands.back() * early_share;
   const double other_slot_count = count_slots() - slot_counts_.front();
-  const double late_fraction =
-      other_demand > other_slot_count ? 1 - other_slot_count / other_demand : 0;
-  return std::min(slot_counts_.front(),
-                  demands.back() * std::lerp(early_share, 1.0, late_fraction));
+  // Of each stripe that early viewers need, this share comes from the other nodes.
+  const double other_share = 1 - easy_viewer_share_ * early_share;
+  const double early_demand = demands.back() * other_share > other_slot_count * easy_viewer_share_
+                                  ? other_slot_count * easy_viewer_share_ / other_share
+                                  : demands.back();
+  return std::min(slot_counts_.front(), demands.back() - early_demand * (1 - early_share));
 }
 
 }  // namespace fogrelay::inline policy

@@ -28,8 +28,10 @@ struct ViewerClass {
   Reachability reachability = Reachability::easy;
   double loss = 0.002;
   double silent_leave_rate = 0;  // Per viewer and second.
-  double join_start = 0;         // These two are fractions of the time in which the audience joins.
+  double join_start = 0;         // These two are fractions of Supply::join_duration.
   double join_end = 1;
+
+  [[nodiscard]] bool uses_fog() const { return path <= ViewerPath::browser; }
 };
 
 struct Supply {
@@ -43,8 +45,9 @@ struct Supply {
       buffer;  // The time in which the encoder's buffer drains at the mean rate.
   double viewer_count = 1;
   std::uint32_t site_count = 1;
-  double fog_link_loss = 0.001;  // In each direction.
-  double packing_ratio = 1;      // Of the payload's packed size to its original size.
+  double fog_link_loss = 0.001;    // In each direction.
+  double packing_ratio = 1;        // Of the payload's packed size to its original size.
+  Duration join_duration = 10min;  // In which the audience arrives.
   std::vector<FogClass> fog_classes{{}};
   std::vector<ViewerClass> viewer_classes{{}};
   std::vector<double> lower_rates_kbps;  // Of further renditions, in descending order.
@@ -59,12 +62,16 @@ struct Supply {
 // stream.
 [[nodiscard]] StripeCost get_planned_cost(const Supply& supply, double bitrate_kbps);
 
+// Highest first.
+[[nodiscard]] std::vector<double> list_rendition_rates_kbps(const Supply& supply);
+
 // How the edges' egress is spent.
 struct EdgeBudget {
   ByteRate feed;
   ByteRate direct;
   ByteRate repair;
   ByteRate reserve;
+  ByteRate free;              // For further joins.
   ByteRate fog_load;          // What the reserve is for.
   bool has_idle_fog = false;  // A join finds more fog stripes than it needs.
 };
@@ -75,10 +82,17 @@ struct Prediction {
   std::uint64_t capacity_count = 0;  // If the audience kept growing in the same proportions.
   EdgeBudget edge_budget;            // With carried_count viewers.
 };
-// `feed_ratio` is the cost of all renditions that fog nodes hold, over that of the highest.
-[[nodiscard]] Prediction predict_audience(const Supply& supply, double feed_ratio = 1);
+[[nodiscard]] Prediction predict_audience(Supply supply);
 
-// The value of one member that just carries all viewers with all others unchanged, if any does.
+// The viewers at each rendition, highest first, once the audience has joined, given
+// supply.settings.expected_viewers.
+[[nodiscard]] std::vector<std::uint64_t> predict_rendition_mix(const Supply& supply);
+
+// A value of expected_viewers with which the lower renditions carry all viewers, if there is one.
+[[nodiscard]] std::optional<std::uint32_t> find_sufficient_forecast(Supply supply);
+
+// The value of one member that just carries all viewers at the highest rendition, with all other
+// members unchanged, if any does.
 [[nodiscard]] std::optional<double> find_required_value(const Supply& supply,
                                                         double Supply::*member);
 

@@ -9,7 +9,7 @@
 #include "apps/cli/commands.h"
 #include "apps/cli/scenario_supply.h"
 #include "drivers/config_file/config_table.h"
-#include "policy/ladder_model.h"
+#include "policy/supply_model.h"
 #include "roles/origin/packing_monitor.h"
 #include "testing/scenario/scenario_reader.h"
 #include "wire/coding/ts_packing.h"
@@ -119,9 +119,12 @@ Json make_plan(const PlanInput& input) {
               {"direct", to_gbps(budget.direct)},
               {"repair", to_gbps(budget.repair)},
               {"reserve", to_gbps(budget.reserve)}}},
+            {"sufficient_forecast", nullptr},
             {"to_close_gap", nullptr}};
   add_stream_figures(supply, plan);
   if (carried_count == viewer_count) return plan;
+  if (const auto forecast = find_sufficient_forecast(supply))
+    plan["sufficient_forecast"] = *forecast;
   for (const Remedy& remedy : remedies) {
     const std::optional<double> value = find_required_value(supply, remedy.member);
     auto& entry = plan["to_close_gap"][remedy.key];
@@ -161,6 +164,12 @@ void print_plan(const Json& plan) {
   }
   fmt::print("\n");
   if (plan["to_close_gap"].is_null()) return;
+  if (!plan["sufficient_forecast"].is_null()) {
+    fmt::print(
+        "{} viewers would wait. The lower renditions carry them all if expected_viewers is {}.\n",
+        get_count("waiting_viewers"), get_count("sufficient_forecast"));
+    return;
+  }
   fmt::print("{} viewers would wait. Any one of these carries them all{}:\n",
              get_count("waiting_viewers"), rate_suffix);
   for (const Remedy& remedy : remedies) {

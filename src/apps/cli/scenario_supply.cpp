@@ -82,6 +82,7 @@ void add_viewers(const scenario::Scenario& scenario, Supply& supply) {
   for (const scenario::PlayerGroup& group : scenario.players) {
     end_s = std::max(end_s, group.join_start_s + group.join_duration_s + min_join_duration_s);
   }
+  supply.join_duration = from_seconds(end_s);
   supply.viewer_classes.clear();
   for (const scenario::PlayerGroup& group : scenario.players) {
     const double start = group.join_start_s / end_s;

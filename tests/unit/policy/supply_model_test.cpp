@@ -93,6 +93,7 @@ TEST(SupplyModelTest, ANodesWidthFollowsTheSizeOfItsOwnPool) {
 TEST(SupplyModelTest, TheNodesThatSymmetricViewersReachHoldAWholeStream) {
   Supply supply{.bitrate_kbps = 4000, .edge_gbps = 1, .fog_count = 40, .fog_uplink_mbps = 36};
   supply.fog_classes = {{0.25}, {.share = 0.75, .reachability = Reachability::port_restricted}};
+  supply.viewer_count = 1000;
   const ByteRate single_feeds = predict_audience(supply).edge_budget.feed;
   supply.viewer_classes = {{0.9}, {.share = 0.1, .reachability = Reachability::symmetric}};
   EXPECT_DOUBLE_EQ(predict_audience(supply).edge_budget.feed / single_feeds, (20 + 30) / 40.0);
@@ -108,8 +109,9 @@ TEST(SupplyModelTest, FewEasyViewersFillSymmetricNodesOnlyInALargePool) {
     return static_cast<double>(get_capacity(supply)) / open_capacity;
   };
   EXPECT_NEAR(get_capacity_ratio(300), 1, 1e-6);
-  // In pools of 40 nodes, a fifth of the viewers take 4 of their stripes from them.
-  EXPECT_NEAR(get_capacity_ratio(30'000), 0.95, 0.01);
+  // In pools of 40 nodes, 2 million early viewers take 4 of their stripes from them, and 0.4
+  // million late ones take all. That leaves the slots of 0.24 million idle.
+  EXPECT_NEAR(get_capacity_ratio(30'000), 0.978, 0.005);
 }
 
 TEST(SupplyModelTest, ASlowUplinkLosesTheBurstThatExceeds10Milliseconds) {
@@ -147,6 +149,14 @@ TEST(SupplyModelTest, EdgeOnlyViewersBeyondTheirShareOfTheEdgesWait) {
   supply.viewer_classes = {{0.5}, {0.5, ViewerPath::edge_only}};
   EXPECT_NEAR(predict_audience(supply).carried_count, 1e6 + 0.4 * 4800e6 / 4125, 5000);
   EXPECT_EQ(find_required_value(supply, &Supply::fog_count), std::nullopt);
+}
+
+TEST(SupplyModelTest, EdgeOnlyViewersLeaveTheReserveThatAFullFogNeeds) {
+  Supply supply = make_national_supply();
+  supply.viewer_classes = {{0.9}, {0.1, ViewerPath::edge_only}};
+  supply.settings.max_edge_only_fraction = 1;
+  // If they were admitted in their turn, the edges would be full at 7 million.
+  EXPECT_GT(get_capacity(supply), 10'800'000);
 }
 
 TEST(SupplyModelTest, ViewersWhoAskOnceItIsFullCostNothing) {

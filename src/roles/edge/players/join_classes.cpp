@@ -10,8 +10,6 @@ namespace {
 constexpr double search_gain = 0.3;
 constexpr Duration growth_window = 3s;
 constexpr Duration growth_horizon = 60s;
-// Direct stripes may always take this share of the edge, so that no class is shut out.
-constexpr double min_direct_share = 0.2;
 
 }  // namespace
 

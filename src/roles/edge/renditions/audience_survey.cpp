@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "policy/join_room.h"
+
 namespace fogrelay::edge {
 namespace {
 
-// Of a change in the rate of a player that finds fog nodes, the edge takes at most this share.
-constexpr double cheap_edge_share = 0.25;
 // Players that ignore their offers would otherwise take all the capacity for switches.
 constexpr Duration decline_duration = 60s;
 
