@@ -14,6 +14,7 @@ from stream_checks import PACKET_SIZE
 
 FRAME_RATE = 25
 KEYFRAME_INTERVAL = 10
+MAX_LATENESS_S = 0.1  # After a longer host stall, an Encoder resumes without a burst.
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 3]
 FFMPEG = ["ffmpeg", "-nostdin", "-y", "-v", "error"]
 H264 = "-c:v libx264 -preset ultrafast -bf 2"
@@ -93,9 +94,10 @@ class Encoder:
         self.thread = None
 
     def send_frames(self, frames):
-        start_time = time.monotonic()
-        for index, frame in enumerate(frames):
-            time.sleep(max(0, start_time + index / FRAME_RATE - time.monotonic()))
+        send_time = time.monotonic()
+        for frame in frames:
+            time.sleep(max(0, send_time - time.monotonic()))
+            send_time = max(send_time, time.monotonic() - MAX_LATENESS_S) + 1 / FRAME_RATE
             self.sent_bytes += frame
             self.send_bytes(frame)
             if self.stop_event.is_set():

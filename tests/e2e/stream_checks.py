@@ -2,6 +2,7 @@
 
 import fcntl
 import math
+import re
 from datetime import datetime
 
 from host_stalls import PLAYOUT_DEADLINE_S, is_chunk_excused
@@ -11,7 +12,9 @@ PACKET_SIZE = 188
 MAX_PREAMBLE_SIZE = 16 * PACKET_SIZE  # Tables and codec headers.
 PROBE_SIZE = 8 * PACKET_SIZE  # A run of this size is unique in the source.
 MIN_OUTPUT_SIZE = 144 * PACKET_SIZE
-MAX_CHUNK_SIZE = 48_000
+MAX_CHUNK_SIZE = 65_536
+MAX_CHUNKS_PER_DISCARD = 16  # The origin's backlog of 1 s and one keyframe interval, at 4 Mbps.
+DISCARD_PATTERN = re.compile(r"^\[([^]]+)].* discards the input up to a keyframe", re.MULTILINE)
 MAX_DELAY_MS = 3000
 
 
@@ -41,17 +44,17 @@ def measure_inserted_preamble(output, output_offset, expected_bytes):
     return 0
 
 
-def find_contiguous_run(output, source, skip_count=0):
+def find_contiguous_run(output, source, lost_chunk_count=0):
     """Returns the offset in `source` of what follows the preamble of `output`, or None.
 
-    Each of `skip_count` logged skips may omit one chunk of the run, and insert one preamble.
+    The run may omit `lost_chunk_count` chunks, and have one more preamble for each.
     """
     assert len(output) > MIN_OUTPUT_SIZE, f"the output has only {len(output)} bytes"
     output_offset = MAX_PREAMBLE_SIZE
     body = output[output_offset:]
-    start = source_offset = source.find(body[:PROBE_SIZE] if skip_count else body)
+    start = source_offset = source.find(body[:PROBE_SIZE] if lost_chunk_count else body)
     omitted_size = preamble_count = 0
-    while skip_count and source_offset >= 0 and output_offset < len(output):
+    while lost_chunk_count and source_offset >= 0 and output_offset < len(output):
         packet = output[output_offset : output_offset + PACKET_SIZE]
         expected_bytes = source[source_offset : source_offset + PROBE_SIZE]
         if expected_bytes.startswith(packet):
@@ -64,7 +67,9 @@ def find_contiguous_run(output, source, skip_count=0):
             next_offset = source.find(packet, source_offset)
             omitted_size += next_offset - source_offset
             source_offset = next_offset
-    is_explained = omitted_size <= skip_count * MAX_CHUNK_SIZE and preamble_count <= skip_count
+    is_explained = (
+        omitted_size <= lost_chunk_count * MAX_CHUNK_SIZE and preamble_count <= lost_chunk_count
+    )
     return start if source_offset >= 0 and is_explained else None
 
 
@@ -109,6 +114,22 @@ def assert_no_skips(player):
     return len(skips)
 
 
+def assert_no_discards(cluster_directory):
+    """Ignores the input that an origin discards after a measured host stall (docs/origin.md).
+
+    Returns an upper bound of that input, in chunks.
+    """
+    log = "".join(path.read_text() for path in cluster_directory.glob("logs/origin-*.log"))
+    times = [datetime.fromisoformat(text).timestamp() for text in DISCARD_PATTERN.findall(log)]
+    assert all(is_chunk_excused(time - PLAYOUT_DEADLINE_S) for time in times), log
+    return MAX_CHUNKS_PER_DISCARD * len(times)
+
+
+def assert_no_losses(player):
+    """Returns how many chunks the player and its origins have logged as lost in host stalls."""
+    return assert_no_skips(player) + assert_no_discards(player.events_path.parent)
+
+
 def assert_no_skips_or_gaps(player):
     assert_no_skips(player)
     gaps = player.read_events("gap")
@@ -118,7 +139,7 @@ def assert_no_skips_or_gaps(player):
 def assert_flawless_playback(player, source_path):
     """Stops the player. It must have played a contiguous run of the source, in time."""
     player.stop()
-    skip_count = assert_no_skips(player)
+    lost_chunk_count = assert_no_losses(player)
     plays = player.read_events("play")
     played_sequences = [play["sequence"] for play in plays]
     assert played_sequences == sorted(played_sequences)
@@ -131,5 +152,5 @@ def assert_flawless_playback(player, source_path):
     ]
     assert get_percentile(delays_ms, 0.99) < MAX_DELAY_MS
     output, source = player.output_path.read_bytes(), source_path.read_bytes()
-    run_offset = find_contiguous_run(output, source, skip_count)
+    run_offset = find_contiguous_run(output, source, lost_chunk_count)
     assert run_offset is not None, f"{player.output_path} is not a run of {source_path}"

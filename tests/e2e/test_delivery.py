@@ -12,6 +12,7 @@ from stream_checks import (
     PACKET_SIZE,
     assert_decodes,
     assert_flawless_playback,
+    assert_no_discards,
     find_contiguous_run,
 )
 
@@ -105,7 +106,11 @@ def test_restarted_origin_keeps_its_last_minute_and_raises_sequence_numbers(
     for sequence in last_minute:
         assert stored_after[sequence] == stored_before.get(sequence, stored_after[sequence])
     old_size = sum(c["size"] for s, c in stored_after.items() if s <= old_sequences[-1])
-    assert (cluster.directory / "fetched.ts").read_bytes()[:old_size] in stream_path.read_bytes()
+    fetched = (cluster.directory / "fetched.ts").read_bytes()[:old_size]
+    if lost_chunk_count := assert_no_discards(cluster.directory):
+        assert find_contiguous_run(fetched, stream_path.read_bytes(), lost_chunk_count) is not None
+    else:
+        assert fetched in stream_path.read_bytes()
 
 
 def test_contiguity_check_detects_planted_faults(stream_path):

@@ -31,7 +31,13 @@ from media_streams import (
 )
 from operator_commands import find_free_port
 from processes import ProcessPool, run_command, run_fogrelay, wait_until
-from stream_checks import PACKET_SIZE, assert_no_skips, find_contiguous_run
+from stream_checks import (
+    MAX_CHUNK_SIZE,
+    PACKET_SIZE,
+    assert_no_losses,
+    assert_no_skips,
+    find_contiguous_run,
+)
 
 pytestmark = pytest.mark.real_time
 
@@ -86,8 +92,9 @@ def assert_output_is_suffix(player, sent_bytes):
     tail = sent_bytes[-20 * PACKET_SIZE :]
     wait_until(lambda: player.output_path.read_bytes().endswith(tail), "the last input byte")
     body = player.output_path.read_bytes()[MAX_PREAMBLE_PACKET_COUNT * PACKET_SIZE :]
-    if skip_count := assert_no_skips(player):
-        assert find_contiguous_run(body, sent_bytes, skip_count) is not None
+    if lost_chunk_count := assert_no_losses(player):
+        suffix = sent_bytes[-len(body) - lost_chunk_count * MAX_CHUNK_SIZE :]
+        assert find_contiguous_run(body, suffix, lost_chunk_count) is not None
     else:
         assert sent_bytes.endswith(body)
     return len(body)

@@ -19,7 +19,7 @@ from media_streams import (
     start_http_player,
 )
 from processes import FOGRELAY, run_command, run_fogrelay, wait_until
-from stream_checks import PACKET_SIZE, assert_no_skips, find_contiguous_run
+from stream_checks import PACKET_SIZE, assert_no_losses, assert_no_skips, find_contiguous_run
 
 BYTES_PER_SECOND = 500_000
 
@@ -70,7 +70,7 @@ def test_stalled_readers_return_to_live_and_harm_no_other_output(start_cluster, 
     pool.processes.append(pipe_player)
 
     steady_output = open_url(player.url + "stream.ts").read(10 * BYTES_PER_SECOND)
-    assert find_contiguous_run(steady_output, source, assert_no_skips(player)) is not None
+    assert find_contiguous_run(steady_output, source, assert_no_losses(player)) is not None
 
     # Had the backlog been kept, 4 s of data would end 6 s behind.
     live_offset = source.find(player.output_path.read_bytes()[-10 * PACKET_SIZE :])

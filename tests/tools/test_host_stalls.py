@@ -120,6 +120,24 @@ def test_stall_excuses_no_fault_of_bytes_order_or_logging(write_stalls, tmp_path
     assert not player.is_accepted()
 
 
+@pytest.mark.parametrize(
+    ("discard_times_s", "is_accepted"), [([5], True), ([], False), ([8], False)]
+)
+def test_omitted_input_needs_a_logged_discard_after_a_stall(
+    write_stalls, tmp_path, discard_times_s, is_accepted
+):
+    write_stalls(STALL)
+    player = RecordedPlayer(tmp_path)
+    del player.chunks[45]
+    (tmp_path / "logs").mkdir()
+    for time_s in discard_times_s:
+        line = (
+            f"[{datetime.fromtimestamp(START_TIME + time_s)}] discards the input up to a keyframe"
+        )
+        (tmp_path / "logs" / "origin-0.log").write_text(line)
+    assert player.is_accepted() == is_accepted
+
+
 def test_skip_counter_is_limited_to_the_overlapped_chunks(write_stalls, monkeypatch):
     elapsed_s = time.time() - START_TIME
     monkeypatch.setattr(host_stalls, "test_start_time", time.time() - 10)
