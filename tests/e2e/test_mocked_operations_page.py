@@ -81,7 +81,7 @@ def test_tracks_show_what_their_input_needs(mocks, page):
     for text in ["4 <b>final/720p", "above its rate", "4,200 kbps", "none", "6,000 kbit"]:
         assert text in page.get_text("track-4")
     assert page.browser.execute_script(FIND_OVERFLOWS) == []
-    assert "4400 of 4000 kbps declared with no buffer" in run_status(mocks)
+    assert "now 4400 kbps; declared 4000 kbps and no buffer" in run_status(mocks)
 
 
 def test_page_withdraws_its_figures_until_the_dashboard_returns(pool, dashboard, page):

@@ -49,7 +49,7 @@ std::string describe_track(const TrackSummary& track) {
                                  ? fmt::format("a buffer of {} kbit", track.declared_buffer_kbit)
                                  : "no buffer";
   return fmt::format(
-      "{} {}: {} of {} kbps declared with {}, planned for {} kbps; {}; {} viewers", track.id,
+      "{} {}: now {} kbps; declared {} kbps and {}; planned for {} kbps; {}; {} viewers", track.id,
       track.name, track.input_kbps, track.declared_kbps, buffer, track.planning_kbps,
       track.required_kbps > 0 ? describe_requirement(track) : "not measured", track.viewer_count);
 }

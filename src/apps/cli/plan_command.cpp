@@ -145,7 +145,7 @@ void print_plan(const Json& plan) {
     fmt::print("  {} at {:g} kbps\n", plan["carried_by_rendition"][index].dump(),
                rates_kbps[index].get<double>());
   }
-  fmt::print("With MPEG-TS input, which is packed, the limit is {}.\n",
+  fmt::print("The origin's lossless packing of MPEG-TS raises that limit to {}.\n",
              get_count("packed_capacity_viewers"));
   if (!plan["peak_ratio"].is_null()) {
     fmt::print("It assumes a peak ratio of {}: the origin's peak_rate_kbps is {:.0f}.\n",
@@ -170,7 +170,7 @@ void print_plan(const Json& plan) {
         get_count("waiting_viewers"), get_count("sufficient_forecast"));
     return;
   }
-  fmt::print("{} viewers would wait. Any one of these carries them all{}:\n",
+  fmt::print("{} viewers would wait. Any one of these totals carries them all{}:\n",
              get_count("waiting_viewers"), rate_suffix);
   for (const Remedy& remedy : remedies) {
     const auto& value = plan["to_close_gap"][remedy.key];
