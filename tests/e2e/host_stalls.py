@@ -85,6 +85,11 @@ def count_excused_chunks():
     )
 
 
+def measure_excused_duration_s():
+    """Returns the duration of the chunks that count_excused_chunks counts."""
+    return count_excused_chunks() / MAX_CHUNKS_PER_SECOND
+
+
 def describe_longest_stall():
     stalls = read_stalls(test_start_time, time.time())
     resource, start, end = max(stalls, key=lambda stall: stall[2] - stall[1], default=("", 0, 0))

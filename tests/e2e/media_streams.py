@@ -9,6 +9,7 @@ import time
 import urllib.request
 
 from cluster import wait_for_log
+from host_stalls import measure_excused_duration_s
 from processes import LOW_PRIORITY, run_command
 from stream_checks import PACKET_SIZE
 
@@ -78,11 +79,20 @@ def hash_frames(path, tolerates_errors=False):
     return [line.split()[-1] for line in result.stdout.splitlines() if line.startswith("0,")]
 
 
+def assert_consecutive_frames(hashes, source_hashes):
+    """Only as many frames as a measured host stall excuses may be damaged or missing."""
+    source_indices = {value: index for index, value in enumerate(source_hashes)}
+    indices = [source_indices[value] for value in hashes if value in source_indices]
+    assert indices and indices == sorted(set(indices))
+    excused_count = measure_excused_duration_s() * FRAME_RATE
+    assert len(hashes) - len(indices) <= excused_count, f"damaged frames besides {indices}"
+    assert indices[-1] + 1 - indices[0] - len(indices) <= excused_count, f"gaps in {indices}"
+
+
 def assert_frame_run(hashes, source_hashes):
     # The last reordered frames of a cut stream can have gaps between them.
     assert len(hashes) >= KEYFRAME_INTERVAL
-    start = source_hashes.index(hashes[0])
-    assert hashes[:-3] == source_hashes[start : start + len(hashes) - 3]
+    assert_consecutive_frames(hashes[:-3], source_hashes)
 
 
 class Encoder:

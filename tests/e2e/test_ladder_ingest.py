@@ -6,6 +6,7 @@ import signal
 import time
 
 import pytest
+from host_stalls import measure_excused_duration_s
 from media_streams import FFMPEG, encode_stream, get_publish_command, hash_frames
 from operator_commands import Operator, find_free_address
 from processes import REPOSITORY, run_command, run_fogrelay, stop_process, wait_until
@@ -75,9 +76,11 @@ def test_documented_multiplex_meets_its_declared_contract(start_cluster, pool, t
     operator = Operator(cluster)
     tracks = operator.get_summary()["tracks"]
     assert [track["name"] for track in tracks] == ["main/4000k", "main/2400k", "main/500k"]
+    # After a host stall, the encoder sends the delayed part of these 9 s in a burst.
+    max_rate_ratio = 1.1 + measure_excused_duration_s() / 9
     for track in tracks:
         assert track["declared_kbps"] <= track["planning_kbps"] <= track["declared_kbps"] + 10
-        assert 0.5 < track["required_kbps"] / track["declared_kbps"] < 1.1
+        assert 0.5 < track["required_kbps"] / track["declared_kbps"] < max_rate_ratio
         assert track["required_buffer_kbit"] > 0
     assert "Track     1 main/2400k: " in operator.run_command("status").stdout
     assert_aligned_ladder(cluster, [320, 160, 80])

@@ -9,6 +9,7 @@ import time
 import pytest
 from browser import wait_for_substring
 from media_streams import (
+    FRAME_RATE,
     H264,
     HEVC,
     SMALL_CLUSTER,
@@ -103,10 +104,19 @@ def test_page_shows_the_true_delay_and_recovers_from_a_skip_and_a_hung_player(
     frames = wait_for_frames(browser, 60)
     capture_times = [frame["captureTime"] for frame in frames]
     assert None not in capture_times and capture_times == sorted(capture_times)
-    delay_ms = statistics.median(
-        frame["displayTime"] - frame["captureTime"] for frame in frames[-15:]
+
+    def read_delays_ms():
+        recent_frames = wait_for_frames(browser, 15)[-15:]
+        delays_ms = [frame["displayTime"] - frame["captureTime"] for frame in recent_frames]
+        return 1000 * float(get_text(browser, "delay").split()[0]), statistics.median(delays_ms)
+
+    # The page's figure lags behind a change of the delay.
+    wait_for_value(
+        read_delays_ms,
+        lambda delays_ms: delays_ms[0] == pytest.approx(delays_ms[1], rel=0.4),
+        "a displayed delay within 40% of the measured one",
+        timeout_s=5,
     )
-    assert 1000 * float(get_text(browser, "delay").split()[0]) == pytest.approx(delay_ms, rel=0.4)
 
     cause_skip(cluster, player)
     wait_for_new_match_clock_frames(browser)
@@ -280,7 +290,8 @@ def test_page_needs_no_transcoding_after_it_falls_behind_in_open_gops(
     frames = read_frames(encode_open_gop_stream(tmp_path / "input.ts", format_name))
     encoder, player = udp_relay
     browser.open_player_page(f"{player.url}?format={format_name}")
-    encoder.start_sending(frames * 3)
+    # The stream restarts with an IDR picture while the page is still behind.
+    encoder.start_sending(frames[: 7 * FRAME_RATE] + frames * 3)
     wait_for_frames(browser, 30)
     blocked_ms = {"ts": 1500, "hls": 3000}[format_name]
     browser.execute_script(f"for (const end = Date.now() + {blocked_ms}; Date.now() < end; );")

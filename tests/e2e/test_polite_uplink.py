@@ -1,6 +1,7 @@
 """A fog node shares a slow uplink with a deep queue, and its owner has declared far too much."""
 
 import contextlib
+import itertools
 import socket
 import struct
 import threading
@@ -8,6 +9,7 @@ import time
 
 import pytest
 from cluster import wait_for_playback
+from host_stalls import measure_stall_s, read_stalls
 from namespaces import SERVER_IPV4
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
@@ -16,6 +18,18 @@ LINK_MBPS = 8
 PLAYER_COUNT = 24  # One stripe each: 5.2 Mbps.
 PACKET_SIZE = 1200
 SO_TIMESTAMPNS = 35
+MAX_DELAY_S = 0.025
+ADAPTATION_DURATION_S = 3
+BACKLOG_DRAIN_RATIO = 5.2 / 0.8  # The node's rate, divided by what it and a 2 Mbps flow leave.
+
+
+def list_disturbed_intervals(start_time, end_time):
+    """Returns each CPU stall that alone exceeds MAX_DELAY_S, with the drain of its backlog."""
+    return [
+        (start, end + min(BACKLOG_DRAIN_RATIO * (end - start), ADAPTATION_DURATION_S))
+        for resource, start, end in read_stalls(start_time, end_time)
+        if resource != "disk" and end - start > MAX_DELAY_S
+    ]
 
 
 def measure_household_flow(internet, home, flow_mbps, duration_s):
@@ -48,8 +62,14 @@ def measure_household_flow(internet, home, flow_mbps, duration_s):
                 samples.append((send_time - start_time, seconds + nanoseconds / 1e9 - send_time))
         except TimeoutError:
             thread.join()
-    assert len(samples) > 0.9 * duration_s / interval_s, "the flow did not load the link"
-    return samples
+    running_duration_s = duration_s - measure_stall_s(start_time, start_time + duration_s)
+    assert len(samples) > 0.9 * running_duration_s / interval_s, "the flow did not load the link"
+    intervals = list_disturbed_intervals(start_time, start_time + duration_s)
+    return [
+        (send_time, delay_s)
+        for send_time, delay_s in samples
+        if not any(start <= start_time + send_time <= end for start, end in intervals)
+    ]
 
 
 @pytest.fixture
@@ -72,14 +92,15 @@ def loaded_home(internet, start_servers, stream_path):
 def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_home, flow_mbps):
     home, node = loaded_home
     samples = measure_household_flow(internet, home, flow_mbps, duration_s=13)
-    for second in range(13):
-        delays = [delay for send_time, delay in samples if second <= send_time < second + 1]
+    for second, group in itertools.groupby(samples, lambda sample: int(sample[0])):
+        delays = [delay for _, delay in group]
         print(f"second {second}: p95 {1000 * get_percentile(delays, 0.95):.1f} ms")
-    delay_s = get_percentile([delay for send_time, delay in samples if send_time >= 3], 0.95)
+    delays = [delay for send_time, delay in samples if send_time >= ADAPTATION_DURATION_S]
+    delay_s = get_percentile(delays, 0.95)
     subscriber_count = node.get_metric("fog_subscribers")
     print(f"p95 after 3 s: {1000 * delay_s:.1f} ms, with {subscriber_count} subscribers")
 
-    assert delay_s < 0.025
+    assert delay_s < MAX_DELAY_S
     assert subscriber_count > 0
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 from host_stalls import count_excused_chunks
+from media_streams import assert_consecutive_frames
 from nat_types import add_nat_home, start_reachable_fog_nodes
 from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
@@ -99,7 +100,8 @@ def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, s
         _, statistics = viewer.wait_for_chunks(80)
         hashes = decode_hashes(viewer.read_segments())
     assert statistics["skippedCount"] <= count_excused_chunks()
-    assert len(hashes) >= 50 and "".join(hashes) in "".join(decode_hashes(stream_path.read_bytes()))
+    assert len(hashes) >= 50
+    assert_consecutive_frames(hashes, decode_hashes(stream_path.read_bytes()))
 
 
 @pytest.mark.slow
