@@ -105,7 +105,8 @@ export class PlaybackController {
   handleStatus(status) {
     this.#unplayedDurationMs += Math.max(0, status.live_duration_ms - this.#liveDurationMs);
     this.#liveDurationMs = status.live_duration_ms;
-    this.#hasOpenGop = status.has_open_gop;
+    // The status describes the newest media. Until a restart, the buffer can hold older open GOPs.
+    this.#hasOpenGop = status.has_open_gop || (this.#hasOpenGop && !this.#needsRestart);
     this.checkProgress();
     const hasMedia = this.#video.readyState >= HTMLMediaElement.HAVE_METADATA;
     if (this.#unplayedDurationMs > (hasMedia ? STALL_TIMEOUT_MS : LOAD_TIMEOUT_MS)) {
