@@ -78,3 +78,8 @@ Only the first GOP has a version for starting, so any later seek ends in a decod
 underrun did, in 4 of 4 runs, and the page then transcoded for a minute. With open GOPs it now catches up by its
 playback rate, and restarts the engine if it is 4 s behind. On starved cores hls.js still sought by itself, in 4 of 12
 runs, so an error during a seek also restarts the engine instead of transcoding.
+
+`has_open_gop` describes the last keyframe, so an encoder restart with an IDR picture cleared it. A page that was behind
+then sought within the older, open GOPs, and transcoded: in 7 of 8 runs that were behind at the restart. A test found this
+only when its page loaded slowly. The page now keeps the flag until its engine restarts, and 0 of 8 such runs transcode.
+The first guess, that the error arrived after the end of the seek, was refuted by recording the video element's events.

@@ -9,7 +9,6 @@ import time
 import pytest
 from browser import wait_for_substring
 from media_streams import (
-    FRAME_RATE,
     H264,
     HEVC,
     SMALL_CLUSTER,
@@ -290,9 +289,9 @@ def test_page_needs_no_transcoding_after_it_falls_behind_in_open_gops(
     frames = read_frames(encode_open_gop_stream(tmp_path / "input.ts", format_name))
     encoder, player = udp_relay
     browser.open_player_page(f"{player.url}?format={format_name}")
-    # The stream restarts with an IDR picture while the page is still behind.
-    encoder.start_sending(frames[: 7 * FRAME_RATE] + frames * 3)
-    wait_for_frames(browser, 30)
+    encoder.start_sending(frames * 3)
+    # The page is still behind when the stream restarts with an IDR picture, at its frame 300.
+    wait_for_frames(browser, 150)
     blocked_ms = {"ts": 1500, "hls": 3000}[format_name]
     browser.execute_script(f"for (const end = Date.now() + {blocked_ms}; Date.now() < end; );")
     browser.take_frames()
