@@ -42,10 +42,9 @@ void StartSelector::search_keyframe(TimePoint now) {
 
 void StartSelector::limit_backlog(TimePoint now, double link_load) {
   const SequenceNumber start = assembler_.get_next_sequence();
-  // The origin was already receiving the chunk after the edge's latest one.
+  // The first keyframe that may follow the admission is due, however narrow the line is.
   if (is_downlink_narrow_ || !assembler_.is_started() || assembler_.has_released() ||
-      start > admission_sequence_.get_next() ||
-      start.get_epoch() != admission_sequence_.get_epoch()) {
+      start > admission_sequence_ || start.get_epoch() != admission_sequence_.get_epoch()) {
     return;
   }
   const Duration backlog = static_cast<std::int64_t>(admission_sequence_.value + 1 - start.value) *
@@ -56,7 +55,7 @@ void StartSelector::limit_backlog(TimePoint now, double link_load) {
   }
   is_downlink_narrow_ = true;
   assembler_.cancel_start();
-  record_admission(now, std::max(admission_sequence_, start));
+  record_admission(now, admission_sequence_);
 }
 
 bool StartSelector::is_start_too_old(const EdgeStatus& status) const {

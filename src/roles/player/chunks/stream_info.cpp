@@ -30,12 +30,16 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   listed_epoch_ = std::max(listed_epoch_, status.epoch_starts.size() < max_status_epoch_count
                                               ? status.latest_sequence.get_epoch()
                                               : status.epoch_starts.back().epoch);
+  // An edge that lags understates the age of its latest chunk.
+  const bool is_news = status.latest_sequence > std::max(latest_sequence_, verified_sequence_);
   latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
   add_expired_sequence(status.expired_sequence);
   if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
   update_clock(now, status, rtt);
   deadlines_.set_path(clock_.min_rtt, chunk_interval_);
-  deadlines_.add_bound(status.latest_sequence, get_earliest_send_time(status) - status.latest_age);
+  if (is_news)
+    deadlines_.add_bound(status.latest_sequence,
+                         get_earliest_send_time(status) - status.latest_age);
   deadlines_.remove_before(expired_sequence_);
 }
 
@@ -65,6 +69,7 @@ void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Dura
   // The next chunk may have been filling for some time.
   const TimePoint new_chunk_bound =
       now - rtt - publication_delay - std::min(2 * chunk_interval_, settings_.max_chunk_duration);
+  announcement_bound_ = std::max(announcement_bound_, new_chunk_bound);
   // The successor of a failed origin may yet publish that origin's last chunks.
   const TimePoint next_chunk_bound =
       new_chunk_bound - std::max(0us, status.origin_silence - publication_delay);

@@ -35,6 +35,8 @@ class StreamInfo {
   [[nodiscard]] bool is_edge_behind() const { return is_edge_behind_; }
   // The last status named every chunk that reached the origin before this time.
   [[nodiscard]] TimePoint get_status_bound() const { return status_bound_; }
+  // The same, except for chunks that an outage of the origin has kept from the edge.
+  [[nodiscard]] TimePoint get_announcement_bound() const { return announcement_bound_; }
   [[nodiscard]] TimePoint get_status_time() const { return status_time_; }
   // The shortest recent round trip to an edge.
   [[nodiscard]] Duration get_min_rtt() const { return clock_.min_rtt; }
@@ -86,6 +88,7 @@ class StreamInfo {
   DeadlineEstimator deadlines_{settings_.playout_deadline};
   TimePoint status_time_ = infinite_past;
   TimePoint status_bound_ = infinite_past;
+  TimePoint announcement_bound_ = infinite_past;
   bool is_edge_behind_ = false;
   Clock clock_;
   Duration chunk_interval_ = 100ms;

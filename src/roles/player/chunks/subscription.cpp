@@ -1,6 +1,12 @@
 #include "roles/player/chunks/subscription.h"
 
 namespace fogrelay::player {
+namespace {
+
+constexpr std::int64_t max_peak_ratio = 2;
+constexpr std::int64_t keyframe_chunk_count = 3;  // They share one deadline.
+
+}  // namespace
 
 Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
                            PlayerOutput& output)
@@ -73,6 +79,28 @@ bool Subscription::is_position_stale(TimePoint now) const {
   const DeadlineEstimator& deadlines = stream_.get_deadlines();
   return deadlines.get_min_origin_time(assembler_.get_next_sequence()) <=
          deadlines.get_due_origin_time(now);
+}
+
+std::vector<SequenceNumber> Subscription::take_unannounced_chunks(TimePoint horizon,
+                                                                  bool has_sources) {
+  const SequenceNumber confirmed = stream_.get_confirmed_sequence();
+  const DeadlineEstimator& deadlines = stream_.get_deadlines();
+  const Duration due_duration =
+      deadlines.get_due_origin_time(horizon) -
+      std::max(deadlines.get_min_origin_time(confirmed),
+               has_sources ? stream_.get_announcement_bound() : infinite_past);
+  if (due_duration < 0us || !confirmed.is_set() || end_sequence_) {
+    unannounced_sequence_ = {};
+    return {};
+  }
+  const std::int64_t count =
+      keyframe_chunk_count + max_peak_ratio * std::min(due_duration, settings_.playout_deadline) /
+                                 stream_.get_chunk_interval();
+  std::vector<SequenceNumber> sequences;
+  unannounced_sequence_ = std::max(unannounced_sequence_, confirmed);
+  while (unannounced_sequence_.value < confirmed.value + count)
+    sequences.push_back({++unannounced_sequence_.value});
+  return sequences;
 }
 
 void Subscription::report_gap(TimePoint now) {

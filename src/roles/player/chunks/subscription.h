@@ -22,6 +22,11 @@ class Subscription {
   void handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
   // Logs a gap if chunks may have passed their deadline without the player's knowledge.
   void report_gap(TimePoint now);
+  // Returns the chunks after the last confirmed one that, if they exist, may be due by `horizon`.
+  // Each is returned once while any is due. Without `has_sources`, a chunk that the origin
+  // publishes late is not announced before the next status.
+  [[nodiscard]] std::vector<SequenceNumber> take_unannounced_chunks(TimePoint horizon,
+                                                                    bool has_sources);
 
   // True if no new chunk comes, and the edges have lost the origin, so that they may miss chunks.
   [[nodiscard]] bool lacks_stream(TimePoint now) const;
@@ -40,6 +45,7 @@ class Subscription {
   StartSelector start_{settings_, stream_, assembler_};
   StripeReceiver receiver_;  // For all edges.
   std::optional<SequenceNumber> end_sequence_;
+  SequenceNumber unannounced_sequence_;  // The last one that take_unannounced_chunks has returned.
 };
 
 }  // namespace fogrelay::player

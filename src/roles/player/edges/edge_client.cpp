@@ -67,9 +67,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   // An announced admission sets the clock, and may have waited as long as the unanswered requests.
   Duration rtt_estimate = edge.get_rtt();
   if (!lease_.is_active() && edge.get_request_time() > edge.echo_time) {
-    rtt_estimate =
-        std::max(rtt_estimate, edge.is_awaiting_response() ? edge.get_silence(now)
-                                                           : now - edge.get_request_time());
+    // On a reliable path, the replies that precede it have waited too.
+    const bool is_queued = edge.get_path().is_reliable() && edge.echo_time != infinite_past;
+    rtt_estimate = std::max(rtt_estimate, is_queued ? now - edge.echo_time : edge.get_silence(now));
   }
   Reception reception = edge.receive_datagram(now, datagram);
   if (reception.message) edge.receive_time = now;
@@ -95,7 +95,10 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
     if (is_first_join && status->is_admitted && !is_own_track) {
       // The player could not name the rendition that it plays. The next reply has the catalog.
-      if (find_track(get_catalog(), status->track_id) == nullptr) return reception;
+      if (find_track(get_catalog(), status->track_id) == nullptr) {
+        edge.is_awaiting_status = true;
+        return reception;
+      }
       timeline_.select_track(now, status->track_id);
     }
     if (is_first_join || is_own_track) handle_status(now, edge, *status, rtt_estimate);
@@ -103,6 +106,11 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     sites_.get_site_list().handle_page(now, *page, edge.get_trusted_keys().get_origin_keys());
   } else if (reception.message) {
     edge.is_lease_confirmed = true;
+    // The repetition of an offer that the player has taken may name newer chunks.
+    const auto* offer = reception.find_message<TrackSwitch>();
+    if (offer != nullptr && offer->status.track_id == get_track_id() &&
+        timeline_.get_assembler().is_started())
+      timeline_.get_current().handle_status(now, offer->status, rtt_estimate);
   }
   return reception;
 }
@@ -178,10 +186,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (!is_reply) edge.next_request_time = now;
   lease_.record_contact(edge.get_request_time());
   sites_.pin_edge_site(edge.site);
-  for (std::size_t step = 1; step < edges_.size(); ++step) {
-    leave_edge(now, edges_[(edges_.get_index(edge) + step) % edges_.size()]);
-  }
-  edges_.promote_edge(edge);
+  edges_.promote_edge(now, edge);
 }
 
 TimePoint EdgeClient::run_join(TimePoint now) {
@@ -287,7 +292,8 @@ void EdgeClient::update_edge(TimePoint now, std::size_t index, StripeMask mask,
   send_update(now, edge);
 }
 
-void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch) {
+void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch,
+                              int queue_weight) {
   while (!batch.empty()) {
     const QueuedRepair first = batch.front();
     EdgeConnection& edge = edges_[first.edge_index];
@@ -295,8 +301,8 @@ void EdgeClient::send_repairs(TimePoint now, TrackId track_id, RepairBatch& batc
         .is_catch_up = first.is_catch_up,
         .omitted_count = timeline_.get_fog().take_omitted_count(),
         // Edges refuse every request of a line that is below the lowest rendition.
-        .downlink_delay =
-            is_downlink_slow_ ? config_.cluster->settings.playout_deadline : downlink_delay_};
+        .downlink_delay = is_downlink_slow_ ? config_.cluster->settings.playout_deadline
+                                            : queue_weight * downlink_delay_};
     std::erase_if(batch, [&](const QueuedRepair& queued) {
       if (queued.edge_index != first.edge_index || queued.is_catch_up != first.is_catch_up ||
           message.requests.size() == edge.get_path().get_message_limit() / max_request_size) {
@@ -332,7 +338,7 @@ void EdgeClient::restart_discovery() {
 }
 
 void EdgeClient::connect_second_edge(TimePoint now) {
-  EdgeConnection& edge = edges_[edges_.find_alternative(now, edges_.get_current_index())];
+  EdgeConnection& edge = edges_[edges_.find_second_edge(now)];
   edge.use_time = now;
   if (!edge.is_established() || now - edge.get_request_time() > renewal_interval) {
     probe_edge(now, edge);

@@ -50,8 +50,9 @@ class EdgeClient {
     edge.use_time = now;
     edge.send_notification(now, request);
   }
-  // Sends the requests of `batch` in as few messages as possible, and empties it.
-  void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch);
+  // Sends the requests of `batch` in as few messages as possible, and empties it. The reported
+  // delay of the downlink is multiplied by `queue_weight`.
+  void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch, int queue_weight = 1);
   // Ends the session at `edge`.
   void leave_edge(TimePoint now, EdgeConnection& edge) const;
   // Returns true if the grace period has just ended. The player must then connect and join again.
@@ -83,6 +84,7 @@ class EdgeClient {
   [[nodiscard]] TrackId get_track_id() const { return timeline_.get_stream().get_track_id(); }
   [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
   [[nodiscard]] bool is_discovery_complete() const { return is_discovery_complete_; }
+  [[nodiscard]] bool is_downlink_slow() const { return is_downlink_slow_; }
   [[nodiscard]] const PlayerLease& get_lease() const { return lease_; }
   [[nodiscard]] TimePoint get_discovery_start_time() const {
     return std::max(lease_.get_admission_time(), track_time_);

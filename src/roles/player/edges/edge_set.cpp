@@ -1,5 +1,7 @@
 #include "roles/player/edges/edge_set.h"
 
+#include <ranges>
+
 namespace fogrelay::player {
 namespace {
 
@@ -7,6 +9,7 @@ constexpr Duration unknown_path_timeout = 700ms;  // Longer than a satellite rou
 constexpr Duration late_answer_rtt = unknown_path_timeout / 2;  // Until the first sample.
 // An edge that was heard from within this time is more likely behind a lossy link than dead.
 constexpr Duration min_replacement_silence = 800ms;
+constexpr Duration usual_rtt_excess = 50ms;    // Of the second edge over the home edge.
 constexpr Duration retirement_duration = 15s;  // A lossy TCP connection can lag by several seconds.
 
 // The cookie takes the last one.
@@ -32,6 +35,8 @@ void EdgeSet::reconnect_edges(TimePoint now, Transport transport) {
     edge.held_mask = held_mask;
   }
   connect_sites(now, list_sites());
+  // Playback resumes with chunks that are already due.
+  if (lease_.has_ended()) (*this)[find_second_edge(now)].send_hello();
 }
 
 std::vector<Site> EdgeSet::add_kept_sites(TimePoint now, std::vector<Site> sites,
@@ -40,9 +45,12 @@ std::vector<Site> EdgeSet::add_kept_sites(TimePoint now, std::vector<Site> sites
     const bool may_answer_join =
         !lease_.is_active() &&
         now - std::max(edge.receive_time, edge.get_cookie_time()) < channel_idle_timeout;
+    const bool is_connecting = edge.get_network().is_reachable(edge.get_server_address()) &&
+                               !edge.get_network().is_connected(edge.get_server_address());
     const bool is_sending =
         edge.has_keys() && edge.granted_mask != 0 && now - edge.data_time < min_replacement_silence;
-    if ((is_sending || (is_fallback && (edge.held_mask != 0 || may_answer_join))) &&
+    if ((is_sending ||
+         (is_fallback && (edge.held_mask != 0 || may_answer_join || is_connecting))) &&
         sites.size() < max_edge_link_count &&
         std::ranges::count(sites, edge.site.id, &Site::id) == 0) {
       sites.insert(sites.end() - 1, edge.site);
@@ -58,14 +66,14 @@ std::vector<Site> EdgeSet::list_sites() const {
 }
 
 void EdgeSet::retire_edge(TimePoint now, const EdgeConnection& edge) {
-  if (!lease_.is_active() || !edge.has_keys()) return;
+  if (!edge.has_keys()) return;
   if (retired_edges_.size() == max_edge_link_count) retired_edges_.erase(retired_edges_.begin());
   retired_edges_.emplace_back(edge).use_time = now;
 }
 
 std::span<EdgeConnection> EdgeSet::get_retired_edges(TimePoint now) {
   std::erase_if(retired_edges_, [&](const EdgeConnection& edge) {
-    return !lease_.is_active() || now - edge.use_time > retirement_duration;
+    return now - edge.use_time > retirement_duration;
   });
   return retired_edges_;
 }
@@ -96,12 +104,16 @@ void EdgeSet::resume_handshake(TimePoint now, const Site& site, ByteView cookie)
   (void)edge.receive_datagram(now, cookie);
 }
 
-void EdgeSet::promote_edge(EdgeConnection& edge) {
+void EdgeSet::promote_edge(TimePoint now, EdgeConnection& edge) {
   edge.refusal_end_time = infinite_past;
   std::rotate(begin(), begin() + (&edge - &front()), end());
   for (auto other = begin() + 1; other != end(); ++other) {
+    // The next update ends the join there, on a channel that the first repairs may need. A
+    // handshake or a stalled connection still holds requests to join.
+    if (!other->has_keys() || other->is_silent(now)) other->discard_channel();
     *other = {{static_cast<const Connection&>(*other), other->site}};
-    other->forget_requests();  // No update would follow to end its silence.
+    other->is_home = other->has_keys();
+    other->forget_requests();
   }
   for (EdgeConnection& other : *this) other.raise_initial_rtt(timeline_.get_stream().get_min_rtt());
 }
@@ -130,9 +142,20 @@ bool EdgeSet::have_all_timed_out(TimePoint now) const {
          });
 }
 
+std::size_t EdgeSet::find_second_edge(TimePoint now) const {
+  const auto get_readiness = [&](std::size_t step) {
+    const EdgeConnection& edge = (*this)[(get_current_index() + step) % size()];
+    const Address& address = edge.get_server_address();
+    return std::tuple{step > 0, edge.is_usable(now), edge.get_network().is_connected(address),
+                      edge.get_network().is_reachable(address)};
+  };
+  const auto steps = std::views::iota(std::size_t{0}, size());
+  return (get_current_index() + std::ranges::max(steps, {}, get_readiness)) % size();
+}
+
 EdgeSelection EdgeSet::choose_hedge_edges(TimePoint now) const {
   EdgeSelection chosen;
-  chosen.set(get_current_index()).set(find_alternative(now, get_current_index()));
+  chosen.set(get_current_index()).set(find_second_edge(now));
   std::vector<std::size_t> open_indices;
   for (const EdgeConnection& edge : *this) {
     if (edge.is_open()) open_indices.push_back(get_index(edge));
@@ -155,8 +178,7 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
   if (!get_current().is_open()) return get_reconnect_horizon(now);
   // A queue on the player's own link delays all edges alike, and earlier requests only lengthen it.
   const EdgeConnection& home = get_current();
-  const Duration excess =
-      (*this)[find_alternative(now, get_current_index())].get_rtt() - home.get_rtt();
+  const Duration excess = (*this)[find_second_edge(now)].get_rtt() - home.get_rtt();
   const Duration rtt = std::min(home.get_rtt(), home.min_rtt) + std::max(0us, excess);
   return now + std::clamp(rtt - timeline_.get_stream().get_min_rtt(), 0us, max_rtt_excess);
 }
@@ -164,7 +186,8 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
 // The handshake passes the same queues as the home edge's replies.
 TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
   const Duration rtt = std::max(timeline_.get_stream().get_min_rtt(), get_current().get_rtt());
-  return now + count_handshake_round_trips(front(), transport_) * rtt + max_rtt_excess;
+  return now + count_handshake_round_trips(front(), transport_) * (rtt + usual_rtt_excess) +
+         max_rtt_excess;
 }
 
 }  // namespace fogrelay::player

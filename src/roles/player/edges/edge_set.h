@@ -22,7 +22,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   // Opens new channels, to which the edges move the sessions.
   void reconnect_edges(TimePoint now, Transport transport);
   // Adds the edges that send direct stripes to `sites`. With `is_fallback`, also adds those that
-  // may hold the player's stripes or answer its join.
+  // may hold the player's stripes, answer its join, or complete a handshake.
   [[nodiscard]] std::vector<Site> add_kept_sites(TimePoint now, std::vector<Site> sites,
                                                  bool is_fallback) const;
   // The next three change the indices of the edges.
@@ -30,14 +30,17 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   // Adds `site` if necessary, and connects with `cookie`.
   void resume_handshake(TimePoint now, const Site& site, ByteView cookie);
   // Ranks `edge` first, and forgets the sessions at the others.
-  void promote_edge(EdgeConnection& edge);
+  void promote_edge(TimePoint now, EdgeConnection& edge);
 
   // True if the first edge is silent, and each other one has had time to answer and has not.
   [[nodiscard]] bool have_all_timed_out(TimePoint now) const;
   // True if `datagram` is the cookie for a connection that the player has replaced, and no current
   // edge is responsive.
   [[nodiscard]] bool is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const;
-  // The edges to ask when no time is left for a retry: the home edge and its alternative, and the
+  // The next usable edge after the home edge. A browser prefers the one whose connection is
+  // furthest advanced. With one edge, it is the home edge.
+  [[nodiscard]] std::size_t find_second_edge(TimePoint now) const;
+  // The edges to ask when no time is left for a retry: the home edge and the second edge, and the
   // most recently heard others until two have an open channel.
   [[nodiscard]] EdgeSelection choose_hedge_edges(TimePoint now) const;
   // Call before closing a channel, to keep its keys.

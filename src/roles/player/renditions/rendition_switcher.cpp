@@ -160,8 +160,13 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   // The message may have waited in a queue, or for a frozen player.
   const TimePoint send_time = timeline_.get_stream().get_earliest_send_time(status);
   const Duration transit_time = send_time == infinite_past ? 0us : offer.receive_time - send_time;
+  // A track that has resumed returns to the catalog only later, and its next chunks are due.
+  const bool has_resumed =
+      message.has_gap &&
+      (message.end_sequence <= timeline_.get_stream().get_confirmed_sequence() ||
+       now - timeline_.get_assembler().get_progress_time() < 2 * settings_.max_chunk_duration);
   return {.target_rate = target->mean_rate,
-          .is_usable = is_offer_usable(timeline_.get_current(), message),
+          .is_usable = !has_resumed && is_offer_usable(timeline_.get_current(), message),
           .has_stopped = message.has_gap ||
                          find_track(client_.get_catalog(), message.previous_track_id) == nullptr,
           .is_reached = !timeline_.get_assembler().is_started() || position == message.end_sequence,

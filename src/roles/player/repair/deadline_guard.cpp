@@ -8,6 +8,9 @@ namespace fogrelay::player {
 namespace {
 
 constexpr std::ptrdiff_t required_edge_count = 2;
+// Two edges' answers can keep a narrow line's queue full, so that every chunk becomes due. The
+// edges therefore refuse once the queue takes a quarter of a chunk's remaining time.
+constexpr int queue_weight = 4;
 
 std::uint32_t count_unrequested(const StripeSet& received, const EdgeEvidence& edge) {
   return count_missing_stripes((received | StripeSet{edge.requested_mask}).count());
@@ -69,11 +72,25 @@ void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_g
     if (!chunk.is_known() || chunk.header || deadlines.has_expired(now, timing)) continue;
     chunk.evidence = std::max(chunk.evidence, SkipEvidence::not_due);
     needs_second_edge |= deadlines.is_request_due(now, timing, edges_.get_connect_horizon(now));
-    if (deadlines.is_request_due(now, timing, horizon))
+    // Nothing is on its way to a line that is below the lowest rendition, so nothing is gained by
+    // waiting.
+    if (client_.is_downlink_slow() || deadlines.is_request_due(now, timing, horizon))
       guard_chunk(now, sequence, chunk, counts_grants);
   }
-  client_.send_repairs(now, stream.get_track_id(), batch_);
+  guard_unannounced_chunks(now, horizon);
+  client_.send_repairs(now, stream.get_track_id(), batch_, queue_weight);
   if (needs_second_edge) client_.connect_second_edge(now);
+}
+
+void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon) {
+  for (const SequenceNumber sequence :
+       subscription_.take_unannounced_chunks(horizon, !client_.is_downlink_slow())) {
+    const EdgeSelection selection = edges_.choose_hedge_edges(now);
+    for (std::size_t index = 0; index < edges_.size(); ++index) {
+      if (selection[index])
+        batch_.push_back({index, /*is_catch_up=*/true, {sequence, all_data_stripes_mask}});
+    }
+  }
 }
 
 void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,

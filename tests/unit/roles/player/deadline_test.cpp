@@ -37,6 +37,34 @@ TEST_F(DeadlineTest, AsksTwoEdgesInTimeForChunksThatItHasNotHeardOf) {
   EXPECT_EQ(player.direct_request_edges.size(), 2);
 }
 
+// Direct stripes start after the edge's latest chunk, so they do not supply these.
+TEST_F(DeadlineTest, RequestsUnannouncedChunksByNumberOnceFromEachOfTwoEdges) {
+  TestNode& player = add_playing_player();
+  player.filter_datagram = drop_datagram;
+  const SequenceNumber unannounced_sequence{player.last_sequence.value + 4};
+  std::ptrdiff_t request_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    if (const auto* repair = std::get_if<RepairRequest>(&message))
+      request_count +=
+          std::ranges::count(repair->requests, unannounced_sequence, &StripeRequest::sequence);
+  };
+  cluster.run_for(1s);
+  EXPECT_EQ(request_count, 0);
+  cluster.run_for(900ms);
+  EXPECT_EQ(request_count, 2);
+}
+
+TEST_F(DeadlineTest, RequestsNoUnannouncedChunksWhileTheOriginIsDown) {
+  TestNode& player = add_playing_player();
+  cluster.get_nodes().front().is_frozen = true;
+  int request_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    request_count += std::holds_alternative<RepairRequest>(message) ? 1 : 0;
+  };
+  cluster.run_for(4s);
+  EXPECT_EQ(request_count, 0);
+}
+
 TEST_F(DeadlineTest, AsksTwoEdgesInTimeIfNoEdgeNamesTheStart) {
   cluster.run_for(700ms);  // The next keyframe is near, so the admission names no start.
   TestNode& player = cluster.add_player();

@@ -81,6 +81,29 @@ TEST_F(SubscriptionTest, CountsASignedChunkOfAnotherTrackAsCorrupt) {
   EXPECT_EQ(first.get_assembler().get_counters().corrupt_count, 1);
 }
 
+TEST_F(SubscriptionTest, NarrowLineDeclinesOnlyAStartThatPrecedesTheAdmission) {
+  for (auto [subscription, start] : {std::pair{&first, sequence}, {&second, sequence.get_next()}}) {
+    subscription->get_start().record_admission(now, sequence);
+    subscription->handle_status(now, {.start_sequence = start}, 10ms);
+    ASSERT_TRUE(subscription->get_assembler().is_started());
+    subscription->get_start().limit_backlog(now, /*link_load=*/2);
+  }
+  EXPECT_FALSE(first.get_assembler().is_started());
+  EXPECT_EQ(second.get_assembler().get_next_sequence(), sequence.get_next());
+}
+
+TEST_F(SubscriptionTest, LaggingEdgeDoesNotPostponeTheRequestsForLaterChunks) {
+  const SequenceNumber later_sequence = SequenceNumber::from_parts(2, 5);
+  for (const auto& [time, latest] : {std::pair{now, later_sequence}, {now + 1s, sequence}}) {
+    first.handle_status(time + 10ms,
+                        {.echoed_send_time = time.time_since_epoch(),
+                         .latest_sequence = latest,
+                         .chunk_interval = 50ms},
+                        10ms);
+  }
+  EXPECT_LE(first.get_stream().get_deadlines().get_min_origin_time(later_sequence), now);
+}
+
 TEST_F(SubscriptionTest, FirstReplyReplacesTheRttEstimateOfAnAnnouncement) {
   first.handle_status(now, {.latest_sequence = sequence, .chunk_interval = 50ms}, 80ms);
   first.handle_status(now + 500ms,
