@@ -70,20 +70,22 @@ void SessionStore::record_denial(Duration wall_time, std::uint64_t viewer_id, De
 SessionRecord* SessionStore::find_or_add_record(Minute minute, const SessionRecord& initial) {
   if (tables_.size() > max_table_count) tables_.erase(tables_.begin());
   MinuteTable& table = tables_[minute];
-  const bool is_full = table.record_count >= max_record_count_per_minute;
-  if (!is_full || table.records.contains(initial.viewer_id)) {
-    std::vector<SessionRecord>& records = table.records[initial.viewer_id];
-    const auto latest = std::find_if(
-        records.rbegin(), records.rend(),
-        [&](const SessionRecord& record) { return record.player_id == initial.player_id; });
-    if (latest != records.rend() && is_same_session(*latest, initial)) return &*latest;
-    if (!is_full && records.size() < max_record_count_per_viewer) {
-      ++table.record_count;
-      return &records.emplace_back(initial);
-    }
+  const std::uint32_t last_index = table.get_last_index(initial.viewer_id);
+  SessionRecord* latest = nullptr;
+  std::size_t record_count = 0;
+  for (std::uint32_t index = last_index; index != no_index; ++record_count) {
+    Entry& entry = table.entries[index];
+    if (latest == nullptr && entry.record.player_id == initial.player_id) latest = &entry.record;
+    index = entry.previous_index;
   }
-  ++dropped_count_;
-  return nullptr;
+  if (latest != nullptr && is_same_session(*latest, initial)) return latest;
+  if (table.entries.size() >= max_record_count_per_minute ||
+      record_count >= max_record_count_per_viewer) {
+    ++dropped_count_;
+    return nullptr;
+  }
+  table.last_indices[initial.viewer_id] = static_cast<std::uint32_t>(table.entries.size());
+  return &table.entries.emplace_back(Entry{initial, last_index}).record;
 }
 
 void SessionStore::write_records(Duration wall_time) {
@@ -97,7 +99,7 @@ void SessionStore::write_records(Duration wall_time) {
   }
   std::uintmax_t new_size = 0;
   for (const auto& entry : ended_tables)
-    new_size += entry.second.record_count * sizeof(SessionRecord);
+    new_size += entry.second.entries.size() * sizeof(SessionRecord);
   if (std::exchange(written_minute_, minute) != minute) remove_old_files(minute, new_size);
   for (const auto& [ended_minute, table] : ended_tables) write_table(ended_minute, table);
 }
@@ -114,9 +116,13 @@ nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_
   for (Minute minute = first_minute; minute <= last_minute; ++minute) {
     std::vector<SessionRecord> records;
     read_records(get_path(minute), viewer_id, viewer_id, records);
-    if (const std::lock_guard lock{table_mutex_};
-        tables_.contains(minute) && tables_[minute].records.contains(viewer_id)) {
-      std::ranges::copy(tables_[minute].records[viewer_id], std::back_inserter(records));
+    if (const std::lock_guard lock{table_mutex_}; tables_.contains(minute)) {
+      const MinuteTable& table = tables_[minute];
+      const std::ptrdiff_t stored_count = std::ssize(records);
+      for (std::uint32_t index = table.get_last_index(viewer_id); index != no_index;
+           index = table.entries[index].previous_index) {
+        records.insert(records.begin() + stored_count, table.entries[index].record);
+      }
     }
     for (const SessionRecord& record : records) {
       descriptions.push_back(describe_record(minute, record));
@@ -132,9 +138,8 @@ std::filesystem::path SessionStore::get_path(Minute minute) const {
 void SessionStore::write_table(Minute minute, const MinuteTable& table) const {
   std::vector<SessionRecord> records;
   read_records(get_path(minute), 0, UINT64_MAX, records);  // From before a restart.
-  for (const auto& [viewer_id, viewer_records] : table.records) {
-    records.insert(records.end(), viewer_records.begin(), viewer_records.end());
-  }
+  records.reserve(records.size() + table.entries.size());
+  for (const Entry& entry : table.entries) records.push_back(entry.record);
   std::ranges::stable_sort(records, {}, &SessionRecord::viewer_id);
   std::filesystem::create_directories(directory_);
   posix::write_text_file(

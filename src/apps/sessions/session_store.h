@@ -3,10 +3,11 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <unordered_map>
 
 #include "apps/sessions/session_record.h"
 
@@ -38,9 +39,19 @@ class SessionStore {
   [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
 
  private:
+  static constexpr std::uint32_t no_index = UINT32_MAX;
+  struct Entry {
+    SessionRecord record;
+    std::uint32_t previous_index = no_index;  // Of the same viewer.
+  };
   struct MinuteTable {
-    std::unordered_map<std::uint64_t, std::vector<SessionRecord>> records;  // By viewer.
-    std::size_t record_count = 0;
+    std::deque<Entry> entries;
+    boost::unordered_flat_map<std::uint64_t, std::uint32_t> last_indices;  // By viewer.
+
+    [[nodiscard]] std::uint32_t get_last_index(std::uint64_t viewer_id) const {
+      const auto entry = last_indices.find(viewer_id);
+      return entry == last_indices.end() ? no_index : entry->second;
+    }
   };
   // Returns the record that continues `initial`, or null beyond the limits. It needs table_mutex_.
   [[nodiscard]] SessionRecord* find_or_add_record(Minute minute, const SessionRecord& initial);
