@@ -57,6 +57,9 @@ class PacedNetwork final : public Network {
   [[nodiscard]] std::size_t get_datagram_limit(const Address& destination) const override {
     return network_.get_datagram_limit(destination);
   }
+  [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
+    return network_.get_send_progress();
+  }
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override {
     network_.trace_message(direction, peer, plaintext);
   }

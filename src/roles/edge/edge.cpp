@@ -126,6 +126,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                     clamp_to_positive(ledger.get_capacity() - ledger.get_load()).bytes_per_second);
     sink.add_metric("edge_queue_delay_seconds", "Time to send the stripes queued for players.",
                     to_seconds(context_.get_backlog()));
+    sink.add_count("edge_coalesced_chunks", "Chunks whose direct stripes share one send call.",
+                   context_.queue.get_coalesced_count());
     sink.add_count("edge_origin_current", "1 if the edge is current with the origin.",
                    follower_.is_current(now_));
   }
@@ -257,6 +259,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_tick() {
     tick_time_ = now_ + tick_interval;
     sequencer_.run_tick(now_);
+    context_.queue.release_overdue_stripes(now_);
     measure_egress();
     for (auto& [id, track] : tracks_) track.store.remove_expired(now_);
     context_.is_unavailable = is_draining_ || !follower_.is_current(now_) || !has_stream();

@@ -9,6 +9,16 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_feed_job_count = 1 << 20;
+constexpr Duration time_slice = 2ms;
+constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
+constexpr std::uint32_t max_held_stripe_count = 7;  // Of one chunk. More fill a send call.
+constexpr PeerIndex prefetch_distance = 60;  // A multiple of every count of coalesced chunks.
+
+void prefetch_destination(const Peer& peer) {
+  __builtin_prefetch(&peer.address);
+  __builtin_prefetch(&peer.role);
+  __builtin_prefetch(&peer.keys.tag_key);
+}
 
 }  // namespace
 
@@ -38,80 +48,80 @@ void EgressQueue::add_feed(PeerIndex peer, ChunkId chunk_id, ByteView stripe_ind
 
 void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
                               Delivery delivery) {
-  PendingChunks& pending_chunks = get_peer_state(peer).pending_chunks;
-  auto pending = std::ranges::find(pending_chunks, chunk_id, &PendingChunk::id);
-  if (pending == pending_chunks.end()) {
-    pending_chunks.push_back({chunk_id});
-    pending = pending_chunks.end() - 1;
-  }
-  const PendingChunk before = *pending;
-  const StripeMask new_mask = mask & ~(before.direct_mask | before.repair_mask);
-  if (delivery == Delivery::direct) {
-    pending->direct_mask |= new_mask;
-  } else {
-    pending->repair_mask |= new_mask;
-    pending->is_catch_up =
-        delivery == Delivery::catch_up && (before.repair_mask == 0 || before.is_catch_up);
-  }
+  if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
+  if (delivery == Delivery::direct) return add_direct_stripes(peer, chunk_id, mask);
+  std::vector<PendingRepair>& repairs = get_peer_state(peer).repairs;
+  auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
+  if (repair == repairs.end()) repair = repairs.insert(repair, PendingRepair{chunk_id});
+  const PendingRepair before = *repair;
+  repair->mask |= mask & ~get_queued_mask(peer, chunk_id);
+  repair->is_catch_up = delivery == Delivery::catch_up && (before.mask == 0 || before.is_catch_up);
   TrackQueue& queue = get_queue(chunk_id.track_id);
-  queue.backlog_count += pending->get_backlog_count() - before.get_backlog_count();
-  if (before.direct_mask == 0 && pending->direct_mask != 0) {
-    queue.direct_jobs[chunk_id.sequence].peers.push_back(peer);
-  } else if (pending->repair_mask != 0 &&
-             (before.repair_mask == 0 || before.is_catch_up != pending->is_catch_up)) {
+  queue.backlog_count += repair->get_backlog_count() - before.get_backlog_count();
+  if (repair->mask != 0 && (before.mask == 0 || before.is_catch_up != repair->is_catch_up)) {
     // A repair answered late is requested again, and then often sent twice.
-    std::deque<PeerIndex>& peers = queue.get_jobs(delivery)[chunk_id.sequence].peers;
+    std::deque<PeerIndex>& peers = queue.get_repair_jobs(delivery)[chunk_id.sequence];
     peers.insert(delivery == Delivery::repair ? peers.begin() : peers.end(), peer);
   }
-  if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
+  if (repair->mask == 0) repairs.erase(repair);
+}
+
+void EgressQueue::add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask) {
+  TrackQueue& queue = get_queue(chunk_id.track_id);
+  DirectJob& job = queue.direct_jobs[chunk_id.sequence];
+  queue.set_held(job, false);
+  if (peer >= job.masks.size()) job.masks.resize(peer + 1);
+  queue.backlog_count += count_stripes(mask & ~job.masks[peer]);
+  job.masks[peer] |= mask;
+  job.next_peer = std::min(job.next_peer, peer);
 }
 
 void EgressQueue::cancel_repair(PeerIndex peer, ChunkId chunk_id) {
-  for (PendingChunk& pending : get_peer_state(peer).pending_chunks) {
-    if (pending.id != chunk_id) continue;
-    get_queue(pending.id.track_id).backlog_count -=
-        pending.get_backlog_count() - count_stripes(pending.direct_mask);
-    pending.repair_mask = 0;
+  for (PendingRepair& repair : get_peer_state(peer).repairs) {
+    if (repair.id != chunk_id) continue;
+    get_queue(repair.id.track_id).backlog_count -= repair.get_backlog_count();
+    repair.mask = 0;
   }
 }
 
 void EgressQueue::cancel_all(PeerIndex peer) {
+  keep_direct_stripes(peer, 0);
   PeerState& state = get_peer_state(peer);
-  for (PendingChunk& pending : state.pending_chunks) {
-    remove_direct_stripes(pending, pending.direct_mask);
-    get_queue(pending.id.track_id).backlog_count -= pending.get_backlog_count();
+  for (const PendingRepair& repair : state.repairs) {
+    get_queue(repair.id.track_id).backlog_count -= repair.get_backlog_count();
   }
-  state.pending_chunks.clear();
-  state.feed_job_count = 0;
-  ++state.generation;
+  state = {.generation = state.generation + 1};
 }
 
 void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
-  for (PendingChunk& pending : get_peer_state(peer).pending_chunks) {
-    remove_direct_stripes(pending, pending.direct_mask & ~mask);
+  for (auto& [track_id, queue] : queues_) {
+    for (auto& [sequence, job] : queue.direct_jobs) {
+      if (peer >= job.masks.size()) continue;
+      if (!job.is_held) queue.backlog_count -= count_stripes(job.masks[peer] & ~mask);
+      job.masks[peer] &= mask;
+    }
   }
-}
-
-void EgressQueue::remove_direct_stripes(PendingChunk& pending, StripeMask mask) {
-  get_queue(pending.id.track_id).backlog_count -= count_stripes(mask);
-  pending.direct_mask &= ~mask;
 }
 
 TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
   TimePoint time = infinite_future;
-  for (const PendingChunk& pending : get_peer_state(peer).pending_chunks) {
-    if ((pending.direct_mask & mask) == 0) continue;
-    time = std::min(time,
-                    get_queue(pending.id.track_id).direct_jobs.at(pending.id.sequence).start_time);
+  for (const auto& [track_id, queue] : queues_) {
+    for (const auto& [sequence, job] : queue.direct_jobs) {
+      if ((job.get_mask(peer) & mask) != 0) time = std::min(time, job.start_time);
+    }
   }
   return time;
 }
 
 StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id) const {
-  if (peer >= peers_.size()) return 0;
-  const PendingChunks& pending_chunks = peers_[peer].pending_chunks;
-  const auto pending = std::ranges::find(pending_chunks, chunk_id, &PendingChunk::id);
-  return pending == pending_chunks.end() ? 0 : pending->direct_mask | pending->repair_mask;
+  const TrackQueue* queue = find_value(queues_, chunk_id.track_id);
+  const DirectJob* job =
+      queue == nullptr ? nullptr : find_value(queue->direct_jobs, chunk_id.sequence);
+  const StripeMask direct_mask = job == nullptr ? 0 : job->get_mask(peer);
+  if (peer >= peers_.size()) return direct_mask;
+  const std::vector<PendingRepair>& repairs = peers_[peer].repairs;
+  const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
+  return direct_mask | (repair == repairs.end() ? 0 : repair->mask);
 }
 
 std::size_t EgressQueue::get_backlog_count(TrackId track_id) const {
@@ -124,17 +134,40 @@ void EgressQueue::send_stripes(TimePoint now) {
     for (auto& [sequence, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
+  has_slice_ended_ = false;
   bool is_limited = false;
   for (bool can_continue = true; can_continue;) {
     const std::optional<JobChoice> choice = choose_job(now);
     // Feeds can wait a moment, and an edge whose capacity is intact must not withdraw a grant.
     const bool precedes_feeds = choice && choice->is_expiring && !has_lost_capacity_;
     is_limited = (!precedes_feeds && !send_feeds(now)) ||
-                 (choice && !send_oldest_job(*choice->queue, choice->delivery));
+                 (choice && !(choice->delivery == Delivery::direct
+                                  ? send_direct_job(now, *choice->queue)
+                                  : send_repair_job(now, *choice->queue, choice->delivery)));
     can_continue = choice && !is_limited;
   }
   batch_.flush_stripes();
-  next_timeout_ = is_limited ? network_.get_batch_time() : infinite_future;
+  coalescing_.record_slice(now, has_slice_ended_);
+  next_timeout_ = has_slice_ended_ ? now : is_limited ? network_.get_batch_time() : infinite_future;
+}
+
+void EgressQueue::release_overdue_stripes(TimePoint now) {
+  for (auto& [track_id, queue] : queues_) {
+    if (queue.find_origin_time(Delivery::direct)) continue;
+    for (auto& [sequence, job] : queue.direct_jobs) {
+      if (job.hold_time > now - max_hold_duration) break;
+      queue.set_held(job, false);
+      if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
+    }
+  }
+}
+
+bool EgressQueue::start_destination(TimePoint now) {
+  if (!batch_.is_full()) return true;
+  batch_.flush_stripes();
+  const std::optional<SendProgress> progress = network_.get_send_progress();
+  has_slice_ended_ = progress && progress->time - now >= time_slice;
+  return !has_slice_ended_;
 }
 
 // The oldest chunk goes first, and catch-up last. Repairs cannot overtake a direct stripe that is
@@ -145,14 +178,13 @@ std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
   std::tuple<bool, bool, TimePoint> best_rank;
   for (auto& [track_id, queue] : queues_) {
     for (const Delivery delivery : {Delivery::repair, Delivery::direct, Delivery::catch_up}) {
-      const JobMap& jobs = queue.get_jobs(delivery);
-      if (jobs.empty()) continue;
-      const TimePoint origin_time = queue.get_origin_time(jobs);
+      const std::optional<TimePoint> origin_time = queue.find_origin_time(delivery);
+      if (!origin_time) continue;
       // A job whose chunk has expired is discarded without egress.
-      const bool is_expiring = origin_time == infinite_past ||
-                               (delivery == Delivery::direct && origin_time < expiring_time);
+      const bool is_expiring = *origin_time == infinite_past ||
+                               (delivery == Delivery::direct && *origin_time < expiring_time);
       const std::tuple rank{!is_expiring, !is_expiring && delivery == Delivery::catch_up,
-                            origin_time};
+                            *origin_time};
       if (choice && rank >= best_rank) continue;
       choice = {&queue, delivery, is_expiring};
       best_rank = rank;
@@ -161,14 +193,26 @@ std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
   return choice;
 }
 
-EgressQueue::JobMap& EgressQueue::TrackQueue::get_jobs(Delivery delivery) {
-  if (delivery == Delivery::direct) return direct_jobs;
-  return delivery == Delivery::repair ? repair_jobs : catch_up_jobs;
+std::optional<TimePoint> EgressQueue::TrackQueue::find_origin_time(Delivery delivery) {
+  const auto find_time = [this](const auto& jobs, auto entry) -> std::optional<TimePoint> {
+    if (entry == jobs.end()) return std::nullopt;
+    const StoredChunk* chunk = track.store.find_chunk(entry->first);
+    return chunk == nullptr ? infinite_past : chunk->get_origin_time();
+  };
+  if (delivery == Delivery::direct) return find_time(direct_jobs, find_direct_job());
+  return find_time(get_repair_jobs(delivery), get_repair_jobs(delivery).begin());
 }
 
-TimePoint EgressQueue::TrackQueue::get_origin_time(const JobMap& jobs) const {
-  const StoredChunk* chunk = track.store.find_chunk(jobs.begin()->first);
-  return chunk == nullptr ? infinite_past : chunk->get_origin_time();
+EgressQueue::DirectJobs::iterator EgressQueue::TrackQueue::find_direct_job() {
+  return std::ranges::find_if(direct_jobs, [](const auto& entry) { return !entry.second.is_held; });
+}
+
+void EgressQueue::TrackQueue::set_held(DirectJob& job, bool is_held) {
+  if (std::exchange(job.is_held, is_held) == is_held) return;
+  std::size_t stripe_count = 0;
+  for (const StripeMask mask : job.masks) stripe_count += count_stripes(mask);
+  backlog_count = is_held ? backlog_count - stripe_count : backlog_count + stripe_count;
+  job.next_peer = 0;
 }
 
 EgressQueue::TrackQueue& EgressQueue::get_queue(TrackId track_id) {
@@ -189,6 +233,7 @@ bool EgressQueue::send_feeds(TimePoint now) {
     const FeedJob& job = feed_jobs_.front();
     PeerState& state = peers_[job.peer];
     if (job.generation != state.generation) continue;
+    if (!start_destination(now)) return false;
     StoredChunk* chunk =
         is_stale ? nullptr
                  : tracks_.add_track(job.chunk_id.track_id).store.find_chunk(job.chunk_id.sequence);
@@ -201,31 +246,74 @@ bool EgressQueue::send_feeds(TimePoint now) {
   return true;
 }
 
-bool EgressQueue::send_oldest_job(TrackQueue& queue, Delivery delivery) {
-  const bool is_direct = delivery == Delivery::direct;
+// With a count of n, each chunk's pass serves another nth of the small grants, so the rate is even.
+bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
+  auto& [sequence, job] = *queue.find_direct_job();
+  std::vector<std::pair<DirectJob*, StoredChunk*>> due_jobs;
+  for (auto& [other_sequence, other] : queue.direct_jobs) {
+    if (other.is_held || &other == &job)
+      due_jobs.emplace_back(&other, queue.track.store.find_chunk(other_sequence));
+  }
+  const std::uint32_t chunk_count = job.hold_time ? 1 : coalescing_.get_chunk_count();
+  for (PeerIndex& peer = job.next_peer; peer < job.masks.size(); ++peer) {
+    const StripeMask mask = job.masks[peer];
+    if (mask == 0 || ((peer + sequence.get_index()) % chunk_count != 0 &&
+                      count_stripes(mask) <= max_held_stripe_count)) {
+      continue;
+    }
+    if (job.get_mask(peer + prefetch_distance) != 0)
+      prefetch_destination(server_.get_peer(peer + prefetch_distance));
+    if (!start_destination(now)) return false;
+    for (const auto& [due_job, chunk] : due_jobs) {
+      if (!send_direct_run(queue, *due_job, chunk, peer)) return false;
+    }
+  }
+  if (chunk_count == 1) {
+    queue.direct_jobs.erase(queue.find_direct_job());
+  } else {
+    job.hold_time = now;
+    queue.set_held(job, true);
+    // Only a change of a grant or of the count leaves stripes in such a job.
+    for (std::size_t index = 0; index + chunk_count <= due_jobs.size(); ++index)
+      queue.set_held(*due_jobs[index].first, false);
+  }
+  return true;
+}
+
+bool EgressQueue::send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk* chunk,
+                                  PeerIndex peer) {
+  const StripeMask mask = job.get_mask(peer);
+  if (mask == 0) return true;
+  const StripeMask done_mask = chunk == nullptr ? mask : send_run(peer, *chunk, {0, false, mask});
+  const std::uint32_t done_count = count_stripes(done_mask);
+  (chunk == nullptr ? counters_.expired_count : counters_.direct_count) += done_count;
+  if (!job.is_held) queue.backlog_count -= done_count;
+  job.masks[peer] &= ~done_mask;
+  return done_mask == mask;
+}
+
+bool EgressQueue::send_repair_job(TimePoint now, TrackQueue& queue, Delivery delivery) {
   const bool is_catch_up = delivery == Delivery::catch_up;
-  JobMap& jobs = queue.get_jobs(delivery);
-  auto& [sequence, job] = *jobs.begin();
+  RepairJobs& jobs = queue.get_repair_jobs(delivery);
+  auto& [sequence, peers] = *jobs.begin();
   StoredChunk* chunk = queue.track.store.find_chunk(sequence);
   const ChunkId chunk_id{queue.track.id, sequence};
   std::uint64_t& counter = chunk == nullptr ? counters_.expired_count
-                           : is_direct      ? counters_.direct_count
                            : is_catch_up    ? counters_.catch_up_count
                                             : counters_.repair_count;
-  for (; !job.peers.empty(); job.peers.pop_front()) {
-    const PeerIndex peer = job.peers.front();
-    PendingChunks& pending_chunks = peers_[peer].pending_chunks;
-    const auto pending = std::ranges::find(pending_chunks, chunk_id, &PendingChunk::id);
-    if (pending == pending_chunks.end() || (!is_direct && pending->is_catch_up != is_catch_up))
-      continue;
-    StripeMask& mask = is_direct ? pending->direct_mask : pending->repair_mask;
+  for (; !peers.empty(); peers.pop_front()) {
+    std::vector<PendingRepair>& repairs = peers_[peers.front()].repairs;
+    const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
+    if (repair == repairs.end() || repair->is_catch_up != is_catch_up) continue;
+    if (!start_destination(now)) return false;
+    StripeMask& mask = repair->mask;
     const StripeMask done_mask =
-        chunk == nullptr || mask == 0 ? mask : send_run(peer, *chunk, {0, !is_direct, mask});
+        chunk == nullptr || mask == 0 ? mask : send_run(peers.front(), *chunk, {0, true, mask});
     counter += count_stripes(done_mask);
     if (!is_catch_up) queue.backlog_count -= count_stripes(done_mask);
     mask &= ~done_mask;
     if (mask != 0) return false;
-    if ((pending->direct_mask | pending->repair_mask) == 0) pending_chunks.erase(pending);
+    repairs.erase(repair);
   }
   jobs.erase(jobs.begin());
   return true;
@@ -236,10 +324,12 @@ StripeMask EgressQueue::send_run(PeerIndex peer, StoredChunk& chunk, StripeRun r
   const std::size_t stripe_wire_size =
       get_stripe_wire_size(settings_, chunk.get_header().sequence, chunk.get_stripe_size(),
                            destination.get_wire_overhead(), destination.datagram_limit);
-  const auto count = static_cast<std::uint32_t>(
-      std::min<std::size_t>(count_stripes(run.mask), available_size_ / stripe_wire_size));
+  std::uint32_t count = count_stripes(run.mask);
+  if (count * stripe_wire_size > available_size_) {
+    count = static_cast<std::uint32_t>(available_size_ / stripe_wire_size);
+    run.mask = take_stripes(run.mask, count);
+  }
   if (count == 0) return 0;
-  run.mask = take_stripes(run.mask, count);
   available_size_ -= count * stripe_wire_size;
   if (destination.role == PeerRole::viewer)
     counters_.player_byte_count += count * chunk.get_stripe_size();

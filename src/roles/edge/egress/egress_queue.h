@@ -1,13 +1,16 @@
 // Orders an edge's stream data: feeds, then admitted players by deadline, then catch-up. Repairs
 // may delay a direct stripe, but not until it expires.
+//
+// A send call costs as much as a dozen further datagrams in it. An edge that is short of CPU time
+// therefore holds small grants back, and sends the stripes of several chunks in one call.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <map>
 #include <vector>
 
 #include "base/stripes.h"
+#include "roles/edge/egress/coalescing_controller.h"
 #include "roles/edge/egress/stripe_batch.h"
 #include "roles/edge/stream/track_set.h"
 #include "transport/channel.h"
@@ -35,7 +38,8 @@ class EgressQueue {
               const ChannelServer& server, TrackSet& tracks);
 
   void add_feed(PeerIndex peer, ChunkId chunk_id, ByteView stripe_indices, bool is_repair);
-  // Ignores the stripes that are already queued for `peer`.
+  // Ignores the stripes that are already queued for `peer`. A chunk's direct stripes must be added
+  // before its repairs.
   void add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, Delivery delivery);
   void cancel_repair(PeerIndex peer, ChunkId chunk_id);
   void cancel_all(PeerIndex peer);
@@ -44,10 +48,14 @@ class EgressQueue {
   [[nodiscard]] StripeMask get_queued_mask(PeerIndex peer, ChunkId chunk_id) const;
 
   void set_capacity_lost(bool has_lost_capacity) { has_lost_capacity_ = has_lost_capacity; }
-  // Sends what the egress limit allows.
+  // Sends what the egress limit allows, but returns after a time slice so that input is not
+  // delayed.
   void send_stripes(TimePoint now);
+  // Queues the held stripes that no later chunk has taken along in time. Call every few 10 ms.
+  void release_overdue_stripes(TimePoint now);
+  [[nodiscard]] std::uint32_t get_coalesced_count() const { return coalescing_.get_chunk_count(); }
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
-  // Queued stripes for players, without catch-up.
+  // Queued stripes for players, without catch-up and held stripes.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
   // Since when a direct stripe in `mask` has waited for `peer`, or infinite_future.
   [[nodiscard]] TimePoint get_enqueue_time(PeerIndex peer, StripeMask mask);
@@ -66,38 +74,50 @@ class EgressQueue {
 
     auto operator<=>(const FeedJob&) const = default;
   };
-  struct PendingChunk {
+  struct PendingRepair {
     ChunkId id;
-    StripeMask direct_mask = 0;
-    StripeMask repair_mask = 0;
-    bool is_catch_up = false;  // Applies to repair_mask.
+    StripeMask mask = 0;
+    bool is_catch_up = false;
 
     [[nodiscard]] std::size_t get_backlog_count() const {
-      return count_stripes(direct_mask) + (is_catch_up ? 0 : count_stripes(repair_mask));
+      return is_catch_up ? 0 : count_stripes(mask);
     }
   };
-  // Normally one, stored inline so that a pass over all peers reads memory in order.
-  using PendingChunks = boost::container::small_vector<PendingChunk, 1>;
   struct PeerState {
     std::uint32_t generation = 0;
     std::uint32_t feed_job_count = 0;
-    PendingChunks pending_chunks;
+    std::vector<PendingRepair> repairs;
   };
-  struct Job {
-    std::deque<PeerIndex> peers;
+  // Dense, so that a chunk costs the edge's thread one sequential pass over its recipients.
+  struct DirectJob {
+    std::vector<StripeMask> masks;           // By PeerIndex.
+    PeerIndex next_peer = 0;                 // The masks before it are 0.
     TimePoint start_time = infinite_future;  // Of the first call of send_stripes that found it.
+    // When the first pass ended. Its remaining stripes are then held until they are released.
+    std::optional<TimePoint> hold_time;
+    bool is_held = false;
+
+    [[nodiscard]] StripeMask get_mask(PeerIndex peer) const {
+      return peer < masks.size() ? masks[peer] : 0;
+    }
   };
-  using JobMap = std::map<SequenceNumber, Job>;
+  using DirectJobs = std::map<SequenceNumber, DirectJob>;
+  using RepairJobs = std::map<SequenceNumber, std::deque<PeerIndex>>;
   struct TrackQueue {
     EdgeTrack& track;
-    JobMap direct_jobs;
-    JobMap repair_jobs;
-    JobMap catch_up_jobs;
+    DirectJobs direct_jobs;
+    RepairJobs repair_jobs;
+    RepairJobs catch_up_jobs;
     std::size_t backlog_count = 0;
 
-    [[nodiscard]] JobMap& get_jobs(Delivery delivery);
-    // The origin time of the oldest chunk in `jobs`, or infinite_past if that has expired.
-    [[nodiscard]] TimePoint get_origin_time(const JobMap& jobs) const;
+    [[nodiscard]] RepairJobs& get_repair_jobs(Delivery delivery) {
+      return delivery == Delivery::repair ? repair_jobs : catch_up_jobs;
+    }
+    // The oldest that is not held.
+    [[nodiscard]] DirectJobs::iterator find_direct_job();
+    void set_held(DirectJob& job, bool is_held);
+    // Of the oldest chunk with a job: infinite_past if it has expired, and nullopt without a job.
+    [[nodiscard]] std::optional<TimePoint> find_origin_time(Delivery delivery);
   };
   struct JobChoice {
     TrackQueue* queue = nullptr;
@@ -106,12 +126,19 @@ class EgressQueue {
   };
 
   [[nodiscard]] PeerState& get_peer_state(PeerIndex peer);
-  // Each returns false if the egress limit stopped it.
+  void add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
+  // Each returns false if the egress limit or the end of the time slice stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
-  [[nodiscard]] bool send_oldest_job(TrackQueue& queue, Delivery delivery);
+  [[nodiscard]] bool send_direct_job(TimePoint now, TrackQueue& queue);
+  [[nodiscard]] bool send_repair_job(TimePoint now, TrackQueue& queue, Delivery delivery);
+  // Sends or, if `chunk` is nullptr, discards the stripes of `job` for `peer`. Returns true if none
+  // remain.
+  [[nodiscard]] bool send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk* chunk,
+                                     PeerIndex peer);
+  // Call before each destination. Returns false if the time slice that began at `now` has ended.
+  [[nodiscard]] bool start_destination(TimePoint now);
   // The next job for players, or nullopt if there is none.
   [[nodiscard]] std::optional<JobChoice> choose_job(TimePoint now);
-  void remove_direct_stripes(PendingChunk& pending, StripeMask mask);
   [[nodiscard]] TrackQueue& get_queue(TrackId track_id);
   // Returns the lowest stripes of `run.mask` that the egress limit allowed.
   [[nodiscard]] StripeMask send_run(PeerIndex peer, StoredChunk& chunk, StripeRun run);
@@ -122,6 +149,8 @@ class EgressQueue {
   TrackSet& tracks_;
   StripeBatch batch_;
   std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
+  bool has_slice_ended_ = false;
+  CoalescingController coalescing_;
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.
   TimePoint feed_busy_time_ = infinite_future;  // Since then, feeds have taken all of the egress.

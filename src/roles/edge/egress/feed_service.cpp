@@ -20,7 +20,9 @@ double compute_variation(const std::vector<double>& values) {
 }  // namespace
 
 void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate& update) {
-  Feed& feed = feeds_[peer];
+  std::unique_ptr<Feed>& entry = feeds_[peer];
+  if (!entry) entry = std::make_unique<Feed>();
+  Feed& feed = *entry;
   if (update.send_time < feed.send_time || update.stripe_indices.size() > 2 * data_stripe_count) {
     return;
   }
@@ -31,7 +33,8 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   const bool has_room =
       update_feed(peer, feed, tracks.empty() ? Bytes{} : update.stripe_indices, tracks);
   context_.send_message(peer, make_status(now, update, has_room));
-  if (feed.stripe_indices == update.stripe_indices) resend_chunks(now, peer, feed, tracks);
+  if (std::ranges::equal(feed.stripe_indices, update.stripe_indices))
+    resend_chunks(now, peer, feed, tracks);
 }
 
 std::vector<TrackFeed> FeedService::list_tracks(const FeedUpdate& update) const {
@@ -57,10 +60,11 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   });
   const std::size_t previous_count = feed.reservations.size();
   feed.reservations.resize(usages.size());
-  const bool is_reserved = ledger.try_reserve(Demand::feed, feed.reservations, usages);
+  const bool is_reserved =
+      ledger.try_reserve(Demand::feed, {feed.reservations.data(), usages.size()}, usages);
   feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
   if (!is_reserved) return false;
-  feed.stripe_indices = stripe_indices;
+  feed.stripe_indices.assign(stripe_indices.begin(), stripe_indices.end());
   ledger.update_usage(feed.supply, {context_.tracks.get_largest_track().id,
                                     context_.get_weight(peer),
                                     {.supply = stripe_count == 0 ? 0 : feed.slot_count}});
@@ -124,7 +128,7 @@ void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
 void FeedService::handle_close(PeerIndex peer) {
   const auto entry = feeds_.find(peer);
   if (entry == feeds_.end()) return;
-  for (Reservation& reservation : entry->second.reservations)
+  for (Reservation& reservation : entry->second->reservations)
     context_.ledger.update_usage(reservation, {});
   feeds_.erase(entry);
 }
@@ -132,8 +136,9 @@ void FeedService::handle_close(PeerIndex peer) {
 void FeedService::push_chunk(const ChunkHeader& header) {
   for (const auto& [peer, feed] : feeds_) {
     const auto get_track_id = [](const Reservation& entry) { return entry.get_usage().track_id; };
-    if (std::ranges::count(feed.reservations, header.track_id, get_track_id) == 0) continue;
-    context_.queue.add_feed(peer, {header.track_id, header.sequence}, feed.stripe_indices, false);
+    if (std::ranges::count(feed->reservations, header.track_id, get_track_id) == 0) continue;
+    context_.queue.add_feed(peer, {header.track_id, header.sequence},
+                            {feed->stripe_indices.data(), feed->stripe_indices.size()}, false);
   }
 }
 
@@ -141,9 +146,9 @@ FeedService::Population FeedService::measure_population() const {
   std::vector<double> sizes;
   std::vector<double> loads;
   for (const auto& [peer, feed] : feeds_) {
-    if (feed.stripe_indices.empty() || feed.slot_count == 0) continue;
-    sizes.push_back(feed.slot_count);
-    loads.push_back(feed.needed_count);
+    if (feed->stripe_indices.empty() || feed->slot_count == 0) continue;
+    sizes.push_back(feed->slot_count);
+    loads.push_back(feed->needed_count);
   }
   return {static_cast<std::uint32_t>(sizes.size()), compute_variation(sizes),
           compute_variation(loads)};
@@ -151,7 +156,7 @@ FeedService::Population FeedService::measure_population() const {
 
 std::size_t FeedService::get_feed_count() const {
   return static_cast<std::size_t>(std::ranges::count_if(
-      feeds_, [](const auto& entry) { return !entry.second.stripe_indices.empty(); }));
+      feeds_, [](const auto& entry) { return !entry.second->stripe_indices.empty(); }));
 }
 
 }  // namespace fogrelay::edge

@@ -1,7 +1,9 @@
 // An edge's service for fog nodes: pushes their stripes and repairs their feeds.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
+#include <memory>
 
 #include "roles/edge/edge_context.h"
 
@@ -26,12 +28,13 @@ class FeedService {
   [[nodiscard]] Population measure_population() const;
 
  private:
+  // Every chunk reads the first two members of every feed, so their elements are stored inline.
   struct Feed {
-    Bytes stripe_indices;
+    boost::container::small_vector<std::uint8_t, 8> stripe_indices;
+    boost::container::small_vector<Reservation, 1> reservations;  // One for each track.
     std::uint32_t slot_count = 0;
     std::uint32_t needed_count = 0;
     Reservation supply;
-    std::vector<Reservation> reservations;  // One for each track.
     std::optional<Duration> send_time;
     TokenBucket repair_bucket{10, 64};  // In chunks.
   };
@@ -47,7 +50,7 @@ class FeedService {
                      const std::vector<TrackFeed>& tracks);
 
   EdgeContext& context_;
-  std::map<PeerIndex, Feed> feeds_;
+  boost::container::flat_map<PeerIndex, std::unique_ptr<Feed>> feeds_;
 };
 
 }  // namespace fogrelay::edge

@@ -4,7 +4,6 @@
 
 #include "edge_fixture.h"
 #include "support/recording_network.h"
-#include "transport/connection.h"
 
 namespace fogrelay::edge {
 namespace {
@@ -28,20 +27,7 @@ class DirectAllocatorTest : public testing::Test {
   }
 
   void open_channel(PeerIndex peer) {
-    RecordingNetwork player_network;
-    const ClusterInfo& cluster = *context.config.cluster;
-    const ClientIdentity identity{PeerRole::viewer, std::to_string(peer), cluster.server_public_key,
-                                  context.random};
-    Connection connection{identity, player_network, cluster.sites[0].edge};
-    connection.send_request(now, PlayerUpdate{});
-    while (!player_network.datagrams.empty()) {
-      for (const SentDatagram& datagram : player_network.take_datagrams()) {
-        context.server.handle_datagram(now, Address::from_ipv4(100 + peer, 1), datagram.bytes);
-      }
-      for (const SentDatagram& datagram : network.take_datagrams()) {
-        std::ignore = connection.receive_datagram(now, datagram.bytes);
-      }
-    }
+    open_viewer_channel(now, context, network, peer);
     ASSERT_TRUE(sessions.attach_session(now, peer, {}));
     sessions.get_session(peer).state = SessionState::streaming;
   }

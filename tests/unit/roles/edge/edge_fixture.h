@@ -2,6 +2,8 @@
 #pragma once
 
 #include "roles/edge/edge_context.h"
+#include "support/recording_network.h"
+#include "transport/connection.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::edge {
@@ -24,6 +26,25 @@ inline EdgeConfig make_edge_config(std::uint32_t site_count = 1) {
   config.egress_cap = Bitrate::from_mbps(100);
   config.verify_viewer_token = [](std::string_view token, Duration) { return std::string{token}; };
   return config;
+}
+
+// `peer` must be the next free index. The viewer has the IPv4 address 100 + `peer`.
+inline void open_viewer_channel(TimePoint now, EdgeContext& context, RecordingNetwork& network,
+                                PeerIndex peer) {
+  RecordingNetwork player_network;
+  const ClusterInfo& cluster = *context.config.cluster;
+  const ClientIdentity identity{PeerRole::viewer, std::to_string(peer), cluster.server_public_key,
+                                context.random};
+  Connection connection{identity, player_network, cluster.sites[0].edge};
+  connection.send_request(now, PlayerUpdate{});
+  while (!player_network.datagrams.empty()) {
+    for (const SentDatagram& datagram : player_network.take_datagrams()) {
+      context.server.handle_datagram(now, Address::from_ipv4(100 + peer, 1), datagram.bytes);
+    }
+    for (const SentDatagram& datagram : network.take_datagrams()) {
+      std::ignore = connection.receive_datagram(now, datagram.bytes);
+    }
+  }
 }
 
 }  // namespace fogrelay::edge

@@ -1,0 +1,148 @@
+#include "roles/edge/egress/egress_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "edge_fixture.h"
+
+namespace fogrelay::edge {
+namespace {
+
+using testing::Each;
+using testing::Pair;
+
+constexpr Duration chunk_interval = 50ms;
+constexpr PeerIndex player_count = 300;
+
+// A host on which each change of destination, and thus each send call, takes `call_duration`.
+class SlowNetwork final : public Network {
+ public:
+  void send(const Address& destination, ByteView header, ByteView payload) override {
+    if (!is_stripe_packet(header)) return control.send(destination, header, payload);
+    if (std::exchange(previous_destination_, destination) != destination) {
+      now += call_duration;
+      ++call_count;
+    }
+    const auto chunk_index = read_big_endian<std::uint16_t>(&header[header.size() - 6]);
+    ++stripe_counts[{destination.get_ipv4() - 100, chunk_index, header[2]}];
+    max_delay = std::max(max_delay, now - chunk_times.at(chunk_index));
+  }
+  [[nodiscard]] std::optional<SendProgress> get_send_progress() const override { return {{now}}; }
+
+  RecordingNetwork control;
+  TimePoint now{1s};
+  Duration call_duration{};
+  std::map<std::uint32_t, TimePoint> chunk_times;
+  std::map<std::tuple<PeerIndex, std::uint32_t, std::uint8_t>, int> stripe_counts;
+  std::size_t call_count = 0;
+  Duration max_delay{};
+
+ private:
+  Address previous_destination_;
+};
+
+class EgressQueueTest : public testing::Test {
+ protected:
+  EgressQueueTest() {
+    for (PeerIndex peer = 0; peer < player_count; ++peer)
+      open_viewer_channel(now, context, network.control, peer);
+  }
+
+  void add_chunk() {
+    sequence = sequence.get_next();
+    network.chunk_times[sequence.get_index()] = chunk_time;
+    context.tracks.add_track({}).store.add_chunk({.sequence = sequence}, chunk_time, Bytes(200));
+    for (PeerIndex peer = 0; peer < player_count; ++peer) {
+      queue.add_stripes(peer, {{}, sequence}, masks[peer], Delivery::direct);
+      added_count += count_stripes(masks[peer]);
+    }
+  }
+
+  void run_edge(Duration duration, bool has_stream = true) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 100us) {
+      for (; chunk_time <= now; chunk_time += chunk_interval) {
+        if (has_stream) add_chunk();
+        queue.release_overdue_stripes(now);
+      }
+      context.paced_network.advance_time(now);
+      if (now >= queue.get_next_timeout()) queue.send_stripes(now);
+    }
+  }
+
+  // Sending every chunk by itself would take three times the available CPU time.
+  void start_shortage() {
+    network.call_duration = 3 * chunk_interval / player_count;
+    run_edge(3s);
+  }
+
+  SlowNetwork network;
+  TimePoint& now = network.now;
+  TimePoint chunk_time = now;
+  SequenceNumber sequence = SequenceNumber::from_parts(1, 0);
+  std::vector<StripeMask> masks = std::vector<StripeMask>(player_count, 1);
+  std::size_t added_count = 0;
+  IdleListener listener;
+  EdgeContext context{make_edge_config(), network, listener, now};
+  EgressQueue& queue = context.queue;
+};
+
+TEST_F(EgressQueueTest, HoldsNothingBackWithEnoughCpuTime) {
+  network.call_duration = chunk_interval / 2 / player_count;
+  run_edge(2s);
+  EXPECT_EQ(queue.get_coalesced_count(), 1);
+  EXPECT_LT(network.max_delay, chunk_interval);
+}
+
+TEST_F(EgressQueueTest, KeepsUpOnAThirdOfTheCpuTimeAndThenReturnsToTheLowestDelay) {
+  start_shortage();
+  network.max_delay = {};
+  run_edge(2s);
+  EXPECT_LT(network.max_delay, 300ms);
+  EXPECT_LE(queue.get_backlog_count({}), player_count);
+
+  network.call_duration = {};
+  masks = {1};
+  masks.resize(player_count);
+  run_edge(CoalescingController::max_chunk_count * CoalescingController::decrease_interval);
+  network.max_delay = {};
+  run_edge(1s);
+  EXPECT_LT(network.max_delay, 1ms);
+}
+
+TEST_F(EgressQueueTest, SendsEveryStripeOnceWhileGrantsChangeAndAfterTheStreamStops) {
+  start_shortage();
+  for (std::uint64_t step = 0; step < 40; ++step) {
+    for (PeerIndex peer = step % 10; peer < player_count; peer += 10)
+      masks[peer] = std::array<StripeMask, 4>{0, 1, 0b110, all_data_stripes_mask}.at(
+          mix_bits(step + peer) % 4);
+    run_edge(30ms);
+  }
+  run_edge(500ms, /*has_stream=*/false);
+  EXPECT_EQ(network.stripe_counts.size(), added_count);
+  EXPECT_THAT(network.stripe_counts, Each(Pair(testing::_, 1)));
+  EXPECT_EQ(queue.get_backlog_count({}), 0);
+  EXPECT_EQ(queue.get_next_timeout(), infinite_future);
+}
+
+TEST_F(EgressQueueTest, IgnoresARepairOfAHeldStripeAndCancelsItWithItsPeer) {
+  start_shortage();
+  run_edge(2 * chunk_interval, /*has_stream=*/false);
+  const PeerIndex peer = queue.get_queued_mask(0, {{}, sequence}) != 0 ? 0 : 1;
+  ASSERT_EQ(queue.get_queued_mask(peer, {{}, sequence}), 1);
+  queue.add_stripes(peer, {{}, sequence}, 1, Delivery::repair);
+  EXPECT_EQ(queue.get_backlog_count({}), 0);
+  queue.cancel_all(peer);
+  run_edge(500ms, /*has_stream=*/false);
+  EXPECT_FALSE(network.stripe_counts.contains({peer, sequence.get_index(), 0}));
+  EXPECT_EQ(queue.get_backlog_count({}), 0);
+}
+
+TEST_F(EgressQueueTest, ReturnsToTheEventLoopAfterATimeSlice) {
+  network.call_duration = 20us;
+  add_chunk();
+  queue.send_stripes(now);
+  EXPECT_LT(network.call_count, player_count);
+  EXPECT_LE(queue.get_next_timeout(), now);
+}
+
+}  // namespace
+}  // namespace fogrelay::edge
