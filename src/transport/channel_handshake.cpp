@@ -14,6 +14,35 @@ using namespace channel_packet;
 // opens one channel, so no two channels share transport keys. See journal/channel-handshake.md.
 constexpr Duration ephemeral_key_interval = 100ms;
 
+struct Exchange {
+  struct Candidate {
+    Generation generation = 0;
+    noise::KeyPair static_keys;
+    std::optional<Key256> lease_key;
+  };
+
+  noise::KeyPair ephemeral_keys;
+  ServerHandshake::CookiePayload payload{};
+  noise::Response response{};
+  std::vector<Candidate> candidates;
+
+  ~Exchange() { sodium_memzero(&ephemeral_keys, sizeof(ephemeral_keys)); }
+
+  std::optional<ServerHandshake::KeyExchange> operator()() const {
+    for (const auto& [generation, static_keys, lease_key] : candidates) {
+      const std::optional<noise::TransportKeys> transport_keys =
+          noise::read_response({.prologue = to_byte_view(noise_prologue),
+                                .static_public_key = static_keys.public_key,
+                                .ephemeral_public_key = ephemeral_keys.public_key,
+                                .payload = payload,
+                                .preshared_key = lease_key},
+                               static_keys.secret_key, ephemeral_keys.secret_key, response);
+      if (transport_keys) return {{derive_channel_keys(*transport_keys), generation}};
+    }
+    return std::nullopt;
+  }
+};
+
 }  // namespace
 
 ServerHandshake::ServerHandshake(const Key256& seed)
@@ -45,12 +74,14 @@ std::optional<TimePoint> ServerHandshake::verify_cookie(TimePoint now, const Add
   return is_valid ? std::optional{time} : std::nullopt;
 }
 
-std::optional<ServerHandshake::KeyExchange> ServerHandshake::read_response(
-    TimePoint cookie_time, const Address& source, const noise::Response& response, ByteView key_id,
-    const KeyRing& ring) const {
+ServerHandshake::KeyExchangeTask ServerHandshake::prepare_exchange(TimePoint cookie_time,
+                                                                   const Address& source,
+                                                                   const noise::Response& response,
+                                                                   ByteView key_id,
+                                                                   const KeyRing& ring) const {
   const auto entry = ephemeral_keys_.lower_bound(cookie_time);
-  if (entry == ephemeral_keys_.end()) return std::nullopt;
-  const CookiePayload payload = make_cookie(cookie_time, source);
+  if (entry == ephemeral_keys_.end()) return [] { return std::nullopt; };
+  Exchange exchange{entry->second, make_cookie(cookie_time, source), response};
   const bool has_lease = is_lease_key_id(key_id);
   // A lease does not name its generation, but only a rotation in progress accepts more than one.
   for (Generation generation = has_lease ? ring.get_phase().first_accepted : 0;
@@ -60,17 +91,12 @@ std::optional<ServerHandshake::KeyExchange> ServerHandshake::read_response(
         !std::ranges::equal(key_id, make_server_key_id(keys.certificate.server_public_key))) {
       continue;
     }
-    const std::optional<noise::TransportKeys> transport_keys = noise::read_response(
-        {.prologue = to_byte_view(noise_prologue),
-         .static_public_key = keys.certificate.server_public_key,
-         .ephemeral_public_key = entry->second.public_key,
-         .payload = payload,
-         .preshared_key =
-             has_lease ? std::optional{derive_lease_key(keys.secret, key_id)} : std::nullopt},
-        derive_server_secret_key(keys.secret), entry->second.secret_key, response);
-    if (transport_keys) return KeyExchange{derive_channel_keys(*transport_keys), generation};
+    exchange.candidates.push_back(
+        {generation,
+         {derive_server_secret_key(keys.secret), keys.certificate.server_public_key},
+         has_lease ? std::optional{derive_lease_key(keys.secret, key_id)} : std::nullopt});
   }
-  return std::nullopt;
+  return exchange;
 }
 
 std::array<std::uint8_t, challenge_size> ServerHandshake::make_path_challenge(

@@ -1,6 +1,7 @@
 // The server's side of address validation and of the key exchange. It keeps no state per client.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "wire/channel_packet.h"
@@ -18,6 +19,8 @@ class ServerHandshake {
     ChannelKeys keys;
     Generation generation = 0;  // Of the static key or the lease.
   };
+  // Any thread can run it. Returns nullopt if the client's response is invalid.
+  using KeyExchangeTask = std::function<std::optional<KeyExchange>()>;
 
   // `seed` must differ at every start.
   explicit ServerHandshake(const Key256& seed);
@@ -30,12 +33,10 @@ class ServerHandshake {
   // Returns the issue time of `cookie` if it proves `source` and has not expired.
   [[nodiscard]] std::optional<TimePoint> verify_cookie(TimePoint now, const Address& source,
                                                        ByteView cookie) const;
-  // Completes the key exchange of a verified cookie. Returns nullopt if `response` is invalid.
-  [[nodiscard]] std::optional<KeyExchange> read_response(TimePoint cookie_time,
-                                                         const Address& source,
-                                                         const noise::Response& response,
-                                                         ByteView key_id,
-                                                         const KeyRing& ring) const;
+  // For a verified cookie.
+  [[nodiscard]] KeyExchangeTask prepare_exchange(TimePoint cookie_time, const Address& source,
+                                                 const noise::Response& response, ByteView key_id,
+                                                 const KeyRing& ring) const;
   // What a client must echo to move its channel to `source`, after `migration_count` earlier moves.
   [[nodiscard]] std::array<std::uint8_t, channel_packet::challenge_size> make_path_challenge(
       ConnectionId id, std::uint32_t migration_count, const Address& source) const;

@@ -17,21 +17,28 @@ constexpr double handshake_burst_seconds = 0.25;
 constexpr double max_renewal_rate = 2'000;  // Tokens verified per second on open channels.
 constexpr std::size_t failure_bucket_count = 1024;
 constexpr double max_failure_rate = 20;  // Failed handshakes per second and source.
+// New viewers' key exchanges per second that are not deferred: 1% of a core. A busy host may starve
+// the other thread.
+constexpr double max_undeferred_rate = 100;
+constexpr std::size_t max_deferred_count = 8;  // Packets per exchange. No credential has more.
 
 TokenBucket make_rate_limit(double rate) { return {rate, rate * handshake_burst_seconds}; }
 
 }  // namespace
 
 ChannelServer::ChannelServer(const ServerConfig& config, ChannelServerOptions options,
-                             Network& network, ChannelListener& listener, Random& random)
+                             Network& network, ChannelListener& listener, Random& random,
+                             DatagramDeferrer defer_datagram)
     : config_(config),
       options_(options),
+      defer_datagram_(std::move(defer_datagram)),
       network_(network),
       listener_(listener),
       handshake_(random.generate_key<Key256>()),
       source_hash_key_(random.generate_key<Key128>()),
       handshake_limits_{make_rate_limit(options.max_handshake_rate),
                         make_rate_limit(options.max_handshake_rate)},
+      undeferred_limit_(make_rate_limit(max_undeferred_rate)),
       renewal_limit_(make_rate_limit(max_renewal_rate)),
       failure_limits_(failure_bucket_count, TokenBucket{max_failure_rate, max_failure_rate}) {
   // Only address space until it is used. Growing would stall the server in the middle of a surge.
@@ -163,6 +170,9 @@ void ChannelServer::close_idle_channels(TimePoint now) {
     retired_ids_.erase(retired_id_expiries_.front().second);
   }
   std::erase_if(lease_refusals_, [now](const auto& entry) { return entry.second.end_time < now; });
+  std::erase_if(pending_exchanges_, [now](const auto& entry) {
+    return now - entry.second->cookie_time > cookie_lifetime;
+  });
   handshake_.erase_expired_keys(now);
   denials_.remove_expired(now);
 }
@@ -236,30 +246,20 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
     send_stateless_reject(source, id);
     return std::nullopt;
   }
-  // The role is in the clear, so a surge of viewers cannot use up the handshakes of fog nodes.
+  const std::shared_ptr<Exchange> exchange =
+      pending_exchanges_.contains(id) ? resume_exchange(source, datagram)
+                                      : start_exchange(now, source, datagram, *cookie_time);
+  if (!exchange) return std::nullopt;
   const auto role = static_cast<PeerRole>(datagram[role_offset]);
-  TokenBucket& handshake_limit = handshake_limits_[role == PeerRole::viewer ? 0 : 1];
-  TokenBucket& failure_limit = get_failure_limit(source);
-  if (failure_limit.get_token_count(now) < 1 ||
-      indices_by_id_.get_size() >= options_.max_peer_count ||
-      !handshake_limit.try_consume_tokens(now, 1)) {
-    return std::nullopt;
-  }
-  // A handshake counts as failed until its channel opens.
-  failure_limit.consume_tokens(now, 1);
-  noise::Response response{};
-  copy_bytes(datagram.subspan(1 + cookie_size, response.size()), response.data());
-  const ByteView key_id = datagram.subspan(lease_key_id_offset, sizeof(Key128));
-  const auto exchange =
-      handshake_.read_response(*cookie_time, source, response, key_id, *config_.keys);
-  if (!exchange) {
-    const auto cause =
-        is_lease_key_id(key_id) ? DenialCause::invalid_lease : DenialCause::wrong_server_key;
+  if (!exchange->result) {
+    const auto cause = is_lease_key_id(datagram.subspan(lease_key_id_offset))
+                           ? DenialCause::invalid_lease
+                           : DenialCause::wrong_server_key;
     record_denial(now, source, {cause});
     send_stateless_reject(source, id, to_big_endian(static_cast<std::uint8_t>(cause)));
     return std::nullopt;
   }
-  const auto& [keys, generation] = *exchange;
+  const auto& [keys, generation] = *exchange->result;
   // Only the packet's own MAC authenticates the role.
   if (!open_packet(keys.client_key, datagram, connect_header_size)) return std::nullopt;
   if (config_.log_channel_keys) config_.log_channel_keys(id, keys.client_key, keys.server_key);
@@ -272,6 +272,54 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
                    .announcer = KeyAnnouncer{generation}});
   (void)get_reassembly(now, peer);  // Its limit also bounds the unauthenticated channels.
   return peer;
+}
+
+std::shared_ptr<ChannelServer::Exchange> ChannelServer::start_exchange(TimePoint now,
+                                                                       const Address& source,
+                                                                       ByteView datagram,
+                                                                       TimePoint cookie_time) {
+  // The role is in the clear, so a surge of viewers cannot use up the handshakes of fog nodes.
+  const bool is_viewer = is_viewer_connect(datagram);
+  TokenBucket& failure_limit = get_failure_limit(source);
+  if (failure_limit.get_token_count(now) < 1 ||
+      indices_by_id_.get_size() + pending_exchanges_.size() >= options_.max_peer_count ||
+      !handshake_limits_[is_viewer ? 0 : 1].try_consume_tokens(now, 1)) {
+    return {};
+  }
+  noise::Response response{};
+  copy_bytes(datagram.subspan(1 + cookie_size, response.size()), response.data());
+  const ByteView key_id = datagram.subspan(lease_key_id_offset, sizeof(Key128));
+  const ByteView header = datagram.first(connect_header_size - counter_size);
+  auto exchange = std::make_shared<Exchange>();
+  exchange->cookie_time = cookie_time;
+  exchange->header.assign(header.begin(), header.end());
+  const auto task = [exchange, compute_keys = handshake_.prepare_exchange(
+                                   cookie_time, source, response, key_id, *config_.keys)] {
+    exchange->result = compute_keys();
+    exchange->has_ended = true;
+  };
+  // A viewer with a lease is admitted, and may be leaving a failed edge.
+  if (!defer_datagram_ || !is_viewer || is_lease_key_id(key_id) ||
+      undeferred_limit_.try_consume_tokens(now, 1)) {
+    task();
+  } else if (defer_datagram_(source, datagram, task)) {
+    pending_exchanges_[read_identifier(datagram)] = std::exchange(exchange, nullptr);
+  } else {
+    return {};
+  }
+  // A handshake counts as failed until its channel opens.
+  failure_limit.consume_tokens(now, 1);
+  return exchange;
+}
+
+std::shared_ptr<ChannelServer::Exchange> ChannelServer::resume_exchange(const Address& source,
+                                                                        ByteView datagram) {
+  const auto entry = pending_exchanges_.find(read_identifier(datagram));
+  Exchange& pending = *entry->second;
+  if (!std::ranges::equal(datagram.first(pending.header.size()), pending.header)) return {};
+  if (pending.has_ended) return std::move(pending_exchanges_.extract(entry).mapped());
+  if (pending.deferred_count++ < max_deferred_count) defer_datagram_(source, datagram, [] {});
+  return {};
 }
 
 PeerIndex ChannelServer::add_channel(const Channel& channel) {

@@ -1,6 +1,7 @@
 // The server's end of all its channels; see channel.h.
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
@@ -13,6 +14,7 @@
 #include "base/token_bucket.h"
 #include "transport/channel_authentication.h"
 #include "transport/channel_handshake.h"
+#include "transport/datagram_deferrer.h"
 #include "transport/denial_counters.h"
 #include "transport/index_set.h"
 #include "transport/key_announcer.h"
@@ -52,9 +54,10 @@ struct ChannelServerOptions {
 
 class ChannelServer {
  public:
-  // `config`, `network` and `listener` must outlive *this.
+  // `config`, `network` and `listener` must outlive *this. `defer_datagram` takes the key exchanges
+  // of a surge of new viewers.
   ChannelServer(const ServerConfig& config, ChannelServerOptions options, Network& network,
-                ChannelListener& listener, Random& random);
+                ChannelListener& listener, Random& random, DatagramDeferrer defer_datagram = {});
   ChannelServer(const ChannelServer&) = delete;
   ChannelServer& operator=(const ChannelServer&) = delete;
 
@@ -101,6 +104,15 @@ class ChannelServer {
     [[nodiscard]] const Address& get_address() const { return peer.address; }
   };
 
+  struct Exchange {
+    TimePoint cookie_time;
+    Bytes header;                    // Of the connect packet, without the counter.
+    std::size_t deferred_count = 1;  // Of packets.
+    // The exchange's thread sets these two.
+    std::optional<ServerHandshake::KeyExchange> result;
+    std::atomic<bool> has_ended = false;
+  };
+
   void handle_hello(TimePoint now, const Address& source, ByteView datagram);
   void refuse_old_protocol(TimePoint now, const Address& source, ByteView datagram);
   void handle_sealed(TimePoint now, const Address& source, ByteView datagram,
@@ -108,6 +120,10 @@ class ChannelServer {
   // Completes the key exchange of a connect packet whose connection id is unknown.
   [[nodiscard]] std::optional<PeerIndex> accept_handshake(TimePoint now, const Address& source,
                                                           ByteView datagram);
+  // Both return nullptr if the packet is dropped, or is deferred and thus arrives again.
+  [[nodiscard]] std::shared_ptr<Exchange> start_exchange(TimePoint now, const Address& source,
+                                                         ByteView datagram, TimePoint cookie_time);
+  [[nodiscard]] std::shared_ptr<Exchange> resume_exchange(const Address& source, ByteView datagram);
   [[nodiscard]] PeerIndex add_channel(const Channel& channel);
   void handle_fragment(TimePoint now, PeerIndex peer, ByteView plaintext);
   [[nodiscard]] Reassembly& get_reassembly(TimePoint now, PeerIndex peer);
@@ -137,6 +153,7 @@ class ChannelServer {
 
   const ServerConfig& config_;
   ChannelServerOptions options_;
+  DatagramDeferrer defer_datagram_;
   Network& network_;
   ChannelListener& listener_;
   ServerHandshake handshake_;
@@ -153,7 +170,9 @@ class ChannelServer {
   // replayed connect must not derive their keys again. max_handshake_rate bounds their number.
   std::unordered_map<ConnectionId, Bytes> retired_ids_;
   std::deque<std::pair<TimePoint, ConnectionId>> retired_id_expiries_;
+  std::unordered_map<ConnectionId, std::shared_ptr<Exchange>> pending_exchanges_;
   std::array<TokenBucket, 2> handshake_limits_;
+  TokenBucket undeferred_limit_;
   TokenBucket renewal_limit_;
   std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
   std::set<std::uint64_t> revoked_viewer_ids_;

@@ -17,7 +17,7 @@
 #include "drivers/posix/address_resolver.h"
 #include "drivers/posix/event_loop.h"
 #include "drivers/posix/text_file.h"
-#include "drivers/webrtc/dtls_record.h"
+#include "drivers/webrtc/client_hello.h"
 #include "drivers/websocket/filter_factory.h"
 #include "wire/channel_packet.h"
 #include "wire/credentials.h"
@@ -90,10 +90,14 @@ Duration get_backlog_tolerance(ByteView datagram) {
       has_packet_type(datagram, PacketType::site_probe)) {
     return 30ms;
   }
-  const bool is_browser_handshake =
-      static_cast<webrtc::RecordType>(datagram[0]) == webrtc::RecordType::handshake;
-  return channel_packet::is_viewer_connect(datagram) || is_browser_handshake ? 10ms
-                                                                             : Duration::max();
+  // Dropping a browser's later flights would waste the work that its hello has cost.
+  const std::optional<webrtc::DtlsRecord> record =
+      static_cast<webrtc::RecordType>(datagram[0]) == webrtc::RecordType::handshake
+          ? webrtc::take_record(datagram)
+          : std::nullopt;
+  const bool is_new_viewer = record ? webrtc::parse_hello_fragment(*record).has_value()
+                                    : channel_packet::is_viewer_connect(datagram);
+  return is_new_viewer ? 10ms : Duration::max();
 }
 
 std::vector<Address> read_origins(const config_file::ConfigTable& table) {
@@ -231,6 +235,7 @@ EdgeFile read_edge_config(const config_file::ConfigTable& table,
   loop_options.send_thread_count =
       read_send_thread_count(table, static_cast<std::int64_t>(config.egress_cap.bits_per_second /
                                                               send_thread_rate.bits_per_second));
+  loop_options.has_input_thread = loop_options.send_thread_count > 0;
   if (loop_options.max_tcp_connection_count > 0) loop_options.tcp_mode = posix::TcpMode::listen;
   loop_options.create_stream_filter = websocket::create_filter_factory(
       read_tls_context(table, "websocket_tls", /*verifies_peer=*/false));

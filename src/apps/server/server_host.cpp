@@ -14,6 +14,7 @@
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/service.h"
+#include "drivers/posix/worker_pool.h"
 #include "drivers/storage/file_storage.h"
 #include "drivers/webrtc/endpoint.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
@@ -39,6 +40,23 @@ void run_logged_service(posix::EventLoop& loop, Node& node) {
   spdlog::info("stopped");
 }
 
+// `edge` must be set before the loop runs.
+DatagramDeferrer create_deferrer(posix::EventLoop& loop, const std::unique_ptr<edge::Edge>& edge) {
+  constexpr std::size_t max_task_count = 512;  // About 50 ms of key exchanges.
+  return [&loop, &edge, worker = std::make_shared<posix::WorkerPool>(1)](
+             const Address& source, ByteView datagram, std::function<void()> task) {
+    if (worker->get_task_count() >= max_task_count) return false;
+    auto resume = [&edge, source, bytes = Bytes(datagram.begin(), datagram.end())](TimePoint now) {
+      edge->handle_datagram(now, source, bytes);
+    };
+    worker->post_task([&loop, task = std::move(task), resume = std::move(resume)] {
+      task();
+      loop.post(resume);
+    });
+    return true;
+  };
+}
+
 // The parts that the three roles share.
 class ServerHost {
  public:
@@ -60,8 +78,10 @@ class ServerHost {
                                          .max_connection_count = 400'000,
                                          .max_unserved_count = 65'536,
                                          .introduces_browsers = introduces_browsers,
-                                         .create_gcm_sender = webrtc::create_gcm_sender},
+                                         .create_gcm_sender = webrtc::create_gcm_sender,
+                                         .own_network = &loop_.get_filter_network()},
                                         loop_.get_network());
+    loop_.set_input_filter(*endpoint_);
     loop_.add_metric_source([this](MetricSink& sink) { endpoint_->collect_metrics(sink); });
     return *endpoint_;
   }
@@ -90,8 +110,7 @@ class ServerHost {
       admin_config.state_directory = options_.state_directory;
       admin_server = admin::start_admin_server(std::move(admin_config), std::move(target), loop_);
     }
-    if (endpoint_) endpoint_->set_role(replica);
-    run_logged_service(loop_, endpoint_ ? *endpoint_ : replica);
+    run_logged_service(loop_, replica);
   }
 
  private:
@@ -235,8 +254,9 @@ void run_edge(EdgeFile file) {
     const Duration* time = find_value(times, stream_name);
     return time != nullptr ? std::optional{*time} : std::nullopt;
   };
-  const std::unique_ptr<edge::Edge> edge =
-      edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());
+  std::unique_ptr<edge::Edge> edge;
+  file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
+  edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());
   admin::AdminTarget target =
       create_admin_target(*edge, file.config.cluster->settings.fog_loss_reserve);
   FleetRecords records{*edge, file.config.site_id, file.host.state_directory, host.get_loop()};

@@ -10,6 +10,7 @@
 #include "base/input_deferral.h"
 #include "base/pause_detector.h"
 #include "base/warning_log.h"
+#include "drivers/posix/input_thread.h"
 #include "drivers/posix/parallel_sender.h"
 #include "drivers/posix/send_error_monitor.h"
 #include "drivers/posix/task_queue.h"
@@ -39,13 +40,17 @@ constexpr Duration max_deferral_lateness = 12ms;
 class EventLoop::Implementation final : public Network {
  public:
   explicit Implementation(const EventLoopOptions& options)
-      : get_backlog_tolerance_(options.get_backlog_tolerance),
+      : shedder_(options.get_backlog_tolerance),
         create_stream_filter_(options.create_stream_filter),
         sends_in_background_(options.send_thread_count > 0 && !options.keeps_send_order) {
     if (options.tcp_mode != TcpMode::disabled) tcp_.emplace(options.max_tcp_connection_count);
     bind_sockets(options);
     if (options.send_thread_count > 0)
       parallel_sender_.emplace(*socket_, options.send_thread_count);
+    if (options.has_input_thread) {
+      input_thread_.emplace(*socket_, options.get_backlog_tolerance,
+                            [this] { task_queue_.wake_consumer(); });
+    }
     descriptors_.push_back({.fd = socket_->get_descriptor(), .events = POLLIN});
     watch_descriptor(task_queue_.get_descriptor(), [this](TimePoint now) {
       for (const Task& task : task_queue_.take_tasks()) task(now);
@@ -75,8 +80,9 @@ class EventLoop::Implementation final : public Network {
   }
 
   void send_in_background(std::size_t wire_size, BackgroundTask task) override {
-    if (!sends_in_background_) return task(*this);
-    parallel_sender_->queue_task(wire_size, std::move(task));
+    if (sends_in_background_) return parallel_sender_->queue_task(wire_size, std::move(task));
+    task(*this);
+    flush_datagrams();  // It advances the time of get_send_progress.
   }
 
   [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
@@ -96,13 +102,24 @@ class EventLoop::Implementation final : public Network {
     if (alternate_socket_) sender_.queue_datagram(*alternate_socket_, destination, datagram, {});
   }
 
+  [[nodiscard]] Network& get_filter_network() {
+    return input_thread_ ? input_thread_->get_network() : *this;
+  }
+  void set_input_filter(NodeProxy& filter) { filter_ = &filter; }
+
   void run_node(Node& node) {
+    if (input_thread_) {
+      if (filter_ == nullptr) throw std::logic_error("has_input_thread needs set_input_filter");
+      const std::jthread thread = input_thread_->start_thread(*filter_);
+      return drive_node(node);
+    }
+    if (filter_ != nullptr) filter_->set_role(node);
+    drive_node(filter_ != nullptr ? *filter_ : node);
+  }
+
+  void drive_node(Node& node) {
     handle_datagram_ = [this, &node](const Address& source, ByteView datagram) {
-      if (now_ > backlog_time_ && get_backlog_tolerance_ &&
-          now_ - backlog_time_ > get_backlog_tolerance_(datagram)) {
-        ++shed_count_;
-        return;
-      }
+      if (shedder_.try_shed_datagram(now_, datagram)) return;
       ++received_count_;
       node.handle_datagram(get_arrival_time(), source, datagram);
     };
@@ -143,12 +160,15 @@ class EventLoop::Implementation final : public Network {
   }
 
   void collect_metrics(MetricSink& sink) const {
+    // A source may read the input filter.
+    const auto lock = input_thread_ ? input_thread_->lock_filter() : std::unique_lock<std::mutex>{};
     for (const auto& collect_source_metrics : metric_sources_) collect_source_metrics(sink);
     const UdpSendCounters counters = get_send_counters();
     sink.add_count("socket_received_datagrams_total", "Datagrams passed to the node.",
                    received_count_);
-    sink.add_count("socket_shed_datagrams_total", "Datagrams dropped unread in an overload.",
-                   shed_count_);
+    sink.add_count(
+        "socket_shed_datagrams_total", "Datagrams dropped unread in an overload.",
+        shedder_.get_shed_count() + (input_thread_ ? input_thread_->get_shed_count() : 0));
     sink.add_count("udp_sent_datagrams_total", "UDP datagrams sent.", counters.datagram_count);
     sink.add_count("udp_sent_buffers_total", "Send buffers, each with one or more datagrams.",
                    counters.buffer_count);
@@ -211,24 +231,26 @@ class EventLoop::Implementation final : public Network {
     for (const PeriodicTask& periodic : periodic_tasks_) {
       wake_time = std::min(wake_time, periodic.due_time);
     }
-    wake_time = std::max(wake_time, now_);
+    wake_time = input_thread_ && input_thread_->has_input() ? now_ : std::max(wake_time, now_);
     const bool defers_input = should_defer_input(node, now_);
-    descriptors_[0].fd = defers_input ? -1 : socket_->get_descriptor();
+    descriptors_[0].fd = defers_input || input_thread_ ? -1 : socket_->get_descriptor();
     const TimePoint sleep_time = get_monotonic_time();
     wait_for_events(std::max(wake_time - sleep_time, Duration{0}));
 
     advance_time(node);
     const Duration lateness = now_ - wake_time;
     if ((descriptors_[0].revents & POLLERR) != 0) socket_->discard_errors();
-    if (defers_input || descriptors_[0].revents != 0 || lateness > min_receive_duration) {
+    if (defers_input || input_thread_ || descriptors_[0].revents != 0 ||
+        lateness > min_receive_duration) {
       if (defers_input && lateness <= max_deferral_lateness) {
         deferral_ = {.arrival_time = sleep_time, .wall_clock_offset = get_wall_clock_offset()};
       }
       receive_datagrams(node,
-                        now_ + std::clamp(lateness, min_receive_duration, max_receive_duration));
+                        now_ + std::clamp(lateness, min_receive_duration, max_receive_duration),
+                        lateness > max_deferral_lateness);
       deferral_.reset();
     } else {
-      backlog_time_ = infinite_future;
+      shedder_.record_read(now_, false);
     }
     for (const Watch& watch : watches_) {
       if (descriptors_[watch.descriptor_index].revents != 0) watch.task(now_);
@@ -262,14 +284,24 @@ class EventLoop::Implementation final : public Network {
     if (pause_detector_.advance_time(node, now_)) deferral_.reset();
   }
 
-  void receive_datagrams(Node& node, TimePoint deadline) {
-    while (receiver_.receive_datagrams(*socket_, handle_datagram_)) {
-      backlog_time_ = std::min(backlog_time_, now_);
+  // Returns true if more may be queued.
+  [[nodiscard]] bool read_input(Node& node) {
+    if (!input_thread_) return receiver_.receive_datagrams(*socket_, handle_datagram_);
+    input_thread_->deliver_input(handle_datagram_, now_, node, *this);
+    return input_thread_->has_input();
+  }
+
+  void receive_datagrams(Node& node, TimePoint deadline, bool was_paused) {
+    // A pause of the process has stopped the input thread too.
+    for (bool must_read_socket = was_paused && input_thread_;;) {
+      must_read_socket = must_read_socket && input_thread_->read_socket();
+      if (!read_input(node) && !must_read_socket) break;
+      shedder_.record_read(now_, true);
       if (now_ >= deadline) return;
-      flush_datagrams();
+      if (!input_thread_) flush_datagrams();  // The sending threads take full batches anyway.
       advance_time(node);
     }
-    backlog_time_ = infinite_future;
+    shedder_.record_read(now_, false);
   }
 
   void flush_datagrams() {
@@ -279,11 +311,10 @@ class EventLoop::Implementation final : public Network {
     if (std::exchange(unflushed_size_, 0) > 0) flush_time_ = get_monotonic_time();
   }
 
-  std::function<Duration(ByteView)> get_backlog_tolerance_;
+  InputShedder shedder_;
   StreamFilterFactory create_stream_filter_;
   bool sends_in_background_;
-  TimePoint backlog_time_ = infinite_future;  // Since then, every read has filled all buffers.
-  std::optional<Deferral> deferral_;          // Set while deferred datagrams are read.
+  std::optional<Deferral> deferral_;  // Set while deferred datagrams are read.
   std::optional<UdpSocket> socket_;
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
@@ -292,6 +323,8 @@ class EventLoop::Implementation final : public Network {
   std::optional<ParallelSender> parallel_sender_;
   UdpReceiver receiver_;
   TaskQueue task_queue_;
+  NodeProxy* filter_ = nullptr;
+  std::optional<InputThread> input_thread_;
   DatagramHandler handle_datagram_;
   std::vector<pollfd> descriptors_;  // The UDP socket first.
   std::list<Watch> watches_;         // Lists, because a task may add an element.
@@ -302,7 +335,6 @@ class EventLoop::Implementation final : public Network {
   TimePoint flush_time_ = now_;
   std::uint64_t unflushed_size_ = 0;  // In wire bytes, without those in parallel_sender_.
   std::uint64_t received_count_ = 0;
-  std::uint64_t shed_count_ = 0;
   std::atomic<bool> is_stop_requested_ = false;
 };
 
@@ -316,6 +348,8 @@ EventLoop::~EventLoop() {
 
 Network& EventLoop::get_network() { return *implementation_; }
 const Address& EventLoop::get_local_address() const { return implementation_->get_local_address(); }
+Network& EventLoop::get_filter_network() { return implementation_->get_filter_network(); }
+void EventLoop::set_input_filter(NodeProxy& filter) { implementation_->set_input_filter(filter); }
 void EventLoop::run_node(Node& node) { implementation_->run_node(node); }
 void EventLoop::request_stop() { implementation_->request_stop(); }
 void EventLoop::post(Task task) { implementation_->get_task_queue().post_task(std::move(task)); }

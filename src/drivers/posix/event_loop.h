@@ -15,8 +15,9 @@
 #include <optional>
 #include <stdexcept>
 
-#include "base/node.h"
+#include "base/node_proxy.h"
 #include "drivers/posix/clock.h"
+#include "drivers/posix/input_shedder.h"
 #include "drivers/posix/stream_filter.h"
 #include "drivers/posix/udp_socket.h"
 
@@ -44,9 +45,11 @@ struct EventLoopOptions {
   std::size_t send_thread_count = 0;
   // Limits the threads to Network::send_in_parallel, so that datagrams are never reordered.
   bool keeps_send_order = false;
-  // If set, a datagram is dropped unread once the socket has had a backlog for longer than the
-  // result. The kernel would otherwise drop cheap and vital datagrams along with costly ones.
-  std::function<Duration(ByteView datagram)> get_backlog_tolerance;
+  // A further thread reads the socket and runs the input filter; see InputThread. It halves the
+  // load of the node's thread with browsers, and delays input by up to 0.5 ms, so it is off unless
+  // the node sends gigabits. It needs set_input_filter. See journal/site-cores.md.
+  bool has_input_thread = false;
+  BacklogTolerance get_backlog_tolerance;  // Optional; see InputShedder.
 };
 
 class EventLoop {
@@ -83,6 +86,11 @@ class EventLoop {
 
   // The rest is for the loop's thread, or before run_node.
 
+  // The network for the input filter's own datagrams.
+  [[nodiscard]] Network& get_filter_network();
+  // UDP input passes through `filter` on its way to the node. Call it before run_node, which sets
+  // the filter's role. `filter` must outlive run_node.
+  void set_input_filter(NodeProxy& filter);
   // SIGINT and SIGTERM call request_stop(). For one loop per process.
   void stop_on_signals();
   void add_periodic_task(Duration interval, Task task);

@@ -6,8 +6,8 @@ namespace fogrelay::posix {
 namespace {
 
 constexpr std::size_t batch_datagram_count = 64;
-constexpr std::size_t batch_task_size = 64'000;    // Smaller tasks share a batch.
-constexpr std::size_t max_batches_per_thread = 8;  // About 3 ms of work.
+constexpr std::size_t batch_task_size = 64'000;     // Smaller tasks share a batch.
+constexpr std::size_t max_batches_per_thread = 16;  // About 5 ms of work.
 // Waking a thread costs more than sending this much.
 constexpr std::size_t max_local_datagram_count = 8;
 constexpr std::size_t max_local_size = 30'000;

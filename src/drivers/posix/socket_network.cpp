@@ -24,7 +24,8 @@ SocketNetwork::SocketNetwork(const UdpSocket& socket) : socket_(socket) {
     // Nobody reads it, so its receive buffer would only collect ICMP errors.
     own_socket_.emplace(socket.get_local_address(), UdpSocketOptions{.receive_buffer_size = 0,
                                                                      .shares_port = true,
-                                                                     .reports_send_errors = true});
+                                                                     .reports_send_errors = true,
+                                                                     .avoids_fragments = true});
   } catch (const std::system_error&) {
     return;  // The node's socket is only slower.
   }

@@ -26,6 +26,10 @@ void set_buffer_size(int descriptor, int privileged_option, int option, int size
   }
 }
 
+void set_mtu_discovery(int descriptor, int mode) {
+  set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, mode);
+}
+
 void set_segment_size(msghdr& message, ControlBuffer& buffer, std::uint16_t segment_size) {
   buffer = {};
   message.msg_control = buffer.bytes.data();
@@ -66,7 +70,9 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
     : descriptor_(check_system_call(
           socket(get_address_family(bind_address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
           "cannot create a UDP socket for " + format_address(bind_address))),
-      has_segmentation_offload_(set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)) {
+      has_segmentation_offload_(set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)),
+      avoids_fragments_(options.avoids_fragments) {
+  if (avoids_fragments_) set_mtu_discovery(get_descriptor(), IP_PMTUDISC_DO);
   if (options.shares_port) set_socket_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.reuses_address) set_socket_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
   if (options.interface_index != 0) {
@@ -131,6 +137,7 @@ class UdpSender::Queue {
         segments_.size() == max_datagram_count) {
       flush_datagrams();
       descriptor_ = socket.get_descriptor();
+      avoids_fragments_ = socket.avoids_fragments();
     }
     std::uint8_t* data = &bytes_[used_size_];
     copy_bytes(payload, copy_bytes(header, data));
@@ -240,10 +247,13 @@ class UdpSender::Queue {
   // The kernel refuses a GSO buffer if a segment exceeds the path MTU, or if the route cannot
   // offload checksums. Separate datagrams still pass, as fragments if necessary.
   void handle_send_error(const Buffer& buffer, int error) {
-    if (buffer.segment_count == 1 || (error != EINVAL && error != EMSGSIZE && error != EIO)) {
+    const bool needs_fragments = avoids_fragments_ && error != EIO;
+    if ((buffer.segment_count == 1 && !needs_fragments) ||
+        (error != EINVAL && error != EMSGSIZE && error != EIO)) {
       counters_.add_failure({error, buffer.segment_count, buffer.destination});
       return;
     }
+    if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_WANT);
     visit_segments(buffer, [&](const Segment& segment) {
       const ssize_t result = retry_after_icmp_error([&] {
         return sendto(descriptor_, segment.data, segment.size, 0, &buffer.socket_address.generic,
@@ -251,12 +261,14 @@ class UdpSender::Queue {
       });
       if (result < 0) counters_.add_failure({errno, 1, buffer.destination});
     });
+    if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_DO);
   }
 
   std::size_t capacity_bytes_;
   std::unique_ptr<std::uint8_t[]> bytes_;
   std::size_t used_size_ = 0;
   int descriptor_ = -1;
+  bool avoids_fragments_ = false;  // Of that socket.
   std::vector<Segment> segments_;
   std::vector<Buffer> buffers_;
   std::vector<iovec> vectors_;

@@ -23,6 +23,9 @@ struct UdpSocketOptions {
   // IP_RECVERR, without which Linux reports a datagram that the qdisc drops as sent. It also queues
   // ICMP errors in the receive buffer: call UdpSocket::discard_errors on POLLERR.
   bool reports_send_errors = false;
+  // IP_PMTUDISC_DO, with which the kernel computes no IPv4 identification: 5% of a send call.
+  // UdpSender lifts it for a datagram above the path MTU, so only one thread may use the socket.
+  bool avoids_fragments = false;
 };
 
 class UdpSocket {
@@ -34,12 +37,14 @@ class UdpSocket {
   [[nodiscard]] const Address& get_local_address() const { return local_address_; }
   // False on kernels before 4.18, which many home routers run.
   [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
+  [[nodiscard]] bool avoids_fragments() const { return avoids_fragments_; }
   void discard_errors() const;
 
  private:
   FileDescriptor descriptor_;
   Address local_address_;
   bool has_segmentation_offload_ = false;
+  bool avoids_fragments_ = false;
 };
 
 // The datagrams that the kernel refused with one errno value.

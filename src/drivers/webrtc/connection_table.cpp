@@ -9,23 +9,28 @@ void ConnectionTable::add_connection(TimePoint now, const Address& peer, DtlsSes
   remove_connection(peer);
   while (connections_.size() >= max_count_ || unserved_peers_.size() >= max_unserved_count_) {
     if (unserved_peers_.empty()) return;
-    remove_connection(unserved_peers_.front());
+    const Address oldest = unserved_peers_.front();
+    if (!update_service(now, connections_.at(oldest))) remove_connection(oldest);
   }
-  const std::lock_guard lock{mutex_};
-  connections_.emplace(
-      peer,
-      BrowserConnection{.cipher = session.cipher,
-                        .stream = std::make_shared<RtpStream>(peer, std::move(sender)),
-                        .last_flight = std::move(session.last_flight),
-                        .receive_time = now,
-                        .unserved_position = unserved_peers_.insert(unserved_peers_.end(), peer)});
+  const auto stream = std::make_shared<RtpStream>(peer, std::move(sender));
+  connections_.emplace(peer, BrowserConnection{.cipher = session.cipher,
+                                               .stream = stream,
+                                               .last_flight = std::move(session.last_flight),
+                                               .receive_time = now,
+                                               .unserved_position = unserved_peers_.insert(
+                                                   unserved_peers_.end(), peer)});
+  StreamShard& shard = get_shard(peer);
+  const std::lock_guard lock{shard.mutex};
+  shard.streams.emplace(peer, stream);
 }
 
 void ConnectionTable::remove_connection(Address peer) {
-  const std::lock_guard lock{mutex_};
   const auto node = connections_.extract(peer);
   if (node.empty()) return;
   if (const auto position = node.mapped().unserved_position) unserved_peers_.erase(*position);
+  StreamShard& shard = get_shard(peer);
+  const std::lock_guard lock{shard.mutex};
+  shard.streams.erase(peer);
 }
 
 BrowserConnection* ConnectionTable::find_connection(const Address& peer) {
@@ -34,16 +39,19 @@ BrowserConnection* ConnectionTable::find_connection(const Address& peer) {
 }
 
 std::shared_ptr<RtpStream> ConnectionTable::find_stream(const Address& peer) {
-  const std::lock_guard lock{mutex_};
-  const BrowserConnection* connection = find_connection(peer);
-  return connection == nullptr ? nullptr : connection->stream;
+  StreamShard& shard = get_shard(peer);
+  const std::lock_guard lock{shard.mutex};
+  const auto entry = shard.streams.find(peer);
+  return entry == shard.streams.end() ? nullptr : entry->second;
 }
 
-void ConnectionTable::mark_served(TimePoint now, BrowserConnection& connection) {
+bool ConnectionTable::update_service(TimePoint now, BrowserConnection& connection) {
+  if (!connection.stream->take_served_mark()) return connection.is_served();
   connection.service_time = now;
   if (const auto position = std::exchange(connection.unserved_position, std::nullopt)) {
     unserved_peers_.erase(*position);
   }
+  return true;
 }
 
 void ConnectionTable::remove_expired(TimePoint now) {
@@ -52,7 +60,7 @@ void ConnectionTable::remove_expired(TimePoint now) {
     BrowserConnection& connection = entry++->second;
     if (now - connection.receive_time >= idle_timeout) {
       remove_connection(peer);
-    } else if (connection.is_served() && now - connection.service_time >= idle_timeout) {
+    } else if (update_service(now, connection) && now - connection.service_time >= idle_timeout) {
       connection.unserved_position = unserved_peers_.insert(unserved_peers_.end(), peer);
     }
   }

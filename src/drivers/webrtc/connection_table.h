@@ -2,6 +2,7 @@
 // does not serve have a limit of their own, and cannot displace the others.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
 #include <unordered_map>
@@ -43,15 +44,26 @@ class ConnectionTable {
   [[nodiscard]] BrowserConnection* find_connection(const Address& peer);
   // The only function that other threads may call. Returns nullptr without a connection.
   [[nodiscard]] std::shared_ptr<RtpStream> find_stream(const Address& peer);
-  void mark_served(TimePoint now, BrowserConnection& connection);
+  // Applies RtpStream::mark_served. Returns connection.is_served().
+  bool update_service(TimePoint now, BrowserConnection& connection);
   // Applies idle_timeout to the peers' packets, and to the node's service.
   void remove_expired(TimePoint now);
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
 
  private:
+  // Sending threads look a stream up for each send call, and would contend for a single mutex.
+  struct StreamShard {
+    std::mutex mutex;
+    boost::unordered_flat_map<Address, std::shared_ptr<RtpStream>, std::hash<Address>> streams;
+  };
+
+  [[nodiscard]] StreamShard& get_shard(const Address& peer) {
+    return shards_[std::hash<Address>{}(peer) % shards_.size()];
+  }
+
   std::size_t max_count_;
   std::size_t max_unserved_count_;
-  std::mutex mutex_;  // Held by find_stream, and to insert or erase a connection.
+  std::array<StreamShard, 64> shards_;
   std::unordered_map<Address, BrowserConnection> connections_;
   std::list<Address> unserved_peers_;  // The oldest first.
 };

@@ -87,6 +87,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   Endpoint(const EndpointOptions& options, Network& network)
       : NodeProxy(network),
         network_(network),
+        own_network_(options.own_network != nullptr ? *options.own_network : network),
         introduces_browsers_(options.introduces_browsers),
         create_gcm_sender_(options.create_gcm_sender),
         acceptor_(options.max_handshake_count, options.execute_task, create_gcm_sender_ != nullptr,
@@ -147,11 +148,10 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   void send(const Address& destination, ByteView header, ByteView payload) override {
     if (destination.transport != Transport::webrtc)
       return network_.send(destination, header, payload);
-    BrowserConnection* connection =
-        connections_->find_connection({destination.ip, destination.port});
-    if (connection == nullptr) return;
-    if (is_for_accepted_peer(header)) connections_->mark_served(now_, *connection);
-    send_rtp_datagram(*connection, header, payload);
+    const auto stream = connections_->find_stream({destination.ip, destination.port});
+    if (!stream) return;
+    if (is_for_accepted_peer(header)) stream->mark_served();
+    count_saving(stream->send_datagram(network_, header, payload));
   }
 
   [[nodiscard]] std::size_t get_datagram_limit(const Address& destination) const override {
@@ -161,7 +161,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   }
 
   void send_in_background(std::size_t wire_size, BackgroundTask task) override {
-    if (handshake_count_ == 0) return network_.send_in_background(wire_size, std::move(task));
+    if (!has_had_connection_) return network_.send_in_background(wire_size, std::move(task));
     network_.send_in_background(wire_size, [connections = connections_, excess_size = excess_size_,
                                             task = std::move(task)](Network& network) {
       BackgroundNetwork background_network{*connections, network};
@@ -171,12 +171,12 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   }
 
  private:
-  void send_rtp_datagram(BrowserConnection& connection, ByteView header, ByteView payload) {
-    const std::ptrdiff_t saved_size = connection.stream->send_datagram(network_, header, payload);
+  // A race can exceed max_header_saving_credit slightly, but only by bytes that were saved.
+  void count_saving(std::ptrdiff_t saved_size) {
     if (saved_size < 0) {
       *excess_size_ += -saved_size;
-    } else {
-      upload_credit_ = std::min(upload_credit_ + saved_size, max_header_saving_credit);
+    } else if (const std::size_t credit = upload_credit_; credit < max_header_saving_credit) {
+      upload_credit_ += std::min<std::size_t>(saved_size, max_header_saving_credit - credit);
     }
   }
 
@@ -187,6 +187,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   void add_connection(TimePoint now, const Address& peer, DtlsSession session,
                       Duration rtt) override {
     ++handshake_count_;
+    has_had_connection_ = true;
     const bool uses_gcm = session.srtp_profile == SrtpProfile::aes_gcm;
     gcm_handshake_count_ += uses_gcm ? 1 : 0;
     std::unique_ptr<RtpSender> sender =
@@ -230,7 +231,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
       forward_token(source, suffix.introduction_token, reverse_check);
     } else if (!reverse_check.empty()) {  // The page tests the filter of its NAT.
       if (reverse_check.size() <= datagram.size()) {
-        network_.send_from_alternate_port(source, reverse_check);
+        own_network_.send_from_alternate_port(source, reverse_check);
       }
       return;
     }
@@ -293,7 +294,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
       if (!std::ranges::equal(message, echo_request)) {
         NodeProxy::handle_datagram(now_, {source.ip, source.port, Transport::webrtc}, message);
       } else if (reserve_own_upload(source, &connection, message.size() + srtp_overhead)) {
-        send_rtp_datagram(connection, message, {});
+        count_saving(connection.stream->send_datagram(own_network_, message, {}));
       }
     }
     send_sctp_packets(source, connection, result.replies);
@@ -301,7 +302,7 @@ class Endpoint final : public NodeProxy, AcceptorListener {
 
   void send_own_datagram(const Address& peer, BrowserConnection* connection, ByteView datagram) {
     if (!datagram.empty() && reserve_own_upload(peer, connection, datagram.size())) {
-      network_.send(peer, datagram, {});
+      own_network_.send(peer, datagram, {});
     }
   }
 
@@ -309,16 +310,17 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   [[nodiscard]] bool reserve_own_upload(const Address& peer, BrowserConnection* connection,
                                         std::size_t datagram_size) {
     const std::size_t wire_size = datagram_size + peer.get_wire_overhead();
-    if (connection == nullptr || !connection->is_served() ||
+    if (connection == nullptr || !connections_->update_service(now_, *connection) ||
         !connection->reply_limit.try_consume_tokens(now_, 1)) {
       return NodeProxy::reserve_upload(now_, wire_size, TrafficClass::unauthenticated);
     }
-    const std::size_t credit = std::min(upload_credit_, wire_size);
+    const std::size_t credit = std::min(upload_credit_.load(), wire_size);
     upload_credit_ -= credit;
     return NodeProxy::reserve_upload(now_, wire_size - credit, TrafficClass::control);
   }
 
   Network& network_;
+  Network& own_network_;
   bool introduces_browsers_;
   decltype(EndpointOptions::create_gcm_sender) create_gcm_sender_;
   DtlsAcceptor acceptor_;
@@ -327,10 +329,11 @@ class Endpoint final : public NodeProxy, AcceptorListener {
   TimePoint now_;
   TimePoint sweep_time_;
   // Bytes that the role has counted against its limit, and header compression has saved.
-  std::size_t upload_credit_ = 0;
+  std::atomic<std::size_t> upload_credit_ = 0;
   // Bytes that were sent beyond what the role has counted. Background tasks add to it.
   std::shared_ptr<std::atomic<std::size_t>> excess_size_ =
       std::make_shared<std::atomic<std::size_t>>();
+  std::atomic<bool> has_had_connection_ = false;
   std::uint64_t handshake_count_ = 0;
   std::uint64_t gcm_handshake_count_ = 0;
 };

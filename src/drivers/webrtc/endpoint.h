@@ -24,6 +24,9 @@ struct EndpointOptions {
   // AES-GCM saves an edge a fifth of its CPU time for browsers, and costs 6 bytes per packet. A fog
   // node leaves it unset, because its upload is the limit. See journal/dtls-handshake.md.
   std::unique_ptr<RtpSender> (*create_gcm_sender)(const SrtpMasterKey& key) = nullptr;
+  // If set, the endpoint sends its own packets there. One thread may then call it as a Node while
+  // another calls it as a Network. See posix::EventLoop::get_filter_network.
+  Network* own_network = nullptr;
 };
 
 // The result passes on everything that is not WebRTC. Its collect_metrics omits the role's metrics.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/node.h"
+#include "transport/datagram_deferrer.h"
 #include "wire/cluster.h"
 #include "wire/messages.h"
 
@@ -26,6 +27,7 @@ struct EdgeConfig : ServerConfig {
   Bitrate egress_cap;                  // Wire rate, control traffic included.
   std::uint32_t max_stream_count = 0;  // Per account, over all edges. 0 means no limit.
   std::function<void(TimePoint now, const PlayerSample& sample)> observe_player;  // Optional.
+  DatagramDeferrer defer_datagram;  // Optional; see ChannelServer.
 };
 
 struct TrackAudience {

@@ -16,7 +16,7 @@ struct EdgeContext {
         settings(config.cluster->settings),
         random(config.random_seed),
         paced_network(network, config.egress_cap, now),
-        server(config, {}, paced_network, listener, random),
+        server(config, {}, paced_network, listener, random, config.defer_datagram),
         tracks(settings, config.cluster->initial_track_id),
         queue({config.cluster, &settings}, paced_network, server, tracks),
         ledger(settings) {}

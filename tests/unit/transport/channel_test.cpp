@@ -32,7 +32,8 @@ class ChannelTest : public testing::Test, public ChannelListener, public MetricS
     if (requests.back() != "notification") server->send_message(peer, to_byte_view("reply"));
   }
   void restart_server() {
-    server = std::make_unique<ChannelServer>(config, options, server_network, *this, random);
+    server = std::make_unique<ChannelServer>(config, options, server_network, *this, random,
+                                             defer_datagram);
   }
   void create_client(PeerRole role, const std::string& token) {
     identity = std::make_unique<ClientIdentity>(
@@ -83,6 +84,7 @@ class ChannelTest : public testing::Test, public ChannelListener, public MetricS
   Random random{expand_test_seed(2)};
   ServerConfig config;
   ChannelServerOptions options{.sends_probes = true};
+  DatagramDeferrer defer_datagram;
   std::string valid_token = "valid";
   std::map<std::string, double> metrics;
   RecordingNetwork server_network;
@@ -105,6 +107,72 @@ TEST_F(ChannelTest, DeliversMessagesAndIdentifiesThePeer) {
   EXPECT_EQ(server->get_peer(0).id, 42);
   EXPECT_EQ(client->get_observed_address(), client_address);
   EXPECT_TRUE(client->has_received_probe());
+}
+
+// New viewers have used up the key exchanges that the server runs at once.
+class ChannelSurgeTest : public ChannelTest {
+ protected:
+  ChannelSurgeTest() {
+    defer_datagram = [this](const Address&, ByteView datagram, std::function<void()> task) {
+      if (has_room) tasks.emplace_back(std::move(task), Bytes(datagram.begin(), datagram.end()));
+      return has_room;
+    };
+    restart_server();
+    while (tasks.empty()) {
+      create_client(PeerRole::viewer, valid_token);
+      exchange_message("surge");
+    }
+    tasks.clear();
+    requests.clear();
+  }
+  void run_tasks() {
+    for (const auto& [task, datagram] : std::exchange(tasks, {})) {
+      task();
+      server->handle_datagram(now, client_address, datagram);
+    }
+  }
+
+  bool has_room = true;
+  std::vector<std::pair<std::function<void()>, Bytes>> tasks;
+};
+
+TEST_F(ChannelSurgeTest, OpensANewViewersChannelAfterItsDeferredKeyExchange) {
+  create_viewer_with_largest_token();
+  exchange_message("join");
+  EXPECT_GT(tasks.size(), 1);
+  EXPECT_THAT(requests, IsEmpty());
+  run_tasks();
+  EXPECT_THAT(requests, ElementsAre("join"));
+}
+
+TEST_F(ChannelSurgeTest, DefersNeitherFogNodesNorViewersWithALease) {
+  create_client(PeerRole::viewer, valid_token);
+  identity->lease = issue_current_lease();
+  exchange_message("viewer");
+  create_client(PeerRole::fog, issue_fog_token(config.keys->get_secret(), 42));
+  exchange_message("fog");
+  EXPECT_THAT(requests, ElementsAre("viewer", "fog"));
+  EXPECT_THAT(tasks, IsEmpty());
+}
+
+TEST_F(ChannelSurgeTest, AnOverloadedThreadDoesNotCountAsTheViewersFailure) {
+  create_client(PeerRole::viewer, valid_token);
+  has_room = false;
+  for (int count = 0; count < 50; ++count) exchange_message("dropped");
+  has_room = true;
+  exchange_message("join");
+  run_tasks();
+  EXPECT_THAT(requests, ElementsAre("join"));
+}
+
+TEST_F(ChannelSurgeTest, BoundsTheDeferredPacketsOfOneExchangeAndDeliversNoReplay) {
+  create_client(PeerRole::viewer, valid_token);
+  exchange_message("join");
+  for (int count = 0; count < 100; ++count)
+    server->handle_datagram(now, client_address, client_datagrams.back());
+  EXPECT_EQ(tasks.size(), 8);
+  run_tasks();
+  EXPECT_THAT(requests, ElementsAre("join"));
 }
 
 TEST_F(ChannelTest, ConnectsWithinTheSmallestDatagramLimitAndDiscardsALargerMessage) {

@@ -26,6 +26,9 @@ struct ScriptedNode final : Node {
   }
   [[nodiscard]] TimePoint get_next_timeout() const override { return timeout; }
   [[nodiscard]] bool can_defer_input() const override { return defers_input; }
+  bool reserve_upload(TimePoint /*now*/, std::size_t wire_size, TrafficClass /*kind*/) override {
+    return wire_size != refused_size;
+  }
   void shut_down(TimePoint /*now*/) override { is_shut_down = true; }
   [[nodiscard]] bool is_ready() const override { return true; }
   void collect_metrics(MetricSink& /*sink*/) const override {}
@@ -36,6 +39,7 @@ struct ScriptedNode final : Node {
   std::vector<Bytes> datagrams;
   std::vector<TimePoint> arrival_times;
   Duration pause_before_input{};
+  std::size_t refused_size = 0;
   bool defers_input = false;
   bool is_shut_down = false;
 };
@@ -241,6 +245,73 @@ TEST(EventLoopTest, EchoesOverEachTransportAndAddressFamily) {
       EXPECT_EQ(node.datagrams, expected) << host;
     }
   }
+}
+
+// Acknowledges each datagram with its first byte, which is also the size that it reserves, and
+// passes the rest on.
+struct AcknowledgingFilter final : NodeProxy {
+  using NodeProxy::NodeProxy;
+  void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
+    if (datagram.size() < 2) throw std::length_error("the datagram has no content");
+    if (reserve_upload(now, datagram[0], TrafficClass::control))
+      send(source, datagram.first(1), {});
+    NodeProxy::handle_datagram(now, source, datagram.subspan(1));
+  }
+};
+
+// The parameter is EventLoopOptions::has_input_thread.
+class InputFilterTest : public testing::TestWithParam<bool> {
+ protected:
+  InputFilterTest() { loop.set_input_filter(filter); }
+
+  EventLoop loop{{.has_input_thread = GetParam()}};
+  AcknowledgingFilter filter{loop.get_filter_network()};
+  ScriptedNode node;
+};
+INSTANTIATE_TEST_SUITE_P(Threads, InputFilterTest, testing::Bool());
+
+TEST_P(InputFilterTest, KeepsTheOrderAndSendsOnlyWhatTheNodeAllows) {
+  const UdpSocket client{Address::from_ipv4(0x7f000001, 0)};
+  UdpSender sender;
+  node.refused_size = 32;
+  std::vector<Bytes> expected_datagrams;
+  Bytes expected_replies;
+  for (std::uint8_t value = 1; value <= 100; ++value) {
+    sender.queue_datagram(client, loop.get_local_address(), Bytes{value, value}, {});
+    expected_datagrams.push_back({value});
+    if (value != node.refused_size) expected_replies.push_back(value);
+  }
+  sender.flush_datagrams();
+  node.react_to_datagram = [&](const Address&, ByteView) {
+    if (node.datagrams.size() == expected_datagrams.size()) loop.request_stop();
+  };
+  loop.run_node(node);
+  Bytes replies;
+  UdpReceiver receiver;
+  while (replies.empty() || replies.back() != expected_replies.back()) {
+    receiver.receive_datagrams(
+        client, [&](const Address&, ByteView reply) { replies.push_back(reply[0]); });
+  }
+  EXPECT_EQ(node.datagrams, expected_datagrams);
+  EXPECT_EQ(replies, expected_replies);
+}
+
+TEST_P(InputFilterTest, DeliversQueuedDatagramsBeforeATimeoutThatPassedInAPause) {
+  loop.post([&](TimePoint now) {
+    node.timeout = now + 1ms;
+    std::this_thread::sleep_for(200ms);
+    queue_datagrams(loop.get_local_address(), {{1, 1}});
+  });
+  node.react_to_timeout = [&] {
+    EXPECT_EQ(node.datagrams.size(), 1);
+    loop.request_stop();
+  };
+  loop.run_node(node);
+}
+
+TEST_P(InputFilterTest, PropagatesAnExceptionOfTheFilter) {
+  queue_datagrams(loop.get_local_address(), {{1}});
+  EXPECT_THROW(loop.run_node(node), std::length_error);
 }
 
 TEST(TcpTransportTest, JoinsSplitFramesAndClosesOnAnInvalidSize) {

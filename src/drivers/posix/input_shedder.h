@@ -1,0 +1,41 @@
+// Drops costly datagrams unread while a queue has a backlog. The kernel would otherwise drop cheap
+// and vital datagrams along with them.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace fogrelay::posix {
+
+// Returns how long a backlog may last before `datagram` is dropped.
+using BacklogTolerance = std::function<Duration(ByteView datagram)>;
+
+class InputShedder {
+ public:
+  // Without `get_tolerance`, nothing is dropped.
+  explicit InputShedder(BacklogTolerance get_tolerance)
+      : get_tolerance_(std::move(get_tolerance)) {}
+
+  // Call after each read. `has_backlog`: it has left datagrams in the queue.
+  void record_read(TimePoint now, bool has_backlog) {
+    backlog_time_ = has_backlog ? std::min(backlog_time_, now) : infinite_future;
+  }
+  // Returns true, and counts the datagram, if the caller must drop it.
+  [[nodiscard]] bool try_shed_datagram(TimePoint now, ByteView datagram) {
+    const bool is_shed =
+        now > backlog_time_ && get_tolerance_ && now - backlog_time_ > get_tolerance_(datagram);
+    shed_count_ += is_shed ? 1 : 0;
+    return is_shed;
+  }
+  [[nodiscard]] std::uint64_t get_shed_count() const { return shed_count_; }
+
+ private:
+  BacklogTolerance get_tolerance_;
+  TimePoint backlog_time_ = infinite_future;
+  std::uint64_t shed_count_ = 0;
+};
+
+}  // namespace fogrelay::posix
