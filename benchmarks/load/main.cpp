@@ -17,7 +17,8 @@ const std::map<std::string, Json (*)(const Options&)> benchmarks{
     {"site", run_site_benchmark},           {"fog", run_fog_benchmark},
     {"player", run_player_benchmark},       {"scheduler", run_scheduler_benchmark},
     {"origin", run_origin_benchmark},       {"http", run_http_benchmark},
-    {"rtmp", run_rtmp_benchmark},           {"send_floor", run_send_floor_benchmark}};
+    {"rtmp", run_rtmp_benchmark},           {"send_floor", run_send_floor_benchmark},
+    {"half_cpu", run_half_cpu_benchmark}};
 
 int run_program(int argument_count, char** arguments) {
   Options options;
@@ -30,6 +31,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--program-directory", options.program_directory, "Holds the measured programs");
   app.add_option("--work-directory", options.work_directory, "For keys, logs and the origin's log");
   app.add_option("--set", options.settings, "A system setting and its value");
+  app.add_option("--edge-config", options.edge_config_lines, "A further line of the edge's file");
   app.add_option("--seconds", options.seconds, "Measured time")->check(CLI::Range(1, 120));
   app.add_option("--stream-mbps", options.stream_mbps)->check(CLI::Range(1, 40));
   app.add_option("--client-count", options.client_count, "Players, connections or edges");

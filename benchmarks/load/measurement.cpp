@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <span>
 #include <thread>
@@ -13,9 +15,9 @@
 namespace fogrelay::load {
 namespace {
 
-std::vector<int> list_cores() {
+std::vector<int> list_cores(pid_t thread_id = 0) {
   cpu_set_t set;
-  posix::check_system_call(sched_getaffinity(0, sizeof(set), &set), "sched_getaffinity");
+  posix::check_system_call(sched_getaffinity(thread_id, sizeof(set), &set), "sched_getaffinity");
   std::vector<int> cores;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &set)) cores.push_back(core);
@@ -23,11 +25,11 @@ std::vector<int> list_cores() {
   return cores;
 }
 
-void select_cores(std::span<const int> cores) {
+void select_cores(std::span<const int> cores, pid_t thread_id = 0) {
   cpu_set_t set;
   CPU_ZERO(&set);
   for (const int core : cores) CPU_SET(core, &set);
-  sched_setaffinity(0, sizeof(set), &set);
+  sched_setaffinity(thread_id, sizeof(set), &set);
 }
 
 double get_cpu_seconds(pid_t pid) {
@@ -56,7 +58,11 @@ void Tally::add_tally(const Tally& other) {
   wire_bytes += other.wire_bytes;
   corrupt_count += other.corrupt_count;
   request_count += other.request_count;
+  timely_counts.resize(std::max(timely_counts.size(), other.timely_counts.size()));
+  std::ranges::transform(other.timely_counts, timely_counts, timely_counts.begin(), std::plus{});
   delays_us.add_histogram(other.delays_us);
+  answer_delays_us.add_histogram(other.answer_delays_us);
+  late_count += other.late_count;
   unqueued_delays_us.add_histogram(other.unqueued_delays_us);
 }
 
@@ -74,6 +80,23 @@ ServerCores::ServerCores(std::size_t server_core_count) {
 }
 
 ServerCores::~ServerCores() { select_cores(client_cores_); }
+
+CoreRestriction::CoreRestriction(pid_t pid, std::size_t core_count)
+    : cores_(list_cores(pid)), thread_ids_(list_thread_ids(pid)) {
+  for (const pid_t thread_id : thread_ids_)
+    select_cores(std::span{cores_}.last(std::min(core_count, cores_.size())), thread_id);
+}
+
+CoreRestriction::~CoreRestriction() {
+  for (const pid_t thread_id : thread_ids_) select_cores(cores_, thread_id);
+}
+
+std::vector<pid_t> list_thread_ids(pid_t pid) {
+  std::vector<pid_t> thread_ids;
+  for (const auto& task : std::filesystem::directory_iterator{fmt::format("/proc/{}/task", pid)})
+    thread_ids.push_back(std::stoi(task.path().filename()));
+  return thread_ids;
+}
 
 Usage measure_process(pid_t pid, Window& window, Duration duration) {
   const TimePoint start = posix::get_monotonic_time();
@@ -95,6 +118,12 @@ Json describe_delivery(const Usage& usage, const Tally& tally, double viewer_cou
           {"viewers_per_core", served_count / usage.core_count},
           {"delivered_fraction", served_count / viewer_count},
           {"corrupt_count", tally.corrupt_count}};
+}
+
+void pause_process(pid_t pid, Duration duration) {
+  kill(pid, SIGSTOP);
+  std::this_thread::sleep_for(duration);
+  kill(pid, SIGCONT);
 }
 
 void wait_until(const std::string& description, Duration timeout,

@@ -40,9 +40,13 @@ struct Tally {
   std::uint64_t payload_bytes = 0;  // Compared with the source.
   std::uint64_t wire_bytes = 0;
   std::uint64_t corrupt_count = 0;  // Also outside the window.
+  std::uint64_t late_count = 0;     // Stripes after the playout deadline, also outside the window.
   std::uint64_t request_count = 0;
+  // By chunk index, also outside the window: the stripes that arrived before the playout deadline.
+  std::vector<std::uint64_t> timely_counts;
   checker::Histogram delays_us;
   checker::Histogram unqueued_delays_us;  // Without the wait for a client thread, if recorded.
+  checker::Histogram answer_delays_us;    // Of players' first requests.
 
   void add_tally(const Tally& other);
   void add_delay(Duration delay) { delays_us.add_value(std::max(delay, 0us).count()); }
@@ -60,6 +64,19 @@ class ServerCores {
   std::vector<int> client_cores_;
 };
 
+// Restricts every thread of a process to the last `core_count` of its cores for its lifetime.
+class CoreRestriction {
+ public:
+  CoreRestriction(pid_t pid, std::size_t core_count);
+  ~CoreRestriction();
+
+ private:
+  std::vector<int> cores_;
+  std::vector<pid_t> thread_ids_;
+};
+
+[[nodiscard]] std::vector<pid_t> list_thread_ids(pid_t pid);
+
 struct Usage {
   double seconds = 0;
   double core_count = 0;  // CPU time / elapsed time. It includes loopback delivery.
@@ -70,6 +87,7 @@ struct Usage {
 [[nodiscard]] Usage measure_process(pid_t pid, Window& window, Duration duration);
 // The figures of a server that sends the stream to `viewer_count` viewers, which need not be whole.
 [[nodiscard]] Json describe_delivery(const Usage& usage, const Tally& tally, double viewer_count);
+void pause_process(pid_t pid, Duration duration);
 // Throws std::runtime_error, naming `description`, if `predicate` is still false after `timeout`.
 void wait_until(const std::string& description, Duration timeout,
                 const std::function<bool()>& predicate);

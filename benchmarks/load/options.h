@@ -14,6 +14,7 @@ struct Options {
   std::filesystem::path program_directory;
   std::filesystem::path work_directory;
   std::vector<std::pair<std::string, std::string>> settings;
+  std::vector<std::string> edge_config_lines;
   double seconds = 5;
   double stream_mbps = 4;
   std::size_t client_count = 0;
@@ -41,6 +42,7 @@ struct Options {
 [[nodiscard]] Json run_kickoff_benchmark(const Options& options);
 [[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
+[[nodiscard]] Json run_half_cpu_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);
 [[nodiscard]] Json run_send_floor_benchmark(const Options& options);
 [[nodiscard]] Json run_player_benchmark(const Options& options);

@@ -56,10 +56,10 @@ pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count) {
   return start_process(
       {"fogrelay", "edge", "--config"},
       fmt::format(
-          "origins = [\"{}\"]\negress_mbps = {}\n{}{}", format_address(origin_->get_address()),
+          "origins = [\"{}\"]\negress_mbps = {}\n{}{}\n{}", format_address(origin_->get_address()),
           to_mbps(egress_cap),
           thread_count <= 1 ? "" : fmt::format("send_thread_count = {}\n", thread_count - 1),
-          format_server_config("edge")));
+          fmt::join(options_.edge_config_lines, "\n"), format_server_config("edge")));
 }
 
 pid_t TestCluster::start_scheduler() {

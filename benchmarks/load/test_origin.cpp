@@ -11,6 +11,7 @@ namespace fogrelay::load {
 namespace {
 
 constexpr std::size_t max_chunk_count = 1 << 15;
+constexpr Duration playout_deadline = 2s;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ const SourceChunk* TestOrigin::find_chunk(SequenceNumber sequence) const {
 
 Tally TestOrigin::collect_publish_delays(const Window& window) const {
   Tally tally;
-  for (const SourceChunk& chunk : std::span{chunks_}.first(chunk_count_)) {
+  for (const SourceChunk& chunk : list_chunks()) {
     if (window.contains_time(chunk.seal_time))
       tally.add_delay(chunk.publish_time.load() - chunk.seal_time);
   }
@@ -93,8 +94,15 @@ const SourceChunk* StripeCounter::count_packet(TimePoint now, ByteView datagram,
   const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
   const auto stripe = packet ? receiver_.receive_packet(*packet, tag_key) : std::nullopt;
   const SourceChunk* chunk = stripe ? origin_.verify_stripe(*stripe, tally_) : nullptr;
-  if (chunk != nullptr && is_measured)
-    tally_.payload_bytes += chunk->payload_size / data_stripe_count;
+  if (chunk == nullptr) return nullptr;
+  if (is_measured) tally_.payload_bytes += chunk->payload_size / data_stripe_count;
+  if (now - chunk->publish_time.load() <= playout_deadline) {
+    const std::size_t index = stripe->header.sequence.get_index();
+    if (index >= tally_.timely_counts.size()) tally_.timely_counts.resize(index + 1);
+    ++tally_.timely_counts[index];
+  } else {
+    ++tally_.late_count;
+  }
   return chunk;
 }
 

@@ -30,6 +30,9 @@ class TestOrigin final : origin::OriginObserver {
   [[nodiscard]] const Address& get_address() const { return loop_.get_local_address(); }
   // These are thread-safe.
   [[nodiscard]] const SourceChunk* find_chunk(SequenceNumber sequence) const;
+  [[nodiscard]] std::span<const SourceChunk> list_chunks() const {
+    return {chunks_.data(), chunk_count_};
+  }
   // From sealing to publication, for each chunk that was sealed in `window`.
   [[nodiscard]] Tally collect_publish_delays(const Window& window) const;
   // Returns the stripe's chunk, or nullptr after counting the stripe as corrupt.

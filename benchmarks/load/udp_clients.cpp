@@ -13,7 +13,8 @@
 namespace fogrelay::load {
 namespace {
 
-constexpr std::size_t batch_size = 8;
+constexpr std::size_t batch_size = 32;
+constexpr Duration refresh_interval = 1s;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char,
@@ -71,6 +72,7 @@ class ClientSocket final : public Endpoint {
     Network& network = networks_.emplace_back(get_descriptor(), ip);
     clients_.push_back(
         create_client({index, Address::from_ipv4(ip, port_), network, tally, arrival_time_}));
+    timeouts_.push_back(infinite_past);
   }
 
   [[nodiscard]] int get_descriptor() const override { return descriptor_.get_value(); }
@@ -101,9 +103,16 @@ class ClientSocket final : public Endpoint {
 
   TimePoint handle_timeout(TimePoint now) override {
     next_timeout_ = infinite_future;
-    for (const auto& client : clients_) {
-      if (client->get_next_timeout() <= now) client->handle_timeout(now);
-      next_timeout_ = std::min(next_timeout_, client->get_next_timeout());
+    // A client's timeout also depends on times that the benchmark sets later.
+    const bool needs_refresh = now >= refresh_time_;
+    if (needs_refresh) refresh_time_ = now + refresh_interval;
+    for (std::size_t index = 0; index < clients_.size(); ++index) {
+      if (needs_refresh || timeouts_[index] <= now) {
+        Node& client = *clients_[index];
+        if (client.get_next_timeout() <= now) client.handle_timeout(now);
+        timeouts_[index] = client.get_next_timeout();
+      }
+      next_timeout_ = std::min(next_timeout_, timeouts_[index]);
     }
     return next_timeout_;
   }
@@ -128,7 +137,8 @@ class ClientSocket final : public Endpoint {
       clients_[index]->handle_datagram(now, source, buffer.first(size));
       buffer = buffer.subspan(size);
     }
-    next_timeout_ = std::min(next_timeout_, clients_[index]->get_next_timeout());
+    timeouts_[index] = clients_[index]->get_next_timeout();
+    next_timeout_ = std::min(next_timeout_, timeouts_[index]);
   }
 
   posix::FileDescriptor descriptor_;
@@ -137,6 +147,8 @@ class ClientSocket final : public Endpoint {
   std::uint16_t port_ = 0;
   std::deque<ClientNetwork> networks_;
   std::vector<std::unique_ptr<Node>> clients_;
+  std::vector<TimePoint> timeouts_;  // Of clients_.
+  TimePoint refresh_time_;
   TimePoint next_timeout_ = infinite_past;
   TimePoint arrival_time_;
 };
