@@ -48,7 +48,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 
 ## Renditions
 
-- [entitlements](entitlements.md): Admitting viewers to lower renditions, and raising them to fill the supply. [cut-onset.patch](cut-onset.patch) is its losing variant.
+- [entitlements](entitlements.md): Admitting viewers to lower renditions, and raising them to fill the supply.
+- [switch-in-place](switch-in-place.md): A rendition switch keeps its fog nodes, so that revocations are cheap and a cut costs no picture.
 - [rendition-mix](rendition-mix.md): The first way of choosing a rendition for each join. *Replaced in part* by [entitlements](entitlements.md).
 - [rendition-switch](rendition-switch.md): Switching at a shared keyframe without receiving both renditions.
 - [link-estimator](link-estimator.md): One estimator for a viewer's downlink, which measures it at the join.

@@ -66,13 +66,12 @@ as a cut, and the played share falls from about 91% to 87-89% until the power re
 | Rule | Played share in `match-day.toml` | No skip while half of the homes lose 40% |
 |---|---|---|
 | Revoke at once, unless the deficit exceeds a quarter of the reserve within 3 s | 89.0, 87.2, 89.2, 90.4, 89.0% | 99.9, 92.4, 99.7, 98.7, 99.5% |
-| Revoke nothing in those 3 s ([cut-onset.patch](cut-onset.patch)) | 88.9, 90.8, 90.2, 90.9, 91.5% | 93.4, 93.8, 93.0, 92.2% |
+| Revoke nothing in those 3 s | 88.9, 90.8, 90.2, 90.9, 91.5% | 93.4, 93.8, 93.0, 92.2% |
 | The same, but revoke all if the deficit then grows by 15% of the reserve | 89.0, 87.4, 91.5% | 96.2, 99.0, 92.6, 99.2% |
 
 The rows have different seeds; on two common ones, waiting gained 2.6 and 1.2 points. It meets the aim of 90%, and makes
 one viewer in 15 skip in a decline, because the first step of a decline looks like a cut. A skip is worse than 20 s of a
-lower picture, so the first rule stays. The edge could tell the two apart by cause: in a cut nodes fall silent, and in a
-decline they advertise fewer slots. That is untried.
+lower picture, so the first rule stayed, until [cheap revocations](switch-in-place.md) removed the conflict.
 
 ## Costs
 

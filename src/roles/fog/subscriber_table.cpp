@@ -92,6 +92,10 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     subscriber.path = {source, network_.get_datagram_limit(source)};
   }
   subscriber.renewal_time = now;
+  if (update->ticket && update->session_id != subscriber.session_id) {
+    change_track(now, subscriber, *update, find_start);
+    return std::nullopt;
+  }
   if (subscriber.state == SubscriberState::ending) {
     send_status(subscriber, SubscriptionState::ending);
     return std::nullopt;
@@ -105,6 +109,23 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   return RetransmitRequest{.subscriber_index = index,
                            .sequence = update->retransmit_sequence,
                            .mask = std::uint64_t{update->retransmit_mask} << 1 | 1};
+}
+
+void SubscriberTable::change_track(TimePoint now, Subscriber& subscriber,
+                                   const SubscriptionUpdate& update,
+                                   const StartFinder& find_start) {
+  Subscriber successor = subscriber;
+  remove_subscriber(now, subscriber);
+  successor.session_id = update.session_id;
+  const FeedTrack* track = tracks_.find_track(update.ticket->track_id);
+  if (track == nullptr || !track->is_live || successor.is_debt())
+    return send_status(successor, SubscriptionState::refused);
+  successor.state = SubscriberState::active;
+  successor.is_revocable = update.is_revocable;
+  successor.track_id = track->id;
+  successor.first_sequence = find_start(*track);
+  successor.omitted_sequence = {};
+  add_subscriber(now, derive_subscription_id(successor.key), successor);
 }
 
 void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, double max_load) {

@@ -98,6 +98,10 @@ class SubscriberTable {
   [[nodiscard]] std::vector<Subscriber*> list_in_handover_order(SubscriberState state);
   void hand_over_excess(TimePoint now, double max_load);
   void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber);
+  // Replaces the subscription by one to the track that `update` names, or ends it if that does not
+  // fit. `update` must have a ticket.
+  void change_track(TimePoint now, Subscriber& subscriber, const SubscriptionUpdate& update,
+                    const StartFinder& find_start);
   void remove_subscriber(TimePoint now, Subscriber& subscriber);
   [[nodiscard]] bool has_debt_before(TimePoint time) const;
   void set_state(Subscriber& subscriber, SubscriberState state);

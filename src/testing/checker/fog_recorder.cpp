@@ -130,6 +130,13 @@ class FogRecorder final : public GrantRecorder {
 
   void handle_message(RunTime now, Peer player, const SubscriptionUpdate& update) {
     Grants& grants = get_grants(now, player.node);
+    // A player that changes the track of a subscription leaves its previous session.
+    const auto previous = std::ranges::find_if(grants, [&](const Grant& grant) {
+      return update.ticket && grant.serial == update.ticket->serial && grant.port == player.port &&
+             grant.stripe_index == update.ticket->stripe_index && grant.id != update.session_id;
+    });
+    if (previous != grants.end())
+      end_grant(now + shard_.description.playout_deadline / 2, grants, previous);
     auto grant = find_grant(grants, player, update.session_id);
     if (grant != grants.end() &&
         (update.is_leaving || (update.ticket && update.ticket->serial != grant->serial))) {

@@ -63,6 +63,15 @@ void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
     subscriptions_.erase(known);
   }
   if (update.ticket) {
+    // A player that changes the track of a subscription leaves its previous session.
+    const auto previous = std::ranges::find_if(subscriptions_, [&](const Subscription& entry) {
+      return entry.fog == fog && entry.serial == update.ticket->serial &&
+             entry.stripe_index == update.ticket->stripe_index;
+    });
+    if (previous != subscriptions_.end()) {
+      end_subscription(now, *previous);
+      subscriptions_.erase(previous);
+    }
     session_tracks_[update.session_id] = update.ticket->track_id.value;
     subscriptions_.push_back(
         {fog, update.ticket->serial, update.session_id, update.ticket->stripe_index});

@@ -7,6 +7,7 @@
 #include <numeric>
 #include <set>
 
+#include "testing/checker/fit_model.h"
 #include "testing/checker/run_checks.h"
 #include "testing/checker/supply.h"
 
@@ -240,10 +241,46 @@ void add_rendition_figures(const RunDescription& description, const Audience& au
   }
   report["mean_bitrate_kbps"] =
       compute_ratio(total_rate, audience.get_carried_count(description)) / 1e3;
+  report["played_share"] =
+      compute_ratio(total_rate, report["bound_viewers"].get<std::uint64_t>() *
+                                    description.get_rate(TrackId{}).bits_per_second);
   report["rendition_switches"] = audience.switch_count;
 }
 
-void add_rendition_timeline(const Audience& audience, Json& rows) {
+// By second, the players that are at least two renditions below a raised one, although their link
+// would carry the next higher rendition.
+std::vector<std::int64_t> count_far_below(const RunDescription& description, const Record& record,
+                                          std::size_t second_count) {
+  std::vector<Occupancy> raised(description.get_track_count(), Occupancy{second_count});
+  std::vector<Occupancy> raisable = raised;
+  for (const SessionRecord& session : record.sessions) {
+    for (std::size_t index = 0; session.admission_time && index < session.segments.size();
+         ++index) {
+      const TrackId track = session.segments[index].track;
+      const Period period = session.get_segment_period(index);
+      if (track < session.get_admitted_track())
+        raised[track.value].add_interval(period.start, period.end);
+      if (track.value > 1 && is_link_sufficient(description, session, period,
+                                                {static_cast<std::uint16_t>(track.value - 1)})) {
+        raisable[track.value].add_interval(period.start, period.end);
+      }
+    }
+  }
+  std::vector<std::int64_t> counts(second_count);
+  std::vector<std::int64_t> higher_counts(second_count);
+  for (std::size_t track = 2; track < raised.size(); ++track) {
+    const std::vector<std::int64_t> raised_counts = raised[track - 2].get_counts();
+    const std::vector<std::int64_t> raisable_counts = raisable[track].get_counts();
+    for (std::size_t second = 0; second < second_count; ++second) {
+      higher_counts[second] += raised_counts[second];
+      if (higher_counts[second] > 0) counts[second] += raisable_counts[second];
+    }
+  }
+  return counts;
+}
+
+void add_rendition_timeline(const RunDescription& description, const Record& record,
+                            const Audience& audience, Json& rows) {
   for (const Occupancy& track : audience.carried_by_track) {
     const std::vector<std::int64_t> counts = track.get_counts();
     for (std::size_t second = 0; second < counts.size(); ++second) {
@@ -251,7 +288,10 @@ void add_rendition_timeline(const Audience& audience, Json& rows) {
     }
   }
   const std::vector<std::int64_t> lowered_counts = audience.lowered.get_counts();
+  const std::vector<std::int64_t> far_below_counts =
+      count_far_below(description, record, lowered_counts.size());
   for (std::size_t second = 0; second < lowered_counts.size(); ++second) {
+    rows[second]["far_below_raised"] = far_below_counts[second];
     rows[second]["lowered"] = lowered_counts[second];
   }
 }
@@ -387,7 +427,8 @@ Json create_report_json(const RunDescription& description, const Record& record,
                                 {"text", fault.text}});
   }
   report["timeline"] = create_timeline_json(record, sessions, audience);
-  if (description.get_track_count() > 1) add_rendition_timeline(audience, report["timeline"]);
+  if (description.get_track_count() > 1)
+    add_rendition_timeline(description, record, audience, report["timeline"]);
   return report;
 }
 

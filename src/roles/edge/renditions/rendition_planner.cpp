@@ -21,6 +21,7 @@ constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a smal
 // These are shares of the reserve.
 constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
 constexpr double min_cut_share = 0.25;
+constexpr double cut_growth_share = 0.15;  // After the onset, as further nodes fail.
 constexpr double max_cut_share = 0.75;
 
 std::vector<ByteRate> list_rates(const EdgeStream& stream) {
@@ -180,7 +181,9 @@ void RenditionPlanner::update_cut_rate(TimePoint now) {
   if (now - surplus_time_ > max_cut_duration) {
     cut_rate_ = {};
   } else if (now - surplus_time_ <= cut_onset_duration) {
-    cut_rate_ = deficit > reserve * min_cut_share ? reserve * max_cut_share : ByteRate{};
+    cut_rate_ = deficit > reserve * min_cut_share
+                    ? std::min(reserve * max_cut_share, deficit + reserve * cut_growth_share)
+                    : ByteRate{};
   }
 }
 
@@ -221,7 +224,7 @@ void RenditionPlanner::restore_players(TimePoint now) {
   }
 }
 
-ByteRate RenditionPlanner::get_revocation_demand(const Audience& audience) const {
+ByteRate RenditionPlanner::get_revocation_demand(TimePoint now, const Audience& audience) const {
   const Ledger& ledger = context_.ledger;
   const double own_share = get_own_share(audience);
   const ByteRate mean_rate = audience.get_mean_entitlement();
@@ -233,20 +236,23 @@ ByteRate RenditionPlanner::get_revocation_demand(const Audience& audience) const
         needed_rate += target->get_stream_rate() - candidate.track->get_stream_rate();
     }
   }
-  const ByteRate noise_rate =
-      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * noise_share;
+  // Revocations during the onset of a cut would make it look like a gradual loss.
+  const double tolerated_share =
+      now - surplus_time_ <= cut_onset_duration ? max_cut_share : noise_share;
+  const ByteRate tolerated_rate =
+      needed_rate > ByteRate{} ? ByteRate{} : ledger.get_reserve() * tolerated_share;
   // A debt proves that nothing is free, whatever the estimates say.
   const double debt_count =
       has_debt() ? std::max(1.0, audience.lowered_count * own_share + ledger.get_starved_count())
                  : 0;
-  return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, noise_rate),
+  return std::max({needed_rate - survey_.headroom - std::max(cut_rate_, tolerated_rate),
                    mean_rate * debt_count + std::min(ByteRate{}, survey_.playing_change),
                    ByteRate{} - get_own_raise_budget(audience, *survey_.raised.back().track)});
 }
 
 void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   if (survey_.raised.empty()) return;
-  ByteRate demand = get_revocation_demand(audience);
+  ByteRate demand = get_revocation_demand(now, audience);
   if (demand <= ByteRate{}) return;
   const Ledger& ledger = context_.ledger;
   const ByteRate level =

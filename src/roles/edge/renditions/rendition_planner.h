@@ -61,7 +61,7 @@ class RenditionPlanner {
   void measure_growth(TimePoint now);
   void update_cut_rate(TimePoint now);
   void restore_players(TimePoint now);
-  [[nodiscard]] ByteRate get_revocation_demand(const Audience& audience) const;
+  [[nodiscard]] ByteRate get_revocation_demand(TimePoint now, const Audience& audience) const;
   void revoke_raises(TimePoint now, const Audience& audience);
   void raise_players(TimePoint now, const Audience& audience);
   void start_switch(TimePoint now, const SwitchCandidate& candidate, const EdgeTrack& target);

@@ -40,24 +40,24 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
     if (dormant == sources_.end()) return;
     remove_source(static_cast<std::size_t>(dormant - sources_.begin()));
   }
-  std::uint8_t session_id = history_.allocate_session_id();
-  while (std::ranges::count(session_ids_, session_id) > 0)
-    session_id = history_.allocate_session_id();
-  session_ids_.push_back(session_id);
   // A browser's handshake comes first.
   const TimePoint connect_time =
       network_.is_connected(grant.address) ? now : now + 3 * connect_interval_;
-  FogSource& source =
-      sources_.emplace_back(FogSource{.session_id = session_id,
-                                      .is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
-                                      .state_time = connect_time,
-                                      .grant = grant,
-                                      .receiver = StripeReceiver{grant.ticket.track_id},
-                                      .ticket_address = own_address,
-                                      .scheduler_index = scheduler_index});
-  source.receiver.add_reference(stream_->get_latest_sequence());
-  send_update(now, source);
+  start_session(now, {.is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
+                      .state_time = connect_time,
+                      .grant = grant,
+                      .ticket_address = own_address,
+                      .scheduler_index = scheduler_index});
   update_supply(now);
+}
+
+void FogSources::start_session(TimePoint now, FogSource source) {
+  do source.session_id = history_.allocate_session_id();
+  while (std::ranges::count(session_ids_, source.session_id) > 0);
+  source.grant.ticket.track_id = stream_->get_track_id();
+  source.receiver = StripeReceiver{stream_->get_track_id()};
+  session_ids_.push_back(source.session_id);
+  send_update(now, sources_.emplace_back(std::move(source)));
 }
 
 void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet) {
@@ -65,7 +65,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
   if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
-  if (source.state != SourceState::live)
+  if (source.state != SourceState::live || !source.has_delivered)
     source.receiver.add_reference(stream_->get_latest_sequence());
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
@@ -101,6 +101,11 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
   const auto* status = message ? std::get_if<SubscriptionStatus>(&*message) : nullptr;
   if (status == nullptr) return;
   network_.trace_message(Direction::received, address, packet->message);
+  if (status->state == SubscriptionState::accepted && status->session_id != source->session_id) {
+    // The node continues the previous track.
+    check_time_ = now;
+    return leave_source(now, static_cast<std::size_t>(source - sources_.begin()));
+  }
 
   switch (status->state) {
     case SubscriptionState::accepted:
@@ -265,23 +270,38 @@ void FogSources::update_supply(TimePoint now) {
   assembler_->set_has_fog(has_second_node);
 }
 
-void FogSources::leave_all(TimePoint now) {
-  for (FogSource& source : sources_) {
-    source.send_update(now, network_, {.is_leaving = true, .lacks_replacement = true});
-    source.state_time = now;
-    history_.add_departure(source);
-  }
+void FogSources::leave_source(TimePoint now, std::size_t index) {
+  FogSource& source = sources_[index];
+  source.send_update(now, network_, {.is_leaving = true, .lacks_replacement = true});
+  source.state_time = now;
+  history_.add_departure(source);
   ++history_.failure_count;
-  for (const FogSource& source : sources_) history_.record_removal(source);
-  sources_.clear();
-  session_ids_.clear();
-  update_supply({});
+  remove_source(index);
+}
+
+void FogSources::leave_all(TimePoint now) {
+  while (has_sources()) leave_source(now, sources_.size() - 1);
+  update_supply(now);
 }
 
 void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler) {
-  if (has_sources()) leave_all(now);
   stream_ = &stream;
   assembler_ = &assembler;
+  for (std::size_t index = sources_.size(); index-- > 0;) {
+    const FogSource& source = sources_[index];
+    if (source.state != SourceState::live || !source.is_healthy()) {
+      leave_source(now, index);
+      continue;
+    }
+    start_session(now, {.state_time = now,
+                        .grant = source.grant,
+                        .ticket_address = source.ticket_address,
+                        .scheduler_index = source.scheduler_index,
+                        .counter = source.counter});
+    remove_source(index);
+  }
+  check_time_ = now;
+  update_supply(now);
 }
 
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {

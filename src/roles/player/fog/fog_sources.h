@@ -32,7 +32,7 @@ class FogSources {
   void run_tick(TimePoint now, bool is_complete);
   // UDP may be blocked, so run_tick repeats these leave messages.
   void leave_all(TimePoint now);
-  // Leaves all fog nodes. What the player has learned about them is kept.
+  // Asks each working fog node for the new track in place of the old one, and leaves the others.
   void change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler);
   // A narrow downlink has no room for revocable stripes.
   void set_takes_extras(bool takes_extras) { takes_extras_ = takes_extras; }
@@ -76,6 +76,9 @@ class FogSources {
   void mark_ending(FogSource& source, bool is_tolerated);
   // Returns true if the source has ended.
   [[nodiscard]] bool check_source(TimePoint now, FogSource& source, bool is_complete);
+  // Subscribes `source` to the current track, under a new session id.
+  void start_session(TimePoint now, FogSource source);
+  void leave_source(TimePoint now, std::size_t index);
   void remove_source(std::size_t index);
   void balance_redundancy(TimePoint now);
   void update_supply(TimePoint now);

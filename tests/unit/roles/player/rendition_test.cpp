@@ -25,6 +25,24 @@ TEST(RenditionTest, FollowsTheCeilingWithoutAGapOrARepeatAndStaysOnFogNodes) {
   expect_continuous_playback(player);
 }
 
+TEST(RenditionTest, SwitchDownKeepsItsFogNodesWithoutASchedulerOrDirectStripes) {
+  SmallCluster cluster = make_ladder_cluster(50, 24);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(3s);
+  cluster.get_schedulers()[0]->is_frozen = true;
+  player.direct_request_edges.clear();
+  for (const std::uint64_t kbps : {2400, 500}) {
+    set_ceiling(player, kbps);
+    cluster.run_for(3s);
+    player.fog_byte_count = 0;
+    cluster.run_for(1s);
+    EXPECT_EQ(player.renditions.back().first, kbps);
+    EXPECT_GT(player.fog_byte_count, 100 * kbps);
+  }
+  EXPECT_THAT(player.direct_request_edges, testing::IsEmpty());
+  expect_continuous_playback(player);
+}
+
 TEST(RenditionTest, FogNodeDropsTheFeedOfATrackWithoutSubscribers) {
   SmallCluster cluster = make_ladder_cluster(50, 2);
   FeedUpdate last_update;

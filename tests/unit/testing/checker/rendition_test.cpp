@@ -319,6 +319,24 @@ TEST_F(RenditionTest, OnlyAForecastPermitsAnEntitlementBelowTheFirstRendition) {
   }
 }
 
+TEST_F(RenditionTest, CountsPlayersOnGoodLinksTwoRenditionsBelowARaisedOne) {
+  description.has_forecast = true;
+  description.lower_rendition_rates.push_back({20'000});
+  for (const bool is_link_slow : {false, true}) {
+    description.nodes[player].true_cap = {is_link_slow ? 30'000U : 1'000'000U};
+    start_run();
+    play_track(TrackId{2}, 0s, end_time);
+    get_node(second_player).record_join(0s);
+    trace_message(second_player, 0s, Direction::received, edge,
+                  EdgeStatus{.is_admitted = true, .admitted_track_id = low});
+    play_track(low, 0s, 10s, second_player);
+    play_track(high, 10s, end_time, second_player);
+    json = finish_run();
+    EXPECT_EQ(json["timeline"][5]["far_below_raised"], 0);
+    EXPECT_EQ(json["timeline"][15]["far_below_raised"], is_link_slow ? 0 : 1);
+  }
+}
+
 TEST_F(RenditionTest, ASwitchFromAStoppedRenditionMustLogWhatItOmits) {
   for (const bool reports_gap : {false, true}) {
     leave_stopped_track(25s, reports_gap);
