@@ -133,6 +133,9 @@ class Session:
     answer_time: float = math.inf
     admission_time: float = math.inf
     path_rtt: float = 0.0
+    is_browser: bool = False
+    is_traced: bool = True  # The record has the stripes that fog nodes sent to the player.
+    picture_times: list[float] = field(default_factory=list)  # When a browser presented a frame.
     releases: list[Release] = field(default_factory=list)
     rendition_changes: list[RenditionChange] = field(default_factory=list)  # Only with a ladder.
     max_rate: float = math.inf  # The viewer's ceiling, in bytes per second.
@@ -160,6 +163,10 @@ class Session:
 class Sends:
     times: "array[float]" = field(default_factory=lambda: array("d"))
     sizes: "array[int]" = field(default_factory=lambda: array("I"))
+
+
+def create_push_times() -> dict[Source, "array[float]"]:
+    return defaultdict(array("d").__copy__)
 
 
 @dataclass
@@ -190,7 +197,7 @@ class Record:
     subscription_ends: list[SubscriptionEnd] = field(default_factory=list)
     # By player and source: when it sent a stripe that was no repair.
     push_times: dict[str, dict[Source, "array[float]"]] = field(
-        default_factory=lambda: defaultdict(lambda: defaultdict(lambda: array("d")))
+        default_factory=lambda: defaultdict(create_push_times)
     )
     renewals: list[Renewals] = field(default_factory=list)
     # By fog node, track and stripe index: when an edge sent a stripe that was no repair.

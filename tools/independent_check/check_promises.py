@@ -6,76 +6,41 @@ Needs root, for a private network namespace. See docs/bench.md.
 
 import argparse
 import json
-import math
 import os
+import pickle
 import shutil
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from pathlib import Path
 
-from boundary_record import Record
-from fault_schedule import FaultSchedule, LadderSchedule, SingleTrackSchedule
+from fault_schedule import BrowserSchedule, FaultSchedule, LadderSchedule, SingleTrackSchedule
 from live_run import record_live_run
-from planted_faults import are_planted_faults_detected
-from promise_rules import get_delays, select_rules
+from rule_report import Result, check_rules, summarize_record
 from simulator_trace import TraceReader, compare_figures
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCHEDULES: dict[str, type[FaultSchedule]] = {
     "processes": SingleTrackSchedule,
     "ladder": LadderSchedule,
+    "browsers": BrowserSchedule,
 }
 PARTS = [*SCHEDULES, "simulator"]
 # A run with a ladder that lacks one of these has not exercised the rules.
 REQUIRED_SWITCH_REASONS = {"raised", "rendition_stopped", "restored", "shortage", "slow_downlink"}
-Result = tuple[list[str], bool]  # Lines to print, and whether everything passed.
-
-
-def check_rules(record: Record, plants_faults: bool) -> tuple[Result, set[str]]:
-    """Also returns the broken promises."""
-    lines = [f"{'promise':16}{'rule':30}{'cases':>9}{'breaches':>10}  result  planted fault"]
-    details, broken_promises, has_blind_rule = [], set(), False
-    for promise, title, rule in select_rules(record):
-        verdicts = Counter(rule(record))
-        breaches = [verdict for verdict in verdicts if verdict]
-        is_blind = plants_faults and not are_planted_faults_detected(record, rule, breaches)
-        has_blind_rule |= is_blind
-        result = "FAIL" if breaches else "pass" if verdicts else "no case"
-        planted = "MISSED" if is_blind else "detected" if plants_faults else "-"
-        counts = f"{verdicts.total():9}{verdicts.total() - verdicts[None]:10}"
-        lines.append(f"{promise:16}{title:30}{counts}  {result:8}{planted}")
-        details += [f"  {promise}, {title}: {breach}" for breach in breaches[:5]]
-        broken_promises |= {promise} if breaches else set()
-    return (lines + details, not broken_promises and not has_blind_rule), broken_promises
 
 
 def check_live_run(binary: Path, directory: Path, part: str, seed: int) -> Result:
     record, exited_nodes = record_live_run(binary, directory, SCHEDULES[part], seed)
+    (directory / "record.pickle").write_bytes(pickle.dumps(record))
     (lines, has_passed), _ = check_rules(record, plants_faults=True)
-    delays = sorted(delay for _, _, delay in get_delays(record))
-    waiting_count = sum(s.admission_time - s.answer_time > 3 for s in record.sessions)
-    peak_count = max(
-        sum(s.admission_time <= other.admission_time < s.leave_time for s in record.sessions)
-        for other in record.sessions
-    )
-    summary = [
-        f"Real processes at {list(SCHEDULES[part].config.rates_kbps)} kbps, seed {seed}:",
-        f"{len(record.sessions)} players, at most {peak_count}"
-        f" admitted at once, {waiting_count} waited over 3 s, {len(record.faults)} node faults,",
-        f"{len(record.audits)} origin audits, {record.packet_counts.total()} datagrams,"
-        f" {len(delays)} due chunks, {delays.count(math.inf)} not played,"
-        f" median delay {delays[len(delays) // 2] * 1000:.0f} ms",
-    ]
-    lines += [f"note: {note}" for note in record.notes]
-    errors = [f"{node} exited by itself" for node in exited_nodes]
-    errors += [] if waiting_count else ["admission was never exhausted"]
+    summary, is_valid = summarize_record(record, exited_nodes)
     if record.track_rates:
-        reasons = Counter(c.reason for s in record.sessions for c in s.rendition_changes[1:])
-        lines.append(f"note: switches by reason: {dict(reasons)}")
-        errors += [f"no switch had the reason {r}" for r in REQUIRED_SWITCH_REASONS - set(reasons)]
-    return summary + lines + [f"FAIL: {error}" for error in errors], has_passed and not errors
+        reasons = {change.reason for s in record.sessions for change in s.rendition_changes}
+        lines += [f"FAIL: no switch had the reason {r}" for r in REQUIRED_SWITCH_REASONS - reasons]
+        is_valid &= REQUIRED_SWITCH_REASONS <= reasons
+    title = f"Real processes at {list(SCHEDULES[part].config.rates_kbps)} kbps, seed {seed}:"
+    return [title, *summary, *lines], has_passed and is_valid
 
 
 def check_simulation(binary: Path, directory: Path, options: argparse.Namespace) -> Result:

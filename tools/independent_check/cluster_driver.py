@@ -11,21 +11,21 @@ import threading
 import time
 import urllib.request
 from ctypes import c_int
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
 
 from boundary_record import (
     DownlinkLimit,
     Fault,
-    Release,
-    RenditionChange,
     Session,
     TrackOutage,
     get_role,
-    qualify_sequence,
 )
-from seeded_stream import NO_TRACK, OutputSummary, SeededStream
+from browser_player import BrowserPlayer
+from commands import run_command, start_thread
+from native_player import NativePlayer, Player
+from origin_audit import Fetch, fetch_log
+from seeded_stream import NO_TRACK, SeededStream
 
 ORIGIN_COUNT = 3
 FIRST_INPUT_PORT, BASE_PORT, FIRST_PLAYER_PORT = 9000, 10_000, 20_000
@@ -34,11 +34,9 @@ DOWNLINK_QUEUE_MS = 100
 RESERVED_PORTS_PATH = Path("/proc/sys/net/ipv4/ip_local_reserved_ports")  # Per network namespace.
 
 
-def run_command(*arguments: object, stdin: str = "") -> str:
-    command = [str(argument) for argument in arguments]
-    return subprocess.run(
-        command, input=stdin, text=True, stdout=subprocess.PIPE, check=True
-    ).stdout
+def is_origin_active(admin_address: str) -> bool:
+    with urllib.request.urlopen(f"http://{admin_address}/metrics", timeout=2) as response:
+        return bool(re.search(rb"^\w*origin_active(\{.*\})? 1$", response.read(), re.MULTILINE))
 
 
 @dataclass(frozen=True)
@@ -68,47 +66,6 @@ class ClusterConfig:
         )
 
 
-@dataclass
-class Player:
-    session: Session
-    process: subprocess.Popen[bytes]
-    output: OutputSummary = field(default_factory=OutputSummary)
-
-    def read_output(self, stream: SeededStream, pipe: IO[bytes]) -> None:
-        while data := os.read(pipe.fileno(), 1 << 20):
-            self.output.add_bytes(stream, data)
-
-    def read_log(self, pipe: IO[bytes], copy_path: Path) -> None:
-        with copy_path.open("wb", buffering=0) as copy:
-            for line in pipe:
-                if b" waiting: " in line:
-                    self.session.waiting_notice_times.append(time.time())
-                copy.write(line)
-
-    def read_events(self, path: Path) -> None:
-        track, releases = 0, self.session.releases
-        with path.open() as pipe, path.with_suffix(".jsonl").open("w") as copy:
-            for line in pipe:
-                now, event = time.time(), json.loads(line)
-                if event["event"] in ("play", "skip"):
-                    sequence = qualify_sequence(track, event["sequence"])
-                    releases.append(Release(now, sequence, event["event"] == "play"))
-                elif event["event"] == "rendition":
-                    track = event["track"]
-                    change = RenditionChange(now, track, len(releases), event["reason"])
-                    self.session.rendition_changes.append(change)
-                copy.write(line)
-
-
-@dataclass
-class Fetch:
-    origin: str
-    track: int
-    start: float
-    end: float
-    path: Path
-
-
 class ClusterDriver:
     def __init__(
         self,
@@ -122,7 +79,7 @@ class ClusterDriver:
         self.binary, self.directory, self.config = binary, directory, config
         self.stream, self.stopped_track = stream, stopped_track
         self.state_directory = directory / "cluster"
-        self.players: list[Player] = []
+        self.players: dict[str, Player] = {}
         self.faults: list[Fault] = []
         self.track_outages: list[TrackOutage] = []
         self.downlink_limits: dict[str, DownlinkLimit] = {}  # By player.
@@ -166,50 +123,23 @@ class ClusterDriver:
         # Packets to a dead node's port are evidence, so no later process may reuse that port.
         RESERVED_PORTS_PATH.write_text(",".join(map(str, self.ports)))
 
-    def start_player(self, max_rate_kbps: int | None = None) -> None:
+    def start_player(self, max_rate_kbps: int | None, is_browser: bool) -> None:
         name, port = f"player-{len(self.players)}", FIRST_PLAYER_PORT + len(self.players)
-        keys = self.state_directory / "keys"
-        token = run_command(self.binary, "token", "viewer", "--key-dir", keys, "--subject", name)
-        config_path = self.state_directory / f"{name}.toml"
-        config_path.write_text(
-            f'cluster_file = "cluster.toml"\ntoken = "{token.strip()}"\n'
-            f'bind = "127.0.0.1:{port}"\nsite_id = {len(self.players) % self.config.site_count}\n'
-        )
-        events_path = self.directory / f"{name}.events"
-        os.mkfifo(events_path)
-        process = subprocess.Popen(
-            [
-                self.binary,
-                "play",
-                "--config",
-                config_path,
-                "--output",
-                "-",
-                f"--events={events_path}",
-                *([f"--max-bitrate-kbps={max_rate_kbps}"] if max_rate_kbps else []),
-            ],
-            stdout=subprocess.PIPE,
-            stderr=subprocess.PIPE,
-        )
-        player = Player(
-            Session(name, time.time(), max_rate=(max_rate_kbps or math.inf) * 125), process
-        )
-        self.start_thread(threading.Thread(target=player.read_events, args=[events_path]))
-        self.start_thread(
-            threading.Thread(target=player.read_output, args=[self.stream, process.stdout])
-        )
-        log_path = self.directory / f"{name}.log"
-        self.start_thread(threading.Thread(target=player.read_log, args=[process.stderr, log_path]))
-        self.players.append(player)
-        self.ports[port], self.pids[name] = name, process.pid
-
-    def start_thread(self, thread: threading.Thread) -> None:
-        thread.daemon = True
-        thread.start()
-        self.threads.append(thread)
+        max_rate, address = (max_rate_kbps or math.inf) * 125, f"127.0.0.1:{port}"
+        session = Session(name, time.time(), max_rate=max_rate, is_browser=is_browser)
+        player: Player
+        if is_browser:
+            player = BrowserPlayer(session, self.stream, self.directory)
+            player.start_process(self.binary, self.state_directory, address, [])
+        else:
+            keys = {"bind": address, "site_id": len(self.players) % self.config.site_count}
+            keys |= {"max_bitrate_kbps": max_rate_kbps} if max_rate_kbps else {}
+            player = NativePlayer(session, self.stream, self.directory)
+            player.start_process(self.binary, self.state_directory, keys)
+        self.players[name], self.ports[port], self.pids[name] = player, name, player.process.pid
 
     def get_present_players(self) -> list[Player]:
-        return [player for player in self.players if player.session.leave_time == math.inf]
+        return [p for p in self.players.values() if p.session.leave_time == math.inf]
 
     def stop_player(self, player: Player, signal_number: int = signal.SIGTERM) -> None:
         player.session.leave_time = time.time()
@@ -218,9 +148,12 @@ class ClusterDriver:
     def signal_node(self, node: str, signal_number: int) -> None:
         """Signal 0 only verifies that the process runs."""
         status_path = Path(f"/proc/{self.pids[node]}/status")
+        player = self.players.get(node)
         if not status_path.exists() or "State:\tZ" in status_path.read_text():
-            statuses = [p.process.poll() for p in self.players if p.session.node == node]
-            self.unexpected_exits.append(f"{node} (status {statuses[0]})" if statuses else node)
+            status = f" (status {player.process.poll()})" if player else ""
+            self.unexpected_exits.append(node + status)
+        elif player:
+            player.send_signal(signal_number)
         else:
             os.kill(self.pids[node], signal_number)
 
@@ -295,29 +228,20 @@ class ClusterDriver:
 
     def find_active_origin(self) -> str:
         for node in self.get_working_nodes("origin"):
-            url = f"http://{self.processes[node]['admin']}/metrics"
-            with urllib.request.urlopen(url, timeout=2) as response:
-                if re.search(rb"^\w*origin_active(\{.*\})? 1$", response.read(), re.MULTILINE):
-                    return node
+            if is_origin_active(self.processes[node]["admin"]):
+                return node
         raise RuntimeError("no working origin reports origin_active 1")
 
     def start_audit(self, origin: str) -> None:
         """Fetches the origin's logs in the background. An origin may refuse while it catches up."""
         for track in range(self.stream.track_count):
-            path = self.directory / f"fetch-{len(self.threads)}"
-            self.start_thread(threading.Thread(target=self.fetch_log, args=[origin, track, path]))
+            self.threads.append(start_thread(self.fetch_log, origin, track, len(self.threads)))
 
-    def fetch_log(self, origin: str, track: int, path: Path) -> None:
-        start_time = time.time()
-        result = subprocess.run(
-            [str(self.binary), "fetch", f"--config={self.state_directory}/edge-0.toml"]
-            + [f"--origin-index={origin[-1]}", f"--track-id={track}"]
-            + [f"--output={path}", f"--manifest={path}.json"],
-            capture_output=True,
-        )
-        path.with_suffix(".log").write_bytes(result.stderr)
-        if result.returncode == 0:
-            self.fetches.append(Fetch(origin, track, start_time, time.time(), path))
+    def fetch_log(self, origin: str, track: int, fetch_index: int) -> None:
+        config_path = self.state_directory / "edge-0.toml"
+        path = self.directory / f"fetch-{fetch_index}"
+        if fetch := fetch_log(self.binary, config_path, origin, track, path):
+            self.fetches.append(fetch)
 
     def join_threads(self) -> None:
         for thread in self.threads:

@@ -6,8 +6,11 @@ import signal
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from pathlib import Path
 
 from cluster_driver import ClusterConfig, ClusterDriver
+from seeded_stream import SeededStream
+from video_stream import VideoStream, encode_clips
 
 
 class FaultSchedule(ABC):
@@ -15,6 +18,7 @@ class FaultSchedule(ABC):
     duration_s: int
     lasting_player_count: int  # The first players never leave.
     first_player_max_rate_kbps: int | None = None
+    browser_indices: frozenset[int] = frozenset()  # In the order in which the players start.
 
     def __init__(self, driver: ClusterDriver, seed: int) -> None:
         self.driver = driver
@@ -24,6 +28,14 @@ class FaultSchedule(ABC):
         self.player_count = 0
         self.lasting_player_indices = list(range(self.lasting_player_count))
         self.shortages: list[tuple[float, float]] = []  # As in Record.
+
+    @classmethod
+    def create_stream(cls, directory: Path, seed: int) -> SeededStream:
+        duration_s, rates_kbps = cls.duration_s + 70, cls.config.rates_kbps
+        if not cls.browser_indices:
+            return SeededStream(seed, duration_s, rates_kbps)
+        encode_clips(directory, rates_kbps)
+        return VideoStream(directory, duration_s, rates_kbps)
 
     @abstractmethod
     def add_events(self) -> None:
@@ -91,7 +103,10 @@ class FaultSchedule(ABC):
     def adjust_audience(self) -> None:
         players = self.driver.get_present_players()
         if len(players) < self.player_count:
-            self.driver.start_player(None if players else self.first_player_max_rate_kbps)
+            is_browser = len(self.driver.players) in self.browser_indices
+            self.driver.start_player(
+                None if players else self.first_player_max_rate_kbps, is_browser
+            )
         for player in players[self.player_count :]:
             self.driver.stop_player(player)
 
@@ -198,3 +213,14 @@ class LadderSchedule(FaultSchedule):
         self.add_fault(self.add_jitter(130), 3, "freeze", "origin", 1)
         self.add_fault(self.add_jitter(132), 5, "freeze", "player", 1)
         self.add_fault(self.add_jitter(140), 4, "freeze", "edge", 1)
+
+
+class BrowserSchedule(LadderSchedule):
+    """The same faults with real video. Browsers 9 to 11 are frozen, and 1 never is. Those from 14
+    on join a full system, wait, and leave."""
+
+    browser_indices = frozenset({1, 9, 10, 11, 16, 66, 80})
+
+    def add_events(self) -> None:
+        super().add_events()
+        self.add_fault(self.add_jitter(80), 22, "freeze", "player", 1)

@@ -6,7 +6,7 @@ from array import array
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
-from itertools import count
+from itertools import count, product
 
 import admission_rules
 import planted_ladder_faults
@@ -28,9 +28,15 @@ from boundary_record import (
 )
 
 
-def copy_record(record: Record) -> Record:
-    """Moves a copy of the session with the most plays to index 0, where the faults are planted."""
-    longest, *others = sorted(record.sessions, key=lambda s: -sum(r.is_played for r in s.releases))
+def copy_record(record: Record, is_browser: bool = False) -> Record:
+    """Moves a copy of the traced session with the most plays to index 0, where the faults are
+    planted. `is_browser` selects its kind."""
+
+    def rank_session(session: Session) -> tuple[bool, int]:
+        is_eligible = session.is_traced and session.is_browser == is_browser
+        return not is_eligible, -sum(release.is_played for release in session.releases)
+
+    longest, *others = sorted(record.sessions, key=rank_session)
     return replace(
         record,
         sessions=[copy.deepcopy(longest), *others],
@@ -68,6 +74,11 @@ def repeat_input(record: Record) -> None:
 def delay_releases(record: Record) -> None:
     session = record.sessions[0]
     session.releases = [release._replace(time=release.time + 3) for release in session.releases]
+
+
+def freeze_picture(record: Record) -> None:
+    session = record.sessions[0]
+    session.is_browser, session.picture_times = True, session.picture_times[:100]
 
 
 def skip_early(record: Record) -> None:
@@ -271,6 +282,7 @@ PLANTED_FAULTS: dict[rules.Rule, list[Callable[[Record], None]]] = {
     rules.check_sequence_order: [swap_releases],
     rules.check_input_order: [repeat_input],
     rules.check_timeliness: [delay_releases],
+    rules.check_pictures: [freeze_picture],
     rules.check_skip_time: [skip_early],
     rules.check_edges_asked: [skip_without_request, skip_after_one_refusal],
     rules.check_stripes_asked: [request_19_stripes],
@@ -307,11 +319,12 @@ PLANTED_FAULTS: dict[rules.Rule, list[Callable[[Record], None]]] = {
 
 
 def are_planted_faults_detected(record: Record, rule: rules.Rule, breaches: list[str]) -> bool:
-    """True if, for each of its faults, `rule` reports a breach that is not among `breaches`."""
+    """True if, for each of its faults, `rule` reports a breach that is not among `breaches`. Each
+    is planted in a native player's session, and in a browser's if there is one."""
     ladder_faults = planted_ladder_faults.PLANTED_FAULTS if record.track_rates else {}
     faults = [*PLANTED_FAULTS.get(rule, []), *ladder_faults.get(rule, [])]
-    for plant_fault in faults:
-        changed_record = copy_record(record)
+    for plant_fault, is_browser in product(faults, {s.is_browser for s in record.sessions}):
+        changed_record = copy_record(record, is_browser)
         plant_fault(changed_record)
         if {verdict for verdict in rule(changed_record) if verdict} <= set(breaches):
             return False

@@ -147,6 +147,25 @@ def check_timeliness(record: Record) -> Verdicts:
         yield None if late * 100 <= due else detail
 
 
+def check_pictures(record: Record) -> Verdicts:
+    """A browser presents a picture while it plays MAX_DELAY_S of consecutive chunks."""
+    for session in (session for session in record.sessions if session.is_browser):
+        releases = [release for release in session.releases if release.sequence in record.chunks]
+        first = None
+        for previous, release in pairwise(releases):
+            if first is None or not previous.is_played or release.sequence != previous.sequence + 1:
+                first = release
+            media_duration = record.chunks[release.sequence].t0 - record.chunks[first.sequence].t0
+            if min(media_duration, previous.time - first.time) >= MAX_DELAY_S:
+                count = withdrawal_rules.count_times(
+                    session.picture_times, first.time, release.time
+                )
+                yield (
+                    None if count else record.describe_case(first.time, session.node, "no picture")
+                )
+                first = release
+
+
 def get_skips(record: Record) -> Iterator[tuple[Session, Release, float]]:
     for session in record.sessions:
         for release in session.releases:
@@ -191,6 +210,8 @@ def get_asked_masks(session: Session, sequence: int, t0: float, end: float) -> d
 def find_skip_cases(record: Record) -> Iterator[SkipCase]:
     edges = [node for node in record.caps if get_role(node) == "edge"]
     for session, skip, t0 in get_skips(record):
+        if not session.is_traced:
+            continue
         deadline = t0 + record.deadline
         working_edges = {edge for edge in edges if not record.is_failed(edge, t0, deadline)}
         known_time = max(record.receive_times.get(skip.sequence, t0), session.admission_time)
@@ -343,6 +364,7 @@ LADDER_RULES: RuleTable = [
     ("admission", "lowered players are restored", entitlement_rules.check_restorations),
     ("admission", "the viewer's ceiling holds", entitlement_rules.check_ceilings),
 ]
+BROWSER_RULES: RuleTable = [("timeliness", "browsers present pictures", check_pictures)]
 COMMON_RULES: RuleTable = [
     ("order", "sequence numbers increase", check_sequence_order),
     ("order", "no input is published twice", check_input_order),
@@ -372,4 +394,5 @@ COMMON_RULES: RuleTable = [
 
 
 def select_rules(record: Record) -> RuleTable:
-    return (LADDER_RULES if record.track_rates else SINGLE_TRACK_RULES) + COMMON_RULES
+    rules = (LADDER_RULES if record.track_rates else SINGLE_TRACK_RULES) + COMMON_RULES
+    return rules + (BROWSER_RULES if any(s.is_browser for s in record.sessions) else [])

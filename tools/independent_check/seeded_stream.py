@@ -5,12 +5,14 @@ import random
 import socket
 import time
 from array import array
+from collections.abc import Iterator
 from ctypes import c_int
 from dataclasses import dataclass, field
 from itertools import product
 from pathlib import Path
 
 PACKET_SIZE = 188
+PAYLOAD_SIZE = 184
 DATAGRAM_SIZE = 7 * PACKET_SIZE
 FRAME_RATE = 50
 KEYFRAME_INTERVAL_S = 1.0
@@ -21,6 +23,7 @@ INDEX_SIZE = 8
 NONZERO_BYTES = bytes([1, *range(1, 256)])
 HIGH_NIBBLES = bytes(value & 0xF0 for value in range(256))
 NO_TRACK = -1
+ACCESS_UNIT_DELIMITER = bytes.fromhex("0000000109f0")
 PARAMETER_SETS = bytes.fromhex("000000016742c01ed900a02ff97011000003000100000300640f162e48")
 PARAMETER_SETS += bytes.fromhex("0000000168cb83cb20")
 
@@ -41,13 +44,13 @@ TABLE_PACKETS = (
 )
 
 
-def make_frame_header(frame_index: int, is_keyframe: bool) -> bytes:
+def make_frame_header(frame_index: int) -> bytes:
+    is_keyframe = frame_index % FRAME_RATE == 0
     ticks = frame_index * 90_000 // FRAME_RATE
     adaptation = bytes([7, 0x50 if is_keyframe else 0x10]) + (ticks << 15 | 0x7E00).to_bytes(6)
     timestamp = 0x21 << 32 | (ticks >> 15) << 17 | 1 << 16 | (ticks & 0x7FFF) << 1 | 1
-    units = PARAMETER_SETS + b"\0\0\1\x65\x88" if is_keyframe else b"\0\0\1\x41\x9a"
     pes_header = bytes.fromhex("000001e00000808005") + timestamp.to_bytes(5)
-    return adaptation + pes_header + bytes.fromhex("0000000109f0") + units
+    return adaptation + pes_header + ACCESS_UNIT_DELIMITER
 
 
 def clear_continuity_counters(packets: bytes) -> bytes:
@@ -63,35 +66,46 @@ class SeededStream:
     """
 
     def __init__(self, seed: int, duration_s: float, rates_kbps: tuple[int, ...] = (4000,)) -> None:
-        generator = random.Random(seed)
-        packets: list[bytes] = []
+        self.generator = random.Random(seed)
         self.track_count, self.frame_count = len(rates_kbps), int(duration_s * FRAME_RATE)
         self.frame_starts: list[int] = []
         self.keyframe_starts: set[int] = set()
-        self.video_counts = array("I", [0])  # Video packets before each packet index.
+        self.slice_checksums: dict[int, int] = {}  # Of decodable frames, by their first packet.
+        self.video_counts = counts = array("I", [0])  # Video packets before each packet index.
+        data = bytearray()
         for rate_kbps, frame_index in product(rates_kbps, range(self.frame_count)):
             second, phase = divmod(frame_index, FRAME_RATE)
-            self.frame_starts.append(len(packets))
-            ratio = RATE_RATIOS.get(second % 20, 1.0)
-            ratio *= 3 if phase == 0 else (FRAME_RATE - 3) / (FRAME_RATE - 1)
-            packet_count = math.floor(rate_kbps * 125 / FRAME_RATE / PACKET_SIZE * ratio)
+            self.frame_starts.append(len(counts) - 1)
             if phase == 0:
                 for table in TABLE_PACKETS:
-                    packets.append(table[:3] + bytes([0x10 | second % 16]) + table[4:])
-                    self.video_counts.append(self.video_counts[-1])
-                self.keyframe_starts.add(self.video_counts[-1])
-            for index in range(packet_count):
-                counter = self.video_counts[-1] % 16
-                header = bytes([0x47, 0x01, 0x00, 0x10 | counter])
-                if index == 0:
-                    header = bytes([0x47, 0x41, 0x00, 0x30 | counter])
-                    header += make_frame_header(frame_index, phase == 0)
-                payload = generator.randbytes(PACKET_SIZE - INDEX_SIZE - len(header))
-                packets.append(header + payload.translate(NONZERO_BYTES) + b"%08x" % len(packets))
-                self.video_counts.append(self.video_counts[-1] + 1)
-        self.frame_starts.append(len(packets))
-        self.data = b"".join(packets)
+                    data += table[:3] + bytes([0x10 | second % 16]) + table[4:]
+                    counts.append(counts[-1])
+                self.keyframe_starts.add(counts[-1])
+            start_flag = 0x40
+            for payload, has_adaptation in self.make_payloads(rate_kbps, frame_index):
+                flags = 0x10 | has_adaptation << 5 | counts[-1] % 16
+                data += bytes([0x47, start_flag | VIDEO_PID >> 8, 0, flags]) + payload
+                counts.append(counts[-1] + 1)
+                start_flag = 0
+        self.frame_starts.append(len(counts) - 1)
+        self.data = bytes(data)
+        del data
         self.normalized_data = self.normalize_output(self.data)
+
+    def make_payloads(self, rate_kbps: int, frame_index: int) -> Iterator[tuple[bytes, bool]]:
+        """Yields each packet's payload, and whether it starts with an adaptation field."""
+        second, phase = divmod(frame_index, FRAME_RATE)
+        ratio = RATE_RATIOS.get(second % 20, 1.0)
+        ratio *= 3 if phase == 0 else (FRAME_RATE - 3) / (FRAME_RATE - 1)
+        units = PARAMETER_SETS + b"\0\0\1\x65\x88" if phase == 0 else b"\0\0\1\x41\x9a"
+        yield self.fill_payload(make_frame_header(frame_index) + units), True
+        for _ in range(1, math.floor(rate_kbps * 125 / FRAME_RATE / PACKET_SIZE * ratio)):
+            yield self.fill_payload(b""), False
+
+    def fill_payload(self, prefix: bytes) -> bytes:
+        """Appends random bytes and the index of the next packet."""
+        padding = self.generator.randbytes(PAYLOAD_SIZE - INDEX_SIZE - len(prefix))
+        return prefix + padding.translate(NONZERO_BYTES) + b"%08x" % (len(self.video_counts) - 1)
 
     def normalize_output(self, packets: bytes) -> bytes:
         """With a ladder, a player renumbers the continuity counters."""
@@ -101,9 +115,11 @@ class SeededStream:
         """The packet index of each frame of `track`, and of the track's end."""
         return self.frame_starts[track * self.frame_count : (track + 1) * self.frame_count + 1]
 
-    def send_frames(self, ports: list[list[int]], stopped_track: c_int, log_path: Path) -> None:
-        """Acts as the encoder, and logs the time at which it starts to send each frame. `ports` is
-        by track. It omits the track that another process has stored in `stopped_track`."""
+    def send_frames(
+        self, inputs: list[list[tuple[str, int]]], stopped_track: c_int, log_path: Path
+    ) -> None:
+        """Acts as the encoder, and logs the time at which it starts to send each frame. `inputs`
+        is by track. It omits the track that another process has stored in `stopped_track`."""
         start_time = time.time()
         frame_starts = [self.get_frame_starts(track) for track in range(self.track_count)]
         with socket.socket(type=socket.SOCK_DGRAM) as sender, log_path.open("w", 1) as log:
@@ -114,14 +130,20 @@ class SeededStream:
                     if track == stopped_track.value:
                         continue
                     frame = self.data[starts[index] * PACKET_SIZE : starts[index + 1] * PACKET_SIZE]
-                    for offset, port in product(range(0, len(frame), DATAGRAM_SIZE), ports[track]):
-                        sender.sendto(frame[offset : offset + DATAGRAM_SIZE], ("127.0.0.1", port))
+                    offsets = range(0, len(frame), DATAGRAM_SIZE)
+                    for offset, address in product(offsets, inputs[track]):
+                        sender.sendto(frame[offset : offset + DATAGRAM_SIZE], address)
                 log.write(f"{send_time}\n")
 
 
+def read_frame_times(log_path: Path) -> list[float]:
+    """Reads the log of send_frames."""
+    return [float(line) for line in log_path.read_text().split()]
+
+
 def find_packets(stream_data: bytes, packets: bytes) -> int | None:
-    """Returns the packet index at which `stream_data` has `packets`, or None."""
-    for index in range(min(len(TABLE_PACKETS) + 1, len(packets) // PACKET_SIZE)):
+    """Returns the packet index at which `stream_data` has `packets`, if one names its index."""
+    for index in range(len(packets) // PACKET_SIZE):
         end = (index + 1) * PACKET_SIZE
         try:
             start = int(packets[end - INDEX_SIZE : end], 16) - index

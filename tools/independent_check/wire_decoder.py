@@ -3,8 +3,10 @@
 import math
 import socket
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from operator import itemgetter
 from pathlib import Path
+from typing import Any
 
 from boundary_record import (
     Incident,
@@ -26,6 +28,8 @@ PLAYER_UPDATE, EDGE_STATUS, REPAIR_REQUEST, REPAIR_REFUSAL = 1, 2, 3, 4
 FEED_STATUS, ASSIGNMENT = 8, 14
 ACCEPTED_STATE, CHALLENGED_STATE, ENDING_STATE, REVOKED_STATE = 1, 2, 3, 4
 REPAIR_FLAG, LONG_HEADER_FLAG = 0x08, 0x10
+RTCP_PACKET_TYPES = range(200, 208)
+STUN_COOKIE = bytes.fromhex("2112a442")
 CONTROL_PACKET_TYPES = range(0x50, 0x65)
 
 
@@ -64,11 +68,17 @@ def parse_control_message(data: bytes) -> tuple[int, Message]:
     return kind, Message(body)
 
 
+def encode_endpoint(endpoint: int | tuple[str, int]) -> bytes:
+    if isinstance(endpoint, int):
+        return endpoint.to_bytes(2)
+    return socket.inet_aton(endpoint[0]) + endpoint[1].to_bytes(2)
+
+
 class WireDecoder:
-    def __init__(self, record: Record, key_log_path: Path, nodes: dict[int, str]) -> None:
-        """`nodes` maps each port to its node."""
+    def __init__(self, record: Record, key_log_path: Path, nodes: Mapping[Any, str]) -> None:
+        """`nodes` maps each port, or IP address and port where hosts share it, to its node."""
         self.record = record
-        self.nodes = {port.to_bytes(2): node for port, node in nodes.items()}
+        self.nodes = {encode_endpoint(endpoint): node for endpoint, node in nodes.items()}
         self.sessions = {session.node: session for session in record.sessions}
         self.decryptor = ChannelDecryptor(key_log_path)
         self.unopened_count = 0
@@ -108,26 +118,37 @@ class WireDecoder:
     ) -> None:
         """Before its start time, a port may have belonged to a process that is no node."""
 
-        def find_node(time: float, port: bytes) -> str:
+        def find_node(time: float, ip: bytes, port: bytes) -> str:
             is_bound = time >= port_start_times.get(int.from_bytes(port), 0)
-            return self.nodes.get(port, "unknown") if is_bound else "unknown"
+            node = self.nodes.get(port) or self.nodes.get(ip + port)
+            return node if node and is_bound else "unknown"
 
         links: dict[tuple[str, str, bool], int] = defaultdict(int)
         port_end_times = self.find_port_end_times(port_start_times)
-        for time, packet in packets:
+        browser_addresses: set[bytes] = set()
+        for time, packet in sorted(packets, key=itemgetter(0)):
             is_udp = packet[9] == socket.IPPROTO_UDP
             if not is_udp and packet[9] != socket.IPPROTO_TCP:
                 continue
-            sender = find_node(time, packet[20:22])
+            sender = find_node(time, packet[12:16], packet[20:22])
+            size = packet[2] << 8 | packet[3]
             # A fog node relays only over UDP, and any process may get the same port for TCP.
-            if sender in self.record.caps and (is_udp or get_role(sender) != "fog"):
+            if size and sender in self.record.caps and (is_udp or get_role(sender) != "fog"):
                 sends = self.record.sends[sender]
                 sends.times.append(time)
-                sends.sizes.append(packet[2] << 8 | packet[3])
+                sends.sizes.append(size)
             if not is_udp:
                 continue
             is_stripe = packet[28] >= 0x80
-            receiver = find_node(time, packet[22:24])
+            receiver = find_node(time, packet[16:20], packet[22:24])
+            if receiver == "unknown" and sender != "unknown":
+                address = packet[16:20] + packet[22:24]
+                if packet[32:36] == STUN_COOKIE:
+                    browser_addresses.add(address)
+                if address in browser_addresses:  # BrowserPlayer records the plaintext.
+                    continue
+            if sender == "unknown" and packet[12:16] + packet[20:22] in browser_addresses:
+                is_stripe &= packet[29] not in RTCP_PACKET_TYPES
             links[sender, receiver, is_stripe] += 1
             is_to_killed_process = time >= port_end_times.get(packet[22:24], math.inf)
             if is_to_killed_process and packet[28] == SUBSCRIPTION_UPDATE:

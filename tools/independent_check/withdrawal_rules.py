@@ -111,7 +111,7 @@ def find_held_stripes(
 ) -> Iterator[tuple[str, float, float, int, int]]:
     """For consecutive statuses of one edge, yields the edge, their times, the stripes that the
     first granted and that the player requested throughout, and the second's grant."""
-    for edge in {edge for _, edge, _ in session.direct_grants}:
+    for edge in {edge for _, edge, _ in session.direct_grants if session.is_traced}:
         grants = [(time, mask) for time, peer, mask in session.direct_grants if peer == edge]
         requests = [(time, mask) for time, peer, mask in session.direct_requests if peer == edge]
         times = [time for time, _ in requests]
@@ -178,7 +178,7 @@ def find_ending_sources(record: Record, player: str, time: float) -> set[Source]
 
 def follow_subscription_end(record: Record, end: SubscriptionEnd) -> Iterator[Withdrawal]:
     """A player that leaves a node after its notice has REPLACEMENT_TIMEOUT_S to replace it."""
-    if (session := find_session(record, end.player, end.time)) is None:
+    if (session := find_session(record, end.player, end.time)) is None or not session.is_traced:
         return
     key = end.fog, end.session_id
     leave_times = [t for t, *other in session.unsubscriptions if tuple(other) == key]
