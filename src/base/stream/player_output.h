@@ -23,6 +23,8 @@ struct PlayedChunk {
   std::size_t edge_bytes;
   TrackId track_id;
   bool can_switch = false;  // The stream has several renditions.
+  // Set by a RenditionSplicer after a gap: its previous output ended with a whole video frame.
+  bool follows_whole_frame = false;
 };
 
 enum class SwitchReason : std::uint8_t {

@@ -18,6 +18,7 @@ void FrameSource::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk&
   const std::uint32_t previous_epoch = std::exchange(epoch_, view.sequence.get_epoch());
   restart_on_failure([&] {
     if (chunk.follows_skip() || (view.is_discontinuity && epoch_ != previous_epoch)) {
+      if (view.follows_whole_frame) demuxer_.end_video_frame();
       timeline_.flush_frames();
       restart_at_random_access();
     }

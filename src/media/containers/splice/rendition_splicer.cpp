@@ -30,7 +30,10 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
   follows_gap_ = false;
   is_splicing_ = is_splicing_ || is_switch || chunk.can_switch;
   last_chunk_ = {.sequence = chunk.sequence, .delay = chunk.delay, .track_id = chunk.track_id};
-  if (!is_splicing_) return handle_chunk_(chunk);
+  if (!is_splicing_) {
+    has_released_partial_frame_ = true;
+    return handle_chunk_(chunk);
+  }
 
   is_discontinuity_ = is_discontinuity_ || chunk.is_discontinuity;
   queue_chunk(chunk);
@@ -38,6 +41,7 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
     if (++stream.idle_chunk_count > max_idle_chunk_count ||
         queue_.size() > max_queued_packet_count) {
       stream.splicer->release_packets();
+      has_released_partial_frame_ |= stream.description.kind == StreamKind::video;
     }
   }
   output_packets();
@@ -57,6 +61,7 @@ void RenditionSplicer::end_input(bool ends_at_keyframe) {
   if (std::exchange(has_input_ended_, true)) return;
   for (auto& [pid, stream] : streams_) stream.splicer->end_input(ends_at_keyframe);
   output_packets();
+  follows_whole_frame_ = !std::exchange(has_released_partial_frame_, false);
   remapper_.start_input();
   rewriter_.start_input();
 }
@@ -137,6 +142,7 @@ void RenditionSplicer::output_packets() {
   chunk.payload = output_;
   chunk.preamble = preamble;
   chunk.is_discontinuity = std::exchange(is_discontinuity_, false);
+  chunk.follows_whole_frame = std::exchange(follows_whole_frame_, false);
   handle_chunk_(chunk);
 }
 

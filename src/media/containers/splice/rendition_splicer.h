@@ -56,7 +56,9 @@ class RenditionSplicer {
   bool is_splicing_ = false;
   bool has_input_ended_ = false;  // The next input starts at a random access point.
   bool follows_gap_ = false;
-  bool is_discontinuity_ = false;  // For the next output chunk.
+  bool has_released_partial_frame_ = false;  // Since the current input started.
+  bool is_discontinuity_ = false;            // These two are for the next output chunk.
+  bool follows_whole_frame_ = false;
   ProgramRemapper remapper_;
   std::map<std::uint16_t, Stream> streams_;  // By output PID.
   std::deque<QueuedPacket> queue_;

@@ -15,6 +15,18 @@ void TsDemuxer::demux_packets(ByteView packets) {
   for_each_packet(packets, [this](ByteView bytes) { demux_packet(parse_ts_packet(bytes)); });
 }
 
+// A parser reports a frame once it has read the start of the next access unit.
+void TsDemuxer::end_video_frame() {
+  constexpr std::array<std::uint8_t, 16> h264_delimiter{0, 0, 0, 1, 0x09, 0xf0};
+  constexpr std::array<std::uint8_t, 16> hevc_delimiter{0, 0, 0, 1, 0x46, 0x01, 0x50};
+  for (auto& [pid, stream] : pes_streams_) {
+    const Codec codec = stream.description.codec;
+    if (!stream.parser || !has_nal_units(codec)) continue;
+    stream.parser->append_payload(codec == Codec::h264 ? h264_delimiter : hevc_delimiter);
+    stream.parser->parse_frames();
+  }
+}
+
 void TsDemuxer::demux_packet(const TsPacket& packet) {
   if (packet.payload.empty()) {
     return;

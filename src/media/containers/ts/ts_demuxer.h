@@ -32,6 +32,9 @@ class TsDemuxer {
  public:
   explicit TsDemuxer(DemuxerOutput& output) : output_(&output) {}  // `output` must outlive *this.
   void demux_packets(ByteView packets);
+  // Reports the buffered H.264 or HEVC frame, which the caller knows to be whole. No packet may
+  // follow.
+  void end_video_frame();
   [[nodiscard]] const ProgramTracker& get_tracker() const { return tracker_; }
 
  private:
