@@ -89,7 +89,10 @@ export class LivePositionController {
     const excess = Math.min(...ends) - video.currentTime - this.#targetSeconds;
 
     const rangeStart = video.buffered.start(video.buffered.length - 1);
+    const rangeEnd = video.buffered.end(video.buffered.length - 1);
     const isBeforeGap = video.currentTime < rangeStart && !this.#wasPlaying;
+    // Without audio, Chromium's media clock runs on while the browser or the device is suspended.
+    const isPastEnd = !video.seeking && video.currentTime > rangeEnd + MIN_TARGET_SECONDS;
     const isFarBehind =
       now - this.#startTime < START_DURATION_MS
         ? endSeconds - video.currentTime - this.#targetSeconds > START_SEEK_THRESHOLD_SECONDS
@@ -100,7 +103,7 @@ export class LivePositionController {
       ? Math.max(rangeStart + TOLERANCE_SECONDS, initialEndSeconds)
       : Infinity;
     const canSeek = !video.seeking && maxSeekSeconds - video.currentTime > TOLERANCE_SECONDS;
-    if (isBeforeGap || (isFarBehind && canSeek)) {
+    if (isBeforeGap || isPastEnd || (isFarBehind && canSeek)) {
       if (endSeconds - this.#targetSeconds >= rangeStart) {
         video.currentTime = Math.min(endSeconds - this.#targetSeconds, maxSeekSeconds);
         this.#samples = [];
