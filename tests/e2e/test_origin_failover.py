@@ -1,4 +1,4 @@
-"""Three origins and a real etcd, fed over UDP and judged by tools/failover/check_record.py."""
+"""Three origins and a real etcd, fed over UDP and judged by check_record.py."""
 
 import json
 import os
@@ -36,7 +36,7 @@ def audit_origins(cluster):
 def start_fed_cluster(pool, start_cluster, stream_path):
     first_port = find_free_port(3)
     ports = range(first_port, first_port + 3)
-    feeder = [sys.executable, REPOSITORY / "tools/failover/feed_stream.py", stream_path]
+    feeder = [sys.executable, REPOSITORY / "tests/e2e/feed_stream.py", stream_path]
     pool.start_process("feeder", [*feeder, *(f"127.0.0.1:{port}" for port in ports)])
     source = f"udp://127.0.0.1:{first_port}"
     return start_cluster("--origin-count", 3, "--fog-count", 4, "--input", source)

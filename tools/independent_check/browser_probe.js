@@ -74,6 +74,15 @@ function recordDatagram(data, fields) {
   addEntry("datagram", { ...fields, bytes: (isControl ? bytes : bytes.subarray(0, STRIPE_HEADER_SIZE)).toHex() });
 }
 
+/** A WebSocket message has a 16-bit size before each datagram. */
+function recordMessage(data, fields) {
+  for (let bytes = new Uint8Array(data); bytes.length > 0; ) {
+    const end = 2 + ((bytes[0] << 8) | bytes[1]);
+    recordDatagram(bytes.subarray(2, end), fields);
+    bytes = bytes.subarray(end);
+  }
+}
+
 function observeWorker() {
   const peers = new Map(); // IP:PORT by connection id, and by data channel.
   observeMethod(self, "postMessage", (_, messages) => {
@@ -96,8 +105,8 @@ function observeWorker() {
     constructor(url) {
       super(url);
       const peer = new URL(url).host;
-      observeMethod(this, "send", (_, data) => recordDatagram(data, { peer, isSent: true }));
-      this.addEventListener("message", ({ data }) => recordDatagram(data, { peer, isSent: false }));
+      observeMethod(this, "send", (_, data) => recordMessage(data, { peer, isSent: true }));
+      this.addEventListener("message", ({ data }) => recordMessage(data, { peer, isSent: false }));
     }
   };
 }

@@ -1,15 +1,12 @@
-#!/usr/bin/env python3
 """Checks what players received, and what origins stored, against what the encoder sent.
 
 The record directory holds each player's `--events` and `--output` files, as player-NAME.jsonl and
-player-NAME.ts, and the files of audit_origins.py. Prints JSON, and exits with 1 on a violation.
+player-NAME.ts, and the files of audit_origins.py.
 """
 
-import argparse
 import hashlib
 import itertools
 import json
-import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -178,18 +175,3 @@ def check_record(source_path: Path, directory: Path, bitrate_kbps: float = 4000)
         "violation_counts": {promise: len(texts) for promise, texts in checker.violations.items()},
         "first_violations": [texts[0] for texts in checker.violations.values()],
     }
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("source", type=Path, help="the file that feed_stream.py sent")
-    parser.add_argument("record_directory", type=Path)
-    parser.add_argument("--bitrate-kbps", type=float, default=4000)
-    arguments = parser.parse_args()
-    result = check_record(arguments.source, arguments.record_directory, arguments.bitrate_kbps)
-    print(json.dumps(result, indent=2))
-    return 1 if result["violation_counts"] else 0
-
-
-if __name__ == "__main__":
-    sys.exit(main())
