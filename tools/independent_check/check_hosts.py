@@ -2,6 +2,7 @@
 """Checks fogrelay's promises on separate machines, while you inject faults. See docs/bench.md."""
 
 import argparse
+import gc
 import signal
 import socket
 import sys
@@ -34,7 +35,6 @@ def prepare_files(options: argparse.Namespace) -> None:
 
 def run_host(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    sys.setswitchinterval(0.001)
     directories = options.data_directory.resolve(), options.records.resolve() / options.host
     for path in directories:
         path.mkdir(parents=True, exist_ok=True)
@@ -96,6 +96,7 @@ def main() -> None:
     inject.add_argument("--if-active-origin", action="store_true", help="otherwise do nothing")
     check.set_defaults(action=check_records)
     options = parser.parse_args()
+    gc.disable()  # A collection of the record's objects would pause the recorder.
     options.action(options)
 
 

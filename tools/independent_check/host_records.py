@@ -1,5 +1,6 @@
 """Joins the record directories of all hosts into one Record."""
 
+import math
 import pickle
 from pathlib import Path
 
@@ -29,12 +30,19 @@ def get_faulty_nodes(layout: Layout, fault: HostFault) -> list[str]:
 
 
 def exceeds_reserve(layout: Layout, record: Record, fault: HostFault) -> bool:
-    """True if `fault` takes an edge, or more fog nodes than the reserve covers, for longer than the
-    backlog budget."""
-    roles = [get_role(node) for node in get_faulty_nodes(layout, fault)]
-    fog_fraction = roles.count("fog") / layout.get_config().fog_count
-    is_long = fault.end - fault.start > record.deadline / 2
-    return is_long and ("edge" in roles or fog_fraction > FOG_LOSS_RESERVE)
+    """True if `fault` takes the capacity of more fog nodes than the reserve covers, for longer than
+    the backlog budget."""
+    fog_count = sum(get_role(node) == "fog" for node in get_faulty_nodes(layout, fault))
+    is_long = fault.kind != "delay" and fault.end - fault.start > record.deadline / 2
+    return is_long and fog_count > FOG_LOSS_RESERVE * layout.get_config().fog_count
+
+
+def remove_lost_admission(session: Session, partition: HostFault) -> None:
+    """The capture is at the sender, so it has the grants that `partition` kept from a player."""
+    is_affected = partition.start <= session.admission_time <= partition.end
+    if is_affected and not any(c.time <= partition.end for c in session.rendition_changes):
+        session.direct_grants = [g for g in session.direct_grants if g[0] > partition.end]
+        session.admission_time = min((g[0] for g in session.direct_grants), default=math.inf)
 
 
 def add_fault(layout: Layout, record: Record, fault: HostFault) -> None:
@@ -85,5 +93,8 @@ def merge_records(layout: Layout, directory: Path) -> tuple[Record, list[HostFau
         nodes[host, EDGE_PORT], nodes[host, SCHEDULER_PORT] = layout.get_nodes(host)
     decoder = WireDecoder(record, key_log_path, nodes)
     decoder.decode_packets(packets, {})
+    for partition in (fault for fault in faults if fault.kind == "partition"):
+        for node in players.intersection(get_faulty_nodes(layout, partition)):
+            remove_lost_admission(decoder.sessions[node], partition)
     complete_record(record, decoder)
     return record, sorted(faults, key=lambda fault: fault.start)

@@ -105,7 +105,7 @@ class HostRun:
         record = create_record(self.layout.get_config(), stream, self.start_time)
         config_path = self.directory / "machines" / self.layout.site_hosts[0] / "edge.toml"
         offsets_s = [*range(0, self.layout.duration_s, AUDIT_INTERVAL_S)]
-        offsets_s += [self.layout.duration_s + 1] * len(origin_hosts)
+        offsets_s += [self.layout.duration_s + SHUTDOWN_DELAY_S // 4] * len(origin_hosts)
         for offset_s, index in zip(offsets_s, cycle(range(len(origin_hosts)))):
             sleep_until(self.start_time + offset_s)
             for track in tracks:

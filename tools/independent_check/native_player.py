@@ -14,6 +14,8 @@ from packet_capture import Packet
 from seeded_stream import OutputSummary, SeededStream
 
 EXIT_TIMEOUT_S = 15
+# Few large reads leave the interpreter free to timestamp the events of 50 players.
+PIPE_SIZE, OUTPUT_READ_INTERVAL_S = 1 << 20, 0.25
 
 
 class Player:
@@ -72,6 +74,7 @@ class NativePlayer(Player):
             [binary, "play", "--config", config_path, "--output=-", "--events", events_path],
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
+            pipesize=PIPE_SIZE,
             process_group=0,
         )
         self.session.join_time = time.time()
@@ -82,8 +85,9 @@ class NativePlayer(Player):
         ]
 
     def read_output(self, pipe: IO[bytes]) -> None:
-        while data := os.read(pipe.fileno(), 1 << 16):
+        while data := os.read(pipe.fileno(), PIPE_SIZE):
             self.output.add_bytes(self.stream, data)
+            time.sleep(OUTPUT_READ_INTERVAL_S)
 
     def read_log(self, pipe: IO[bytes]) -> None:
         with self.log_path.open("wb", buffering=0) as copy:

@@ -1,5 +1,6 @@
 """One function per rule. Each yields None for a case that holds, or a description of the breach."""
 
+import bisect
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -85,45 +86,64 @@ def check_input_order(record: Record) -> Verdicts:
         yield None if chunk.start >= previous.end else record.describe_case(chunk.t0, "", detail)
 
 
-def find_first_sequence(record: Record, segment: switch_rules.Segment, start_time: float) -> int:
-    """The first due chunk of a player that starts the track of `segment` at `start_time`."""
-    latest_start_time = start_time + record.keyframe_interval
-    sequences = sorted(s for s in record.chunks if get_track(s) == segment.track)
-    # The keyframe may have been in input that no origin published.
-    for previous, chunk in pairwise(record.chunks[sequence] for sequence in sequences):
-        is_near = chunk.t0 > start_time and previous.t0 <= latest_start_time
-        if is_near and chunk.start > previous.end:
-            latest_start_time = chunk.t0 + record.keyframe_interval
-    first = max((s for s in sequences if record.chunks[s].t0 <= latest_start_time), default=0)
-    return min([first] + [release.sequence for release in segment.releases[:1]])
+class DueChunks:
+    """Finds the chunks that are due to a player, by bisection on t0."""
 
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.sequences: dict[int, list[int]] = defaultdict(list)  # By track, in ascending order.
+        self.input_gaps: dict[int, list[tuple[float, float]]] = defaultdict(list)  # As t0.
+        for sequence, chunk in sorted(record.chunks.items()):
+            sequences = self.sequences[get_track(sequence)]
+            if sequences and chunk.start > (previous := record.chunks[sequences[-1]]).end:
+                self.input_gaps[get_track(sequence)].append((previous.t0, chunk.t0))
+            sequences.append(sequence)
 
-def get_due_sequences(record: Record, session: Session) -> list[int]:
-    """The chunks from the player's first one whose deadline passed before the viewer left. A track
-    is due up to the next track's first chunk."""
-    due_sequences: list[int] = []
-    end_time = session.leave_time - record.deadline
-    for index, segment in reversed(list(enumerate(switch_rules.split_session(session)))):
-        first = find_first_sequence(
-            record, segment, segment.time if index else session.admission_time
+    def get_t0(self, sequence: int) -> float:
+        return self.record.chunks[sequence].t0
+
+    def find_first_index(self, segment: switch_rules.Segment, start_time: float) -> int:
+        """Of the first due chunk of a player that starts the track of `segment` at `start_time`."""
+        latest_start_time = start_time + self.record.keyframe_interval
+        # The keyframe may have been in input that no origin published.
+        for gap_start, gap_end in self.input_gaps[segment.track]:
+            if gap_end > start_time and gap_start <= latest_start_time:
+                latest_start_time = gap_end + self.record.keyframe_interval
+        sequences = self.sequences[segment.track]
+        index = max(0, bisect.bisect(sequences, latest_start_time, key=self.get_t0) - 1)
+        return min(
+            [index] + [bisect.bisect_left(sequences, r.sequence) for r in segment.releases[:1]]
         )
-        sequences = sorted(s for s in record.chunks if get_track(s) == segment.track and s >= first)
-        due_sequences[:0] = [s for s in sequences if record.chunks[s].t0 < end_time]
-        end_time = min([end_time] + [record.chunks[s].t0 for s in sequences[:1]])
-    return due_sequences
+
+    def get_sequences(self, session: Session) -> list[int]:
+        """The chunks from the player's first one whose deadline passed before the viewer left. A
+        track is due up to the next track's first chunk."""
+        due_sequences: list[int] = []
+        end_time = session.leave_time - self.record.deadline
+        for index, segment in reversed(list(enumerate(switch_rules.split_session(session)))):
+            sequences = self.sequences[segment.track]
+            first = self.find_first_index(
+                segment, segment.time if index else session.admission_time
+            )
+            end = bisect.bisect_left(sequences, end_time, key=self.get_t0)
+            due_sequences[:0] = sequences[first:end]
+            end_time = min([end_time, *map(self.get_t0, sequences[first : first + 1])])
+        return due_sequences
 
 
 def get_delays(record: Record) -> Iterator[tuple[Session, float, float]]:
     """Yields (session, t0, delay) for each due chunk that is no catch-up chunk."""
+    due_chunks = DueChunks(record)
     for session in record.sessions:
         if session.admission_time == math.inf:
             continue
+        has_expired = any(admission_rules.find_expirations(record, session))
         play_times = {r.sequence: r.time for r in session.releases if r.is_played}
-        for sequence in sorted({*get_due_sequences(record, session), *play_times}):
+        for sequence in sorted({*due_chunks.get_sequences(session), *play_times}):
             chunk = record.chunks.get(sequence)
             if chunk is None or chunk.t0 < session.admission_time:
                 continue
-            if admission_rules.is_waiting(record, session, chunk.t0):
+            if has_expired and admission_rules.is_waiting(record, session, chunk.t0):
                 continue
             is_lost = chunk.t0 + MAX_DELAY_S < session.leave_time
             play_time = play_times.get(sequence, math.inf if is_lost else session.leave_time)
@@ -256,6 +276,7 @@ def check_stripes_asked(record: Record) -> Verdicts:
 
 def check_skip_log(record: Record) -> Verdicts:
     """Due minus played equals the logged skips. A player has 1 s to log the last ones."""
+    due_chunks = DueChunks(record)
     for session in record.sessions:
         if session.admission_time == math.inf:
             continue
@@ -265,7 +286,7 @@ def check_skip_log(record: Record) -> Verdicts:
         last = max(((record.chunks[s].t0, s) for s in released if s in record.chunks), default=())
         end_time = session.leave_time - record.deadline - 1
         is_impaired = record.is_failed(session.node, end_time, session.leave_time)
-        for sequence in get_due_sequences(record, session):
+        for sequence in due_chunks.get_sequences(session):
             t0 = record.chunks[sequence].t0
             if sequence in released:
                 yield None
