@@ -1,6 +1,7 @@
 """What each fault of a run on separate machines cost the viewers, up to the next fault."""
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -9,7 +10,7 @@ from entitlement_rules import find_lowerings
 from host_faults import HostFault
 from host_layout import Layout
 from host_records import exceeds_reserve, get_faulty_nodes
-from promise_rules import get_delays
+from promise_rules import MAX_DELAY_S, get_delays
 
 COLUMNS = {
     "Start, s": "",
@@ -17,6 +18,7 @@ COLUMNS = {
     "Playing": "admitted players at its start",
     "Waiting": "",
     "Skipping": "players with a chunk that missed its deadline",
+    "Over 3 s, %": "of the chunks in the worst 5 s, with no exception; `timeliness` allows 1",
     "Longest gap, s": "of one player, with the input that no origin published",
     "Lowered": "players that moved below their admitted rendition",
     "Playback, s": "from its start to the end of the last gap",
@@ -51,7 +53,16 @@ def describe_fault(layout: Layout, record: Record, fault: HostFault) -> str:
 
 def format_recovery_table(layout: Layout, record: Record, faults: list[HostFault]) -> list[str]:
     """Markdown, followed by the meaning of the columns."""
-    misses = [(t0, s.node) for s, t0, delay in get_delays(record) if delay > record.deadline]
+    delays = list(get_delays(record))
+    misses = [(t0, session.node) for session, t0, delay in delays if delay > record.deadline]
+    due_counts = Counter(int(t0) for _, t0, _ in delays)
+    late_counts = Counter(int(t0) for _, t0, delay in delays if delay > MAX_DELAY_S)
+    late_percentages = {
+        first: 100
+        * sum(late_counts[first + i] for i in range(5))
+        / sum(due_counts[first + i] for i in range(5))
+        for first in late_counts
+    }
     gaps, lowerings = list(find_gaps(record)), list(find_lowerings(record))
     periods = [(record.start_time, "none")]
     periods += [(fault.start, describe_fault(layout, record, fault)) for fault in faults]
@@ -69,6 +80,13 @@ def format_recovery_table(layout: Layout, record: Record, faults: list[HostFault
                 admitted_count,
                 len(present) - admitted_count,
                 len({node for t0, node in misses if first_t0 <= t0 < last_t0}),
+                round(
+                    max(
+                        (p for t0, p in late_percentages.items() if first_t0 <= t0 < last_t0),
+                        default=0.0,
+                    ),
+                    1,
+                ),
                 round(max((last - first for first, last in own_gaps), default=0), 1),
                 len({lowering.session.node for lowering in own_lowerings}),
                 round(max((last - start for _, last in own_gaps), default=0), 1),

@@ -202,8 +202,10 @@ class WireDecoder:
         fields = body.integers
         if datagram[0] == SUBSCRIPTION_UPDATE:
             for ticket in (Message(data).integers for data in body.strings[2]):
-                self.sources[identifier] = Source(receiver, fields[1], ticket[2])
-                self.tracks[sender, self.sources[identifier]] = ticket[4]
+                source = Source(receiver, fields[1], ticket[2])
+                if self.sources.get(identifier) != source:  # A new session replaces the old one.
+                    self.renewals.pop(identifier, None)
+                self.sources[identifier], self.tracks[sender, source] = source, ticket[4]
             if identifier not in self.is_revocable:
                 self.record.subscriptions.append(Incident(time, sender, receiver))
             self.is_revocable[identifier] = bool(fields[5] or fields[6])
