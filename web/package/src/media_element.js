@@ -3,11 +3,11 @@ import { isSameStreamUrl } from "../../player/cdn_source.js";
 import { copyPictureToPoster } from "../../player/poster.js";
 import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
+import { StallDetector } from "./stall_detector.js";
 
 /** @import {Segment} from "./messages.js" */
 
 const PROGRESS_TIMEOUT_MS = 1000;
-const STALL_TIMEOUT_SECONDS = 3; // Of media that has arrived.
 const OVERFLOW_RETRY_INTERVAL_MS = 5000;
 
 export class MediaElement {
@@ -30,8 +30,7 @@ export class MediaElement {
   #overflowStartTime = -Infinity;
   #mediaTime = 0;
   #progressTime = -Infinity;
-  /** @type {number | undefined} The time of the first segment since playback advanced. */
-  #stallStartSeconds;
+  #stallDetector = new StallDetector();
 
   /**
    * @param {HTMLVideoElement} video
@@ -104,7 +103,7 @@ export class MediaElement {
       this.#progressTime = performance.now();
       this.decodingErrorCount = 0;
       this.hasPlayed = true;
-      this.#stallStartSeconds = undefined;
+      this.#stallDetector.resetDuration();
     }
     this.#mediaTime = video.currentTime;
     const canRetry = performance.now() - this.#overflowStartTime > OVERFLOW_RETRY_INTERVAL_MS;
@@ -151,8 +150,8 @@ export class MediaElement {
    * @param {number} segmentSeconds
    */
   #detectStall(segmentSeconds) {
-    if (this.#video.paused || document.hidden) this.#stallStartSeconds = undefined;
-    if (segmentSeconds - (this.#stallStartSeconds ??= segmentSeconds) < STALL_TIMEOUT_SECONDS) return;
+    if (this.#video.paused || document.hidden) this.#stallDetector.resetDuration();
+    if (!this.#stallDetector.addSegment(segmentSeconds, performance.now() / 1000)) return;
     this.decodingErrorCount++;
     this.#handleFailure();
   }
@@ -173,7 +172,8 @@ export class MediaElement {
     if (!this.#buffer && !this.#overflow) return;
     copyPictureToPoster(this.#video);
     this.#overflow?.destroy();
-    this.#buffer = this.#overflow = this.#stallStartSeconds = undefined;
+    this.#buffer = this.#overflow = undefined;
+    this.#stallDetector.resetDuration();
     this.#progressTime = -Infinity;
     this.#video.removeAttribute("src");
     this.#video.load();
