@@ -149,6 +149,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [checking-renditions](checking-renditions.md): Checking the promises across renditions and encoder stalls.
 - [stricter-checker](stricter-checker.md): Tightening the checker's rules, and adding faults seen on real processes.
 - [independent-check](independent-check.md): What a second, independently written checker found.
+- [separate-machines](separate-machines.md): Faults on a full system of real machines, with browsers.
 - [stress-floors](stress-floors.md): Limits for stress tests that do not depend on one seed.
 - [soak](soak.md): The results of the 30-minute soak test.
 - [host-stalls](host-stalls.md): Real-time tests on a host that stalls.

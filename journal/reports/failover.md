@@ -44,7 +44,7 @@ correctness, not capacity.
 
 ### Running it
 
-The scripts in `tools/failover/` take addresses and paths, and leave the faults to whatever manages
+The scripts in `tools/failover/`, which [`check_hosts.py`](../separate-machines.md) has replaced, take addresses and paths, and leave the faults to whatever manages
 the machines.
 
 ```sh
