@@ -5,7 +5,7 @@ import re
 
 from host_stalls import count_excused_chunks
 from processes import BUILD_DIRECTORY, REPOSITORY, run_command
-from stream_checks import find_contiguous_run
+from stream_checks import assert_no_discards, find_contiguous_run
 
 EXAMPLE_DIRECTORY = REPOSITORY / "examples" / "library"
 
@@ -35,9 +35,11 @@ def build_with_pkg_config(prefix, program_path):
     return program_path
 
 
-def assert_flawless_recording(summary, output_path, source_path):
+def assert_flawless_recording(summary, output_path, source_path, cluster_directory):
     """`summary` is the example's standard output."""
     skip_count = int(re.search(r"skipped (\d+)", summary)[1])
     assert skip_count <= count_excused_chunks(), summary
-    run_offset = find_contiguous_run(output_path.read_bytes(), source_path.read_bytes(), skip_count)
+    lost_chunk_count = skip_count + assert_no_discards(cluster_directory)
+    output, source = output_path.read_bytes(), source_path.read_bytes()
+    run_offset = find_contiguous_run(output, source, lost_chunk_count)
     assert run_offset is not None, f"{output_path} is not a run of {source_path}"

@@ -1,11 +1,12 @@
 """The test stream, and checks of what a player made of it."""
 
 import fcntl
+import itertools
 import math
 import re
 from datetime import datetime
 
-from host_stalls import PLAYOUT_DEADLINE_S, is_chunk_excused
+from host_stalls import PLAYOUT_DEADLINE_S, count_excused_chunks, is_chunk_excused
 from processes import REPOSITORY, run_command
 
 PACKET_SIZE = 188
@@ -78,10 +79,13 @@ def get_percentile(values, fraction):
 
 
 def assert_decodes(path):
+    """A chunk that is lost in a measured host stall may cause errors, but no fatal one."""
+    is_strict = count_excused_chunks() == 0
     # The file ends wherever the player was stopped, so its last frames are left out.
     duration_s = path.stat().st_size / 500_000 - 1.5
+    options = "-v error -xerror" if is_strict else "-v fatal"
     result = run_command(
-        *"ffmpeg -nostdin -v error -xerror -i".split(), path, "-t", duration_s, "-f", "null", "-"
+        "ffmpeg", "-nostdin", *options.split(), "-i", path, "-t", duration_s, "-f", "null", "-"
     )
     assert result.stderr == ""
 
@@ -136,6 +140,17 @@ def assert_no_skips_or_gaps(player):
     assert [gap for gap in gaps if not is_chunk_excused(get_origin_time(gap))] == []
 
 
+def assert_consecutive_sequences(events):
+    """An origin starts a new epoch if a host stall delays the commit of a chunk by 1 s."""
+    for previous, event in itertools.pairwise(sorted(events, key=lambda event: event["sequence"])):
+        if event["sequence"] != previous["sequence"] + 1:
+            starts_epoch = (
+                event["sequence"] % 2**32 == 0 and event["sequence"] > previous["sequence"]
+            )
+            follows_stall = is_chunk_excused(get_origin_time(previous))
+            assert starts_epoch and follows_stall, f"{event} follows {previous}"
+
+
 def assert_flawless_playback(player, source_path):
     """Stops the player. It must have played a contiguous run of the source, in time."""
     player.stop()
@@ -143,8 +158,7 @@ def assert_flawless_playback(player, source_path):
     plays = player.read_events("play")
     played_sequences = [play["sequence"] for play in plays]
     assert played_sequences == sorted(played_sequences)
-    sequences = sorted(event["sequence"] for event in plays + player.read_events("skip"))
-    assert sequences == list(range(sequences[0], sequences[0] + len(sequences)))
+    assert_consecutive_sequences(plays + player.read_events("skip"))
     delays_ms = [
         play["delay_ms"]
         for play in plays

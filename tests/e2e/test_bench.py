@@ -114,7 +114,7 @@ def test_short_faults_delay_playback_without_a_gap(tmp_path, mode):
     assert report["players"]["carried"] == 20
     excused_duration_s = measure_excused_duration_s() if mode == "sockets" else 0
     assert report["gap_ms"]["max"] <= 1000 * excused_duration_s
-    assert report["origin_gap_ms"] == 0
+    assert report["origin_gap_ms"] <= 1000 * excused_duration_s
     delays_ms = [row["p99_ms"] for row in report["timeline"]]
     for start_s, added_ms in [(3, 60), (9, 400), (13, 400)]:
         assert max(delays_ms[start_s - 1 : start_s + 1]) > delays_ms[7] + added_ms

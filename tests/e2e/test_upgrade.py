@@ -110,4 +110,4 @@ def test_c_example_records_with_the_old_and_the_new_header(deployment, stream_pa
         output_path = tmp_path / "output.ts"
         arguments = [deployment.directory / "player.toml", output_path, 500_000]
         result = run_command(*deployment.prefix, program, *arguments)
-        assert_flawless_recording(result.stdout, output_path, stream_path)
+        assert_flawless_recording(result.stdout, output_path, stream_path, deployment.directory)

@@ -138,6 +138,20 @@ def test_omitted_input_needs_a_logged_discard_after_a_stall(
     assert player.is_accepted() == is_accepted
 
 
+@pytest.mark.parametrize(
+    ("chunk_index", "first_sequence", "is_accepted"),
+    [(40, 2**32, True), (40, 2**32 + 1, False), (70, 2**32, False)],
+)
+def test_new_epoch_needs_a_stall_and_its_first_chunk(
+    write_stalls, tmp_path, chunk_index, first_sequence, is_accepted
+):
+    write_stalls(STALL)
+    player = RecordedPlayer(tmp_path)
+    for sequence, event in enumerate(player.events[chunk_index:], first_sequence):
+        event["sequence"] = sequence
+    assert player.is_accepted() == is_accepted
+
+
 def test_skip_counter_is_limited_to_the_overlapped_chunks(write_stalls, monkeypatch):
     elapsed_s = time.time() - START_TIME
     monkeypatch.setattr(host_stalls, "test_start_time", time.time() - 10)
