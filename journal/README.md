@@ -154,6 +154,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [soak](soak.md): The results of the 30-minute soak test.
 - [host-stalls](host-stalls.md): Real-time tests on a host that stalls.
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
+- [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
 
 ## Reports of past runs
@@ -163,5 +164,6 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [scale](reports/scale.md): Runs on several machines.
 - [failover](reports/failover.md): Failover tests.
 - [media-and-operations](reports/media-and-operations.md): Media, fog nodes and operators' commands.
+- [replaced-assertions](reports/replaced-assertions.md): The assertions that changed when failed tests were no longer repeated.
 - [test-review](reports/test-review.md): The second review of changed tests, and of the DTLS handshake.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.

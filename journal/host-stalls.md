@@ -42,6 +42,34 @@ In 30 minutes at a load of 18 to 105:
 | Of a CPU | 1,371 | 162 | 16 | 1 | 0 |
 | Of the disk | 113 | 24 | 4 | 1 | 0 |
 
-So the default limit of 100 ms excuses nothing in ordinary conditions. Sockets mode (10 ms at p99) and the
-household's delay (25 ms at p95) have tighter promises, so their limits are 50 ms and 1% of the run. A limit of 25 ms
-would have excused about every fourth run of 30 s.
+At first, a failed test was repeated if such a stall of 100 ms had occurred at any time in it. That could hide a fault
+which the stall had not caused, so it was removed.
+
+## Excusing chunks
+
+A failure is now final. A late or skipped chunk is excused only if one CPU or the disk stalled for 0.5 s in all between
+that chunk's origin time and its deadline. Some minimum is needed, because most windows of 2 s contain a stall of 5 ms.
+Pauses of 0.3 s caused no skip in the experiment below, so they need no excuse. No stall of 0.5 s has been measured outside
+that experiment. [The report](reports/replaced-assertions.md) lists each assertion.
+
+## Pausing the suite
+
+To find the assertions that depend on a stall, every process of the real-time tests was stopped with `SIGSTOP` at random
+times, the stall monitor included.
+
+| Pause | Version | Failed, of 240 |
+|---|---|---|
+| 0.3 s about every 10 s | Skips excused | 2: the household's delay, and the delay that the page displays. Both were changed |
+| 1 s about every 15 s | Skips excused | 45 |
+| The same, on 12 cores at a load of about 100 | The origin's logged discards accounted for | 23 |
+
+The guess was that a pause causes skips. Most of the 45 had none: the origin had discarded its delayed input, as it is
+documented to do after 1 s, so the output was not one run of the source. The byte check now reads the origin's log too. The
+second run showed that an origin may also start a new epoch, which the order check now accepts after a stall.
+
+A pause of 1 s is a fault for the system itself, and these tests can still fail in one:
+
+- Those that expect ready edges at one moment: the end of the warm-up in sockets mode, `drain`, and `status`.
+- Page and packager tests whose stream loses its only codec headers, or some frames, in the discard.
+- Ingest tests with a shared cluster. An origin that is paused while its encoder is silent discards the next input up to a
+  keyframe, even if that arrives seconds later. No stall overlaps that input, so the test rightly fails.

@@ -38,8 +38,8 @@ By reading or from the margins, without a failure:
 - The node with a quota had subscribers for only 2 s, in which the test had to poll.
 - "62 s" of playback, counted in bytes, took 72 s of the origin's retention of 75 s.
 
-`make test` now runs CPU-bound tests first, then real-time tests with four cores each, then those marked `idle` one at a
-time. The linters start after the last real-time test.
+`make test` then ran CPU-bound tests first, then real-time tests with four cores each, then those marked `idle` one at a
+time, and the linters started after the last real-time test. [Priorities](test-time.md) later replaced those phases.
 
 ## Wrong guesses
 

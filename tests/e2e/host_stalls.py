@@ -75,8 +75,8 @@ def count_excused_chunks():
 
     Only for a viewer that counts its skips. For one that logs them, see assert_no_skips.
     """
-    chunk_count = math.ceil((time.time() - test_start_time) * MAX_CHUNKS_PER_SECOND)
     first_origin_time = test_start_time - PLAYOUT_DEADLINE_S
+    chunk_count = math.ceil((time.time() - first_origin_time) * MAX_CHUNKS_PER_SECOND)
     if measure_stall_s(first_origin_time, time.time()) < MIN_STALL_S:
         return 0
     return sum(
