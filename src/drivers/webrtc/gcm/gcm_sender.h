@@ -1,5 +1,5 @@
-// One outgoing SRTP stream with the profile AEAD_AES_128_GCM (RFC 7714). It needs OpenSSL, so the
-// static fog node omits this directory.
+// One outgoing SRTP stream with the profile AEAD_AES_128_GCM (RFC 7714). Only servers use it, so
+// the static fog node omits this directory.
 #pragma once
 
 #include <memory>
