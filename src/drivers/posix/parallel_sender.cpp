@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t batch_datagram_count = 64;
 constexpr std::size_t batch_task_size = 64'000;     // Smaller tasks share a batch.
 constexpr std::size_t max_batches_per_thread = 16;  // About 5 ms of work.
+// With too little CPU time, far fewer batches delay feeds and probes as much.
+constexpr Duration max_queue_delay = 4ms;
 // Waking a thread costs more than sending this much.
 constexpr std::size_t max_local_datagram_count = 8;
 constexpr std::size_t max_local_size = 30'000;
@@ -48,6 +50,7 @@ class ParallelSender::Batch {
   [[nodiscard]] std::size_t get_datagram_count() const { return datagrams_.size(); }
 
   std::size_t wire_size = 0;
+  TimePoint submit_time;
 
  private:
   struct Datagram {
@@ -130,19 +133,24 @@ UdpSendCounters ParallelSender::get_counters() const {
 
 void ParallelSender::submit_batch() {
   submitted_size_ += open_batch_->wire_size;
+  const TimePoint now = open_batch_->submit_time = get_monotonic_time();
   std::unique_lock lock{mutex_};
   queued_batches_.push_back(std::move(open_batch_));
-  if (queued_batches_.size() > max_batches_per_thread * thread_counters_.size()) {
+  ++queued_count_;
+  while (
+      queued_batches_.size() > max_batches_per_thread * thread_counters_.size() ||
+      (!queued_batches_.empty() && now - queued_batches_.front()->submit_time > max_queue_delay)) {
     open_batch_ = std::move(queued_batches_.front());
     queued_batches_.pop_front();
+    --queued_count_;
     lock.unlock();
     send_open_batch();
-    return;
+    lock.lock();
+    unused_batches_.push_back(std::move(open_batch_));
   }
   if (unused_batches_.empty()) unused_batches_.push_back(std::make_unique<Batch>());
   open_batch_ = std::move(unused_batches_.back());
   unused_batches_.pop_back();
-  ++queued_count_;
   lock.unlock();
   has_work_.notify_one();
   open_batch_->clear_datagrams();

@@ -73,6 +73,8 @@ void EgressQueue::add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMas
   if (peer >= job.masks.size()) job.masks.resize(peer + 1);
   queue.backlog_count += count_stripes(mask & ~job.masks[peer]);
   job.masks[peer] |= mask;
+  if (peer >= direct_masks_.size()) direct_masks_.resize(peer + 1);
+  direct_masks_[peer] |= mask;
   job.next_peer = std::min(job.next_peer, peer);
 }
 
@@ -94,6 +96,8 @@ void EgressQueue::cancel_all(PeerIndex peer) {
 }
 
 void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
+  if (peer >= direct_masks_.size() || (direct_masks_[peer] & ~mask) == 0) return;
+  direct_masks_[peer] &= mask;
   for (auto& [track_id, queue] : queues_) {
     for (auto& [sequence, job] : queue.direct_jobs) {
       if (peer >= job.masks.size()) continue;
@@ -107,7 +111,9 @@ TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
   TimePoint time = infinite_future;
   for (const auto& [track_id, queue] : queues_) {
     for (const auto& [sequence, job] : queue.direct_jobs) {
-      if ((job.get_mask(peer) & mask) != 0) time = std::min(time, job.start_time);
+      if ((job.get_mask(peer) & mask) == 0) continue;
+      time = std::min(time, job.start_time);
+      break;
     }
   }
   return time;

@@ -57,7 +57,7 @@ class EgressQueue {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // Queued stripes for players, without catch-up and held stripes.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
-  // Since when a direct stripe in `mask` has waited for `peer`, or infinite_future.
+  // Since when the oldest direct stripe in `mask` has waited for `peer`, or infinite_future.
   [[nodiscard]] TimePoint get_enqueue_time(PeerIndex peer, StripeMask mask);
   [[nodiscard]] bool has_queued_feed(PeerIndex peer) const {
     return peer < peers_.size() && peers_[peer].feed_job_count > 0;
@@ -156,6 +156,7 @@ class EgressQueue {
   TimePoint feed_busy_time_ = infinite_future;  // Since then, feeds have taken all of the egress.
   std::map<TrackId, TrackQueue> queues_;
   std::vector<PeerState> peers_;
+  std::vector<StripeMask> direct_masks_;  // By PeerIndex: includes the peer's masks in all jobs.
   EgressCounters counters_;
   TimePoint next_timeout_ = infinite_future;
 };

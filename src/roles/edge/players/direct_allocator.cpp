@@ -12,6 +12,10 @@ constexpr Duration refusal_duration = 800ms;
 constexpr Duration optional_refusal_duration = 4s;
 constexpr Duration move_duration = 3s;
 constexpr Duration sample_window = 1100ms;
+// Per call of shed_load, which must not stall an edge that lacks CPU time. Further players learn of
+// a move with their next renewal, and are revoked by the next call.
+constexpr std::size_t max_move_status_count = 500;
+constexpr std::size_t max_revocation_count = 3000;
 constexpr double feed_gain = 0.15;
 constexpr double shed_fraction = 0.03;
 constexpr double lowest_margin_share = 0.75;  // Of Settings::edge_margin.
@@ -120,19 +124,27 @@ void DirectAllocator::shed_load(TimePoint now) {
   ByteRate excess_rate = context_.ledger.get_load() - context_.ledger.get_capacity();
   if (excess_rate <= ByteRate{}) return;
   std::vector<PeerIndex> peers = sessions_.list_direct_peers();
-  std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) {
-    return context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
-  });
+  std::vector<ByteRate> direct_rates(sessions_.get_direct_grants().size());
+  for (const PeerIndex peer : peers)
+    direct_rates[peer] =
+        context_.ledger.get_egress_rate(sessions_.get_session(peer).supply.get_usage());
+  std::ranges::stable_sort(peers, std::greater{},
+                           [&](PeerIndex peer) { return direct_rates[peer]; });
   ByteRate revocable_rate = get_revocable_rate(now, peers);
+  std::size_t move_count = 0;
+  std::size_t revocation_count = 0;
   for (const PeerIndex peer : peers) {
+    if (std::max(revocable_rate, excess_rate) <= ByteRate{}) break;
     EdgeSession& session = sessions_.get_session(peer);
-    const ByteRate direct_rate = context_.ledger.get_egress_rate(session.supply.get_usage());
+    const ByteRate direct_rate = direct_rates[peer];
     if (revocable_rate > ByteRate{} && now - session.renewal_time < renewal_timeout) {
+      if (revocation_count++ == max_revocation_count) break;
       revoke_stripes(now, peer);
       revocable_rate -= direct_rate;
     } else if (excess_rate > ByteRate{} && now >= session.move_end_time) {
       session.move_end_time = now + move_duration;
-      context_.send_message(peer, sessions_.make_status(now, peer));
+      if (move_count++ < max_move_status_count)
+        context_.send_message(peer, sessions_.make_status(now, peer));
     }
     excess_rate -= direct_rate;
   }
