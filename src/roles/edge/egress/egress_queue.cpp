@@ -49,7 +49,7 @@ void EgressQueue::add_feed(PeerIndex peer, ChunkId chunk_id, ByteView stripe_ind
 void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
                               Delivery delivery) {
   if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
-  if (delivery == Delivery::direct) return add_direct_stripes(peer, chunk_id, mask);
+  if (delivery == Delivery::direct) return add_direct_stripes(peer, chunk_id, mask, false);
   std::vector<PendingRepair>& repairs = get_peer_state(peer).repairs;
   auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
   if (repair == repairs.end()) repair = repairs.insert(repair, PendingRepair{chunk_id});
@@ -66,9 +66,17 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
   if (repair->mask == 0) repairs.erase(repair);
 }
 
-void EgressQueue::add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask) {
+void EgressQueue::add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask) {
+  if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
+  // While nothing is held, they need no job of their own.
+  add_direct_stripes(peer, chunk_id, mask & ~get_queued_mask(peer, chunk_id),
+                     get_coalesced_count() > 1);
+}
+
+void EgressQueue::add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
+                                     bool is_paced) {
   TrackQueue& queue = get_queue(chunk_id.track_id);
-  DirectJob& job = queue.direct_jobs[chunk_id.sequence];
+  DirectJob& job = queue.direct_jobs[{chunk_id.sequence, is_paced}];
   queue.set_held(job, false);
   if (peer >= job.masks.size()) job.masks.resize(peer + 1);
   queue.backlog_count += count_stripes(mask & ~job.masks[peer]);
@@ -99,7 +107,7 @@ void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
   if (peer >= direct_masks_.size() || (direct_masks_[peer] & ~mask) == 0) return;
   direct_masks_[peer] &= mask;
   for (auto& [track_id, queue] : queues_) {
-    for (auto& [sequence, job] : queue.direct_jobs) {
+    for (auto& [key, job] : queue.direct_jobs) {
       if (peer >= job.masks.size()) continue;
       if (!job.is_held) queue.backlog_count -= count_stripes(job.masks[peer] & ~mask);
       job.masks[peer] &= mask;
@@ -110,7 +118,7 @@ void EgressQueue::keep_direct_stripes(PeerIndex peer, StripeMask mask) {
 TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
   TimePoint time = infinite_future;
   for (const auto& [track_id, queue] : queues_) {
-    for (const auto& [sequence, job] : queue.direct_jobs) {
+    for (const auto& [key, job] : queue.direct_jobs) {
       if ((job.get_mask(peer) & mask) == 0) continue;
       time = std::min(time, job.start_time);
       break;
@@ -120,10 +128,14 @@ TimePoint EgressQueue::get_enqueue_time(PeerIndex peer, StripeMask mask) {
 }
 
 StripeMask EgressQueue::get_queued_mask(PeerIndex peer, ChunkId chunk_id) const {
-  const TrackQueue* queue = find_value(queues_, chunk_id.track_id);
-  const DirectJob* job =
-      queue == nullptr ? nullptr : find_value(queue->direct_jobs, chunk_id.sequence);
-  const StripeMask direct_mask = job == nullptr ? 0 : job->get_mask(peer);
+  StripeMask direct_mask = 0;
+  if (const TrackQueue* queue = find_value(queues_, chunk_id.track_id)) {
+    for (const bool is_paced : {false, true}) {
+      if (const DirectJob* job =
+              find_value(queue->direct_jobs, DirectKey{chunk_id.sequence, is_paced}))
+        direct_mask |= job->get_mask(peer);
+    }
+  }
   if (peer >= peers_.size()) return direct_mask;
   const std::vector<PendingRepair>& repairs = peers_[peer].repairs;
   const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
@@ -137,7 +149,7 @@ std::size_t EgressQueue::get_backlog_count(TrackId track_id) const {
 
 void EgressQueue::send_stripes(TimePoint now) {
   for (auto& [track_id, queue] : queues_) {
-    for (auto& [sequence, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
+    for (auto& [key, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
   has_slice_ended_ = false;
@@ -160,7 +172,7 @@ void EgressQueue::send_stripes(TimePoint now) {
 void EgressQueue::release_overdue_stripes(TimePoint now) {
   for (auto& [track_id, queue] : queues_) {
     if (queue.find_origin_time(Delivery::direct)) continue;
-    for (auto& [sequence, job] : queue.direct_jobs) {
+    for (auto& [key, job] : queue.direct_jobs) {
       if (job.hold_time > now - max_hold_duration) break;
       queue.set_held(job, false);
       if (next_timeout_ == infinite_future) next_timeout_ = infinite_past;
@@ -200,13 +212,16 @@ std::optional<EgressQueue::JobChoice> EgressQueue::choose_job(TimePoint now) {
 }
 
 std::optional<TimePoint> EgressQueue::TrackQueue::find_origin_time(Delivery delivery) {
-  const auto find_time = [this](const auto& jobs, auto entry) -> std::optional<TimePoint> {
-    if (entry == jobs.end()) return std::nullopt;
-    const StoredChunk* chunk = track.store.find_chunk(entry->first);
-    return chunk == nullptr ? infinite_past : chunk->get_origin_time();
+  const auto get_time = [this](SequenceNumber sequence) {
+    const StoredChunk* chunk = track.store.find_chunk(sequence);
+    return std::optional{chunk == nullptr ? infinite_past : chunk->get_origin_time()};
   };
-  if (delivery == Delivery::direct) return find_time(direct_jobs, find_direct_job());
-  return find_time(get_repair_jobs(delivery), get_repair_jobs(delivery).begin());
+  if (delivery == Delivery::direct) {
+    const auto entry = find_direct_job();
+    return entry == direct_jobs.end() ? std::nullopt : get_time(entry->first.sequence);
+  }
+  const RepairJobs& jobs = get_repair_jobs(delivery);
+  return jobs.empty() ? std::nullopt : get_time(jobs.begin()->first);
 }
 
 EgressQueue::DirectJobs::iterator EgressQueue::TrackQueue::find_direct_job() {
@@ -254,16 +269,17 @@ bool EgressQueue::send_feeds(TimePoint now) {
 
 // With a count of n, each chunk's pass serves another nth of the small grants, so the rate is even.
 bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
-  auto& [sequence, job] = *queue.find_direct_job();
+  auto& [key, job] = *queue.find_direct_job();
   std::vector<std::pair<DirectJob*, StoredChunk*>> due_jobs;
-  for (auto& [other_sequence, other] : queue.direct_jobs) {
+  for (auto& [other_key, other] : queue.direct_jobs) {
     if (other.is_held || &other == &job)
-      due_jobs.emplace_back(&other, queue.track.store.find_chunk(other_sequence));
+      due_jobs.emplace_back(&other, queue.track.store.find_chunk(other_key.sequence));
   }
-  const std::uint32_t chunk_count = job.hold_time ? 1 : coalescing_.get_chunk_count();
+  const std::uint32_t chunk_count =
+      job.hold_time || key.is_paced ? 1 : coalescing_.get_chunk_count();
   for (PeerIndex& peer = job.next_peer; peer < job.masks.size(); ++peer) {
     const StripeMask mask = job.masks[peer];
-    if (mask == 0 || ((peer + sequence.get_index()) % chunk_count != 0 &&
+    if (mask == 0 || ((peer + key.sequence.get_index()) % chunk_count != 0 &&
                       count_stripes(mask) <= max_held_stripe_count)) {
       continue;
     }

@@ -41,6 +41,8 @@ class EgressQueue {
   // Ignores the stripes that are already queued for `peer`. A chunk's direct stripes must be added
   // before its repairs.
   void add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, Delivery delivery);
+  // Adds a part of a chunk's direct stripes for a slow line. They are never held back.
+  void add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
   void cancel_repair(PeerIndex peer, ChunkId chunk_id);
   void cancel_all(PeerIndex peer);
   // Cancels the queued direct stripes that are not in `mask`.
@@ -101,7 +103,13 @@ class EgressQueue {
       return peer < masks.size() ? masks[peer] : 0;
     }
   };
-  using DirectJobs = std::map<SequenceNumber, DirectJob>;
+  struct DirectKey {
+    SequenceNumber sequence;
+    bool is_paced = false;
+
+    auto operator<=>(const DirectKey&) const = default;
+  };
+  using DirectJobs = std::map<DirectKey, DirectJob>;
   using RepairJobs = std::map<SequenceNumber, std::deque<PeerIndex>>;
   struct TrackQueue {
     EdgeTrack& track;
@@ -126,7 +134,7 @@ class EgressQueue {
   };
 
   [[nodiscard]] PeerState& get_peer_state(PeerIndex peer);
-  void add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
+  void add_direct_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, bool is_paced);
   // Each returns false if the egress limit or the end of the time slice stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
   [[nodiscard]] bool send_direct_job(TimePoint now, TrackQueue& queue);

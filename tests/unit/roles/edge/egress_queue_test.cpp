@@ -136,6 +136,16 @@ TEST_F(EgressQueueTest, IgnoresARepairOfAHeldStripeAndCancelsItWithItsPeer) {
   EXPECT_EQ(queue.get_backlog_count({}), 0);
 }
 
+TEST_F(EgressQueueTest, SendsPacedStripesAtOnceAndKeepsHoldingTheOthers) {
+  start_shortage();
+  run_edge(2 * chunk_interval, /*has_stream=*/false);
+  network.call_count = 0;
+  for (const PeerIndex peer : {0, 1}) queue.add_paced_stripes(peer, {{}, sequence}, 0b10);
+  queue.send_stripes(now);
+  EXPECT_EQ(network.call_count, 2);
+  EXPECT_EQ(queue.get_queued_mask(0, {{}, sequence}) | queue.get_queued_mask(1, {{}, sequence}), 0);
+}
+
 TEST_F(EgressQueueTest, ReturnsToTheEventLoopAfterATimeSlice) {
   network.call_duration = 20us;
   add_chunk();
