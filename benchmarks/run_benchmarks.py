@@ -6,7 +6,6 @@ import functools
 import json
 import os
 import resource
-import signal
 import statistics
 import subprocess
 import sys
@@ -22,9 +21,7 @@ Case = Callable[[], Figures]
 SMOKE_SCENARIO_PATH = Path(__file__).resolve().parents[1] / "scenarios" / "smoke.toml"
 FULL_SIZE_CORE_COUNT = 24
 MAX_BURST_MS = 10
-SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk", "site")
-# The edge does not yet admit this case's clients in time. See journal/sender-alone.md.
-OPT_IN_CASE_NAMES = ("site_browsers_sender_only",)
+SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk")
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
 
@@ -42,9 +39,9 @@ class Runner:
     def run_load(self, benchmark: str, **options: object) -> Figures:
         command = [str(self.directory.parent / "bin/fogrelay-load"), benchmark]
         options = {"seconds": self.arguments.seconds, "work_directory": self.directory} | options
-        if self.topology != LOOPBACK:
+        if self.topology.client_namespace:
             options["server_ip"] = self.topology.server_ip
-            options["client_namespace"] = f"/run/netns/{self.topology.client_namespace}"
+            options["client_namespace"] = self.topology.client_namespace.get_path()
         if self.arguments.program_directory:
             options["program_directory"] = self.arguments.program_directory
         for name, value in options.items():
@@ -105,14 +102,16 @@ class Runner:
             raise RuntimeError(f"the edge exceeded its cap by over {MAX_BURST_MS} ms: {figures}")
         return figures
 
-    def run_site(self, fog_count: int, thread_count: int, browser_percent: int = 0) -> Figures:
+    def run_site(
+        self, fog_count: int, thread_count: int, browser_percent: int = 0, benchmark: str = "site"
+    ) -> Figures:
         return self.run_load(
-            "site",
+            benchmark,
             webrtc=browser_percent > 0,
             browser_percent=browser_percent,
             fog_count=self.scale_count(fog_count),
             server_thread_count=self.scale_count(thread_count),
-            client_thread_count=self.scale_count(thread_count),
+            client_thread_count=self.scale_count(10),
         )
 
     def run_kickoff(self, join_rate: int) -> Figures:
@@ -211,7 +210,12 @@ class Runner:
         }
         sender_only_cases = {name: cases[name] for name in SENDER_ONLY_CASE_NAMES} | {
             "edge_browsers": lambda: self.run_edge_browsers(1),
-            "site_browsers": lambda: self.run_site(4000, 8, browser_percent=70),
+            "site": lambda: self.run_site(4000, 4),
+            "site_8_cores": lambda: self.run_site(4000, 8),
+            "site_browsers": lambda: self.run_site(4000, 5, browser_percent=70),
+            "site_32_gbps": lambda: self.run_site(8000, 8),
+            "site_half_cpu": lambda: self.run_site(4000, 4, benchmark="half_cpu"),
+            "site_8_cores_half_cpu": lambda: self.run_site(4000, 8, benchmark="half_cpu"),
         }
         for name, case in sender_only_cases.items():
             receive_core_count = 4 if name.startswith("site") else 1
@@ -252,13 +256,15 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "browser_handshakes_per_core_s": lambda: get_median("handshake", "answers_per_core_s"),
         "site_kickoff_answer_p99_ms": lambda: get_median("kickoff", "answer_p99_ms"),
         "kickoff_tripled_answers_per_s": lambda: get_median("kickoff_tripled", "answers_per_s"),
-        "site_core_count": lambda: get_median("site", "cores"),
-        "site_core_count_sender_only": lambda: get_median("site_sender_only", "cores"),
-        "site_browsers_core_count_sender_only": lambda: get_median(
-            "site_browsers_sender_only", "cores"
+        "site_core_count": lambda: get_median("site_sender_only", "cores"),
+        "site_browsers_core_count": lambda: get_median("site_browsers_sender_only", "cores"),
+        "site_32_gbps_core_count": lambda: get_median("site_32_gbps_sender_only", "cores"),
+        "site_half_cpu_delivered_fraction": lambda: get_median(
+            "site_half_cpu_sender_only", "shortage_delivered_fraction"
         ),
+        "site_resident_mib": lambda: get_median("site_sender_only", "resident_mib"),
         "site_gbps": lambda: get_median("site", "wire_gbps"),
-        "site_cores": lambda: get_median("site", "cores"),
+        "site_loopback_core_count": lambda: get_median("site", "cores"),
         "site_thread_efficiency": lambda: get_capacity("site") / get_capacity("site_eighth"),
         "site_added_feed_delay_p99_ms": lambda: (
             get_median("site", "feed_delay_storm_p99_ms")
@@ -302,7 +308,7 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", help=f"default: all but {OPT_IN_CASE_NAMES}")
+    parser.add_argument("cases", nargs="*", help="default: all")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--program-directory", help="measure the programs of another build")
     parser.add_argument("--repeat-count", type=int, default=1, help="rounds over all cases")
@@ -318,7 +324,6 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Namespaces must be deleted.
     runner = Runner(arguments)
     cases = runner.list_cases()
     if unknown_names := set(arguments.cases) - set(cases):
@@ -331,8 +336,7 @@ def main() -> int:
 
     runs: dict[str, list[Figures]] = {}
     errors: list[str] = []
-    default_names = [name for name in cases if name not in OPT_IN_CASE_NAMES]
-    for name in (arguments.cases or default_names) * arguments.repeat_count:
+    for name in (arguments.cases or list(cases)) * arguments.repeat_count:
         try:
             figures = cases[name]()
         except RuntimeError as error:

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 # Addresses that are reserved for documentation and for benchmarks.
 SERVER_IP = "192.0.2.1"
@@ -24,20 +25,48 @@ socket.socket(socket.AF_PACKET, socket.SOCK_RAW).sendto(frame, (sys.argv[1], 0))
 
 
 @dataclass(frozen=True)
+class Namespace:
+    """A network namespace without a name. The kernel deletes it with its last process."""
+
+    owner_pid: int
+
+    def get_path(self) -> str:
+        return f"/proc/{self.owner_pid}/ns/net"
+
+
+@dataclass(frozen=True)
 class Topology:
     """Where a server and its clients run. The default is loopback, in the caller's namespace."""
 
     server_ip: str = "127.0.0.1"
-    server_namespace: str | None = None
-    client_namespace: str | None = None
+    server_namespace: Namespace | None = None
+    client_namespace: Namespace | None = None
 
 
 LOOPBACK = Topology()
 
 
-def wrap_command(namespace: str | None, command: list[str]) -> list[str]:
-    """Returns a command that runs `command` in `namespace`, with the same process id."""
-    return ["ip", "netns", "exec", namespace, *command] if namespace else command
+def wrap_command(namespace: Namespace | None, command: list[str]) -> list[str]:
+    """The result runs `command` in `namespace`, keeps its process id, and dies with the caller."""
+    prefix = ["nsenter", f"--net={namespace.get_path()}"] if namespace else []
+    return ["setpriv", "--pdeathsig", "KILL", *prefix, *command]
+
+
+@contextlib.contextmanager
+def create_namespace() -> Iterator[Namespace]:
+    """The owner exits at the end of its input, and thus also if the caller is killed."""
+    script = "mount -t sysfs sysfs /sys && echo ready && exec cat"
+    with subprocess.Popen(
+        ["unshare", "--net", "--mount", "sh", "-c", script],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    ) as owner:
+        assert owner.stdout
+        if (line := owner.stdout.readline().strip()) != "ready":
+            raise RuntimeError(f"cannot create a network namespace (needs root): {line}")
+        yield Namespace(owner.pid)
 
 
 def run_command(command: list[str]) -> None:
@@ -46,19 +75,19 @@ def run_command(command: list[str]) -> None:
         raise RuntimeError(f"`{' '.join(command)}` (needs root) failed: {result.stderr.strip()}")
 
 
-def run_ip_commands(namespace: str, *commands: str) -> None:
+def run_ip_commands(namespace: Namespace, *commands: str) -> None:
     for command in commands:
-        run_command(["ip", "-netns", namespace, *command.split()])
+        run_command(wrap_command(namespace, ["ip", *command.split()]))
 
 
-def select_receive_cores(namespace: str, device: str, cores: list[int]) -> None:
+def select_receive_cores(namespace: Namespace, device: str, cores: list[int]) -> None:
     mask = sum(1 << core for core in cores).to_bytes(4 * (max(cores) // 32 + 1), "big").hex(",", 4)
-    script = f"echo {mask} > /sys/class/net/{device}/queues/rx-0/rps_cpus"
-    run_command(wrap_command(namespace, ["bash", "-c", script]))
+    device_path = Path(f"/proc/{namespace.owner_pid}/root/sys/class/net/{device}")
+    (device_path / "queues/rx-0/rps_cpus").write_text(mask)
 
 
 @contextlib.contextmanager
-def poll_receive_queue(namespace: str, core: int) -> Iterator[None]:
+def poll_receive_queue(namespace: Namespace, core: int) -> Iterator[None]:
     """Keeps the receive queue of `core` scheduled.
 
     A sender interrupts a core whose queue is idle. In a virtual machine that costs more than the
@@ -84,14 +113,14 @@ def poll_receive_queue(namespace: str, core: int) -> Iterator[None]:
 @contextlib.contextmanager
 def create_veth_pair(receive_core_count: int, polls_receive_queues: bool) -> Iterator[Topology]:
     """The first `receive_core_count` cores do the clients' kernel work. Servers use the last."""
-    server, client = (f"fogrelay-{side}-{os.getpid()}" for side in ("server", "client"))
     cores = os.sched_getaffinity(0)
     receive_cores = sorted(cores)[:receive_core_count]
     with contextlib.ExitStack() as stack:
-        for namespace in (server, client):
-            run_command(["ip", "netns", "add", namespace])
-            stack.callback(run_command, ["ip", "netns", "delete", namespace])
-        run_ip_commands(server, f"link add veth0 type veth peer name veth0 netns {client}")
+        server = stack.enter_context(create_namespace())
+        client = stack.enter_context(create_namespace())
+        run_ip_commands(
+            server, f"link add veth0 type veth peer name veth0 netns {client.owner_pid}"
+        )
         for namespace, ip in ((server, SERVER_IP), (client, GATEWAY_IP)):
             run_ip_commands(
                 namespace, f"address add {ip}/24 dev veth0", "link set lo up", "link set veth0 up"

@@ -80,6 +80,7 @@ Json measure_joins(const Options& options) {
   Json result{{"cores", usage.core_count}, {"resident_mib", usage.peak_resident_mib}};
   if (options.client_count > 0) {
     result = describe_delivery(usage, viewers, load.viewer_count);
+    result["late_count"] = viewers.late_count;
     result["delay_p99_ms"] = viewers.get_delay_ms(990);
   } else {
     result["answers_per_core_s"] = rate / usage.core_count;
