@@ -78,7 +78,8 @@ bool AudienceModel::admit_class(std::size_t class_index, bool is_growing) {
           required_rate, stream_rate / 2 + edges_.get_growth_reserve(
                                                budget, edges_.get_fog_supply() - budget.fog_load));
     }
-    return required_rate <= budget.free && (!is_edge_only || is_within_edge_only_limit(counts));
+    return required_rate <= budget.free &&
+           (!is_edge_only || get_edge_only_room(counts) >= ByteRate{});
   };
   if (apply_change(waiting_count, add_viewers, has_room) == 0) return false;
   last_class_index_ = class_index;
@@ -154,7 +155,7 @@ double AudienceModel::find_growth_factor() const {
     const EdgeBudget budget = get_budget(counts);
     const ByteRate stream_rate = edges_.get_ladder().front() * supply_.site_count;
     return get_join_room(budget, stream_rate, true) <= budget.free &&
-           is_within_edge_only_limit(counts);
+           get_edge_only_room(counts) >= ByteRate{};
   };
   double max_factor = 1;
   while (has_room(max_factor)) max_factor *= 2;
@@ -183,13 +184,13 @@ bool AudienceModel::is_expensive(std::size_t class_index) const {
          edges_.get_ladder().back() * (max_cheap_missing_count / data_stripe_count);
 }
 
-bool AudienceModel::is_within_edge_only_limit(const ViewerCounts& counts) const {
+ByteRate AudienceModel::get_edge_only_room(const ViewerCounts& counts) const {
   ByteRate rate;
   for (std::size_t class_index = 0; class_index < counts.size(); ++class_index) {
     if (supply_.viewer_classes[class_index].path == ViewerPath::edge_only)
       rate += edges_.get_class_rate(counts, class_index);
   }
-  return rate <= capacity_ * supply_.settings.max_edge_only_fraction;
+  return capacity_ * supply_.settings.max_edge_only_fraction - rate;
 }
 
 // `stream_rate` is that of one viewer at each edge. An edge requires all of it again once cheap
@@ -229,9 +230,15 @@ ByteRate AudienceModel::get_entitlement(std::size_t class_index) const {
     const ByteRate expected_rate =
         entitlement * std::max(0.0, audience.expected_count - audience.player_count);
     const ByteRate idle_rate = edges_.get_fog_supply() - budget.fog_load;
+    free_rate -= edges_.get_growth_reserve(budget, std::min(idle_rate, expected_rate));
+    if (supply_.viewer_classes[class_index].path == ViewerPath::edge_only)
+      free_rate = std::min(free_rate, get_edge_only_room(counts_));
+    double direct_viewer_count = 0;
+    for (std::size_t index = 0; index < counts_.size(); ++index)
+      direct_viewer_count +=
+          supply_.viewer_classes[index].uses_fog() ? 0 : sum_counts(counts_[index]);
     free_rate =
-        (free_rate - edges_.get_growth_reserve(budget, std::min(idle_rate, expected_rate))) *
-        direct_entitlement_share;
+        get_direct_entitlement(free_rate, direct_viewer_count / supply_.site_count, audience);
   }
   free_rate = free_rate / supply_.site_count;
   return free_rate < entitlement ? ladder[find_rendition(ladder, free_rate)] : entitlement;

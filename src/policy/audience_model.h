@@ -49,7 +49,7 @@ class AudienceModel {
   }
   [[nodiscard]] double count_waiting(std::size_t class_index) const;
   [[nodiscard]] bool is_expensive(std::size_t class_index) const;
-  [[nodiscard]] bool is_within_edge_only_limit(const ViewerCounts& counts) const;
+  [[nodiscard]] ByteRate get_edge_only_room(const ViewerCounts& counts) const;
   [[nodiscard]] ByteRate get_join_room(const EdgeBudget& budget, ByteRate stream_rate,
                                        bool is_cheap) const;
   [[nodiscard]] Audience estimate_audience(const EdgeBudget& budget) const;

@@ -11,8 +11,6 @@ namespace fogrelay::inline policy {
 inline constexpr double max_cheap_missing_count = 2;
 // Direct stripes may always take this share of the edge, so that no class is shut out.
 inline constexpr double min_direct_share = 0.2;
-// One viewer without fog nodes is entitled to this share of what is left for direct stripes.
-inline constexpr double direct_entitlement_share = 0.05;
 // Of a change in the rate of a player that finds fog nodes, the edge takes at most this share.
 inline constexpr double cheap_edge_share = 0.25;
 // For this long after a join or a switch, the choice of renditions assumes that share.

@@ -10,6 +10,8 @@ namespace {
 constexpr double entitled_capacity_share = 0.75;
 // Viewers who leave without notice count until their grace period ends.
 constexpr double forecast_margin = 1.02;
+// An edge keeps room for this many joins without fog nodes, even if it has seen none.
+constexpr double min_direct_join_count = 20;
 // Raises leave room for the joins of the longer time, and are revoked for those of the shorter one,
 // so that no join waits for a keyframe.
 constexpr double raise_horizon_seconds = 24;
@@ -39,6 +41,13 @@ ByteRate get_join_budget(LadderRates ladder, const Audience& audience) {
   const std::size_t index = find_rendition(ladder, capacity / planned_count);
   return std::clamp((capacity - audience.admitted_rate) / (planned_count - audience.player_count),
                     ladder[index], ladder[index - std::min<std::size_t>(index, 1)]);
+}
+
+ByteRate get_direct_entitlement(ByteRate free_rate, double direct_viewer_count,
+                                const Audience& audience) {
+  const double growth_ratio = audience.expected_count / std::max(1.0, audience.player_count) - 1;
+  const double expected_count = direct_viewer_count * std::max(0.0, growth_ratio);
+  return free_rate / (min_direct_join_count + expected_count / entitled_capacity_share);
 }
 
 std::size_t choose_join_rendition(LadderRates ladder, ByteRate budget, ByteRate credit) {

@@ -40,6 +40,11 @@ struct Audience {
 // forecast it is the highest, and beyond the forecast the lowest.
 [[nodiscard]] ByteRate get_join_budget(LadderRates ladder, const Audience& audience);
 
+// The most that a join without fog nodes may take of one edge's `free_rate`. The edge has
+// `direct_viewer_count` such viewers, and their share of the expected joins will be the same.
+[[nodiscard]] ByteRate get_direct_entitlement(ByteRate free_rate, double direct_viewer_count,
+                                              const Audience& audience);
+
 // The rendition of the next join: one of the two around `budget`. `credit` is what earlier joins
 // have left of their budgets.
 [[nodiscard]] std::size_t choose_join_rendition(LadderRates ladder, ByteRate budget,

@@ -75,5 +75,16 @@ TEST(RenditionMixTest, LoweredPlayersShareWhatIsFree) {
   EXPECT_EQ(find_rendition(ladder, get_restore_level(audience)), 2);
 }
 
+TEST(RenditionMixTest, DirectEntitlementsLeaveRoomForTheLastExpectedViewer) {
+  ByteRate free_rate{4000};
+  for (int direct_count = 0; direct_count < 4000; ++direct_count) {
+    const Audience audience{.player_count = 3000.0 * direct_count, .expected_count = 12e6};
+    const ByteRate entitlement =
+        std::min(ByteRate{2}, get_direct_entitlement(free_rate, direct_count, audience));
+    ASSERT_GT(entitlement, ByteRate{0.7}) << direct_count;
+    free_rate -= entitlement;
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::inline policy

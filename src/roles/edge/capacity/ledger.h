@@ -134,6 +134,10 @@ class Ledger {
   // The players whose lease this edge counts, and that have a debt.
   [[nodiscard]] int get_starved_count() const { return starved_count_; }
   [[nodiscard]] ByteRate get_capacity() const { return capacity_; }
+  // What is left for the entitlements of viewers that have opted out of fog nodes.
+  [[nodiscard]] ByteRate get_edge_only_room() const {
+    return capacity_ * settings_.max_edge_only_fraction - rates_.edge_only;
+  }
   [[nodiscard]] ByteRate get_margin() const { return capacity_ * settings_.edge_margin; }
   [[nodiscard]] ByteRate get_admission_capacity() const { return capacity_ - get_margin(); }
   [[nodiscard]] ByteRate get_reserve() const { return get_reserve(cut_excess_); }

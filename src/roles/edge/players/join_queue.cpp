@@ -71,9 +71,7 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
     return std::min(cost, required_rate) <= free_rate;
   return required_rate <= free_rate &&
-         (session.join_class != JoinClass::edge_only ||
-          ledger.get_rates().edge_only + cost <=
-              ledger.get_capacity() * context_.settings.max_edge_only_fraction);
+         (session.join_class != JoinClass::edge_only || cost <= ledger.get_edge_only_room());
 }
 
 }  // namespace fogrelay::edge

@@ -72,6 +72,7 @@ AudienceSurvey survey_audience(TimePoint now, const Ledger& ledger, PlayerSessio
     const Bitrate admitted_rate = sessions.get_admitted_track(session).mean_rate;
     survey.below_count += session.track->mean_rate < admitted_rate ? 1 : 0;
     survey.above_count += session.track->mean_rate > admitted_rate ? 1 : 0;
+    survey.direct_viewer_count += session.join_class >= JoinClass::fog_unreachable ? 1 : 0;
 
     const Usage& usage = session.supply.get_usage();
     const std::uint32_t direct_count = usage.stripe_counts.direct;

@@ -34,6 +34,7 @@ struct AudienceSurvey {
   std::uint32_t lowered_count = 0;
   std::size_t below_count = 0;  // Players that now play below and above their admitted rendition.
   std::size_t above_count = 0;
+  std::uint32_t direct_viewer_count = 0;  // Players that cannot use fog nodes.
 
   // `reserved_rate` is what the pending switch of `session` has reserved.
   void add_switch(const EdgeSession& session, ByteRate reserved_rate, double edge_share);

@@ -15,8 +15,6 @@ constexpr Duration cut_onset_duration = 3s;
 constexpr double raise_gain = 0.5;
 constexpr double min_idle_fog_share = 0.03;
 constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
-// One viewer without fog nodes is entitled to this share of what is left for direct stripes.
-constexpr double direct_entitlement_share = 0.05;
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
 // These are shares of the reserve.
 constexpr double noise_share = 0.05;  // The headroom varies by this much by itself.
@@ -69,9 +67,10 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
           get_own_share(audience);
       const ByteRate idle_rate =
           clamp_to_positive(ledger.get_player_supply() - ledger.get_rates().fog);
-      free_rate =
-          (survey_.headroom - ledger.get_growth_reserve(std::min(idle_rate, expected_rate))) *
-          direct_entitlement_share;
+      free_rate = survey_.headroom - ledger.get_growth_reserve(std::min(idle_rate, expected_rate));
+      if (session.join_class == JoinClass::edge_only)
+        free_rate = std::min(free_rate, ledger.get_edge_only_room());
+      free_rate = get_direct_entitlement(free_rate, survey_.direct_viewer_count, audience);
     }
     if (free_rate < budget) budget = rates[find_rendition(rates, free_rate)];
   }
