@@ -131,10 +131,8 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   const SwitchReason reason = state.has_stopped
                                   ? SwitchReason::rendition_stopped
                                   : get_switch_reason(rendition_, limit_, state.target_rate);
-  // Only the scheduler knows where larger stripes fit, and a narrow link must catch up before it
-  // takes live stripes.
-  if (state.target_rate > rendition_.current_rate || link_.get_rate())
-    timeline_.get_fog().leave_all(now);
+  // A narrow link must catch up before it takes live stripes.
+  if (link_.get_rate()) timeline_.get_fog().leave_all(now);
   timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
   client_.restart_sessions(now);
   set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);

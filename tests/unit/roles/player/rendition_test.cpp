@@ -25,13 +25,13 @@ TEST(RenditionTest, FollowsTheCeilingWithoutAGapOrARepeatAndStaysOnFogNodes) {
   expect_continuous_playback(player);
 }
 
-TEST(RenditionTest, SwitchDownKeepsItsFogNodesWithoutASchedulerOrDirectStripes) {
+TEST(RenditionTest, SwitchKeepsItsFogNodesWithoutASchedulerOrDirectStripes) {
   SmallCluster cluster = make_ladder_cluster(50, 24);
   TestNode& player = cluster.add_player();
   cluster.run_for(3s);
   cluster.get_schedulers()[0]->is_frozen = true;
   player.direct_request_edges.clear();
-  for (const std::uint64_t kbps : {2400, 500}) {
+  for (const std::uint64_t kbps : {2400, 500, 4000}) {
     set_ceiling(player, kbps);
     cluster.run_for(3s);
     player.fog_byte_count = 0;
@@ -41,6 +41,28 @@ TEST(RenditionTest, SwitchDownKeepsItsFogNodesWithoutASchedulerOrDirectStripes) 
   }
   EXPECT_THAT(player.direct_request_edges, testing::IsEmpty());
   expect_continuous_playback(player);
+}
+
+TEST(RenditionTest, FullFogNodesRefuseAHigherRenditionAndKeepTheirOtherPlayers) {
+  SmallCluster cluster = make_ladder_cluster(60, 20);
+  TestNode& player = cluster.add_viewer("", "viewer", {500'000});
+  cluster.add_viewer("", "viewer", {2'400'000});
+  const std::vector<TestNode*> other_players = add_players(cluster, 21);
+  cluster.run_for(2s);
+  int refusal_count = 0;
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* status = std::get_if<SubscriptionStatus>(&message);
+    refusal_count += status != nullptr && status->state == SubscriptionState::refused ? 1 : 0;
+  };
+  set_ceiling(player, 0);
+  cluster.run_for(5s);
+  EXPECT_GT(refusal_count, 10);
+  EXPECT_EQ(player.renditions.back().first, 4000);
+  expect_continuous_playback(player);
+  for (const TestNode* other_player : other_players) {
+    expect_continuous_playback(*other_player);
+    EXPECT_LT(other_player->last_delay, 300ms);
+  }
 }
 
 TEST(RenditionTest, FogNodeDropsTheFeedOfATrackWithoutSubscribers) {
