@@ -303,6 +303,27 @@ TEST_F(WithdrawalTest, DetectsAFogNodeThatSilentlyStopsAlthoughItHasItsFeed) {
               testing::ElementsAre(testing::Key("fog_stripe_stopped")));
 }
 
+TEST_F(WithdrawalTest, AFogNodeOwesOnlyTheNewSessionOfAChangedSubscription) {
+  for (const std::uint8_t served_session_id : {1, 2}) {
+    trace_message(fog, 0s, Direction::sent, edge,
+                  FeedUpdate{.stripe_indices = {get_parity_index(1)}});
+    for (std::uint32_t index = 0; index < 150; ++index) {
+      const RunTime now = get_t0(index);
+      SubscriptionUpdate update{.session_id = static_cast<std::uint8_t>(index < 75 ? 1 : 2)};
+      if (index % 75 == 0) update.ticket = Ticket{1, get_parity_index(1)};
+      trace_message(fog, now, Direction::received, player, update);
+      trace_message(fog, now, Direction::sent, player,
+                    SubscriptionStatus{.state = SubscriptionState::accepted,
+                                       .session_id = update.session_id});
+      get_node(fog).record_receive(now, edge, create_feed_stripe(index, 1));
+      StripeHeader header{get_sequence(index), get_parity_index(1)};
+      header.session_id = std::min(update.session_id, served_session_id);
+      get_node(fog).record_send(now, player, create_stripe(header), stripe_wire_size);
+    }
+    EXPECT_EQ(find_violations("admission").contains("fog_stripe_stopped"), served_session_id == 1);
+  }
+}
+
 TEST_F(WithdrawalTest, LearnsTheStripeOfASubscriptionThatResumesWithoutATicket) {
   for (const std::uint8_t later_feed_id : {1, 2}) {
     trace_message(fog, 0s, Direction::sent, edge,
