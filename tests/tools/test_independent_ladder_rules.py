@@ -59,6 +59,7 @@ def test_a_switch_on_a_slow_link_breaks_no_rule(record):
 @pytest.mark.parametrize(
     ("rule", "plant_case"),
     [
+        (promise_rules.check_publication, partial(faults.omit_input, duration_s=2.9)),
         (switch_rules.check_track_outages, partial(faults.stay_on_stopped_track, excess_s=-0.1)),
         (entitlement_rules.check_lowerings, partial(faults.lower_after_refusal, fault_age_s=14.9)),
         (entitlement_rules.check_lowerings, partial(faults.lower_on_limited_link, peak_ratio=1.24)),

@@ -91,6 +91,12 @@ def stay_on_stopped_track(record: Record, excess_s: float = 0.1) -> None:
     record.track_outages = [TrackOutage(1, start, end)]
 
 
+def omit_input(record: Record, duration_s: float = 3.1) -> None:
+    time = plant_switch(record)
+    record.faults = [Fault("origin-0", time, math.inf)]
+    record.chunks = {s: c for s, c in record.chunks.items() if not time < c.t0 < time + duration_s}
+
+
 def lower_with_fault_alone(record: Record) -> None:
     time = plant_switch(record)
     record.faults = [Fault("fog-0", time - 1, time)]
@@ -139,6 +145,7 @@ PLANTED_FAULTS: dict[promise_rules.Rule, list[Callable[[Record], object]]] = {
     switch_rules.check_frame_order: [partial(move_output_end, frame_offset=1)],
     switch_rules.check_switch_overlaps: [partial(plant_switch, old_offset=1), skip_played_moment],
     switch_rules.check_track_outages: [stay_on_stopped_track],
+    promise_rules.check_publication: [omit_input, partial(omit_input, duration_s=math.inf)],
     promise_rules.check_skip_log: [partial(plant_switch, old_offset=-1)],
     entitlement_rules.check_lowerings: [
         lower_with_fault_alone,

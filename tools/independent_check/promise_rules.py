@@ -29,6 +29,7 @@ from boundary_record import (
 
 MAX_DELAY_S = 3.0
 RETENTION_S = 60.0
+FAILOVER_TIMEOUT_S = 3.0
 DEAD_NODE_TIMEOUT_S = 5.0
 ALL_STRIPES = (1 << STRIPE_COUNT) - 1
 STRIPE_PATHS = {("origin", "edge"), ("edge", "fog"), ("edge", "player"), ("fog", "player")}
@@ -84,6 +85,26 @@ def check_input_order(record: Record) -> Verdicts:
     for (_, previous), (sequence, chunk) in pairwise(sorted(record.chunks.items())):
         detail = f"chunk {format_sequence(sequence)} repeats input"
         yield None if chunk.start >= previous.end else record.describe_case(chunk.t0, "", detail)
+
+
+def check_publication(record: Record) -> Verdicts:
+    """All input is published, except while its track is stopped, or within FAILOVER_TIMEOUT_S of
+    an origin's failure. Unpublished input is due to nobody, so no other rule misses it."""
+    failovers = [
+        (fault.start - record.deadline, fault.start + FAILOVER_TIMEOUT_S)
+        for fault in record.faults
+        if get_role(fault.node) == "origin"
+    ]
+    end_time = max((s.leave_time for s in record.sessions if s.leave_time < math.inf), default=0)
+    due_chunks = DueChunks(record)
+    for track, sequences in due_chunks.sequences.items():
+        outages = entitlement_rules.find_track_outages(record, track)
+        periods = failovers + [(a - record.deadline, b + FAILOVER_TIMEOUT_S) for a, b in outages]
+        gaps, last_t0 = due_chunks.input_gaps[track], due_chunks.get_t0(sequences[-1])
+        for start, end in gaps + [(last_t0, end_time)] * (last_t0 < end_time - record.deadline):
+            detail = f"track {track} is not published for {end - start:.2f} s"
+            is_permitted = any(first <= start and end <= last for first, last in periods)
+            yield None if is_permitted else record.describe_case(start, "origins", detail)
 
 
 class DueChunks:
@@ -356,7 +377,8 @@ def check_hops(record: Record) -> Verdicts:
 
 def check_rate_caps(record: Record) -> Verdicts:
     for node, cap in record.caps.items():
-        sends = record.sends[node]
+        if not (sends := record.sends[node]).times:
+            continue
         first = size = peak_size = 0
         peak_time = 0.0
         for time, packet_size in zip(sends.times, sends.sizes, strict=True):
@@ -379,6 +401,7 @@ LADDER_RULES: RuleTable = [
     ("order", "switches are at keyframes", switch_rules.check_switch_points),
     ("order", "no frame is output twice", switch_rules.check_frame_order),
     ("order", "no moment is in two tracks", switch_rules.check_switch_overlaps),
+    ("timeliness", "a failover loses at most 3 s", check_publication),
     ("skip", "players leave a stopped track", switch_rules.check_track_outages),
     ("admission", "lowered only for a cause", entitlement_rules.check_lowerings),
     ("admission", "lowered players go first", entitlement_rules.check_overtaking_joins),
