@@ -43,3 +43,5 @@ levels below their own process.
 |---|---|---|
 | `smoke.toml` on sockets | By default two threads run all homes, and used 36 s of CPU time in 33 s. On busy cores they fell 2.7 s behind | The test uses six threads. `make bench` checks the lateness with the default |
 | Falling behind in open GOPs | **Product:** [a seek after a restart of the stream](open-gop.md#seeks) | Fixed, and the test now always reaches that case |
+| Eight tests in Chromium, in one run at a load of 95 | Chromium sets its threads' niceness to absolute values, so 113 of 146 ran at the priority of the simulations | A preloaded `setpriority` that does nothing |
+| The ingest tests took up to 46 s instead of 10 s | Their encoders had been given the low priority, and x265 ran slowest | They have their test's priority again |

@@ -16,3 +16,5 @@ target_link_libraries(offline_remux PRIVATE fogrelay_remux)
 
 add_executable(stall_monitor stall_monitor.cpp)
 target_link_libraries(stall_monitor PRIVATE fogrelay_posix)
+
+add_library(keep_priority MODULE keep_priority.cpp)

@@ -9,10 +9,11 @@ from pathlib import Path
 
 from marionette import MarionetteConnection
 from namespaces import SERVER_IPV4, SERVER_IPV6
-from processes import wait_for_value, wait_until
+from processes import BUILD_DIRECTORY, wait_for_value, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
+KEEP_PRIORITY_LIBRARY = BUILD_DIRECTORY / "tests" / "e2e" / "libkeep_priority.so"
 CHROMIUM_FLAGS = [
     *"""--headless --disable-gpu --disable-quic --no-first-run --disable-sync
     --disable-background-networking --disable-component-update --disable-dev-shm-usage
@@ -86,7 +87,9 @@ class Chromium(PlayerPageProbe, webdriver.Chrome):
         options.binary_location = shutil.which("chromium")
         for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
-        super().__init__(options=options, service=Service(shutil.which("chromedriver")))
+        environment = os.environ | {"LD_PRELOAD": str(KEEP_PRIORITY_LIBRARY)}
+        service = Service(shutil.which("chromedriver"), env=environment)
+        super().__init__(options=options, service=service)
 
     def set_viewport_size(self, width, height):
         metrics = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}

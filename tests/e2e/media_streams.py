@@ -10,7 +10,7 @@ import urllib.request
 
 from cluster import wait_for_log
 from host_stalls import measure_excused_duration_s
-from processes import LOW_PRIORITY, run_command
+from processes import run_command
 from stream_checks import PACKET_SIZE
 
 FRAME_RATE = 25
@@ -35,7 +35,7 @@ def encode_stream(path, codec=H264, width=320, kbps=1000, audio_start_s=0, optio
     arguments += f"""-t 12 {codec} -g {KEYFRAME_INTERVAL} -pix_fmt yuv420p -b:v {kbps * 0.9}k
         -maxrate {kbps * 0.9}k -bufsize {kbps / 4}k -c:a aac -b:a 48k -pes_payload_size 0
         {options} -f mpegts""".split()
-    run_command(*LOW_PRIORITY, *FFMPEG, *arguments, path, timeout_s=300)
+    run_command(*FFMPEG, *arguments, path)
     return path
 
 
