@@ -51,11 +51,15 @@ ByteRate JoinClasses::get_required_rate(TimePoint now, JoinClass join_class,
   if (results.has_found_extras && now < results.expiry_time) {
     return get_cheap_join_room(stream_rate, ledger_.get_margin());
   }
-  const bool is_restricted =
-      is_expensive(join_class) &&
-      ledger_.get_rates().direct >= ledger_.get_capacity() * min_direct_share;
   return stream_rate +
-         (is_restricted ? ledger_.get_growth_reserve(projected_fog_rate_) : ByteRate{});
+         (is_restricted(join_class) ? ledger_.get_growth_reserve(projected_fog_rate_) : ByteRate{});
+}
+
+bool JoinClasses::is_restricted(JoinClass join_class) const {
+  // rates.direct lacks the edge-only players that have yet to request their stripes.
+  const StripeUsage<ByteRate>& rates = ledger_.get_rates();
+  return is_expensive(join_class) &&
+         std::max(rates.direct, rates.edge_only) >= ledger_.get_capacity() * min_direct_share;
 }
 
 bool JoinClasses::is_expensive(JoinClass join_class) const {

@@ -40,6 +40,9 @@ class JoinClasses {
                                            ByteRate stream_rate) const;
   // True if the last joins of `join_class` needed more than a few direct stripes.
   [[nodiscard]] bool is_expensive(JoinClass join_class) const;
+  // True if `join_class` is expensive, and direct stripes already have min_direct_share of the
+  // edge.
+  [[nodiscard]] bool is_restricted(JoinClass join_class) const;
 
  private:
   struct SearchResults {

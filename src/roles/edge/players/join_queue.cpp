@@ -46,6 +46,15 @@ std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
                                                           : std::nullopt;
 }
 
+bool JoinQueue::has_cheap_waiting_player() const {
+  for (std::size_t index = 0; index < join_class_count; ++index) {
+    if (!waiting_queues_.at(index).empty() &&
+        !join_classes_.is_expensive(static_cast<JoinClass>(index)))
+      return true;
+  }
+  return false;
+}
+
 bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   const Ledger& ledger = context_.ledger;
   const EdgeSession& session = sessions_.get_session(peer);
@@ -70,6 +79,8 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   // The limits of a class favour other joins, all of which come after this one.
   if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
     return std::min(cost, required_rate) <= free_rate;
+  // The growth of the audience also pauses while cheap joins wait for room.
+  if (join_classes_.is_restricted(session.join_class) && has_cheap_waiting_player()) return false;
   return required_rate <= free_rate &&
          (session.join_class != JoinClass::edge_only || cost <= ledger.get_edge_only_room());
 }

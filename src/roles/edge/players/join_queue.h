@@ -32,12 +32,13 @@ class JoinQueue {
   using WaitingQueue = std::map<QueuePosition, PeerIndex>;
 
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer) const;
+  [[nodiscard]] bool has_cheap_waiting_player() const;
 
   const EdgeContext& context_;
   PlayerSessions& sessions_;
   const JoinClasses& join_classes_;
   const RenditionPlanner& renditions_;
-  // The classes have different limits, so they queue apart and block nobody.
+  // The classes have different limits, so they queue apart.
   std::array<WaitingQueue, join_class_count> waiting_queues_;
   std::uint64_t queue_counter_ = 0;
   std::set<PeerIndex> counted_peers_;

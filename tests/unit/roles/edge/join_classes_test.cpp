@@ -78,6 +78,14 @@ TEST_F(JoinClassesTest, RestrictsNoClassWhileDirectStripesTakeUnderAFifthOfTheEd
   EXPECT_EQ(get_extra_slots(JoinClass::fog_unreachable), 0);
 }
 
+TEST_F(JoinClassesTest, CountsEdgeOnlyPlayersBeforeTheyRequestTheirStripes) {
+  ledger.update_usage(reservation, {.stripe_counts = {.edge_only = 199}});
+  EXPECT_FALSE(classes.is_restricted(JoinClass::edge_only));
+  ledger.update_usage(reservation, {.stripe_counts = {.edge_only = 200}});
+  EXPECT_TRUE(classes.is_restricted(JoinClass::edge_only));
+  EXPECT_FALSE(classes.is_restricted(JoinClass::cone));
+}
+
 TEST_F(JoinClassesTest, RestrictsNoClassOnceTheFogNodesAreFull) {
   set_usage(300, 10'000);
   classes.measure_growth(now += 1s);
