@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::scheduler {
 namespace {
 
@@ -48,29 +50,22 @@ void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
                                const ReceiverReport& report) {
   if (report.sources.size() > max_source_count) return;
   const std::optional<double> median_loss = find_median_loss(report);
-  for (const PoolSource& source : find_pool_sources(report)) {
-    count_stripes(*source.report);
+  // A player sends the same report to each of its schedulers, so each counts only its own nodes.
+  for (const SourceReport& source : report.sources) {
+    Record* record = source.expected_count > 0 ? find_record(source.node_id) : nullptr;
+    if (record == nullptr) continue;
+    count_stripes(source);
     if (median_loss && *median_loss <= max_voter_loss)
-      count_loss_vote(now, viewer_id, source, *median_loss);
+      count_loss_vote(now, viewer_id, source, *median_loss, *record);
   }
   count_accusations(now, viewer_id, report);
 }
 
-// A player sends the same report to each of its schedulers, so each counts only its own nodes. This
-// loop does nothing but the lookups, so that their cache misses overlap.
-std::vector<Reputation::PoolSource> Reputation::find_pool_sources(const ReceiverReport& report) {
-  std::vector<PoolSource> sources;
-  sources.reserve(report.sources.size());
-  for (const SourceReport& source : report.sources) {
-    const FogEntry* entry = pool_.find_node(source.node_id);
-    if (source.expected_count == 0 || entry == nullptr) continue;
-    std::unique_ptr<Record>& record = records_[source.node_id];
-    if (record == nullptr) record = std::make_unique<Record>();
-    __builtin_prefetch(&entry->needed_count);
-    __builtin_prefetch(record.get());
-    sources.push_back({&source, entry, record.get()});
-  }
-  return sources;
+Reputation::Record* Reputation::find_record(std::uint64_t node_id) {
+  if (Record* record = find_value(records_, node_id)) return record;
+  const FogEntry* entry = pool_.find_node(node_id);
+  if (entry == nullptr) return nullptr;
+  return &(records_[node_id] = {.subscriber_count = entry->needed_count + entry->revocable_count});
 }
 
 // `source` is scaled down to max_counted_stripe_count, which bounds the weight of a false one.
@@ -81,22 +76,19 @@ void Reputation::count_stripes(const SourceReport& source) {
 }
 
 // Each node is compared with the same player's median, so bad Wi-Fi affects no node's vote.
-void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, const PoolSource& source,
-                                 double median_loss) {
-  const SourceReport& report = *source.report;
-  Record& record = *source.record;
-  if (report.expected_count < min_expected_count ||
+void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, const SourceReport& source,
+                                 double median_loss, Record& record) {
+  if (source.expected_count < min_expected_count ||
       std::ranges::count(record.recent_voters, viewer_id) > 0) {
     return;
   }
   record.recent_voters.at(record.vote_count++ % record.recent_voters.size()) = viewer_id;
   record.vote_time = now;
-  const double excess_count = report.lost_count - median_loss * report.expected_count;
+  const double excess_count = source.lost_count - median_loss * source.expected_count;
   const bool is_lossy =
-      excess_count >= std::max(min_excess_count, min_excess_loss * report.expected_count);
-  const double vote_count = std::max(
-      min_averaged_vote_count,
-      averaged_report_count * (source.entry->needed_count + source.entry->revocable_count));
+      excess_count >= std::max(min_excess_count, min_excess_loss * source.expected_count);
+  const double vote_count =
+      std::max(min_averaged_vote_count, averaged_report_count * record.subscriber_count);
   record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) / vote_count;
   record.is_demoted = record.lossy_share > (record.is_demoted ? restoration_share : demotion_share);
 }
@@ -129,10 +121,12 @@ void Reputation::remove_expired(TimePoint now) {
   std::erase_if(bans_, [&](const auto& ban) { return now >= ban.second; });
   const auto has_left = [&](const auto& entry) { return pool_.find_node(entry.first) == nullptr; };
   erase_if(records_, has_left);
-  for (const auto& [node_id, record] : records_) {
-    if (now - record->vote_time > vote_lifetime) {
-      record->is_demoted = false;
-      record->lossy_share = std::min(record->lossy_share, restoration_share);
+  for (auto& [node_id, record] : records_) {
+    const FogEntry& entry = *pool_.find_node(node_id);
+    record.subscriber_count = entry.needed_count + entry.revocable_count;
+    if (now - record.vote_time > vote_lifetime) {
+      record.is_demoted = false;
+      record.lossy_share = std::min(record.lossy_share, restoration_share);
     }
   }
   std::erase_if(accusations_, has_left);
@@ -144,7 +138,7 @@ void Reputation::remove_expired(TimePoint now) {
 
 bool Reputation::is_demoted(std::uint64_t node_id) const {
   const auto record = records_.find(node_id);
-  return record != records_.end() && record->second->is_demoted;
+  return record != records_.end() && record->second.is_demoted;
 }
 
 std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
@@ -155,7 +149,7 @@ std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
 std::vector<std::uint64_t> Reputation::get_demoted_nodes() const {
   std::vector<std::uint64_t> node_ids;
   for (const auto& [node_id, record] : records_) {
-    if (record->is_demoted) node_ids.push_back(node_id);
+    if (record.is_demoted) node_ids.push_back(node_id);
   }
   std::ranges::sort(node_ids);
   return node_ids;

@@ -16,6 +16,7 @@ class Reputation {
   explicit Reputation(FogPool& pool) : pool_(pool) {}
 
   void handle_report(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
+  // Call about every second.
   void remove_expired(TimePoint now);
 
   [[nodiscard]] bool is_banned(std::uint64_t node_id) const { return bans_.contains(node_id); }
@@ -31,27 +32,24 @@ class Reputation {
     double weight = 0;
     TimePoint time;
   };
-  struct alignas(64) Record {  // One cache line.
-    double lossy_share = 0;    // Of recent votes.
+  // With its key, it has the size of a cache line.
+  struct Record {
+    double lossy_share = 0;  // Of recent votes.
     std::array<std::uint64_t, 4> recent_voters{};
     TimePoint vote_time;
-    std::uint32_t vote_count = 0;
+    std::uint32_t subscriber_count = 0;  // A copy, so that a report need not read the FogEntry.
+    std::uint8_t vote_count = 0;         // Wraps around.
     bool is_demoted = false;
   };
-  // A source of a report that is in this pool.
-  struct PoolSource {
-    const SourceReport* report = nullptr;
-    const FogEntry* entry = nullptr;
-    Record* record = nullptr;
-  };
-  [[nodiscard]] std::vector<PoolSource> find_pool_sources(const ReceiverReport& report);
+  // Returns nullptr for a node of another pool.
+  [[nodiscard]] Record* find_record(std::uint64_t node_id);
   void count_stripes(const SourceReport& source);
-  static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, const PoolSource& source,
-                              double median_loss);
+  static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, const SourceReport& source,
+                              double median_loss, Record& record);
   void count_accusations(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
 
   FogPool& pool_;
-  boost::unordered_flat_map<std::uint64_t, std::unique_ptr<Record>> records_;
+  boost::unordered_flat_map<std::uint64_t, Record> records_;
   // By node id, and then by viewer id.
   std::map<std::uint64_t, std::map<std::uint64_t, Accusation>> accusations_;
   std::map<std::uint64_t, TimePoint> bans_;  // The time at which each ends.
