@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "policy/join_room.h"
 #include "roles/edge/edge_context.h"
 #include "roles/edge/players/join_classes.h"
 #include "transport/lease_issuer.h"
@@ -95,7 +96,9 @@ struct EdgeSession {
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
   [[nodiscard]] bool is_streaming() const { return state == SessionState::streaming; }
   // True until a player has had time to find fog nodes after its admission or switch.
-  [[nodiscard]] bool is_settling(TimePoint now) const { return now - switch_time < 3s; }
+  [[nodiscard]] bool is_settling(TimePoint now) const {
+    return now - switch_time < settling_duration;
+  }
   [[nodiscard]] bool is_switching(TimePoint now) const {
     return next_track != nullptr || (is_settling(now) && switch_time != admission_time);
   }

@@ -69,6 +69,22 @@ TEST(AdmissionTest, LimitsEdgeOnlyViewersWithoutBlockingOthers) {
   EXPECT_TRUE(is_admitted(third));
 }
 
+TEST(AdmissionTest, AdmitsAWaitingFogViewerBeforeAnEarlierEdgeOnlyOneAfterAPause) {
+  SmallCluster cluster{{.max_edge_only_fraction = 1}, 29, 24};  // Room for five whole streams.
+  for (int index = 0; index < 4; ++index) cluster.add_player(true);
+  cluster.run_for(2s);
+  auto& edge = dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node);
+  edge.set_joins_frozen(true);
+  const TestNode& edge_only_player = cluster.add_player(true);
+  cluster.run_for(100ms);
+  const TestNode& fog_player = cluster.add_player();
+  cluster.run_for(4s);
+  edge.set_joins_frozen(false);
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_admitted(fog_player));
+  EXPECT_TRUE(is_admitted(edge_only_player));
+}
+
 class SlowDownlinkTest : public testing::TestWithParam<std::tuple<double, std::uint32_t>> {};
 
 TEST_P(SlowDownlinkTest, TellsThePlayerAndLimitsWhatItDraws) {
