@@ -19,7 +19,7 @@ A filter in the matcher is not enough for that. The matcher scans the 160 emptie
 account knows are fuller, because they carry its players. At the limit it therefore also matches from the
 account's own list. In the unit test, 100 channels of one account each get their 20 tickets from 256 of 600 nodes.
 
-The table is limited to 96 MiB, about 210,000 ordinary accounts, and forgets the least recently active first.
+The table is limited to 96 MiB, about 210,000 ordinary accounts (460,000 with [smaller entries](scheduler-cost.md)), and forgets the least recently active first.
 
 ## What remains
 

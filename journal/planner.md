@@ -139,3 +139,47 @@ highest rendition appear to keep its feed on most nodes, and push half of the au
 | `unequal-uplinks` | 2; new: 901 to 904 | 1,552 | 1,550 to 1,552 | 0 to +0.1% |
 | `final-ladder`, at 4 Mbps | 801 | 2,968 | 2,933 | +1.2% |
 | The same at scale 0.25 | 2; new: 901 to 904 | 732; 733, 733, 737, 728 | 728; 730, 731, 735, 727 | +0.1% to +0.5% |
+
+## Replaying the joins
+
+The ledger changed admission, and the supplies above had neither browsers nor viewers without fog nodes.
+`tools/check_planner.py` now draws all of these, and also surges, wrong forecasts and lossy players. On seeds 1 to 120 at
+`5f17f50`, the model above was within 5% for 99. Its errors were no longer high, but up to 64% low.
+
+It assumed that all classes of viewers are admitted in proportion until the edges are full, and it derived the mix of
+renditions from that one capacity. Edges do neither. We considered a closed formula for each rule, but an entitlement
+depends on the state at the moment of its join. `AudienceModel` therefore replays the arrivals in 500 steps with fractional
+viewers, and `EdgeModel` calculates the commitments of each state. A plan takes under a second.
+
+| Cause | Seeds | Error before | Error after |
+|---|---|---|---|
+| Edges hold back expensive joins while the audience grows, to keep the reserve for a full fog | 16, 17, 22, 27 | -8 to -16% | Within 3% |
+| No fog node takes the feed of a rendition that nobody watches | 10 | -64% | +5% |
+| Viewers without fog nodes are admitted to lower renditions | 15, total bitrate | -17% | Within 5% |
+| Late viewers who can reach symmetric nodes are cheap, so more of them are admitted, and they fill those nodes | 68, 76 | -7% and -5% | Within 3% |
+| For 3 s, a join counts with a quarter of its rate, so a surge is admitted lower, and leaves room beyond the forecast | 4, 28, 53 | -10 to -11% | Within 3% |
+| A pool widens its nodes only if it has a viewer who needs that | 56, 69 | -9% and -55% | -5% and -31% |
+| After a pause of 3 s, a join needs a whole stream again | 7, 59 | +6% and +11% | +4% and +8% |
+
+The last row is an approximation: the model takes the middle between the two limits. It costs `unequal-uplinks` 1.3%.
+All other constants are those of the edge. Together, 111 of the 120 were within 5%.
+
+**Wrong guesses.** We blamed the remaining high errors on the control traffic of players that wait at four edges, and the
+figures fitted three seeds. But those players ask only every 3 s. We also expected the remainder to be the simulator's
+own noise. With two other warm-up times, eight of ten seeds varied by at most 3%, and only seeds 29 and 40 by 10% and 5%.
+
+### A fault of the system
+
+On an edge of ten streams, admissions can pause for over 3 s while many players wait. The edge took that for the end of
+the audience's growth, and admitted an edge-only viewer in place of 14 others. A burst of edge-only viewers also passed
+the limit of a fifth together, because it counted only granted stripes. Expensive joins beyond that fifth now wait while
+any cheap one does, and edge-only viewers count from their admission.
+
+| Seed | 6 | 29 | 57 | 59 | 109 |
+|---|---|---|---|---|---|
+| Carried at `5f17f50` | 235 | 423 | 744 | 345 | 461 |
+| Counting from admission, alone | 235 | 430 | 770 | 356 | 471 |
+| Carried at `a89fd5a` | 235 | 438 | 737 | 356 | 445 |
+| With both changes | 249 | 457 | 770 | 356 | 471 |
+
+Thirteen other supplies gained 0 to 1%. Of 200 transient schedules, the same five failed before and after.

@@ -33,15 +33,17 @@ Two consecutive runs on a busy machine, which both completed about 4,200 joins a
 
 ## CPU time
 
-We found no regression. In alternating runs on a busy machine, `bb1ba53` itself ranged from 0.83 of a core at 4,998 joins
+We could measure neither a regression nor a gain. In alternating runs on a busy machine, `bb1ba53` itself ranged from 0.83 of a core at 4,998 joins
 a second to 0.98 at 2,922. `5f17f50` needed 0.84 at 5,080 when that machine was quieter.
 
 A machine of 8 cores cannot generate the full load, so these runs offer 1,500 joins a second. They are three alternating
-rounds, and the ranges overlap.
+rounds.
 
 | Version | Cores without joins | Microseconds for each join |
 |---|---|---|
-@@ROWS@@
+| `bb1ba53` | 0.145, 0.130, 0.133 | 203, 192, 195 |
+| Now | 0.144, 0.138, 0.148 | 182, 217, 256 |
+| Now, with at most one read in a millisecond | 0.130, 0.129, 0.121 | 200, 184, 221 |
 
 Half of the time is the kernel's, for waking up and for sending on loopback. Key exchanges take 11%. Reports took 18%,
 almost all of it in cache misses: each of a report's 20 sources read two hash tables and the node's entry in the pool.
