@@ -61,7 +61,7 @@ EdgeBudget EdgeModel::get_budget(const ViewerCounts& counts, double arrived_coun
       fog_demands[static_cast<std::size_t>(viewers.reachability)] += stripe_count;
   }
   const FogAssignment assignment = fog_.assign_stripes(fog_demands);
-  const double fog_count = assignment.needed_count;
+  const double fog_count = std::min(demand, assignment.needed_count);  // Despite rounding errors.
   lost_count += fog_count * (supply_.drop_rate + 2 * supply_.fog_link_loss);
   // A player that has all its extra stripes asks no edge for a lost one.
   if (assignment.revocable_count > 0) {
