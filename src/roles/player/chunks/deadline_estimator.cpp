@@ -57,7 +57,11 @@ DeadlineEstimator::Bound DeadlineEstimator::get_bound(TimePoint now,
   const Bound bound = bounds_.find_bound(chunk.sequence);
   const Duration arrival_timeout =
       std::min(chunk_interval_ + usual_arrival_spread, playout_deadline_ / 4 - 2 * min_rtt_);
-  if (bound.sequence == chunk.sequence || now - chunk.known_time > arrival_timeout) return bound;
+  const bool has_epoch_ended =
+      bounds_.find_bound({UINT64_MAX}).sequence.get_epoch() > chunk.sequence.get_epoch();
+  if (bound.sequence == chunk.sequence || has_epoch_ended ||
+      now - chunk.known_time > arrival_timeout)
+    return bound;
   return std::ranges::max(bound, tentative_bounds_.find_bound(chunk.sequence), {}, &Bound::time);
 }
 

@@ -338,10 +338,15 @@ void EdgeClient::restart_discovery() {
 }
 
 void EdgeClient::connect_second_edge(TimePoint now) {
-  EdgeConnection& edge = edges_[edges_.find_second_edge(now)];
-  edge.use_time = now;
-  if (!edge.is_established() || now - edge.get_request_time() > renewal_interval) {
-    probe_edge(now, edge);
+  // Edges often fail together, and no time is left to try them in turn.
+  const bool has_failure =
+      std::ranges::any_of(edges_, [&](const EdgeConnection& edge) { return edge.is_silent(now); });
+  const EdgeConnection& second_edge = edges_[edges_.find_second_edge(now)];
+  for (EdgeConnection& edge : edges_) {
+    if (&edge != &second_edge && (!has_failure || second_edge.is_open())) continue;
+    edge.use_time = now;
+    if (!edge.is_established() || now - edge.get_request_time() > renewal_interval)
+      probe_edge(now, edge);
   }
 }
 

@@ -131,12 +131,14 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   const SwitchReason reason = state.has_stopped
                                   ? SwitchReason::rendition_stopped
                                   : get_switch_reason(rendition_, limit_, state.target_rate);
+  last_discarded_chunk_ = {
+      offer.message.previous_track_id,
+      std::max(offer.message.end_sequence, timeline_.get_stream().get_confirmed_sequence())};
   // A narrow link must catch up before it takes live stripes.
   if (link_.get_rate()) timeline_.get_fog().leave_all(now);
   timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
   client_.restart_sessions(now);
   set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
-  discarded_keyframe_ = {offer.message.previous_track_id, offer.message.end_sequence};
   is_switch_announced_ = false;
   first_switch_sequence_ = {};
   ++switch_count_;
@@ -149,7 +151,8 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   const CatalogTrack* target = find_track(client_.get_catalog(), status.track_id);
   const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
   if (target == nullptr || !client_.get_lease().is_active() || message.end_sequence < position ||
-      std::pair{status.track_id, status.start_sequence} == discarded_keyframe_ ||
+      (status.track_id == last_discarded_chunk_.first &&
+       status.start_sequence <= last_discarded_chunk_.second) ||
       status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {
     return {};
   }

@@ -67,8 +67,8 @@ class RenditionSwitcher {
   bool is_switch_announced_ = false;
   SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
   std::optional<TimePoint> hold_time_;
-  // The track that the last switch left, and its keyframe, whose stripes the player has discarded.
-  std::pair<TrackId, SequenceNumber> discarded_keyframe_;
+  // Of the track that the last switch left. A return to it starts after the discarded stripes.
+  std::pair<TrackId, SequenceNumber> last_discarded_chunk_;
   std::uint64_t switch_count_ = 0;
 };
 

@@ -85,6 +85,8 @@ void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_g
 void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon) {
   for (const SequenceNumber sequence :
        subscription_.take_unannounced_chunks(horizon, !client_.is_downlink_slow())) {
+    const auto& chunks = subscription_.get_assembler().get_chunks();
+    if (chunks.contains(sequence) && chunks.at(sequence).is_known()) continue;
     const EdgeSelection selection = edges_.choose_hedge_edges(now);
     for (std::size_t index = 0; index < edges_.size(); ++index) {
       if (selection[index])

@@ -266,6 +266,19 @@ TEST_F(EpochEndTest, AfterAFailoverOnlyTheChunksOfTheOldEpochAreOverdue) {
   EXPECT_FALSE(deadlines.is_request_due(now, {SequenceNumber::from_parts(3, 0), now}, now));
 }
 
+TEST_F(EpochEndTest, InheritedChunkIsOverdueAlthoughTheNewLeaderHasEndedTheSilence) {
+  status.latest_age = 1800ms;
+  stream.handle_status(now, status, 30ms);
+  const SequenceNumber inherited_sequence = status.latest_sequence.get_next();
+  EXPECT_FALSE(stream.get_deadlines().is_request_due(now, {inherited_sequence, now}, now));
+  stream.handle_status(now,
+                       {.echoed_send_time = now.time_since_epoch() - 30ms,
+                        .latest_sequence = SequenceNumber::from_parts(3, 0),
+                        .chunk_interval = 50ms},
+                       30ms);
+  EXPECT_TRUE(stream.get_deadlines().is_request_due(now, {inherited_sequence, now}, now));
+}
+
 TEST_F(EpochEndTest, FollowsAnEdgeThatSetsItsClockBack) {
   status.echoed_send_time = 1us;
   stream.handle_status(now, status, 10ms);
