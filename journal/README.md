@@ -36,6 +36,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 ## Repair and recovery
 
 - [deadline-guard](deadline-guard.md): One component that makes the last request for each chunk. The removed rules are in [removed-repair-heuristics.patch](removed-repair-heuristics.patch).
+- [late-requests](late-requests.md): Why requests still missed their deadline, requests by number, and what still fails. A rejected deletion is in [six-player-heuristics.patch](six-player-heuristics.patch).
 - [requests-before-the-deadline](requests-before-the-deadline.md): The earlier rules for asking an edge before each deadline. *Replaced* by [deadline-guard](deadline-guard.md).
 - [repair-policy](repair-policy.md): Repair as small policies, and the gain of each. *Replaced in part* by [deadline-guard](deadline-guard.md).
 - [repair-timing](repair-timing.md): Telling a lost stripe from a slow one.
