@@ -45,6 +45,7 @@ headroom therefore falls after a revocation, and a controller that follows it re
 | First version | What happened | Now |
 |---|---|---|
 | Raises borrow 40% of the reserve while they switch | The headroom stayed negative, so joins waited 10.8 s at p99, and each waiting join caused revocations | The borrowed part does not count against joins |
+| No switch counts against joins | After a rendition outage without a forecast, the returning players kept their direct stripes, and 1 of 12 seeds admitted 70 players where 67 fit | Switches are exempt only up to the revocable rate. None of the 12 admits more than 67 |
 | A join needs headroom | It waited for a keyframe and a search whenever raises had filled the system | It may take a quarter of the reserve if as much is revocable |
 | What a switch fetches counts as repairs | We suspect that switches raised the repair estimate, and so caused further switches. It was not measured by itself | It does not count |
 | Any deficit is revoked | The 5% cut cost 4.5% of the picture for 30 s, although the reserve had carried it | A deficit of a quarter of the reserve that appears within 3 s is a cut, and may take 75% of the reserve for a minute. One that grows later is revoked at once |

@@ -38,6 +38,11 @@ struct AudienceSurvey {
 
   // `reserved_rate` is what the pending switch of `session` has reserved.
   void add_switch(const EdgeSession& session, ByteRate reserved_rate, double edge_share);
+  // The part of switching_rate that joins may take. A switch may find no fog slots and keep its
+  // direct stripes, and then only a revocation can return them.
+  [[nodiscard]] ByteRate get_temporary_rate() const {
+    return std::min(switching_rate, revocable_rate);
+  }
   // True if `candidate` is at least two renditions below a raised player.
   [[nodiscard]] bool is_far_below(const SwitchCandidate& candidate) const {
     return !raised.empty() && candidate.index >= raised.back().index + 2;

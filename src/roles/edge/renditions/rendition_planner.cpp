@@ -152,7 +152,7 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   const ByteRate spare_rate = (audience.capacity - audience.playing_rate) * get_own_share(audience);
   switcher_.update_switches(now, std::min(spare_rate * raise_gain, survey_.headroom));
   survey_ = survey_audience(now, context_.ledger, sessions_, switcher_, join_classes_);
-  context_.ledger.set_switching_rate(survey_.switching_rate);
+  context_.ledger.set_switching_rate(survey_.get_temporary_rate());
   measure_growth(now);
   update_cut_rate(now);
   const bool is_full = survey_.headroom < context_.tracks.get_largest_track().get_stream_rate();
@@ -317,7 +317,7 @@ void RenditionPlanner::start_switch(TimePoint now, const SwitchCandidate& candid
   const ByteRate reserved_rate = switcher_.get_pending_rate(candidate.peer);
   survey_.headroom -= reserved_rate;
   survey_.add_switch(sessions_.get_session(candidate.peer), reserved_rate, candidate.edge_share);
-  context_.ledger.set_switching_rate(survey_.switching_rate);
+  context_.ledger.set_switching_rate(survey_.get_temporary_rate());
 }
 
 void RenditionPlanner::collect_metrics(MetricSink& sink) const {
