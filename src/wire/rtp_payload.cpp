@@ -22,7 +22,7 @@ bool defines_context(ByteView datagram) {
   return packet && !packet->is_long && !packet->header.is_repair && packet->header.session_id != 0;
 }
 
-StripeContext& get_context(std::vector<StripeContext>& contexts, std::uint8_t session_id) {
+StripeContext& get_context(StripeContexts& contexts, std::uint8_t session_id) {
   for (StripeContext& context : contexts) {
     if (context.prefix[1] % context_count == session_id % context_count) return context;
   }
@@ -73,8 +73,10 @@ std::optional<ByteView> RtpPayloadDecoder::decode_payload(std::uint32_t rtp_time
   if (payload.size() < header_size) return std::nullopt;
   const ByteView body = payload.subspan(header_size);
   if (min_rtp_datagram_size + body.size() > max_datagram_size) return std::nullopt;
-  datagram_.resize(min_rtp_datagram_size + body.size());
-  copy_bytes(body, copy_bytes(to_big_endian(rtp_timestamp), &datagram_[timestamp_offset]));
+  // One buffer for all connections stays in the processor's cache.
+  thread_local std::array<std::uint8_t, max_datagram_size> buffer;
+  const MutableByteView datagram{buffer.data(), min_rtp_datagram_size + body.size()};
+  copy_bytes(body, copy_bytes(to_big_endian(rtp_timestamp), &datagram[timestamp_offset]));
 
   if (is_compressed) {
     StripeContext& context =
@@ -85,16 +87,16 @@ std::optional<ByteView> RtpPayloadDecoder::decode_payload(std::uint32_t rtp_time
     const unsigned distance =
         (payload[header_size - 1] - min_sequence) % (has_one_context ? 64 : 256);
     context.sequence = static_cast<std::uint16_t>(min_sequence + distance);
-    write_big_endian(copy_bytes(context.prefix, datagram_.data()), context.sequence);
-    return datagram_;
+    write_big_endian(copy_bytes(context.prefix, datagram.data()), context.sequence);
+    return datagram;
   }
-  copy_bytes(payload.first(header_size), datagram_.data());
-  if (defines_context(datagram_)) {
+  copy_bytes(payload.first(header_size), datagram.data());
+  if (defines_context(datagram)) {
     get_context(contexts_, payload[1]) = {{payload[0], payload[1], payload[2]},
                                           read_big_endian<std::uint16_t>(&payload[3])};
   }
-  if (std::ranges::equal(datagram_, echo_request)) return std::nullopt;
-  return datagram_;
+  if (std::ranges::equal(datagram, echo_request)) return std::nullopt;
+  return datagram;
 }
 
 }  // namespace fogrelay::inline wire

@@ -5,6 +5,7 @@
 // packets of its session. The tag rejects a header that the decoder restores wrongly after a loss.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <optional>
 
 #include "base/bytes.h"
@@ -23,6 +24,8 @@ struct StripeContext {
   std::uint8_t sent_count = 0;  // Uncompressed packets with this prefix.
 };
 
+using StripeContexts = boost::container::small_vector<StripeContext, 2>;
+
 struct RtpPayload {
   std::uint32_t timestamp = 0;
   MutableByteView bytes;
@@ -36,20 +39,19 @@ class RtpPayloadEncoder {
   [[nodiscard]] RtpPayload encode_datagram(MutableByteView datagram);
 
  private:
-  std::vector<StripeContext> contexts_;
+  StripeContexts contexts_;
 };
 
 // One for each connection.
 class RtpPayloadDecoder {
  public:
-  // Returns the datagram, which is valid until the next call. Returns nullopt for an echo, and if
-  // `payload` is malformed or lacks its context.
+  // Returns the datagram, which is valid until this thread's next call on any decoder. Returns
+  // nullopt for an echo, and if `payload` is malformed or lacks its context.
   [[nodiscard]] std::optional<ByteView> decode_payload(std::uint32_t rtp_timestamp,
                                                        ByteView payload);
 
  private:
-  std::vector<StripeContext> contexts_;
-  Bytes datagram_;
+  StripeContexts contexts_;
 };
 
 }  // namespace fogrelay::inline wire

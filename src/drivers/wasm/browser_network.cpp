@@ -49,18 +49,19 @@ void BrowserNetwork::send(const Address& destination, ByteView header, ByteView 
   }
   std::erase(connection.queued_messages, message);
   connection.queued_messages.push_back(std::move(message));
-  if (connection.queued_messages.size() > max_queued_count) connection.queued_messages.pop_front();
+  if (connection.queued_messages.size() > max_queued_count)
+    connection.queued_messages.erase(connection.queued_messages.begin());
 }
 
 bool BrowserNetwork::is_connected(const Address& destination) const {
   const auto entry = connections_.find(destination);
-  return entry != connections_.end() && entry->second.state == State::open;
+  return entry != connections_.end() && entry->second->state == State::open;
 }
 
 bool BrowserNetwork::is_reachable(const Address& destination) const {
   const auto entry = connections_.find(destination);
   return entry != connections_.end() &&
-         (entry->second.has_ice_succeeded || entry->second.state == State::open);
+         (entry->second->has_ice_succeeded || entry->second->state == State::open);
 }
 
 void BrowserNetwork::request_introduction(const Address& fog_node, const Address& scheduler,
@@ -81,8 +82,8 @@ std::optional<NatBehavior> BrowserNetwork::detect_nat(const Address& edge,
 
 void BrowserNetwork::set_time(TimePoint now) {
   if (now - std::exchange(now_, now) < max_suspension) return;
-  for (auto& [peer, connection] : connections_) {
-    if (connection.state <= State::open) connection.state = State::failed;
+  for (const auto& [peer, connection] : connections_) {
+    if (connection->state <= State::open) connection->state = State::failed;
   }
   remove_expired();
 }
@@ -95,7 +96,8 @@ void BrowserNetwork::handle_ice_success(ConnectionId id) {
 }
 
 void BrowserNetwork::handle_open(ConnectionId id) {
-  for (auto& [peer, connection] : connections_) {
+  for (const auto& [peer, pointer] : connections_) {
+    PeerConnection& connection = *pointer;
     if (!connection.replacement || connection.replacement->id != id) continue;
     host_.close_connection(std::exchange(connection.id, id));
     connection.start_time = connection.replacement->start_time;
@@ -109,7 +111,7 @@ void BrowserNetwork::handle_open(ConnectionId id) {
   connection->rtt =
       std::min(connection->rtt, (now_ - connection->start_time) / setup_round_trip_count);
   connection->activity_time = now_;
-  const std::deque<Bytes> messages = std::exchange(connection->queued_messages, {});
+  const std::vector<Bytes> messages = std::exchange(connection->queued_messages, {});
   cancel_replacement(*connection);
   for (const Bytes& message : messages) send_message(*connection, message);
 }
@@ -146,7 +148,8 @@ void BrowserNetwork::check_connections() {
   if (now_ < check_time_) return;
   check_time_ = now_ + min_check_interval;
   remove_expired();
-  for (auto& [peer, connection] : connections_) {
+  for (const auto& [peer, pointer] : connections_) {
+    PeerConnection& connection = *pointer;
     if (peer.transport == Transport::tcp) continue;
     if (connection.state == State::open) {
       test_connection(connection);
@@ -191,37 +194,38 @@ void BrowserNetwork::cancel_replacement(PeerConnection& connection) {
 void BrowserNetwork::remove_expired() {
   if (now_ - receive_time_ >= min_outage_duration) outage_time_ = now_;
   for (auto entry = connections_.begin(); entry != connections_.end();) {
-    const bool is_removable = close_if_expired(entry->second);
+    const bool is_removable = close_if_expired(*entry->second);
     if (is_removable) connection_cache_ = {};
     entry = is_removable ? connections_.erase(entry) : std::next(entry);
   }
 }
 
 std::size_t BrowserNetwork::get_open_count() const {
-  return std::ranges::count_if(connections_,
-                               [](const auto& entry) { return entry.second.state == State::open; });
+  return std::ranges::count_if(
+      connections_, [](const auto& entry) { return entry.second->state == State::open; });
 }
 
 BrowserNetwork::PeerConnection& BrowserNetwork::open_if_absent(
     const Address& peer, const std::optional<IntroductionRoute>& introduction) {
   const auto [entry, is_new] = connections_.try_emplace(peer);
-  if (is_new || (introduction && entry->second.state == State::unreachable)) {
-    entry->second = {.id = ++last_id_,
-                     .peer = peer,
-                     .start_time = now_,
-                     .is_introduced = introduction.has_value()};
+  if (is_new) entry->second = std::make_unique<PeerConnection>();
+  if (is_new || (introduction && entry->second->state == State::unreachable)) {
+    *entry->second = {.id = ++last_id_,
+                      .peer = peer,
+                      .start_time = now_,
+                      .is_introduced = introduction.has_value()};
     host_.open_connection(last_id_, peer, introduction);
   }
-  return entry->second;
+  return *entry->second;
 }
 
 BrowserNetwork::PeerConnection* BrowserNetwork::find_connection(ConnectionId id) {
   PeerConnection*& cached = connection_cache_.at(id % connection_cache_.size());
   if (cached == nullptr || cached->id != id) {
-    const auto entry = std::ranges::find(connections_, id,
-                                         [](const auto& candidate) { return candidate.second.id; });
+    const auto entry = std::ranges::find(
+        connections_, id, [](const auto& candidate) { return candidate.second->id; });
     if (entry == connections_.end()) return nullptr;
-    cached = &entry->second;
+    cached = entry->second.get();
   }
   return cached->state <= State::open ? cached : nullptr;
 }

@@ -3,8 +3,9 @@
 #pragma once
 
 #include <array>
-#include <deque>
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <memory>
+#include <vector>
 
 #include "base/node.h"
 #include "wire/rtp_payload.h"
@@ -91,8 +92,8 @@ class BrowserNetwork final : public Network {
     bool has_ice_succeeded = false;
     bool is_fog_node = false;
     bool is_introduced = false;
-    std::deque<Bytes> queued_messages;  // Until it, or its replacement, is open.
     RtpPayloadDecoder decoder;
+    std::vector<Bytes> queued_messages;  // Until it, or its replacement, is open.
   };
 
   PeerConnection& open_if_absent(const Address& peer,
@@ -116,7 +117,7 @@ class BrowserNetwork final : public Network {
   std::optional<NatBehavior> nat_behavior_;
   TimePoint nat_probe_time_ = infinite_past;
   ConnectionId last_id_ = 0;
-  std::map<Address, PeerConnection> connections_;
+  boost::container::flat_map<Address, std::unique_ptr<PeerConnection>> connections_;
   std::array<PeerConnection*, 128> connection_cache_{};  // Indexed by id, modulo its size.
 };
 

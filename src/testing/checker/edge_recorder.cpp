@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/range/algorithm_ext/erase.hpp>
 #include <map>
 
 #include "testing/checker/grant_recorder.h"
@@ -165,8 +166,8 @@ class EdgeRecorder final : public GrantRecorder {
   }
 
   static void keep_grants(Grants& grants, StripeMask mask) {
-    std::erase_if(grants,
-                  [&](const Grant& grant) { return (get_grant_mask(grant.id) & mask) == 0; });
+    boost::remove_erase_if(
+        grants, [&](const Grant& grant) { return (get_grant_mask(grant.id) & mask) == 0; });
   }
 
   void record_queue_position(RunTime now, NodeIndex index, Player& player, bool is_admitted) {

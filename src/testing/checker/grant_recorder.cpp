@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include "testing/checker/supply.h"
 
 namespace fogrelay::checker {
@@ -17,7 +19,7 @@ constexpr double max_intact_utilization = 0.9;
 
 GrantRecorder::Grants& GrantRecorder::get_grants(RunTime now, NodeIndex player) {
   Grants& grants = grants_[player];
-  std::erase_if(grants, [&](const Grant& grant) { return is_expired(now, grant); });
+  boost::remove_erase_if(grants, [&](const Grant& grant) { return is_expired(now, grant); });
   return grants;
 }
 
@@ -95,7 +97,7 @@ void GrantRecorder::check_grants(RunTime now) {
     }
   }
   for (Grant* grant : stopped_grants) *grant = {.renewal_time = -never};
-  std::erase_if(grants_, [&](const auto& entry) { return get_grants(now, entry.first).empty(); });
+  erase_if(grants_, [&](const auto& entry) { return get_grants(now, entry.first).empty(); });
 }
 
 std::string GrantRecorder::find_capacity_violation(Period period, double other_rate,

@@ -2,8 +2,8 @@
 // and whether they go on sending it.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
-#include <unordered_map>
 #include <utility>
 
 #include "testing/checker/packet_reader.h"
@@ -32,7 +32,7 @@ class GrantRecorder : public SenderRecorder {
     RunTime renewal_time{};              // When the player last asked for it.
     std::unique_ptr<Withdrawal> notice;  // Its announced end, which counts once the sending stops.
   };
-  using Grants = std::vector<Grant>;
+  using Grants = boost::container::small_vector<Grant, 1>;
 
   // True if the node has crashed since it last heard from a player, or has heard nothing for long.
   [[nodiscard]] bool is_forgotten(RunTime now, RunTime receive_time,
@@ -65,7 +65,7 @@ class GrantRecorder : public SenderRecorder {
   [[nodiscard]] std::string find_capacity_violation(Period period, double other_rate,
                                                     double max_utilization) const;
 
-  std::unordered_map<NodeIndex, Grants> grants_;
+  boost::unordered_flat_map<NodeIndex, Grants> grants_;
 
  private:
   struct AvailableChunk {

@@ -30,8 +30,11 @@ namespace fogrelay::checker {
 [[nodiscard]] inline std::optional<StripeHeader> read_stripe_header(ByteView prefix) {
   if (!is_stripe_packet(prefix) || prefix.size() < short_stripe_header_size) return std::nullopt;
   std::array<std::uint8_t, 2 * long_stripe_header_size> datagram{};
-  std::copy_n(prefix.begin(), std::min(prefix.size(), datagram.size()), datagram.begin());
-  const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+  if (prefix.size() < datagram.size()) {
+    copy_bytes(prefix, datagram.data());
+    prefix = datagram;
+  }
+  const std::optional<StripePacket> packet = parse_stripe_packet(prefix);
   return packet ? std::optional{packet->header} : std::nullopt;
 }
 

@@ -28,7 +28,8 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
   if (found == nullptr) return;
   PeerConnection& connection = *found;
   const auto is_answer_to = [&](WebRtcStep step) { return !is_rtp && is_answer(datagram, step); };
-  message_.clear();
+  thread_local Bytes message;
+  message.clear();
   if (!connection.is_open()) {
     if (!is_answer_to(connection.step)) return start_step(connection, connection.step, 0us, 0us);
     if (connection.step == WebRtcStep::ice_check) driver_.handle_ice_success(connection.id);
@@ -36,12 +37,12 @@ void BrowserModel::handle_datagram(TimePoint now, const Address& source, ByteVie
                now - connection.step_send_time);
     if (connection.is_open()) driver_.handle_open(connection.id);
   } else if (source.transport == Transport::tcp) {
-    append_integer<std::uint16_t>(message_, datagram.size());
-    append_bytes(message_, datagram);
-    driver_.handle_message(connection.id, 0, message_);
+    append_integer<std::uint16_t>(message, datagram.size());
+    append_bytes(message, datagram);
+    driver_.handle_message(connection.id, 0, message);
   } else if (is_rtp || is_answer_to(WebRtcStep::echo)) {
-    append_bytes(message_, is_rtp ? datagram : echo_request);
-    const RtpPayload payload = connection.encoder.encode_datagram(message_);
+    append_bytes(message, is_rtp ? datagram : echo_request);
+    const RtpPayload payload = connection.encoder.encode_datagram(message);
     driver_.handle_message(connection.id, payload.timestamp, payload.bytes);
   }
 }
@@ -57,7 +58,8 @@ void BrowserModel::handle_timeout(TimePoint now) {
   driver_.check_connections();
   if (now < next_timeout_) return;
   next_timeout_ = now + check_interval;
-  for (auto& [key, connection] : connections_) {
+  for (const auto& [key, pointer] : connections_) {
+    PeerConnection& connection = *pointer;
     if (connection.candidate.transport == Transport::tcp && connection.is_open()) continue;
     if (now >= connection.step_time) send_step(connection);
     next_timeout_ = std::min(next_timeout_, connection.step_time);
@@ -66,8 +68,9 @@ void BrowserModel::handle_timeout(TimePoint now) {
 
 void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
                                    const std::optional<wasm::IntroductionRoute>& introduction) {
-  peers_[id] = peer;
-  PeerConnection& connection = connections_[{peer, id}] = {.id = id, .candidate = peer};
+  keys_.try_emplace(id, peer, id);
+  PeerConnection& connection = *(connections_[{peer, id}] = std::make_unique<PeerConnection>(
+                                     PeerConnection{.id = id, .candidate = peer}));
   // After TCP's own handshake, TLS and the WebSocket upgrade take the last two steps.
   if (peer.transport == Transport::tcp) {
     return start_step(connection, WebRtcStep::key_exchange, 0us, sctp_retry_interval / 2);
@@ -81,7 +84,7 @@ void BrowserModel::open_connection(wasm::ConnectionId id, const Address& peer,
 
 // A player's uplink has no rate limit, so its packets need not have their real sizes.
 void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
-  const PeerConnection& connection = connections_.at({peers_.at(id), id});
+  const PeerConnection& connection = *connections_.at(keys_.at(id));
   if (is_superseded(connection)) return;
   const Address& peer = connection.candidate;
   if (peer.transport == Transport::tcp) {
@@ -94,7 +97,8 @@ void BrowserModel::send_message(wasm::ConnectionId id, ByteView message) {
 }
 
 void BrowserModel::close_connection(wasm::ConnectionId id) {
-  connections_.erase({peers_.extract(id).mapped(), id});
+  connections_.erase(keys_.at(id));
+  keys_.erase(id);
 }
 
 BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& source,
@@ -105,8 +109,8 @@ BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& sourc
       source.transport == Transport::udp && !is_answer(datagram, WebRtcStep::echo);
   PeerConnection* found = nullptr;  // A replacement takes precedence.
   for (auto entry = connections_.lower_bound({{source.ip}, 0});
-       entry != connections_.end() && entry->first.first.ip == source.ip; ++entry) {
-    PeerConnection& connection = entry->second;
+       entry != connections_.end() && entry->first.ip == source.get_ipv4(); ++entry) {
+    PeerConnection& connection = *entry->second;
     // The node repeats its Finished together with an SCTP INIT, which the browser answers.
     const bool is_expected = connection.is_open()
                                  ? !is_setup_answer && !is_superseded(connection)
@@ -126,8 +130,9 @@ BrowserModel::PeerConnection* BrowserModel::find_connection(const Address& sourc
 
 bool BrowserModel::is_superseded(const PeerConnection& connection) const {
   const auto next = connections_.upper_bound({connection.candidate, connection.id});
-  return next != connections_.end() && next->first.first == connection.candidate &&
-         next->second.step > WebRtcStep::key_exchange;
+  return next != connections_.end() &&
+         next->first == ConnectionKey{connection.candidate, next->first.id} &&
+         next->second->step > WebRtcStep::key_exchange;
 }
 
 void BrowserModel::start_step(PeerConnection& connection, WebRtcStep step, Duration delay,

@@ -2,7 +2,8 @@
 // retransmission timers of their handshakes.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <memory>
 
 #include "base/node_proxy.h"
 #include "drivers/wasm/browser_network.h"
@@ -42,6 +43,17 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   }
 
  private:
+  // Every modelled address is IPv4, which keeps the keys of all connections in few cache lines.
+  struct ConnectionKey {
+    ConnectionKey(const Address& peer, wasm::ConnectionId connection_id)
+        : ip(peer.get_ipv4()), port(peer.port), transport(peer.transport), id(connection_id) {}
+    auto operator<=>(const ConnectionKey&) const = default;
+
+    std::uint32_t ip;
+    std::uint16_t port;
+    Transport transport;
+    wasm::ConnectionId id;
+  };
   struct PeerConnection {
     wasm::ConnectionId id = 0;
     Address candidate;  // The peer's address, or the one from which its ICE check came.
@@ -61,7 +73,7 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void send_message(wasm::ConnectionId id, ByteView message) override;
   void close_connection(wasm::ConnectionId id) override;
   void probe_nat(const Address& edge, const Address& scheduler) override {
-    nat_probe_.emplace(socket_, now_, edge, scheduler);
+    nat_probe_ = std::make_unique<NatProbeModel>(socket_, now_, edge, scheduler);
   }
   // Returns null if no connection expects the datagram. An ICE check from a peer adds a candidate.
   [[nodiscard]] PeerConnection* find_connection(const Address& source, ByteView datagram);
@@ -71,14 +83,13 @@ class BrowserModel final : public NodeProxy, private wasm::ConnectionHost {
   void send_step(PeerConnection& connection);
 
   Network& socket_;
-  wasm::BrowserNetwork driver_;
-  std::optional<NatProbeModel> nat_probe_;
+  std::unique_ptr<NatProbeModel> nat_probe_;
   // A connection and its replacement have the same peer, and in the model also the same socket.
-  std::map<std::pair<Address, wasm::ConnectionId>, PeerConnection> connections_;
-  std::map<wasm::ConnectionId, Address> peers_;
-  Bytes message_;
+  boost::container::flat_map<ConnectionKey, std::unique_ptr<PeerConnection>> connections_;
+  boost::container::flat_map<wasm::ConnectionId, ConnectionKey> keys_;
   TimePoint now_;
   TimePoint next_timeout_ = infinite_future;
+  wasm::BrowserNetwork driver_;
 };
 
 }  // namespace fogrelay::harness

@@ -30,7 +30,7 @@ AccessLink::AccessLink(const World& world, NodeIndex node, LinkCounters& counter
     queue_limit_ = from_seconds(world.get_scenario().fog[spec.group].queue_ms / 1000);
   }
   if (const scenario::NatKind kind = world.get_access(node).nat; kind != scenario::NatKind::open) {
-    nat_ = std::make_unique<Nat>(kind);
+    nat_.emplace(kind);
   }
   apply_faults({});
 }

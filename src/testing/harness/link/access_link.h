@@ -2,7 +2,7 @@
 #pragma once
 
 #include <map>
-#include <memory>
+#include <optional>
 
 #include "testing/harness/link/fault_state.h"
 #include "testing/harness/link/nat.h"
@@ -80,7 +80,7 @@ class AccessLink {
   Duration extra_delay_{};
   LossModel uplink_loss_;
   LossModel downlink_loss_;
-  std::unique_ptr<Nat> nat_;
+  std::optional<Nat> nat_;
   std::map<NodeIndex, TcpConnection> tcp_connections_;
 };
 
