@@ -69,6 +69,32 @@ bool is_link_sufficient(const RunDescription& description, const SessionRecord& 
              max_chunk_failure_probability;
 }
 
+RunTime find_next_link_change(const RunDescription& description, const SessionRecord& session,
+                              RunTime time) {
+  RunTime next_time = never;
+  const auto add_boundary = [&](RunTime boundary) {
+    if (boundary > time) next_time = std::min(next_time, boundary);
+  };
+  const auto add_boundaries = [&](const auto& changes) {
+    for (const auto& change : changes) {
+      add_boundary(change.start);
+      add_boundary(change.end);
+    }
+  };
+  if (session.stray_stream) add_boundary(session.stray_stream->end_time);
+  add_boundaries(description.stream_rate_changes);
+  std::vector<NodeIndex> nodes = list_edges(description);
+  nodes.push_back(session.node);
+  for (const NodeIndex index : nodes) {
+    const NodeDescription& node = description.nodes[index];
+    add_boundaries(node.outages);
+    add_boundaries(node.slowdowns);
+    add_boundaries(node.degradations);
+    add_boundaries(node.delay_spikes);
+  }
+  return next_time;
+}
+
 bool has_slow_line(const RunDescription& description, NodeIndex player) {
   return static_cast<double>(description.nodes[player].true_cap.bits_per_second) <
          max_draw_ratio *

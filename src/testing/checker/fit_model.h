@@ -10,6 +10,11 @@ namespace fogrelay::checker {
 // track, its repairs and any stray stream, and with time for enough repairs before each deadline.
 [[nodiscard]] bool is_link_sufficient(const RunDescription& description,
                                       const SessionRecord& session, Period period, TrackId track);
+// The first time after `time` at which an input of is_link_sufficient changes, or `never`. If a
+// link is insufficient in a period that starts at `time`, it is so in every later one that starts
+// before then.
+[[nodiscard]] RunTime find_next_link_change(const RunDescription& description,
+                                            const SessionRecord& session, RunTime time);
 // True if the player's link, without any fault, lacks the rate for the lowest track and its
 // repairs.
 [[nodiscard]] bool has_slow_line(const RunDescription& description, NodeIndex player);

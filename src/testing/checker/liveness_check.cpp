@@ -97,13 +97,16 @@ class LivenessChecker {
       const auto has_link_for = [&](TrackId track) {
         return is_link_sufficient(description_, session, history, track);
       };
-      if (!is_due(session, window) || live_tracks.back() < admitted_track ||
+      if (!is_due(session, window) || live_tracks.back() < admitted_track) continue;
+      const std::optional<std::string> stall = describe_stall(session, window);
+      const std::optional<std::string> lowering = describe_lowering(session, window);
+      // has_link_for visits every edge, so it runs only if it can change the results.
+      if ((!stall && !lowering && checked_sessions_.contains(&session)) ||
           !has_link_for(live_tracks.back())) {
         continue;
       }
       checked_sessions_.insert(&session);
-      add_violation("player_not_playing", window.start, session, describe_stall(session, window));
-      const std::optional<std::string> lowering = describe_lowering(session, window);
+      add_violation("player_not_playing", window.start, session, stall);
       if (lowering && std::ranges::binary_search(live_tracks, admitted_track) &&
           has_link_for(admitted_track)) {
         add_violation("below_entitlement", window.start, session, lowering);

@@ -132,11 +132,15 @@ class RenditionChecker {
     std::uint64_t rate = description_.get_rate(session.segments[index].track).bits_per_second;
     // News of the switch takes up to a playout deadline to reach the other edges.
     for (auto join = joins_.upper_bound(period.start + description_.playout_deadline);
-         join != joins_.end() && join->first + switch_timeout_ < period.end; ++join) {
-      const auto& [time, other] = *join;
-      if (!is_link_intact(session, {time - link_probe_timeout, time + switch_timeout_},
-                          admitted_track) ||
-          is_stopped(admitted_track, {time, time + switch_timeout_}) ||
+         join != joins_.end() && join->first + switch_timeout_ < period.end;) {
+      const auto& [time, other] = *join++;
+      const Period link_period{time - link_probe_timeout, time + switch_timeout_};
+      if (!is_link_intact(session, link_period, admitted_track)) {
+        const RunTime change_time = find_next_link_change(description_, session, link_period.start);
+        join = joins_.lower_bound(std::min(change_time, period.end) + link_probe_timeout);
+        continue;
+      }
+      if (is_stopped(admitted_track, {time, time + switch_timeout_}) ||
           time + switch_timeout_ + get_stall_duration({time, period.end}) >= period.end) {
         continue;
       }

@@ -118,21 +118,25 @@ std::vector<bool> find_overloaded_intervals(const RunDescription& description,
 // When the player learned of its admission, unless a TCP retransmission or a pause of the player
 // delayed that message, which the edge then cannot recall. In that case, when the edge sent it.
 RunTime find_admission_time(const RunDescription& description, const Record& record,
+                            std::span<const Acceptance> acceptances_by_player,
                             const SessionRecord& session, RunTime receive_time) {
   const Acceptance* latest = nullptr;
-  for (const Acceptance& acceptance : record.acceptances) {
-    if (acceptance.player == session.node && session.join_time <= acceptance.time &&
-        acceptance.time <= receive_time && (latest == nullptr || latest->time < acceptance.time)) {
+  for (const Acceptance& acceptance :
+       std::ranges::equal_range(acceptances_by_player, session.node, {}, &Acceptance::player)) {
+    if (session.join_time <= acceptance.time && acceptance.time <= receive_time &&
+        (latest == nullptr || latest->time < acceptance.time)) {
       latest = &acceptance;
     }
   }
   if (latest == nullptr) return receive_time;
   const Duration rtt = description.get_path_rtt(session.node, latest->server);
   const Period transit{latest->time, latest->time + rtt};
+  const auto losses =
+      std::ranges::equal_range(record.losses, session.node, {}, &PacketLoss::player);
   const bool is_delayed = is_ever_frozen(description.nodes[session.node], transit) ||
-                          std::ranges::any_of(record.losses, [&](const PacketLoss& loss) {
-                            return loss.player == session.node && loss.edge == latest->server &&
-                                   transit.start <= loss.time && loss.time <= transit.end &&
+                          std::ranges::any_of(losses, [&](const PacketLoss& loss) {
+                            return loss.edge == latest->server && transit.start <= loss.time &&
+                                   loss.time <= transit.end &&
                                    std::chrono::abs(loss.recovery_time - receive_time) <= rtt;
                           });
   return is_delayed ? latest->time : receive_time;
@@ -237,10 +241,12 @@ void check_overload_admissions(const RunDescription& description, Record& record
     return time >= overload_grace && start < end &&
            std::all_of(is_overloaded.begin() + start, is_overloaded.begin() + end, std::identity{});
   };
+  std::vector<Acceptance> acceptances_by_player = record.acceptances;
+  std::ranges::stable_sort(acceptances_by_player, {}, &Acceptance::player);
   for (const SessionRecord& session : record.sessions) {
     if (session.admission_time && is_late_in_overload(*session.admission_time) &&
-        is_late_in_overload(
-            find_admission_time(description, record, session, *session.admission_time))) {
+        is_late_in_overload(find_admission_time(description, record, acceptances_by_player, session,
+                                                *session.admission_time))) {
       record.violations.add_violation(Promise::admission, "admitted_during_overload",
                                       {.time = *session.admission_time, .node = session.node});
     }
