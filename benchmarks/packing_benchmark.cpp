@@ -38,7 +38,7 @@ Measurement relay_stream(ByteView packets, bool pack_chunks) {
       std::make_shared<ClusterInfo>(ClusterInfo{.settings = {.pack_chunks = pack_chunks}});
   config.payload_alignment = containers::ts_packet_size;
   const Settings& settings = config.cluster->settings;
-  origin::Chunker chunker(settings, config.payload_alignment, 1);
+  origin::Chunker chunker(settings, config.payload_alignment, 1, settings.max_chunk_duration);
   origin::ChunkSealer sealer(config);
   Measurement measurement;
   Bytes buffer;

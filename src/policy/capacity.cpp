@@ -53,12 +53,17 @@ Bitrate get_planning_rate(const Settings& settings, const StreamContract& contra
   return std::max(contract.mean_rate, Bitrate::from_bytes_per_second(rate));
 }
 
+Duration get_lower_chunk_duration_limit(const Settings& settings) {
+  return std::min(settings.max_chunk_duration, settings.playout_deadline / 4);
+}
+
 StripeCost get_stripe_cost(const Settings& settings, Bitrate payload_rate) {
   const auto sequence = SequenceNumber::from_parts(1, long_header_chunk_count);
   const auto full_size = static_cast<double>(
       data_stripe_count * get_max_stripe_size(settings, sequence) - chunk_overhead);
   const double rate = payload_rate.get_bytes_per_second();
-  const double chunk_rate = std::max(rate / full_size, 1 / to_seconds(settings.max_chunk_duration));
+  const double chunk_rate =
+      std::max(rate / full_size, 1 / to_seconds(get_lower_chunk_duration_limit(settings)));
   const double stripe_size = (rate / chunk_rate + chunk_overhead) / data_stripe_count;
   const auto whole_size = static_cast<std::size_t>(stripe_size);
   const auto header_size = static_cast<double>(

@@ -61,6 +61,10 @@ struct StripeCost {
 // less if a declared buffer keeps the stream within get_stream_backlog_limit at that rate. It is at
 // least the mean rate.
 [[nodiscard]] Bitrate get_planning_rate(const Settings& settings, const StreamContract& contract);
+// The time limit of a chunk below its stream's highest rendition. Such chunks fill slowly, and each
+// must leave time for a switch within the playout deadline. See journal/national-match-day.md.
+[[nodiscard]] Duration get_lower_chunk_duration_limit(const Settings& settings);
+// Assumes that limit, so it may overestimate the headers of a highest rendition.
 [[nodiscard]] StripeCost get_stripe_cost(const Settings& settings, Bitrate payload_rate);
 // What a track of a ladder adds to its planning rate. Each keyframe ends a chunk early, and this
 // allows for one more chunk a second.

@@ -8,9 +8,11 @@
 
 namespace fogrelay::origin {
 
-Chunker::Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch)
+Chunker::Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
+                 Duration max_duration)
     : settings_{settings},
       payload_alignment_{payload_alignment},
+      max_duration_{max_duration},
       is_packing_{uses_packing(settings, payload_alignment)},
       draft_{.sequence = SequenceNumber::from_parts(epoch, 0), .is_discontinuity = true} {}
 
@@ -60,8 +62,7 @@ void Chunker::handle_timeout(TimePoint now, const DraftHandler& handle_draft) {
 }
 
 TimePoint Chunker::get_next_timeout() const {
-  return draft_.payload.empty() ? infinite_future
-                                : draft_.first_byte_time + settings_.max_chunk_duration;
+  return draft_.payload.empty() ? infinite_future : draft_.first_byte_time + max_duration_;
 }
 
 std::size_t Chunker::get_free_size(std::size_t preamble_size) const {
@@ -79,7 +80,7 @@ void Chunker::emit_draft(TimePoint end_time, const DraftHandler& handle_draft) {
   if (draft_.payload.empty()) return;
   const TimePoint start_time =
       draft_.is_discontinuity ? draft_.first_byte_time : previous_end_time_;
-  draft_.duration = std::clamp(end_time - start_time, 0us, settings_.max_chunk_duration);
+  draft_.duration = std::clamp(end_time - start_time, 0us, max_duration_);
   previous_end_time_ = end_time;
   if (is_packing_) draft_.packed = {.preamble = stored_preamble_, .payload = packer_.get_output()};
   handle_draft(draft_);

@@ -29,10 +29,11 @@ class Chunker {
   using DraftHandler = std::function<void(const ChunkDraft& draft)>;
 
   // `settings` must outlive *this.
-  Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch);
+  Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
+          Duration max_duration);
 
   void add_input(TimePoint arrival_time, const InputData& input, const DraftHandler& handle_draft);
-  // Emits the chunk in progress if it has reached settings.max_chunk_duration.
+  // Emits the chunk in progress if it has reached max_duration.
   void handle_timeout(TimePoint now, const DraftHandler& handle_draft);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -45,6 +46,7 @@ class Chunker {
 
   const Settings& settings_;
   std::size_t payload_alignment_;
+  Duration max_duration_;
   bool is_packing_;
   ChunkDraft draft_;
   Bytes stored_preamble_;  // Packed, if the payload is.

@@ -1,6 +1,23 @@
 #include "roles/origin/track_publisher.h"
 
+#include <algorithm>
+
+#include "policy/capacity.h"
+
 namespace fogrelay::origin {
+namespace {
+
+Duration get_chunk_duration_limit(const OriginConfig& config, const TrackConfig& track) {
+  const bool is_lower_rendition = std::ranges::any_of(config.tracks, [&](const TrackConfig& other) {
+    return other.stream_name == track.stream_name &&
+           other.contract.mean_rate > track.contract.mean_rate;
+  });
+  const Settings& settings = config.cluster->settings;
+  return is_lower_rendition ? get_lower_chunk_duration_limit(settings)
+                            : settings.max_chunk_duration;
+}
+
+}  // namespace
 
 TrackPublisher::TrackPublisher(PublisherServices services, const TrackConfig& track, TimePoint now)
     : services_{services},
@@ -55,7 +72,8 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
   term_.emplace(Term{.first_sequence = SequenceNumber::from_parts(epoch, 0),
                      .clock_zero_time = clock_zero_time,
                      .predecessor = inheritance.predecessor,
-                     .chunker = {settings_, services_.config.payload_alignment, epoch}});
+                     .chunker = {settings_, services_.config.payload_alignment, epoch,
+                                 get_chunk_duration_limit(services_.config, input_.get_track())}});
   for (const LoggedChunk* chunk : inheritance.chunks) {
     const TimePoint origin_time = clocks.find_origin_time(chunk->header).value_or(now);
     term_->queue.push_back(

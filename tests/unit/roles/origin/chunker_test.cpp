@@ -13,7 +13,7 @@ class ChunkerTest : public testing::Test {
  protected:
   static constexpr std::size_t alignment = 188;
   Settings settings_{.pack_chunks = false};  // See packing_test.cpp for the default.
-  Chunker chunker_{settings_, alignment, 7};
+  Chunker chunker_{settings_, alignment, 7, settings_.max_chunk_duration};
   std::vector<ChunkDraft> drafts_;
   Chunker::DraftHandler handle_draft_ = [this](const ChunkDraft& draft) {
     drafts_.push_back(draft);

@@ -22,7 +22,7 @@ class SealedStream {
     config_.cluster = std::make_shared<ClusterInfo>(ClusterInfo{.settings = settings});
     config_.payload_alignment = alignment;
     config_.write_log = [this](OriginLogLevel, std::string_view text) { log.emplace_back(text); };
-    chunker_.emplace(config_.cluster->settings, alignment, 1);
+    chunker_.emplace(config_.cluster->settings, alignment, 1, settings.max_chunk_duration);
     sealer_.emplace(config_);
   }
 
