@@ -7,6 +7,7 @@
 #include "testing/fakes/virtual_disk.h"
 #include "testing/harness/host/shard.h"
 #include "testing/harness/run/core_count.h"
+#include "testing/harness/run/heap.h"
 #include "testing/simulator/task_pool.h"
 
 namespace fogrelay::simulator {
@@ -18,6 +19,8 @@ constexpr harness::NodeIndex nodes_per_default_thread = 150;
 constexpr std::int64_t max_window_period = 16;
 constexpr std::size_t max_default_thread_count = 16;
 constexpr harness::NodeIndex max_site_shard_count = 16;
+constexpr std::size_t heap_size_per_thread = 128 << 20;
+constexpr std::size_t heap_size_per_node = 768 << 10;
 
 class SimulatedOriginBackend final : public harness::OriginBackend {
  public:
@@ -155,6 +158,7 @@ class Simulation {
         window_(plan.world.get_min_path_delay()),
         progress_(shard_count_),
         mailboxes_(2 * thread_count_ * shard_count_) {
+    reserve_thread_heap();
     for (harness::ShardIndex index = 0; index < shard_count_; ++index) {
       periods_.push_back(get_window_period(plan.world, placement_.shard_nodes[index]));
       harness::ShardSetup setup{index, window_ * static_cast<std::int64_t>(periods_.back()),
@@ -166,7 +170,7 @@ class Simulation {
   }
 
   std::vector<harness::ShardResult> run_windows() {
-    TaskPool pool(thread_count_, shard_count_);
+    TaskPool pool(thread_count_, shard_count_, [this] { reserve_thread_heap(); });
     TimePoint progress_time = plan_.to_harness_time(0s);
     for (; window_start_ < plan_.get_end_time(); window_start_ += window_, ++window_index_) {
       pool.run_tasks([this](std::size_t thread, std::size_t shard) { run_shard(thread, shard); });
@@ -182,6 +186,11 @@ class Simulation {
   }
 
  private:
+  void reserve_thread_heap() const {
+    harness::reserve_heap(heap_size_per_thread +
+                          heap_size_per_node * plan_.world.get_node_count() / thread_count_);
+  }
+
   harness::OriginHarness::Backends create_origin_backends() {
     harness::OriginHarness::Backends backends;
     for (const harness::NodeIndex node : plan_.world.get_nodes(Role::origin)) {

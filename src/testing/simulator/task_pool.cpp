@@ -4,10 +4,14 @@
 
 namespace fogrelay::simulator {
 
-TaskPool::TaskPool(std::size_t thread_count, std::size_t task_count)
+TaskPool::TaskPool(std::size_t thread_count, std::size_t task_count,
+                   const std::function<void()>& prepare_worker)
     : thread_count_(thread_count), claims_(task_count) {
   for (std::size_t index = 1; index < thread_count; ++index) {
-    threads_.emplace_back([this, index] { run_worker(index); });
+    threads_.emplace_back([this, index, prepare_worker] {
+      prepare_worker();
+      run_worker(index);
+    });
   }
 }
 

@@ -18,7 +18,9 @@ class TaskPool {
   using Task = std::function<void(std::size_t thread_index, std::size_t task_index)>;
 
   // `thread_count` includes the thread that calls run_tasks.
-  TaskPool(std::size_t thread_count, std::size_t task_count);
+  TaskPool(
+      std::size_t thread_count, std::size_t task_count,
+      const std::function<void()>& prepare_worker = [] {});
   ~TaskPool();
 
   // Calls `task` once for each task index, and rethrows an exception of one of the calls.

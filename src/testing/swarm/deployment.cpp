@@ -14,7 +14,7 @@ namespace {
 
 constexpr double stream_mbps_per_thread = 500;
 constexpr double max_host_share = 1.2;  // Of the mean number of homes per host.
-constexpr double fog_thread_share = 0.25;
+constexpr double fog_thread_share = 0.22;
 constexpr double scaled_fog_thread_share = 0.34;  // Renewals do not slow down with the bitrate.
 
 std::uint32_t choose_thread_count(const harness::RunPlan& plan, HostIndex host_count) {
@@ -32,16 +32,25 @@ std::uint32_t choose_thread_count(const harness::RunPlan& plan, HostIndex host_c
       std::ceil(load), 1.0, std::ceil(0.9 * static_cast<double>(harness::get_core_count()))));
 }
 
-// Returns the host of each home, by node. Local pools differ in size, so this balances the hosts,
-// and keeps the homes of one site and ISP together unless they exceed one host's share.
+HostIndex get_site_host(const harness::World& world, std::uint64_t site, HostIndex host_count) {
+  return static_cast<HostIndex>(site * host_count / world.get_scenario().edges.site_count);
+}
+
+// Returns the host of each home, by node: that of its site, unless that would overload a host. It
+// then keeps only the homes of one site and ISP together, up to one host's share.
 std::vector<HostIndex> balance_homes(const harness::World& world, HostIndex host_count) {
   using Homes = std::vector<harness::NodeIndex>;
   const harness::NodeIndex first_home = world.get_first_node(Role::fog);
+  std::vector<std::size_t> home_counts(host_count);
+  std::vector<HostIndex> hosts(world.get_node_count());
   std::map<std::pair<std::uint16_t, std::uint8_t>, Homes> groups;
   for (harness::NodeIndex node = first_home; node < world.get_node_count(); ++node) {
     groups[{world.get_node(node).site, world.get_node(node).isp}].push_back(node);
+    hosts[node] = get_site_host(world, world.get_node(node).site, host_count);
+    ++home_counts[hosts[node]];
   }
   const double max_part_size = max_host_share * (world.get_node_count() - first_home) / host_count;
+  if (static_cast<double>(std::ranges::max(home_counts)) <= max_part_size) return hosts;
   std::vector<Homes> parts;
   for (const auto& [key, homes] : groups) {
     const std::size_t first_part = parts.size();
@@ -53,8 +62,7 @@ std::vector<HostIndex> balance_homes(const harness::World& world, HostIndex host
     }
   }
   std::ranges::stable_sort(parts, std::greater{}, [](const Homes& homes) { return homes.size(); });
-  std::vector<std::size_t> home_counts(host_count);
-  std::vector<HostIndex> hosts(world.get_node_count());
+  std::ranges::fill(home_counts, 0);
   for (const Homes& homes : parts) {
     const auto least = std::ranges::min_element(home_counts);
     *least += homes.size();
@@ -76,7 +84,7 @@ Deployment::Deployment(const harness::RunPlan& plan, SocketsOptions sockets_opti
   }
   const std::uint32_t thread_count = choose_thread_count(plan, host_count);
   const auto get_pool_host = [&](std::uint64_t site) {
-    return static_cast<HostIndex>(site * host_count / plan.get_scenario().edges.site_count);
+    return get_site_host(world, site, host_count);
   };
 
   for (harness::NodeIndex node = 0; node < server_count; ++node) {

@@ -10,7 +10,9 @@
 namespace fogrelay::swarm {
 namespace {
 
-constexpr Duration gateway_step = 5ms;
+// Three gateways may each hold a packet for one step, which counts as lateness.
+constexpr Duration full_rate_step = 1ms;
+constexpr Duration max_step = 5ms;
 
 }  // namespace
 
@@ -44,6 +46,8 @@ void run_gateway(const HostState& host) {
 
   const TimePoint end_time = host.wait_for_launch() + host.plan.get_end_time().time_since_epoch();
   const std::vector<harness::ShardIndex>& shard_indices = deployment.placement.shard_indices;
+  const Duration gateway_step =
+      std::min(max_step, scale_duration(full_rate_step, 1 / host.plan.options.bitrate_scale));
   Bytes buffer(max_udp_payload_size);
   for (TimePoint now = posix::get_monotonic_time(); now < end_time;
        now = posix::get_monotonic_time()) {

@@ -1,11 +1,19 @@
 #include "testing/swarm/host_state.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
+#include <sys/resource.h>
 
 #include <ctime>
 #include <thread>
 
 namespace fogrelay::swarm {
+
+double get_peak_resident_mib() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return static_cast<double>(usage.ru_maxrss) / 1024;
+}
 
 HostState::HostState(const harness::RunPlan& run_plan, const Deployment& run_deployment,
                      std::filesystem::path directory)
@@ -39,10 +47,22 @@ void HostState::write_result(harness::ShardIndex shard, harness::ShardResult res
   const bool is_server = deployment.is_server_shard(shard);
   timespec cpu_time{};
   clock_gettime(is_server ? CLOCK_PROCESS_CPUTIME_ID : CLOCK_THREAD_CPUTIME_ID, &cpu_time);
-  const std::string_view name =
-      is_server ? get_role_name(plan.world.get_node(shard).role) : "swarm";
-  result.counters[fmt::format("{}_cpu_s", name)] =
+  const double cpu_s =
       static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) / 1e9;
+  const std::vector<harness::NodeIndex>& nodes = deployment.placement.shard_nodes[shard];
+  const auto get_name = [&](harness::NodeIndex node) {
+    return get_role_name(plan.world.get_node(node).role);
+  };
+  if (!nodes.empty() && get_name(nodes.front()) == get_name(nodes.back()))
+    result.counters[fmt::format("{}_cpu_s", get_name(nodes.front()))] = cpu_s;
+  if (is_server) {
+    result.counters[fmt::format("{}_memory_mib", get_name(shard))] =
+        get_peak_resident_mib() - inherited_resident_mib;
+  } else {
+    result.counters["swarm_cpu_s"] = cpu_s;
+    if (shard == deployment.get_host_shards(deployment.options.host_index).back())
+      result.counters["swarm_memory_mib"] = static_cast<double>(mallinfo2().uordblks) / (1 << 20);
+  }
   harness::write_shard_result(get_result_path(shard), result);
 }
 

@@ -30,6 +30,8 @@ class SharedArray : public std::span<Element> {
   }
 };
 
+[[nodiscard]] double get_peak_resident_mib();  // Of the calling process.
+
 struct HostState {
   HostState(const harness::RunPlan& run_plan, const Deployment& run_deployment,
             std::filesystem::path directory);
@@ -40,7 +42,8 @@ struct HostState {
   [[nodiscard]] TimePoint wait_for_launch() const;
   // By shard, followed by this host's gateway if it has one. Valid after wait_for_launch.
   [[nodiscard]] std::vector<Address> get_shard_addresses() const;
-  // Adds the calling thread's CPU time or, for a server, the process's, and writes the file.
+  // Adds the calling thread's CPU time or, for a server, the process's, and the
+  // process's memory, and writes the file.
   void write_result(harness::ShardIndex shard, harness::ShardResult result) const;
   [[nodiscard]] std::filesystem::path get_result_path(harness::ShardIndex shard) const;
 
@@ -48,6 +51,7 @@ struct HostState {
   const Deployment& deployment;
   std::filesystem::path work_directory;
   std::vector<Address> etcd_endpoints;
+  double inherited_resident_mib = 0;                    // What a server's process had at its fork.
   SharedArray<std::atomic<std::uint16_t>> bound_ports;  // By shard; 0 until it is built.
   SharedArray<std::atomic<std::int64_t>> launch_time_us{1};
   SharedArray<harness::ShardProgress> progress;

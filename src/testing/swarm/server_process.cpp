@@ -74,6 +74,10 @@ class ServerProcess final : public Node {
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::max(shard_.get_time() + server_step, shard_.get_next_event_time()) + launch_;
   }
+  // Datagrams are only queued until the next step, so they need not wake the process before it.
+  [[nodiscard]] bool can_defer_input() const override {
+    return shard_.get_next_event_time() <= shard_.get_time() + server_step;
+  }
   void shut_down(TimePoint /*now*/) override {}
   [[nodiscard]] bool is_ready() const override { return true; }
   void collect_metrics(MetricSink& /*sink*/) const override {}

@@ -64,14 +64,17 @@ class SignalGuard {
   sigset_t previous_signals_{};
 };
 
-void start_shards(const HostState& host, std::span<const harness::ShardIndex> shards,
+void start_shards(HostState& host, std::span<const harness::ShardIndex> shards,
                   posix::ProcessGroup& processes) {
   const harness::World& world = host.plan.world;
   for (const harness::ShardIndex shard : shards) {
     if (!host.deployment.is_server_shard(shard)) continue;
     processes.fork_function(fmt::format("{}-{}", get_role_name(world.get_node(shard).role),
                                         world.get_role_index(shard)),
-                            [&] { run_server(host, shard); });
+                            [&] {
+                              host.inherited_resident_mib = get_peak_resident_mib();
+                              run_server(host, shard);
+                            });
   }
   if (host.deployment.options.uses_gateway)
     processes.fork_function("gateway", [&] { run_gateway(host); });

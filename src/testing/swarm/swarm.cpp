@@ -1,12 +1,13 @@
 #include "testing/swarm/swarm.h"
 
 #include <fmt/format.h>
-#include <malloc.h>
+#include <sys/resource.h>
 
 #include <thread>
 
 #include "drivers/posix/clock.h"
 #include "drivers/posix/process_group.h"
+#include "testing/harness/run/heap.h"
 #include "testing/swarm/bundle_socket.h"
 #include "testing/swarm/tunnel.h"
 
@@ -17,10 +18,12 @@ namespace {
 // step makes larger bundles, but delays every packet whose path is shorter than it.
 constexpr Duration full_rate_step = 2ms;
 constexpr Duration max_step = 5ms;
-constexpr Duration max_lag = 10s;  // A thread that is further behind gives up.
-constexpr std::size_t heap_size_per_shard = 24 << 20;
-constexpr std::size_t heap_size_per_node = 192 << 10;
-constexpr std::size_t heap_size_per_probe = 4 << 10;
+constexpr Duration max_batch_duration = 16ms;
+constexpr Duration max_lag = 10s;         // A thread that is further behind gives up.
+constexpr int player_nice_increment = 5;  // Linux keeps a nice value for each thread.
+constexpr std::size_t heap_size_per_shard = 64 << 20;
+constexpr std::size_t heap_size_per_node = 512 << 10;
+constexpr std::size_t heap_size_per_probe = 16 << 10;
 
 // Sends one bundle per destination shard and step, or more if it is full.
 class BundlingTunnel final : public Tunnel {
@@ -53,29 +56,30 @@ class BundlingTunnel final : public Tunnel {
   BundleSocket socket_;
 };
 
-// The first access to a page costs up to 20 us in a virtual machine, and growing a heap blocks the
-// page faults of every thread. So each thread's heap is made resident before the launch, and stays.
-void keep_heaps_resident() {
-  mallopt(M_TOP_PAD, 64 << 20);
-  mallopt(M_TRIM_THRESHOLD, std::numeric_limits<int>::max());
-  mallopt(M_MMAP_THRESHOLD, 16 << 20);
-}
-
-void touch_heap(std::size_t size) {
-  constexpr std::size_t block_size = 1 << 20;
-  const std::vector<Bytes> blocks(size / block_size, Bytes(block_size));
-}
-
 void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
   const harness::RunPlan& plan = host.plan;
   const Duration step = std::clamp(scale_duration(full_rate_step, 1 / plan.options.bitrate_scale),
                                    full_rate_step, max_step);
+  // A late server or fog node lowers its capacity, which adds load. Players therefore yield to
+  // them.
+  const std::vector<harness::NodeIndex>& nodes = host.deployment.placement.shard_nodes[index];
+  if (!nodes.empty() && plan.world.get_node(nodes.front()).role == Role::player)
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + player_nice_increment);
+  // The first access to a page costs up to 20 us in a virtual machine, and growing a heap blocks
+  // the page faults of every thread. So the heap is made resident before the launch.
+  const std::size_t heap_size =
+      heap_size_per_shard +
+      (plan.options.has_payloads ? heap_size_per_node : heap_size_per_probe) * nodes.size();
+  harness::reserve_heap(heap_size, heap_size);
   BundlingTunnel tunnel(host, index);
-  harness::Shard shard(plan, host.deployment.placement,
-                       {index, step, tunnel, host.progress[index], host.origin_ledger[0]});
-  touch_heap(heap_size_per_shard +
-             (plan.options.has_payloads ? heap_size_per_node : heap_size_per_probe) *
-                 host.deployment.placement.shard_nodes[index].size());
+  harness::Shard shard(
+      plan, host.deployment.placement,
+      {.index = index,
+       .step = step,
+       .carrier = tunnel,
+       .progress = host.progress[index],
+       .origin_ledger = host.origin_ledger[0],
+       .max_batch_duration = host.deployment.is_distributed() ? 0ms : max_batch_duration});
   const Duration launch =
       host.wait_for_launch(index, tunnel.get_socket().get_port()).time_since_epoch();
   tunnel.set_addresses(host.get_shard_addresses());
@@ -108,7 +112,6 @@ void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
 }  // namespace
 
 void run_swarm(const HostState& host) {
-  keep_heaps_resident();
   std::vector<std::jthread> threads;
   for (const harness::ShardIndex index :
        host.deployment.get_host_shards(host.deployment.options.host_index)) {

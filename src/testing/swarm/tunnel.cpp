@@ -43,11 +43,12 @@ void Tunnel::accept_bundle(harness::Shard& shard, std::size_t size) {
       return;
     }
     if (is_counted(envelope.time)) ++received_count_;
-    if (envelope.time < now) {
-      shard.get_recorder().record_lateness(now - envelope.time);
+    if (const TimePoint node_time = shard.get_node_time(envelope.destination);
+        envelope.time < node_time) {
+      shard.get_recorder().record_lateness(node_time - envelope.time);
       ++late_count_;
-      total_lateness_ += now - envelope.time;
-      envelope.time = now;
+      total_lateness_ += node_time - envelope.time;
+      envelope.time = node_time;
     }
     packet->order = next_order_++;
     receive_block_->keep_until(envelope.time);

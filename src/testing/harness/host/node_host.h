@@ -42,6 +42,7 @@ class NodeHost final : private Network, private PlayerOutput {
   // Handles the role's timeouts before `end`.
   void run_timeouts(TimePoint end);
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
+  [[nodiscard]] TimePoint get_last_event_time() const { return now_; }
 
   // Calls function(role, role's time), unless the node is down or paused. Under a cpu_limit the
   // call may be postponed, so `function` must own what it reads.

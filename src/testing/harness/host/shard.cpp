@@ -40,6 +40,12 @@ bool precedes_packet(const Packet& left, const Packet& right) {
   return get_key(left) < get_key(right);
 }
 
+void prefetch_bytes(const void* data, std::size_t size) {
+  constexpr std::size_t cache_line_size = 64;
+  for (std::size_t offset = 0; offset < size; offset += cache_line_size)
+    __builtin_prefetch(static_cast<const std::uint8_t*>(data) + offset);
+}
+
 }  // namespace
 
 void Placement::place_node(NodeIndex node, ShardIndex shard) {
@@ -68,6 +74,13 @@ Shard::Shard(const RunPlan& plan, const Placement& placement, ShardSetup setup)
   }
   for (const NodeIndex node : placement.shard_nodes.at(index_)) {
     hosts_.emplace_back(services_, node);
+    const NodeSpec& spec = plan.world.get_node(node);
+    const std::int64_t step_count =
+        std::min(setup.max_batch_duration, Duration{spec.access_delay_us}) / setup.step;
+    batches_.push_back(
+        spec.role == Role::player && step_count > 1
+            ? BatchSchedule{step_count * setup.step, std::ssize(batches_) * setup.step}
+            : BatchSchedule{});
   }
   wake_times_.resize(hosts_.size(), infinite_future);
   plan_actions();
@@ -89,15 +102,20 @@ void Shard::plan_actions() {
   });
 }
 
+void Shard::add_packet(const Packet& packet) {
+  const BatchSchedule& batch = batches_[placement_.local_indices[packet.envelope.destination]];
+  calendar_.add_packet(std::max(time_, batch.get_batch_start(packet.envelope.time)), packet);
+}
+
 std::size_t Shard::advance_to(TimePoint end, TimePoint earliest_time) {
   services_.earliest_time = earliest_time;
   arena_.recycle_blocks(time_);
   std::size_t packet_count = 0;
   while (time_ < end) {
     run_controls();
-    const TimePoint step_end = std::min(end, get_next_control_time());
-    packet_count += run_nodes(step_end);
-    time_ = step_end;
+    control_time_ = std::min(get_next_control_time(), plan_.get_end_time());
+    time_ = std::min(end, get_next_control_time());
+    packet_count += run_nodes(time_);
   }
   return packet_count;
 }
@@ -162,25 +180,34 @@ std::size_t Shard::run_nodes(TimePoint end) {
     const auto last = std::find_if(first, due_packets_.end(), [&](const Packet& packet) {
       return packet.envelope.destination != node;
     });
-    const std::uint32_t index = placement_.local_indices[node];
-    NodeHost& host = hosts_[index];
-    deliver_packets(host, {first, last}, end);
-    host.run_timeouts(end);
-    wake_times_[index] = host.get_wake_time();
+    if (last != due_packets_.end()) {
+      prefetch_bytes(&hosts_[placement_.local_indices[last->envelope.destination]],
+                     sizeof(NodeHost));
+      prefetch_bytes(last->body, last->body_size);
+    }
+    run_node(placement_.local_indices[node], {first, last}, end);
     first = last;
   }
   for (std::size_t index = 0; index < wake_times_.size(); ++index) {
-    if (wake_times_[index] >= end) continue;
-    hosts_[index].run_timeouts(end);
-    wake_times_[index] = hosts_[index].get_wake_time();
+    if (wake_times_[index] < end) run_node(index, {}, end);
   }
   return due_packets_.size();
+}
+
+void Shard::run_node(std::size_t index, std::span<Packet> packets, TimePoint end) {
+  NodeHost& host = hosts_[index];
+  BatchSchedule& batch = batches_[index];
+  end = std::max(end, std::min(batch.get_batch_start(end - 1us) + batch.duration, control_time_));
+  deliver_packets(host, packets, end);
+  host.run_timeouts(end);
+  wake_times_[index] = host.get_wake_time();
+  if (batch.duration > 1us) batch.last_event_time = host.get_last_event_time();
 }
 
 void Shard::deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint end) {
   std::size_t ready_count = 0;
   for (Packet& packet : packets) {
-    if (!packet.has_passed_downlink) {
+    if (!packet.has_passed_downlink && packet.envelope.time < end) {
       const std::optional<TimePoint> time = host.pass_downlink(packet);
       if (!time) continue;
       if (*time > packet.envelope.time + body_lifetime_margin) {
@@ -192,12 +219,13 @@ void Shard::deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint
     if (packet.envelope.time < end) {
       packets[ready_count++] = packet;
     } else {
-      calendar_.add_packet(packet);
+      add_packet(packet);
     }
   }
   packets = packets.first(ready_count);
   if (ready_count > 1) std::ranges::sort(packets, precedes_packet);
   for (const Packet& packet : packets) {
+    if (&packet != &packets.back()) prefetch_bytes((&packet + 1)->body, (&packet + 1)->body_size);
     host.run_timeouts(packet.envelope.time);
     ByteView datagram{packet.body, packet.body_size};
     if (packet.prefix_size != 0) {

@@ -28,6 +28,10 @@ struct ShardSetup {
   ShardProgress& progress;
   OriginLedger& origin_ledger;
   OriginHarness::Backends origin_backends;
+  // Every packet to a player is under way for at least the player's access delay. So advance_to may
+  // run a player ahead by that delay, up to this limit, and give it a batch of events while its
+  // state is in the cache. Each event keeps its time.
+  Duration max_batch_duration{};
 };
 
 class Shard {
@@ -36,7 +40,11 @@ class Shard {
   Shard(const RunPlan& plan, const Placement& placement, ShardSetup setup);
 
   // The packet's time must not precede get_time().
-  void add_packet(const Packet& packet) { calendar_.add_packet(packet); }
+  void add_packet(const Packet& packet);
+  // Returns the time up to which `node` has handled its events. It is at least get_time().
+  [[nodiscard]] TimePoint get_node_time(NodeIndex node) const {
+    return std::max(time_, batches_[placement_.local_indices[node]].last_event_time);
+  }
   // Handles every packet, timeout and action before `end`, each at its own time but not before
   // `earliest_time`. Returns the number of packets.
   std::size_t advance_to(TimePoint end, TimePoint earliest_time = {});
@@ -51,11 +59,23 @@ class Shard {
   [[nodiscard]] ShardResult finish_run();
 
  private:
+  // A node's batches start whenever the time plus `phase` is a multiple of `duration`.
+  struct BatchSchedule {
+    Duration duration = 1us;
+    Duration phase{};
+    TimePoint last_event_time;
+
+    [[nodiscard]] TimePoint get_batch_start(TimePoint time) const {
+      return time - (time.time_since_epoch() + phase) % duration;
+    }
+  };
+
   void plan_actions();
   [[nodiscard]] TimePoint get_next_control_time() const;
   void run_controls();
   void apply_action(Action action);
   std::size_t run_nodes(TimePoint end);
+  void run_node(std::size_t index, std::span<Packet> packets, TimePoint end);
   void deliver_packets(NodeHost& host, std::span<Packet> packets, TimePoint end);
   void sample_nodes();
   void check_readiness();
@@ -70,13 +90,15 @@ class Shard {
   std::optional<OriginHarness> origins_;
   HostServices services_;
   std::deque<NodeHost> hosts_;
-  std::vector<TimePoint> wake_times_;  // Of hosts_, dense so that a scan is cheap.
+  std::vector<TimePoint> wake_times_;   // Of hosts_, dense so that a scan is cheap.
+  std::vector<BatchSchedule> batches_;  // Of hosts_.
   std::deque<Action> actions_;
   PacketCalendar calendar_;
   PacketArena arena_;  // For packets that wait in a downlink queue.
   std::vector<Packet> due_packets_;
   Bytes datagram_;
   TimePoint time_;
+  TimePoint control_time_;  // No node runs beyond it.
   TimePoint next_sample_time_;
   std::size_t next_frame_index_ = 0;
 };

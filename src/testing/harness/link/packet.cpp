@@ -6,7 +6,7 @@ namespace fogrelay::harness {
 
 PacketArena::Block& PacketArena::reserve_space(std::size_t size) {
   if (used_blocks_.empty() || used_blocks_.back()->used_size + size > Block::capacity) {
-    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique<Block>());
+    if (free_blocks_.empty()) free_blocks_.push_back(std::make_unique_for_overwrite<Block>());
     used_blocks_.push_back(std::move(free_blocks_.back()));
     free_blocks_.pop_back();
   }
@@ -39,9 +39,9 @@ void PacketCalendar::take_packets(TimePoint end, std::vector<Packet>& packets) {
   const std::size_t end_bucket_number =
       std::min(get_bucket_number(end + bucket_width_ - 1us), first_bucket_number_ + bucket_count);
   for (std::size_t number = first_bucket_number_; number < end_bucket_number; ++number) {
-    std::erase_if(buckets_[number % bucket_count], [&](const Packet& packet) {
-      if (packet.envelope.time >= end) return false;
-      packets.push_back(packet);
+    std::erase_if(buckets_[number % bucket_count], [&](const Entry& entry) {
+      if (entry.due_time >= end) return false;
+      packets.push_back(entry.packet);
       return true;
     });
   }

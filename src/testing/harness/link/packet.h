@@ -80,24 +80,28 @@ class PacketCalendar {
  public:
   explicit PacketCalendar(Duration bucket_width) : bucket_width_(bucket_width) {}
 
-  // The packet's time must not precede the last `end` that was passed to take_packets.
-  void add_packet(const Packet& packet) {
-    buckets_[get_bucket_number(packet.envelope.time) % bucket_count].push_back(packet);
+  // `due_time` must not precede the last `end` that was passed to take_packets.
+  void add_packet(TimePoint due_time, const Packet& packet) {
+    buckets_[get_bucket_number(due_time) % bucket_count].push_back({due_time, packet});
   }
-  // Replaces `packets` with those before `end`, in no particular order.
+  // Replaces `packets` with those that are due before `end`, in no particular order.
   void take_packets(TimePoint end, std::vector<Packet>& packets);
   // No packet is earlier.
   [[nodiscard]] TimePoint get_next_bucket_time() const;
 
  private:
   static constexpr std::size_t bucket_count = 128;
+  struct Entry {
+    TimePoint due_time;
+    Packet packet;
+  };
   [[nodiscard]] std::size_t get_bucket_number(TimePoint time) const {
     return time.time_since_epoch() / bucket_width_;
   }
 
   Duration bucket_width_;
   std::size_t first_bucket_number_ = 0;
-  std::array<std::vector<Packet>, bucket_count> buckets_;
+  std::array<std::vector<Entry>, bucket_count> buckets_;
 };
 
 }  // namespace fogrelay::harness

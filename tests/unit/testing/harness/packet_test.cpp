@@ -16,7 +16,8 @@ TEST(PacketCalendarTest, ReturnsEachPacketOnceInTheStepOfItsTime) {
   std::size_t taken_count = 0;
   for (TimePoint now; now < TimePoint{30s};) {
     for (int index = 0; index < 10 && now < TimePoint{25s}; ++index, ++added_count) {
-      calendar.add_packet({.envelope = {.time = now + Duration{random.generate_index(900'000)}}});
+      const TimePoint time = now + Duration{random.generate_index(900'000)};
+      calendar.add_packet(time, {.envelope = {.time = time}});
     }
     const TimePoint end =
         now + Duration{1 + random.generate_index(added_count % 1000 == 0 ? 400'000 : 3000)};
