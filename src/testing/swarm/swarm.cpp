@@ -1,6 +1,7 @@
 #include "testing/swarm/swarm.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/resource.h>
 
 #include <thread>
@@ -56,10 +57,29 @@ class BundlingTunnel final : public Tunnel {
   BundleSocket socket_;
 };
 
+// A swarm that needs most of the cores gives each thread its own. Two threads that the kernel puts
+// on one core would both fall behind.
+void pin_thread(const Deployment& deployment, harness::ShardIndex index) {
+  cpu_set_t cores;
+  posix::check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "cannot read the affinity");
+  const int core_count = CPU_COUNT(&cores);
+  const auto thread_count =
+      static_cast<int>(deployment.get_shard_count() - deployment.server_count);
+  if (deployment.is_distributed() || thread_count >= core_count ||
+      4 * thread_count <= 3 * core_count)
+    return;
+  auto remaining_count = static_cast<int>(index - deployment.server_count);
+  for (int core = CPU_SETSIZE - 1; core >= 0; --core) {
+    if (CPU_ISSET(core, &cores) && remaining_count-- != 0) CPU_CLR(core, &cores);
+  }
+  posix::check_system_call(sched_setaffinity(0, sizeof(cores), &cores), "cannot set the affinity");
+}
+
 void run_swarm_shard(const HostState& host, harness::ShardIndex index) {
   const harness::RunPlan& plan = host.plan;
   const Duration step = std::clamp(scale_duration(full_rate_step, 1 / plan.options.bitrate_scale),
                                    full_rate_step, max_step);
+  pin_thread(host.deployment, index);
   // A late server or fog node lowers its capacity, which adds load. Players therefore yield to
   // them.
   const std::vector<harness::NodeIndex>& nodes = host.deployment.placement.shard_nodes[index];
