@@ -145,6 +145,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [simulator](simulator.md): A parallel simulator that stays deterministic.
 - [socket-swarm](socket-swarm.md): Running thousands of nodes on real sockets in real time.
 - [scale-out](scale-out.md): Growing a run from 8 machines to 300.
+- [swarm-speed](swarm-speed.md): Fitting match day on one machine in real time.
+- [national-match-day](national-match-day.md): Why match day falls short at a tenth of the bitrate, and on many sites.
 - [promise-checker](promise-checker.md): How the checker observes a run without trusting the roles.
 - [checker-exceptions](checker-exceptions.md): Confirming each exception that the promises allow.
 - [checking-renditions](checking-renditions.md): Checking the promises across renditions and encoder stalls.

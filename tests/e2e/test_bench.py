@@ -1,5 +1,6 @@
 """`fogrelay bench`: both modes, the distributed form, and seeded random fault scenarios."""
 
+import itertools
 import json
 import os
 import re
@@ -177,6 +178,21 @@ def test_simulation_depends_on_the_seed_but_not_on_the_thread_count(tmp_path):
     assert report["players"]["admitted"] > 0
     assert run_bench(tmp_path, *options, "--threads", 3)[1] == report
     assert run_bench(tmp_path, *options, "--seed", 2)[1]["timeline"] != report["timeline"]
+
+
+def test_only_lower_renditions_end_chunks_within_a_quarter_of_the_deadline(tmp_path):
+    scenario = write_scenario(tmp_path, duration_s=20, stream_keys="lower_renditions_kbps = [400]")
+    options = ["--mode", "sim", "--bitrate-scale", 0.1, "--trace", tmp_path / "trace"]
+    run_bench(tmp_path, scenario, *options)
+
+    def get_longest_interval_ms(name):
+        rows = (tmp_path / "trace" / name).read_text().splitlines()[1:]
+        times_ms = [int(row.split(",")[1]) / 1000 for row in rows]
+        return max(later - earlier for earlier, later in itertools.pairwise(times_ms))
+
+    limit_ms = 3000 / 4 + 20  # The next chunk starts with the next frame.
+    assert get_longest_interval_ms("chunks-1.csv") <= limit_ms
+    assert get_longest_interval_ms("chunks.csv") > limit_ms
 
 
 def test_broken_promise_exits_with_1_and_writes_report_trace_and_metrics(tmp_path):
