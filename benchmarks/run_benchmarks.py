@@ -121,7 +121,7 @@ class Runner:
             join_rate=self.scale_count(join_rate),
             client_count=self.scale_count(1000),
             server_thread_count=self.scale_count(6),
-            client_thread_count=self.scale_count(8),
+            client_thread_count=self.scale_count(16),
         )
 
     def run_scheduler(self, fog_count: int, join_rate: int) -> Figures:

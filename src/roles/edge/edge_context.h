@@ -16,11 +16,18 @@ struct EdgeContext {
         settings(config.cluster->settings),
         random(config.random_seed),
         paced_network(network, config.egress_cap, now),
-        server(config, {}, paced_network, listener, random, config.defer_datagram),
+        server(config, {}, paced_network, listener, random, create_deferrer()),
         tracks(settings, config.cluster->initial_track_id),
         queue({config.cluster, &settings}, paced_network, server, tracks),
         ledger(settings) {}
 
+  // An edge that lacks the CPU time for its viewers drops a surge of joins unread.
+  [[nodiscard]] DatagramDeferrer create_deferrer() const {
+    if (!config.defer_datagram) return {};
+    return [this](const Address& source, ByteView datagram, std::function<void()> task) {
+      return !queue.lacks_cpu_time() && config.defer_datagram(source, datagram, std::move(task));
+    };
+  }
   template <typename Message>
   void send_message(PeerIndex peer, const Message& message) {
     server.send_message(peer, encode_control_message(message));

@@ -23,6 +23,7 @@ class CoalescingController {
     if (start_time - sample_time_ < sample_duration) return;
     const double utilization = to_seconds(std::exchange(busy_duration_, 0us)) /
                                to_seconds(start_time - std::exchange(sample_time_, start_time));
+    is_exhausted_ = utilization > max_utilization && chunk_count_ == max_chunk_count;
     // An upper bound: not all of the CPU time is in proportion to the send calls.
     const bool can_decrease = utilization * chunk_count_ < max_utilization * (chunk_count_ - 1);
     if (can_decrease && start_time < decrease_time_) return;
@@ -32,12 +33,15 @@ class CoalescingController {
   }
 
   [[nodiscard]] std::uint32_t get_chunk_count() const { return chunk_count_; }
+  // The edge is short of CPU time even with max_chunk_count.
+  [[nodiscard]] bool is_exhausted() const { return is_exhausted_; }
 
  private:
   static constexpr double max_utilization = 0.75;
 
   std::uint32_t chunk_count_ = 1;
   bool is_cpu_bound_ = false;
+  bool is_exhausted_ = false;
   Duration busy_duration_{};  // Since sample_time_.
   TimePoint slice_time_;
   TimePoint sample_time_;

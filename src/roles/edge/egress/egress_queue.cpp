@@ -9,7 +9,8 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_feed_job_count = 1 << 20;
-constexpr Duration time_slice = 2ms;
+constexpr Duration min_time_slice = 2ms;
+constexpr Duration max_time_slice = 6ms;
 constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
 constexpr std::uint32_t max_held_stripe_count = 7;  // Of one chunk. More fill a send call.
 constexpr PeerIndex prefetch_distance = 60;  // A multiple of every count of coalesced chunks.
@@ -152,7 +153,8 @@ void EgressQueue::send_stripes(TimePoint now) {
     for (auto& [key, job] : queue.direct_jobs) job.start_time = std::min(job.start_time, now);
   }
   available_size_ = static_cast<std::size_t>(std::max(0.0, network_.get_available_size()));
-  has_slice_ended_ = false;
+  if (!std::exchange(has_slice_ended_, false)) yield_time_ = now;
+  slice_end_time_.reset();
   bool is_limited = false;
   for (bool can_continue = true; can_continue;) {
     const std::optional<JobChoice> choice = choose_job(now);
@@ -161,10 +163,12 @@ void EgressQueue::send_stripes(TimePoint now) {
     is_limited = (!precedes_feeds && !send_feeds(now)) ||
                  (choice && !(choice->delivery == Delivery::direct
                                   ? send_direct_job(now, *choice->queue)
-                                  : send_repair_job(now, *choice->queue, choice->delivery)));
+                                  : send_repair_job(*choice->queue, choice->delivery)));
     can_continue = choice && !is_limited;
   }
   batch_.flush_stripes();
+  // The egress limit was not the cause if it has allowed the next batch meanwhile.
+  has_slice_ended_ |= is_limited && slice_end_time_ && yield_time_ >= network_.get_batch_time();
   coalescing_.record_slice(now, has_slice_ended_);
   next_timeout_ = has_slice_ended_ ? now : is_limited ? network_.get_batch_time() : infinite_future;
 }
@@ -180,11 +184,17 @@ void EgressQueue::release_overdue_stripes(TimePoint now) {
   }
 }
 
-bool EgressQueue::start_destination(TimePoint now) {
+bool EgressQueue::start_destination() {
   if (!batch_.is_full()) return true;
   batch_.flush_stripes();
   const std::optional<SendProgress> progress = network_.get_send_progress();
-  has_slice_ended_ = progress && progress->time - now >= time_slice;
+  if (!progress) return true;
+  // Sending gets as much time as the other work has just had, so that input cannot starve it.
+  if (!slice_end_time_)
+    slice_end_time_ =
+        progress->time + std::clamp(progress->time - yield_time_, min_time_slice, max_time_slice);
+  yield_time_ = progress->time;
+  has_slice_ended_ = progress->time >= *slice_end_time_;
   return !has_slice_ended_;
 }
 
@@ -254,7 +264,7 @@ bool EgressQueue::send_feeds(TimePoint now) {
     const FeedJob& job = feed_jobs_.front();
     PeerState& state = peers_[job.peer];
     if (job.generation != state.generation) continue;
-    if (!start_destination(now)) return false;
+    if (!start_destination()) return false;
     StoredChunk* chunk =
         is_stale ? nullptr
                  : tracks_.add_track(job.chunk_id.track_id).store.find_chunk(job.chunk_id.sequence);
@@ -285,7 +295,7 @@ bool EgressQueue::send_direct_job(TimePoint now, TrackQueue& queue) {
     }
     if (job.get_mask(peer + prefetch_distance) != 0)
       prefetch_destination(server_.get_peer(peer + prefetch_distance));
-    if (!start_destination(now)) return false;
+    if (!start_destination()) return false;
     for (const auto& [due_job, chunk] : due_jobs) {
       if (!send_direct_run(queue, *due_job, chunk, peer)) return false;
     }
@@ -314,7 +324,7 @@ bool EgressQueue::send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk
   return done_mask == mask;
 }
 
-bool EgressQueue::send_repair_job(TimePoint now, TrackQueue& queue, Delivery delivery) {
+bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
   const bool is_catch_up = delivery == Delivery::catch_up;
   RepairJobs& jobs = queue.get_repair_jobs(delivery);
   auto& [sequence, peers] = *jobs.begin();
@@ -327,7 +337,7 @@ bool EgressQueue::send_repair_job(TimePoint now, TrackQueue& queue, Delivery del
     std::vector<PendingRepair>& repairs = peers_[peers.front()].repairs;
     const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
     if (repair == repairs.end() || repair->is_catch_up != is_catch_up) continue;
-    if (!start_destination(now)) return false;
+    if (!start_destination()) return false;
     StripeMask& mask = repair->mask;
     const StripeMask done_mask =
         chunk == nullptr || mask == 0 ? mask : send_run(peers.front(), *chunk, {0, true, mask});

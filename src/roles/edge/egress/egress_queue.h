@@ -56,6 +56,9 @@ class EgressQueue {
   // Queues the held stripes that no later chunk has taken along in time. Call every few 10 ms.
   void release_overdue_stripes(TimePoint now);
   [[nodiscard]] std::uint32_t get_coalesced_count() const { return coalescing_.get_chunk_count(); }
+  [[nodiscard]] bool lacks_cpu_time() const {
+    return next_timeout_ != infinite_future && coalescing_.is_exhausted();
+  }
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   // Queued stripes for players, without catch-up and held stripes.
   [[nodiscard]] std::size_t get_backlog_count(TrackId track_id) const;
@@ -138,13 +141,13 @@ class EgressQueue {
   // Each returns false if the egress limit or the end of the time slice stopped it.
   [[nodiscard]] bool send_feeds(TimePoint now);
   [[nodiscard]] bool send_direct_job(TimePoint now, TrackQueue& queue);
-  [[nodiscard]] bool send_repair_job(TimePoint now, TrackQueue& queue, Delivery delivery);
+  [[nodiscard]] bool send_repair_job(TrackQueue& queue, Delivery delivery);
   // Sends or, if `chunk` is nullptr, discards the stripes of `job` for `peer`. Returns true if none
   // remain.
   [[nodiscard]] bool send_direct_run(TrackQueue& queue, DirectJob& job, StoredChunk* chunk,
                                      PeerIndex peer);
-  // Call before each destination. Returns false if the time slice that began at `now` has ended.
-  [[nodiscard]] bool start_destination(TimePoint now);
+  // Call before each destination. Returns false if the time slice has ended.
+  [[nodiscard]] bool start_destination();
   // The next job for players, or nullopt if there is none.
   [[nodiscard]] std::optional<JobChoice> choose_job(TimePoint now);
   [[nodiscard]] TrackQueue& get_queue(TrackId track_id);
@@ -158,6 +161,8 @@ class EgressQueue {
   StripeBatch batch_;
   std::size_t available_size_ = 0;  // What remains of the egress limit during send_stripes.
   bool has_slice_ended_ = false;
+  std::optional<TimePoint> slice_end_time_;  // Set with the first full batch of send_stripes.
+  TimePoint yield_time_;                     // When the previous time slice ended.
   CoalescingController coalescing_;
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.

@@ -146,6 +146,16 @@ TEST_F(EgressQueueTest, SendsPacedStripesAtOnceAndKeepsHoldingTheOthers) {
   EXPECT_EQ(queue.get_queued_mask(0, {{}, sequence}) | queue.get_queued_mask(1, {{}, sequence}), 0);
 }
 
+TEST_F(EgressQueueTest, DropsASurgeOfJoinsOnlyIfCoalescingDoesNotSuffice) {
+  context.config.defer_datagram = [](auto&&...) { return true; };
+  const DatagramDeferrer defer_datagram = context.create_deferrer();
+  start_shortage();
+  EXPECT_TRUE(defer_datagram({}, {}, {}));
+  network.call_duration *= 3;
+  run_edge(3s);
+  EXPECT_FALSE(defer_datagram({}, {}, {}));
+}
+
 TEST_F(EgressQueueTest, ReturnsToTheEventLoopAfterATimeSlice) {
   network.call_duration = 20us;
   add_chunk();
