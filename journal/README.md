@@ -134,6 +134,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [event-loop](event-loop.md): The event loop, and the static build of the fog node.
 - [data-plane-speed](data-plane-speed.md): Profiles and optimizations of each role's send path.
 - [sender-alone](sender-alone.md): Measuring a server without its clients' kernel work, AES-GCM without EVP, and memory.
+- [site-cores](site-cores.md): Several chunks in one send call, the input thread, AF_XDP, and a site with half its CPU time.
 - [origin-fan-out](origin-fan-out.md): Sending each chunk to 300 edges.
 - [deferred-input](deferred-input.md): Saving wake-ups by deferring input to the next timeout.
 - [player-cpu](player-cpu.md): Bringing the player below 1% of a core.
