@@ -9,9 +9,12 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, value) => {
   return value;
 });
 const entries = [];
+let lastTimeMs = 0;
 
 function addEntry(event, fields) {
-  entries.push({ ...fields, event, time: Date.now() });
+  // A request and its reply can share a millisecond, and the rules need their order.
+  lastTimeMs = Math.max(Date.now(), lastTimeMs + 0.002);
+  entries.push({ ...fields, event, time: lastTimeMs });
 }
 
 /** Calls `observer` with the receiver and the arguments before each call of the method. */
