@@ -3,11 +3,11 @@
 import math
 
 import pytest
-from boundary_record import Chunk, Record, Release, RenditionChange, Session
+from boundary_record import Chunk, Record, Release, RenditionChange, Renewals, Session, Source
 from host_clock import fit_clock
 from host_faults import HostFault
 from host_layout import TRACED_PORTS, Layout
-from host_records import add_fault, remove_lost_admission
+from host_records import add_fault, end_lost_subscriptions, remove_lost_admission
 from recovery_times import format_recovery_table
 
 LAYOUT = Layout(
@@ -63,6 +63,16 @@ def test_a_grant_that_a_partition_has_dropped_is_no_admission(grant_time, change
     session.direct_grants = [(grant_time, "edge-0", 0)]
     remove_lost_admission(session, HostFault("partition", "players", 10, 18))
     assert session.admission_time == expected_time
+
+
+def test_a_power_loss_ends_only_the_subscriptions_that_the_old_process_accepted():
+    record = Record(0, deadline=2, keyframe_interval=1)
+    add_fault(LAYOUT, record, HostFault("power_loss", "few", 10, 18))
+    add_fault(LAYOUT, record, HostFault("pause", "many", 10, 18))
+    cases = [("fog-0", [5, 20]), ("fog-0", [19, 20]), ("fog-1", [5, 20])]
+    record.renewals = [Renewals("player-0", Source(fog, 1, 20), times) for fog, times in cases]
+    end_lost_subscriptions(record)
+    assert [renewals.times for renewals in record.renewals] == [[5], [19, 20], [5, 20]]
 
 
 def test_the_recovery_table_attributes_a_gap_to_the_preceding_fault():

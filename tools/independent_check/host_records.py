@@ -1,5 +1,6 @@
 """Joins the record directories of all hosts into one Record."""
 
+import bisect
 import math
 import pickle
 from pathlib import Path
@@ -43,6 +44,15 @@ def remove_lost_admission(session: Session, partition: HostFault) -> None:
     if is_affected and not any(c.time <= partition.end for c in session.rendition_changes):
         session.direct_grants = [g for g in session.direct_grants if g[0] > partition.end]
         session.admission_time = min((g[0] for g in session.direct_grants), default=math.inf)
+
+
+def end_lost_subscriptions(record: Record) -> None:
+    """A subscription ends with the process that accepted it. A restarted node has the same port, so
+    the player's probes for that subscription look like renewals."""
+    for fault in (fault for fault in record.faults if fault.is_kill):
+        for _, source, times, _ in record.renewals:
+            if source.server == fault.node and times[0] < fault.end:
+                del times[bisect.bisect(times, fault.end) :]
 
 
 def add_fault(layout: Layout, record: Record, fault: HostFault) -> None:
@@ -96,5 +106,6 @@ def merge_records(layout: Layout, directory: Path) -> tuple[Record, list[HostFau
     for partition in (fault for fault in faults if fault.kind == "partition"):
         for node in players.intersection(get_faulty_nodes(layout, partition)):
             remove_lost_admission(decoder.sessions[node], partition)
+    end_lost_subscriptions(record)
     complete_record(record, decoder)
     return record, sorted(faults, key=lambda fault: fault.start)

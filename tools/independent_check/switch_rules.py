@@ -101,7 +101,10 @@ def check_played_frames(record: Record) -> Verdicts:
     is whole only at a switch to the next frame, from a track that has not stopped there."""
     chunk_starts = {chunk.start for chunk in record.chunks.values() if chunk.start < chunk.end}
     for session in record.sessions:
-        spans = get_released_spans(record, get_plays(session)[:-TRUNCATED_CHUNK_COUNT])
+        plays = get_plays(session)[:-TRUNCATED_CHUNK_COUNT]
+        if session.is_browser:  # Closing the page discards the segments that wait for its decoder.
+            plays = [play for play in plays if play.time < session.leave_time - record.deadline]
+        spans = get_released_spans(record, plays)
         output = {
             (span.track, frame)
             for span in get_output_spans(record, session)
