@@ -261,3 +261,30 @@ its ingress qdisc. That now happens before the encoder starts.
 | `4d8bc20` | 61001 | Pass | Fails, as above | Pass |
 | The same with both corrections | 61001, 61002 | not run | Pass | not run |
 | `1b0ef7f` | 61003 | Pass | Pass | Pass |
+
+## Sixth review: browsers
+
+The part `browsers` repeats the ladder's schedule with x264 pictures and seven players in Chromium, and freezes one more
+browser for 22 s. A script runs before the shipped page and its worker. It reports the player's events, a checksum of each
+slice that the page appends, each presented picture, and each datagram. All rules therefore apply to a browser, and each
+planted fault is planted in a browser's session too.
+
+| Choice | Alternative, and why not |
+|---|---|
+| The worker reports its datagrams. | Decrypting the capture would need a DTLS key log in the product. The price is that a browser's packets have its own times, not the sender's. |
+| The page posts its record to the tool. | WebDriver would have to poll a browser that the schedule freezes. |
+
+| Finding | Evidence, seed 1 | Outcome |
+|---|---|---|
+| With a ladder, the page lost the last whole frame before each gap. The splicer dropped the frame in progress, so the demuxer never saw the end of the one before. HLS shares that code. | 17 times | The splicer marks a whole end. 0 times |
+| After a freeze, Chromium's media clock was past the buffer: 7.7 s against 3.0 s. This was on a stream without audio. The picture stood until the stall detector restarted the decoder. | 3 of 3 frozen browsers lost 23 to 42 frames. One had no picture for 2.4 s after its chunks had resumed. | The page seeks back. 1 of 3 |
+| The stall detector took 3 s of media that arrived within 30 ms for 3 s without progress. | That remaining browser lost 50 frames. | It also counts the time. 0 of 3, with seed 71001 |
+
+Our wrong guess for the second row was a late skip report of an old epoch. Logging `currentTime` showed the cause.
+
+Three errors were the check's own. It took a browser's RTCP for stripes. It could not order a request and a reply within one
+millisecond, and so took a release for a withdrawal. And it expected the frames that were still queued when a page closed, so a
+browser's last 2 s are now checked only for what it did output.
+
+The review also found that no rule noticed a stream that stops for good, because unpublished input is due to nobody. With a
+ladder, a new rule requires all input outside a track's outage and the 3 s after an origin's failure.
