@@ -262,6 +262,9 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "site_half_cpu_delivered_fraction": lambda: get_median(
             "site_half_cpu_sender_only", "shortage_delivered_fraction"
         ),
+        "site_8_cores_half_cpu_delivered_fraction": lambda: get_median(
+            "site_8_cores_half_cpu_sender_only", "shortage_delivered_fraction"
+        ),
         "site_resident_mib": lambda: get_median("site_sender_only", "resident_mib"),
         "site_gbps": lambda: get_median("site", "wire_gbps"),
         "site_loopback_core_count": lambda: get_median("site", "cores"),

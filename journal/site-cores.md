@@ -88,7 +88,8 @@ time at n = 6, it drops the surplus joins instead.
 With coalescing and the dense arrays alone, the site with browsers reached 36,099 clients. With the input thread it
 filled, in 51 and 36 s for a schedule of 36 s, and then took 2.7 and 3.4 cores. That schedule is 1,500 joins a second for
 two thirds of the players and 750 for the rest; it had been 1,500 for all.
-ABLATION
+Early in the surge the edge's thread fell from 55% of a core with 1,600 players to 39% with 3,500, and the input thread took
+20%. The deferred key exchanges were not measured by themselves; they were a quarter of that thread's time for joins.
 
 ThreadSanitizer found no race in a kickoff and in a small site with browsers. Chromium played through the input thread in
 the tests of the web player. Huge pages for the heap gained nothing: 2.61 cores against 2.65.

@@ -215,7 +215,8 @@ void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
   if (mask == grant.mask && mask != 0)
     return context_.queue.add_stripes(stripes.peer, stripes.chunk_id, mask, Delivery::direct);
   if (mask != 0) context_.queue.add_paced_stripes(stripes.peer, stripes.chunk_id, mask);
-  if ((stripes.mask &= ~mask) != 0) paced_stripes_.emplace_back(now + pacing_interval, stripes);
+  stripes.mask &= ~mask;
+  if (stripes.mask != 0) paced_stripes_.emplace_back(now + pacing_interval, stripes);
 }
 
 void PlayerService::run_tick(TimePoint now) {
