@@ -45,3 +45,19 @@ levels below their own process.
 | Falling behind in open GOPs | **Product:** [a seek after a restart of the stream](open-gop.md#seeks) | Fixed, and the test now always reaches that case |
 | Eight tests in Chromium, in one run at a load of 95 | Chromium sets its threads' niceness to absolute values, so 113 of 146 ran at the priority of the simulations | A preloaded `setpriority` that does nothing |
 | The ingest tests took up to 46 s instead of 10 s | Their encoders had been given the low priority, and x265 ran slowest | They have their test's priority again |
+
+## Measured
+
+Each run was on a different commit, beside builds and simulations in other sessions.
+
+| Cores | Load at the end | Wall time | CPU minutes | Real-time tests that failed |
+|---|---|---|---|---|
+| 20 | 35 | 7:59 | 102 | 2: the first two rows above |
+| 32 | 42 | 3:51 | 61 | 0 |
+| 20 | 28 | 9:00 | 80 | 0 |
+| 8 | 84 | 18:43 | 85 | 0 |
+| 32 | 95 | Stopped at 7:00 | | 8, in Chromium |
+| 32 | 40 | 5:11 | 87 | 0 |
+
+In each of the four runs without such a failure, two or three saved schedules of the simulator failed deterministically,
+because the roles were being changed. These runs therefore do not show ten consecutive passes.
