@@ -128,6 +128,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.
 - [first-use](first-use.md): Following the manual on fresh machines.
+- [reading-the-manual](reading-the-manual.md): What confused a model that deployed a cluster from the manual alone.
 
 ## Performance
 
@@ -137,6 +138,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [site-cores](site-cores.md): Several chunks in one send call, the input thread, AF_XDP, and a site with half its CPU time.
 - [origin-fan-out](origin-fan-out.md): Sending each chunk to 300 edges.
 - [deferred-input](deferred-input.md): Saving wake-ups by deferring input to the next timeout.
+- [scheduler-cost](scheduler-cost.md): Where the scheduler's memory and CPU time go. A rejected change is in [min-read-interval.patch](min-read-interval.patch).
 - [player-cpu](player-cpu.md): Bringing the player below 1% of a core.
 - [fog-cpu-floor](fog-cpu-floor.md): The least CPU time that a fog node can use.
 

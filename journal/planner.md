@@ -183,3 +183,25 @@ any cheap one does, and edge-only viewers count from their admission.
 | With both changes | 249 | 457 | 770 | 356 | 471 |
 
 Thirteen other supplies gained 0 to 1%. Of 200 transient schedules, the same five failed before and after.
+
+### Results
+
+The model never saw seeds 1001 to 1100. They ran once, at `820b58e` with the two changes above.
+
+| Of 100 supplies | Within 3% | Within 5% | Range |
+|---|---|---|---|
+| Viewers carried | 91 | 97 | -13.1% to +8.4% |
+| The sum of their bitrates, before the cut | 86 | 94 | -13.1% to +8.7% |
+
+The three misses have edges of 6, 11 and 23 streams. The mix can be wrong even where both totals are close. With twice
+the forecast, seeds 1018 and 1071 had viewers on all four renditions 20 s after the last join, and the model has two.
+
+| Scenario | Seeds | Plan | Simulator |
+|---|---|---|---|
+| `final` | 2011, 2012 | 3,627 | 3,626 to 3,627 |
+| `real-final` | 2011 to 2015 | 3,503 to 3,549 | 3,503 to 3,540 |
+| `real-final-browsers` | 2011 to 2015 | 3,472 to 3,517 | 3,472 to 3,517 |
+| `match-day`, also with half and twice the forecast | Planned with 3001 to 3004, simulated with 2011 to 2015 | 4,000 | 3,984 to 3,997 |
+| Its played share before the cut | 3001 to 3004 | 91.0, 90.4, 91.7, 91.1% | 90.5, 90.0, 90.7, 91.0% |
+
+The simulated figures of the first four rows are from `5347196`, and only their ranges were compared.
