@@ -103,6 +103,10 @@ def record_live_run(
     record.track_outages = driver.track_outages
     record.downlink_limits = list(driver.downlink_limits.values())
     frame_times = seeded_stream.read_frame_times(frame_log_path)
+    offsets = [time - index / seeded_stream.FRAME_RATE for index, time in enumerate(frame_times)]
+    record.notes.append(
+        f"the host delayed the encoder by up to {max(offsets) - min(offsets):.2f} s"
+    )
     for fetch in driver.fetches:
         add_fetch(record, fetch, stream, frame_times)
     packets = list(read_packets(capture_path))
