@@ -13,7 +13,9 @@ constexpr Duration report_lifetime = 2s;
 // cannot measure. It counts as saturated, and its last counts stand, until it is presumed dead.
 constexpr Duration min_suspect_silence = 900ms;
 constexpr Duration max_suspect_silence = 10s;
-// The queue at a saturated egress delays reports before their sender has measured it.
+// An edge measures its egress queue through its feeds. If it has too few, delayed reports show that
+// queue instead. Among hundreds of sites some report is always delayed, so others do not count.
+constexpr std::uint32_t min_measuring_feed_count = 20;
 constexpr Duration saturated_queue_delay = 40ms;
 
 double get_headroom(const HeadroomReport& report) {
@@ -77,7 +79,9 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
     if (silence > max_suspect_silence) continue;
     if (silence > min_suspect_silence) {
       detector.record_suspicion(now);
-    } else if (neighbor.queue_delay > saturated_queue_delay) {
+    } else if (neighbor.queue_delay > saturated_queue_delay &&
+               std::min(own_report.feed_count, neighbor.report.feed_count) <
+                   min_measuring_feed_count) {
       detector.record_saturation(now);
     }
     detector.merge_report(neighbor.report_time, neighbor.report);

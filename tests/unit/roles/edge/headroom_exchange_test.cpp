@@ -46,14 +46,14 @@ class HeadroomExchangeTest : public testing::Test {
     while (edges.size() < site_count) edges.emplace_back(config, random);
   }
 
-  void exchange_reports(double own_headroom = 0) {
+  void exchange_reports(double own_headroom = 0, Duration delay = 0ms) {
     exchange.send_reports(now += 500ms, make_report(own_headroom));
     while (!network.datagrams.empty()) {
       for (const auto& [address, request] : network.take_datagrams()) {
         FakeEdge& edge = edges.at(address.get_ipv4());
         edge.server.handle_datagram(now, config.cluster->sites[0].edge, request);
         for (const SentDatagram& reply : edge.network.take_datagrams()) {
-          std::ignore = exchange.handle_datagram(now, address, reply.bytes);
+          std::ignore = exchange.handle_datagram(now + delay, address, reply.bytes);
         }
       }
     }
@@ -114,6 +114,20 @@ TEST_F(HeadroomExchangeTest, CombinesTheSkipsOfOneNeighborWithTheSaturationOfAno
   edges[2].report.saturation_age = 1ms;
   exchange_reports();
   EXPECT_TRUE(is_overloaded());
+}
+
+TEST_F(HeadroomExchangeTest, CountsADelayedReportAsSaturationOnlyIfEitherEdgeHasFewFeeds) {
+  const auto is_saturated = [&](std::uint32_t own_feed_count, std::uint32_t other_feed_count) {
+    for (FakeEdge& edge : edges) edge.report.feed_count = other_feed_count;
+    exchange_reports();
+    exchange_reports(0, 60ms);
+    OverloadDetector detector;
+    exchange.update_detector(now + 60ms, {.feed_count = own_feed_count}, detector);
+    return detector.is_any_edge_saturated(now + 60ms);
+  };
+  EXPECT_TRUE(is_saturated(0, 400));
+  EXPECT_TRUE(is_saturated(400, 0));
+  EXPECT_FALSE(is_saturated(400, 400));
 }
 
 TEST_F(HeadroomExchangeTest, CountsASilentNeighborAsSaturatedUntilItIsPresumedDead) {
