@@ -112,7 +112,8 @@ class PlayerImpl final : public Player {
                  is_busy() ? 0us : timeline_.get_stream().get_chunk_interval() / ticks_per_chunk);
     // A line that proves too slow could not shed new sources in time.
     must_avoid_sources_ = link_.is_insufficient() || switcher_.is_link_overloaded() ||
-                          has_backlog(now) || (!link_.is_measured() && !timeline_.has_released());
+                          has_backlog(now) ||
+                          (link_.awaits_first_train() && !timeline_.has_released());
     if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {

@@ -27,7 +27,7 @@ constexpr Duration edge_delay_lifetime = 1s;
 constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
 constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
 constexpr double max_exclusive_peak_ratio = 1.4;
-constexpr double max_policed_peak_ratio = 2.5;
+constexpr double min_burst_peak_ratio = 2.5;
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -50,6 +50,10 @@ constexpr std::uint32_t min_window_size = 4;
 
 Bitrate scale_rate(Bitrate rate, double ratio) {
   return Bitrate::from_bytes_per_second(rate.get_bytes_per_second() * ratio);
+}
+
+bool has_bursts(const LinkSample& sample) {
+  return sample.peak_rate > scale_rate(sample.received_rate, min_burst_peak_ratio);
 }
 
 }  // namespace
@@ -76,7 +80,8 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   const std::optional<LinkSample> sample = meter_.take_sample(now, input.chunk_interval);
   const bool is_too_slow = rate_ && *rate_ < get_wire_rate(input.current_rate, fit_ratio);
   // The window of requests exceeds what rate_ needs, so a line that has recovered delivers more.
-  if (sample && is_too_slow && state_ != State::padding)
+  if (sample && is_too_slow && state_ != State::padding &&
+      queue_delay_ < settings_->playout_deadline / 4)
     rate_ = std::max(*rate_, sample->received_rate);
   if (state_ == State::measuring) {
     run_measurement(now, input);
@@ -156,8 +161,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   const bool has_deficit = sample.received_rate < get_wire_rate(input.current_rate, deficit_ratio);
   // Repairs can keep one viewer on time, at the expense of the others on its line.
   const bool has_heavy_loss = sample.loss >= 2 * min_loss;
+  // Bursts far above the received rate suggest a slow edge, which needs time to notice and say so.
   const Duration late_delay = scale_duration(
-      deadline, has_deficit || has_heavy_loss ? deficit_delay_ratio : saturation_delay_ratio);
+      deadline, (has_deficit || has_heavy_loss) && !has_bursts(sample) ? deficit_delay_ratio
+                                                                       : saturation_delay_ratio);
   // The delay that a switch has left is no evidence while it shrinks.
   min_playback_delay_ = std::min(min_playback_delay_, input.playback_delay);
   if ((sample.received_rate >= get_wire_rate(input.current_rate, fit_ratio) && !has_heavy_loss) ||
@@ -166,18 +173,19 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     return false;
   }
   const bool is_late = input.playback_delay >= late_delay;
-  // A round trip that began before the window may have spanned an interruption.
-  const bool has_queue = queued_sample_count_ > 0 &&
-                         rtt_sample_time_ - queue_delay_ >= sample.start_time &&
-                         now >= edge_delay_end_time_;
+  // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
+  const bool is_queue_standing =
+      queued_sample_count_ >= standing_queue_sample_count &&
+      rtt_sample_time_ - queue_start_time_ > input.chunk_interval * 3 / 2;
+  // A single round trip that began before the window may have spanned an interruption.
+  const bool has_queue =
+      queued_sample_count_ > 0 && now >= edge_delay_end_time_ &&
+      (is_queue_standing || rtt_sample_time_ - queue_delay_ >= sample.start_time);
   // Otherwise the path may only have become longer.
   const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
   const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
                        (input.supplied_count == 0 && queue_delay_ > 2 * repair_queue_duration);
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
-  // The burst of one chunk fills the queue of a narrow line too, but only for a part of the time.
-  const bool is_queue_standing = queued_sample_count_ >= standing_queue_sample_count &&
-                                 now - queue_start_time_ > input.chunk_interval * 3 / 2;
   const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
   if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
@@ -194,7 +202,7 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
     if (state_ == State::confirming) set_state(now, State::monitoring);
-  } else if (has_deficit) {
+  } else if (has_deficit || has_heavy_loss) {
     // A full queue may have dropped every status.
     confirm_loss(now, input, sample,
                  !has_queue && (!is_even || rtt_sample_time_ > sample.start_time));
@@ -219,10 +227,8 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   }
   // An edge refuses the train of a player that has used up its repairs. Then only lost direct
   // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes.
-  const bool is_refused =
-      counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
-      sample.lost_direct_count < min_measured_count &&
-      sample.peak_rate > scale_rate(sample.received_rate, max_policed_peak_ratio);
+  const bool is_refused = counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
+                          sample.lost_direct_count < min_measured_count && has_bursts(sample);
   if (counts.received_count >= complete_train_count || is_refused) {
     failed_train_count_ = 0;
     set_state(now, State::monitoring);

@@ -56,6 +56,9 @@ class LinkEstimator {
   // True if too little has just arrived, while the home edge was in no state to test the line.
   [[nodiscard]] bool has_supply_deficit(TimePoint now) const { return now < deficit_end_time_; }
   [[nodiscard]] bool is_measured() const { return state_ != State::measuring; }
+  [[nodiscard]] bool awaits_first_train() const {
+    return !is_measured() && failed_train_count_ <= 1;
+  }
   [[nodiscard]] bool is_testing() const { return state_ != State::monitoring; }
 
  private:

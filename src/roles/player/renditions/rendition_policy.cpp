@@ -7,8 +7,9 @@ namespace {
 
 // A switch takes two round trips, and two more if a stripe is lost.
 constexpr double max_raise_delay_ratio = 0.7;
-constexpr double max_fetch_ratio = 0.8;  // By this age, the first chunk must be complete.
-constexpr double max_wait_ratio = 0.3;   // For the chunks before the keyframe.
+constexpr double max_restore_delay_ratio = 0.85;  // A later player is about to skip.
+constexpr double max_fetch_ratio = 0.8;           // By this age, the first chunk must be complete.
+constexpr double max_wait_ratio = 0.3;            // For the chunks before the keyframe.
 
 }  // namespace
 
@@ -54,6 +55,8 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate
             ? limit.excludes_rate(offer.target_rate) || !state.is_stable ||
+                  state.playback_delay >
+                      scale_duration(playout_deadline, max_restore_delay_ratio) ||
                   (has_timed_out && reason == SwitchReason::raised)
             : reason == SwitchReason::revoked && offer.target_rate < state.admitted_rate) {
       return decline;

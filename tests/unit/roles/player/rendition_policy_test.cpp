@@ -73,7 +73,7 @@ TEST(RenditionPolicyTest, AnswersAnOffer) {
 
 TEST(RenditionPolicyTest, LatePlayerReturnsToItsEntitlementOnceItsTrackHasStarted) {
   RenditionState state{
-      .current_rate = from_kbps(500), .admitted_rate = from_kbps(2400), .playback_delay = 1800ms};
+      .current_rate = from_kbps(500), .admitted_rate = from_kbps(2400), .playback_delay = 1600ms};
   const OfferState offer{.target_rate = from_kbps(2400), .is_usable = true, .wait_duration = 700ms};
   EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::take);
   state.is_stable = false;
