@@ -113,7 +113,8 @@ class PlayerImpl final : public Player {
     // A line that proves too slow could not shed new sources in time.
     must_avoid_sources_ = link_.is_insufficient() || switcher_.is_link_overloaded() ||
                           has_backlog(now) ||
-                          (link_.awaits_first_train() && !timeline_.has_released());
+                          (link_.awaits_measurement() && !timeline_.has_released() &&
+                           !client_.is_discovery_complete());
     if (can_use_fog() && !must_avoid_sources_) {
       run_fog_tick(now);
     } else if (transport_.may_udp_return(now)) {

@@ -293,8 +293,9 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
   const Duration lag = elapsed - min_rtt_ - from_seconds(size / rate);
   const bool has_ended = elapsed >= padding_duration + min_rtt_ ||
                          lag > (queued_sample_count_ > 2 ? max_passing_lag : max_padding_lag);
-  // A line that queues its excess is not the cause of a lag without a queue. A full edge is.
-  const bool is_idle = !is_policed_ && queued_sample_count_ == 0 &&
+  // A full edge, and not the line, is the cause of a lag without a queue or a loss.
+  const bool is_idle = !is_policed_ && counts.dropped_count <= min_loss * counts.received_count &&
+                       queued_sample_count_ == 0 &&
                        now - rtt_sample_time_ < max_deciding_sample_age &&
                        meter_.get_peak_rate() >= target_rate;
   if (has_ended && (lag <= max_passing_lag || is_idle)) {

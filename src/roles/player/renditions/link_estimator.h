@@ -56,8 +56,10 @@ class LinkEstimator {
   // True if too little has just arrived, while the home edge was in no state to test the line.
   [[nodiscard]] bool has_supply_deficit(TimePoint now) const { return now < deficit_end_time_; }
   [[nodiscard]] bool is_measured() const { return state_ != State::measuring; }
-  [[nodiscard]] bool awaits_first_train() const {
-    return !is_measured() && failed_train_count_ <= 1;
+  // True until the first measurement, unless a busy edge is what delays it.
+  [[nodiscard]] bool awaits_measurement() const {
+    return !is_measured() && (failed_train_count_ <= 1 || (meter_.get_byte_count() > 0 &&
+                                                           edge_delay_end_time_ == infinite_past));
   }
   [[nodiscard]] bool is_testing() const { return state_ != State::monitoring; }
 

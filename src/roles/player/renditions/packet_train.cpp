@@ -1,6 +1,7 @@
 #include "roles/player/renditions/packet_train.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fogrelay::player {
 namespace {
@@ -39,6 +40,9 @@ void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::si
     if (packet.is_first_half()) return;
     missing.mask &= ~mask;
     ++counts_.received_count;
+    const StripeRequest previous = std::exchange(last_missing_, missing);
+    if (previous.sequence != missing.sequence)
+      counts_.dropped_count += count_stripes(previous.mask);
     return;
   }
 }

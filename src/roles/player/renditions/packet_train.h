@@ -9,9 +9,11 @@
 namespace fogrelay::player {
 
 struct TrainCounts {
-  std::uint32_t requested_count = 0;  // These three are in stripes.
+  std::uint32_t requested_count = 0;  // These four are in stripes.
   std::uint32_t received_count = 0;
   std::uint32_t lost_count = 0;
+  // Missing from a train that had begun when the next began. A busy edge omits only whole trains.
+  std::uint32_t dropped_count = 0;
   std::size_t received_size = 0;  // In wire bytes.
 };
 
@@ -39,6 +41,7 @@ class PacketTrains {
   std::deque<Train> trains_;
   std::uint32_t train_count_ = 0;
   TrainCounts counts_;
+  StripeRequest last_missing_;  // Of the train whose stripe arrived last.
   std::vector<TimePoint> arrival_times_;
 };
 

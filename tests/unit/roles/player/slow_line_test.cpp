@@ -124,6 +124,18 @@ TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   EXPECT_EQ(player.renditions.back().first, 2400);
 }
 
+TEST(SlowLineTest, SlowLineThatBecomesAPolicerRisesOnlyToWhatThePolicerPasses) {
+  SmallCluster cluster = make_ladder_cluster(50, 24);
+  TestNode& player = cluster.add_player();
+  set_downlink(player, 1);
+  cluster.run_for(2s);
+  set_downlink(player, 50);
+  player.downlink = TokenBucket{Bitrate::from_mbps(1.8).get_bytes_per_second(), 16'000};
+  cluster.run_for(15s);
+  EXPECT_THAT(player.renditions, ElementsAre(Pair(500, slow_downlink), Pair(1200, restored)));
+  expect_continuous_playback(player);
+}
+
 TEST(SlowLineTest, LineThatSlowsJustBeforeAKeyframeDelaysPlaybackByLessThan900Ms) {
   for (const Duration step_time : {3800ms, 3840ms}) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
