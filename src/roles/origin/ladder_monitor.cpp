@@ -12,7 +12,10 @@ namespace {
 constexpr Duration removal_delay = 200ms;
 // A takeover fails if etcd is down.
 constexpr Duration takeover_timeout = 1500ms;
-constexpr Duration relisting_delay = 2s;
+// Viewers have 10 s to return to a rendition, but one that stops repeatedly must stay longer first.
+constexpr Duration relisting_delay = 500ms;
+constexpr Duration unstable_relisting_delay = 2s;
+constexpr Duration instability_duration = 60s;
 // Two renditions are aligned if their recent keyframes include a common one. The others may be
 // scene cuts.
 constexpr Duration keyframe_history_duration = 6s;
@@ -62,7 +65,8 @@ void LadderMonitor::update_renditions(TimePoint now, const Catalog& catalog,
   for (Rendition& rendition : renditions_) {
     if (rendition.input->has_input(now)) {
       const bool is_published = find_track(catalog, get_track_id(rendition)) != nullptr;
-      update_listing(now, rendition, is_published ? 0us : relisting_delay);
+      const Duration delay = now < rendition.instability_end_time ? unstable_relisting_delay : relisting_delay;
+      update_listing(now, rendition, is_published ? 0us : delay);
       continue;
     }
     update_listing(now, rendition, expects_takeover ? takeover_timeout : removal_delay);
@@ -83,6 +87,7 @@ void LadderMonitor::update_listing(TimePoint now, Rendition& rendition, Duration
   rendition.change_time = rendition.change_time.value_or(now);
   if (has_alternative && now - *rendition.change_time < change_delay) return;
   rendition.is_listed = has_input;
+  if (has_input) rendition.instability_end_time = now + instability_duration;
   rendition.change_time.reset();
   write_track_log(config_, rendition.input->get_track(),
                   has_input ? OriginLogLevel::info : OriginLogLevel::error,

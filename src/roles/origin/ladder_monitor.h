@@ -32,6 +32,7 @@ class LadderMonitor {
     const TrackInput* input = nullptr;
     bool is_listed = true;
     std::optional<TimePoint> change_time;  // Since when is_listed has contradicted the input.
+    TimePoint instability_end_time = infinite_past;
     std::deque<Keyframe> keyframes;
     bool has_full_history = false;
     bool is_misaligned = false;

@@ -72,6 +72,14 @@ TEST_F(OriginLadderTest, StoppedRenditionLeavesTheCatalogAndReturns) {
   EXPECT_EQ(get_leader().get_metric("origin_rendition_stopped"), 1);
   EXPECT_TRUE(get_leader().has_logged("main/2000k: there is no input"));
   resume_input(top_id);
+  cluster.run_for(300ms);
+  EXPECT_THAT(list_renditions("main"), ElementsAre(low_id));
+  cluster.run_for(500ms);
+  EXPECT_THAT(list_renditions("main"), ElementsAre(top_id, low_id));
+
+  stop_input(top_id);
+  cluster.run_for(850ms);
+  resume_input(top_id);
   cluster.run_for(1s);
   EXPECT_THAT(list_renditions("main"), ElementsAre(low_id));
   cluster.run_for(1300ms);
