@@ -65,7 +65,8 @@ void LadderMonitor::update_renditions(TimePoint now, const Catalog& catalog,
   for (Rendition& rendition : renditions_) {
     if (rendition.input->has_input(now)) {
       const bool is_published = find_track(catalog, get_track_id(rendition)) != nullptr;
-      const Duration delay = now < rendition.instability_end_time ? unstable_relisting_delay : relisting_delay;
+      const Duration delay =
+          now < rendition.instability_end_time ? unstable_relisting_delay : relisting_delay;
       update_listing(now, rendition, is_published ? 0us : delay);
       continue;
     }

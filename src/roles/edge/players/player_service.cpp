@@ -211,7 +211,8 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
 void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
   const DirectGrant& grant = sessions_.get_direct_grants()[stripes.peer];
   if (grant.track_id != stripes.chunk_id.track_id) return;
-  const StripeMask mask = take_stripes(stripes.mask &= grant.mask, grant.burst_count);
+  stripes.mask &= grant.mask;
+  const StripeMask mask = take_stripes(stripes.mask, grant.burst_count);
   if (mask == grant.mask && mask != 0)
     return context_.queue.add_stripes(stripes.peer, stripes.chunk_id, mask, Delivery::direct);
   if (mask != 0) context_.queue.add_paced_stripes(stripes.peer, stripes.chunk_id, mask);

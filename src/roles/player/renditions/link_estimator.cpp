@@ -175,10 +175,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   const bool is_queue_standing =
       queued_sample_count_ >= standing_queue_sample_count &&
       rtt_sample_time_ - queue_start_time_ > input.chunk_interval * 3 / 2;
-  // A single round trip that began before the window may have spanned an interruption.
-  const bool has_queue =
-      queued_sample_count_ > 0 && now >= edge_delay_end_time_ &&
-      (is_queue_standing || rtt_sample_time_ - queue_delay_ >= sample.start_time);
+  // A round trip that began before the window may have spanned an interruption or a longer path.
+  const bool has_queue = queued_sample_count_ > 0 && now >= edge_delay_end_time_ &&
+                         ((is_queue_standing && !has_bursts(sample)) ||
+                          rtt_sample_time_ - queue_delay_ >= sample.start_time);
   // Otherwise the path may only have become longer.
   const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
   const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4;
