@@ -186,9 +186,11 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
   if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
-    // A line that delivers most of its peak to this viewer is not shared.
+    // A line that delivers most of its peak to this viewer is not shared, unless the viewer is
+    // about to skip.
     const bool is_exclusive =
-        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio);
+        sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
+        input.playback_delay < deadline * 3 / 4;
     record_congestion(now, is_exclusive ? sample.peak_rate : sample.received_rate, sample.peak_rate,
                       false);
   } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
