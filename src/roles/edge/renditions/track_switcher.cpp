@@ -10,6 +10,7 @@ constexpr Duration offer_timeout = 12s;  // Longer than any usual keyframe inter
 constexpr double max_start_age_ratio = 0.75;
 // A track leaves the catalog after a longer silence, so it has not had such a keyframe.
 constexpr Duration max_successor_age = 600ms;
+constexpr Duration max_position_age = 100ms;
 constexpr double max_deferral_ratio = 0.5;  // Of the playout deadline.
 constexpr Duration switch_duration = 1s;    // A switch takes about this much stream from the edge.
 constexpr double switching_share = 0.5;     // Of the spare capacity. Repairs need the rest.
@@ -186,9 +187,12 @@ void TrackSwitcher::cancel_switch(PeerIndex peer) {
 void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
   if (!header.switch_point) return;
   for (const auto& [peer, pending] : pending_switches_) {
-    const EdgeSession& session = sessions_.get_session(peer);
+    EdgeSession& session = sessions_.get_session(peer);
     if (header.track_id != session.track->id && header.track_id != session.next_track->id) continue;
-    if (const auto time = session.next_track->switch_points.find_origin_time(header)) {
+    if (pending.is_required && now - session.renewal_time < max_position_age) {
+      // On a slow link, the offer of a later point could arrive in place of an earlier one.
+      send_switch(now, peer);
+    } else if (const auto time = session.next_track->switch_points.find_origin_time(header)) {
       send_switch(now, peer, *time);
     }
   }

@@ -147,8 +147,10 @@ void LinkEstimator::run_measurement(TimePoint now, const LinkInput& input) {
   if (is_valid && trains_.is_spacing_regular() &&
       peak_rate < get_wire_rate(input.renditions.front().planning_rate, ample_ratio))
     return record_congestion(now, peak_rate, peak_rate, false);
-  if (is_valid || measurement_count_++ == max_measurement_count)
+  if (is_valid || failed_train_count_++ == max_measurement_count) {
+    failed_train_count_ = 0;
     return set_state(now, State::monitoring);
+  }
   trains_ = {};
   request_train(now, input, data_stripe_count);
 }
@@ -181,18 +183,23 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                           rtt_sample_time_ - queue_delay_ >= sample.start_time);
   // Otherwise the path may only have become longer.
   const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
-  const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4;
+  const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
+                       (input.supplied_count == 0 && queue_delay_ > 2 * repair_queue_duration);
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
   const bool is_skipping_on_narrow_line = rate_ && input.playback_delay > deadline;
   if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
-    // A line that delivers most of its peak to this viewer is not shared, unless the viewer is
-    // about to skip.
+    // Without live stripes, the window and not the line may be what limits the rate.
+    const Bitrate min_rate =
+        input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
+    // A line that delivers most of its peak to this viewer is not shared, unless it is about to
+    // skip.
     const bool is_exclusive =
         sample.peak_rate < scale_rate(sample.received_rate, max_exclusive_peak_ratio) &&
         input.playback_delay < deadline * 3 / 4;
-    record_congestion(now, is_exclusive ? sample.peak_rate : sample.received_rate, sample.peak_rate,
-                      false);
+    record_congestion(now,
+                      std::max(min_rate, is_exclusive ? sample.peak_rate : sample.received_rate),
+                      sample.peak_rate, false);
   } else if (!input.is_edge_ready || now < edge_delay_end_time_) {
     if (is_late && (is_even || sample.loss >= min_loss))
       deficit_end_time_ = now + edge_delay_lifetime;
@@ -209,7 +216,12 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
                                  bool is_policed) {
   const TrainCounts& counts = trains_.get_counts();
   if (state_ == State::monitoring) {
-    if (sample.loss < min_loss || now - state_time_ < min_confirmation_interval) return;
+    // A train would overflow the queue of a line that is known to be narrow.
+    const bool is_loss_explained =
+        rate_ && !is_policed_ && sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio);
+    if (sample.loss < min_loss || is_loss_explained ||
+        now - state_time_ < min_confirmation_interval)
+      return;
     set_state(now, State::confirming);
     request_train(now, input, data_stripe_count);
     requests_.poll_interval = 0us;  // The status says whether the edge could send it in time.
@@ -220,7 +232,12 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   const bool is_refused = counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
                           sample.lost_direct_count < min_measured_count && has_bursts(sample);
   if (counts.received_count >= complete_train_count || is_refused) {
+    failed_train_count_ = 0;
     set_state(now, State::monitoring);
+  } else if (counts.lost_count > 0 && failed_train_count_ == 0) {
+    ++failed_train_count_;
+    trains_ = {};
+    request_train(now, input, data_stripe_count);  // The edge may have been busy for a moment.
   } else if (counts.lost_count > 0 &&
              input.playback_delay >
                  scale_duration(settings_->playout_deadline, saturation_delay_ratio)) {
@@ -232,6 +249,7 @@ void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_
                                       bool is_policed) {
   peak_rate_ = peak_rate;
   rate_ = rate;
+  failed_train_count_ = 0;
   is_policed_ = is_policed;
   probe_interval_ = now - std::exchange(raise_time_, infinite_past) < failed_raise_window
                         ? std::min(2 * probe_interval_, max_probe_interval)

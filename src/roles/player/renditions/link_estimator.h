@@ -58,8 +58,8 @@ class LinkEstimator {
   [[nodiscard]] bool is_measured() const { return state_ != State::measuring; }
   // True until the first measurement, unless a busy edge is what delays it.
   [[nodiscard]] bool awaits_measurement() const {
-    return !is_measured() && (measurement_count_ <= 1 || (meter_.get_byte_count() > 0 &&
-                                                          edge_delay_end_time_ == infinite_past));
+    return !is_measured() && (failed_train_count_ <= 1 || (meter_.get_byte_count() > 0 &&
+                                                           edge_delay_end_time_ == infinite_past));
   }
   [[nodiscard]] bool is_testing() const { return state_ != State::monitoring; }
 
@@ -103,8 +103,8 @@ class LinkEstimator {
   Bitrate peak_rate_;  // These two are of the last congestion.
   bool is_policed_ = false;
   bool is_insufficient_ = false;
-  Bitrate padded_rate_;        // The highest that the line has carried in this probe.
-  int measurement_count_ = 0;  // Trains requested in State::measuring.
+  Bitrate padded_rate_;         // The highest that the line has carried in this probe.
+  int failed_train_count_ = 0;  // Consecutive ones without a result.
   Duration min_playback_delay_ = Duration::max();  // Since the last switch or congestion.
   TimePoint deficit_end_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
