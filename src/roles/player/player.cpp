@@ -23,6 +23,7 @@ constexpr Duration pause_threshold = 700ms;
 constexpr Duration max_edge_backlog = 100ms;  // A longer one delays a train beyond its timeout.
 constexpr Duration fetch_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 250ms;
+constexpr std::size_t max_held_stripe_count = 1024;
 constexpr Duration min_accusation_interval = 200ms;
 
 // With this supply, the player requests no direct stripe.
@@ -58,10 +59,9 @@ class PlayerImpl final : public Player {
     const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
     if (packet) {
       link_.add_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
-      for (EdgeConnection& retired : edges_.get_retired_edges(now)) {
-        if (retired.get_server_address() == source)
-          timeline_.handle_edge_stripe(now, retired, *packet);
-      }
+      handle_retired_stripe(now, source, *packet);
+      if (lease_.has_ended() && held_stripes_.size() < max_held_stripe_count)
+        held_stripes_.emplace_back(source, Bytes{datagram.begin(), datagram.end()});
     }
     EdgeConnection* edge = edges_.find_server(source);
     if (packet && edge == nullptr) {
@@ -243,12 +243,27 @@ class PlayerImpl final : public Player {
     }
   }
 
+  void handle_retired_stripe(TimePoint now, const Address& source, const StripePacket& packet) {
+    for (EdgeConnection& retired : edges_.get_retired_edges(now)) {
+      if (retired.get_server_address() == source)
+        timeline_.handle_edge_stripe(now, retired, packet);
+    }
+  }
+
+  void replay_held_stripes(TimePoint now) {
+    for (const auto& [source, datagram] : std::exchange(held_stripes_, {})) {
+      if (const auto packet = parse_stripe_packet(datagram))
+        handle_retired_stripe(now, source, *packet);
+    }
+  }
+
   void handle_edge_control(TimePoint now, EdgeConnection& edge, ByteView datagram) {
     next_timeout_ = now;
     can_defer_tick_ = false;
     const Reception reception = client_.handle_control_packet(now, edge, datagram);
     if (const auto* status = reception.find_message<EdgeStatus>())
       handle_status(now, edge, *status);
+    if (lease_.is_active()) replay_held_stripes(now);
     if (reception.message) switcher_.handle_message(now, edge, *reception.message);
     if (const auto* refusal = reception.find_message<RepairRefusal>()) {
       for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
@@ -494,6 +509,8 @@ class PlayerImpl final : public Player {
   RenditionSwitcher switcher_{config_, timeline_, client_, link_};
   SchedulerClient schedulers_;
   FogSupply planned_supply_;
+  // What an ended session delivers while the player waits. Its chunks may be due after readmission.
+  std::vector<std::pair<Address, Bytes>> held_stripes_;
   // The player has no fog or direct stripes, and requests chunks at the rate of its line.
   bool must_avoid_sources_ = false;
   TimePoint avoidance_time_ = infinite_past;
