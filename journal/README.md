@@ -54,6 +54,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [rendition-mix](rendition-mix.md): The first way of choosing a rendition for each join. *Replaced in part* by [entitlements](entitlements.md).
 - [rendition-switch](rendition-switch.md): Switching at a shared keyframe without receiving both renditions.
 - [link-estimator](link-estimator.md): One estimator for a viewer's downlink, which measures it at the join.
+- [restoration](restoration.md): Why viewers stayed below their entitlement, and pacing for slow lines. [restoration.patch](restoration.patch) is its losing variant.
 - [downlink-adaptation](downlink-adaptation.md): The five earlier detectors of a slow downlink. *Replaced in part* by [link-estimator](link-estimator.md).
 - [fog-renditions](fog-renditions.md): How one fog node serves several renditions.
 - [rendition-splicing](rendition-splicing.md): One continuous transport stream across a switch.

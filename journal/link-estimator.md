@@ -89,7 +89,7 @@ line skipped in none of 16 trials, and in 1 to 6 with intermediate versions.
 - On 200 mixed schedules with a ladder (seeds from 50,000), the mean on-time fraction is 90.5%, against 90.7% at bb1ba53. That
   includes the changes to the edge and the guard. The largest losses traced were on lines with 30% random loss.
 - An edge sends a chunk's direct stripes as one burst. A viewer without fog nodes, on a line under about 1.4 times a low
-  rendition, loses half of each burst and is lowered again after each raise. Pacing by `downlink_rate` at the edge is untried.
+  rendition, loses half of each burst and is lowered again after each raise. Edges [now pace them](restoration.md).
 - A browser that joins over TCP on a slow line measures its shortest round trip through a full queue, and finds its rendition
   only after several seconds.
 - The first measurement was tested on simulated queues only. Where Wi-Fi or a browser delivers packets in batches, it

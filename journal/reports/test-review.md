@@ -8,7 +8,7 @@ the commits `cac1207` and `1a0747e`. Where a limit or a workload had changed, th
 | Test | Change | With the earlier version | Now |
 |---|---|---|---|
 | Floor of `fog-short-of-cpu` | Viewers without a skip: from 0.75 on one seed to 0.7 on the mean of three | **Seed 1 fails** with 0.715. Seeds 2 to 6 give 0.748 to 0.823 | 0.75 on the mean of seeds 1 to 3, which is 0.770 |
-| `ProbesRaiseTheLimitToWhatTheLineSustains` | Lost the case of a 1 Mbps line that becomes a policer of 1.8 Mbps | **Fails**: the limit is lifted, where 1,200 kbps is right | Open. Its replacement starts behind the policer, which is easier |
+| `ProbesRaiseTheLimitToWhatTheLineSustains` | Lost the case of a 1 Mbps line that becomes a policer of 1.8 Mbps | **Fails**: the limit is lifted, where 1,200 kbps is right | Fixed, and tested by `SlowLineThatBecomesAPolicerRisesOnlyToWhatThePolicerPasses` |
 | `TwoViewersShareOneLine` | From 16 trials to 2 | **1 of 16 fails**: on 7.5 Mbps, with the second join at 4.55 s, the two play 3.6 Mbps, and 3.75 is required | Open. All four line rates run again, at one join time |
 | `FindsTheDeliveredRateDrainsItsQueueAndRecovers` | 5 s to detect a shortfall, not 3 s | The shortfall of 20% fails, which is the cost of ignoring short CPU faults | 3 s for the other four cases |
 | `LatenessLowersTheLimitOnlyIfTheLineIsItsCause` | 3 s, not 2 s | Passes | Restored |
