@@ -74,6 +74,19 @@ The rows have different seeds; on two common ones, waiting gained 2.6 and 1.2 po
 one viewer in 15 skip in a decline, because the first step of a decline looks like a cut. A skip is worse than 20 s of a
 lower picture, so the first rule stayed, until [cheap revocations](switch-in-place.md) removed the conflict.
 
+## Levelling
+
+The report's `far_below_raised` counts the viewers that are two renditions below a raised one although their line would
+carry more. With the right forecast it is at most 3 after the surge. With half or twice the forecast, a new viewer starts
+on a low entitlement, so about 10 are always in their first seconds there.
+
+During the cut no raise had a budget, and the count grew to 124 and 57. Such viewers may now take half of what the cut has
+left, which holds it at 22 and 14. With half the forecast that seed lost 14 carried viewers, and with twice it gained 2.
+
+With half the forecast, about 50 more stay there before the cut. They are probably the viewers on TCP, whose raise
+needs four times the headroom of another, so that others take it first. We did not make the others wait for them: where a
+tenth of the audience cannot use fog nodes, that would hold everyone at 2,400 kbps for nobody's gain.
+
 ## Costs
 
 - Most viewers switch once, a few seconds after they join, and a quarter of them again while the audience grows.

@@ -303,9 +303,12 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
     const EdgeTrack* target = candidate.find_target(level);
     if (!has_room(target)) target = candidate.find_target({});
     if (!has_room(target) || sessions_.get_session(candidate.peer).next_track != nullptr) continue;
-    if (switcher_.get_reserved_rate(candidate.peer, *target) >
-        ledger.get_budget(Demand::raise).rate)
-      return;
+    // During a cut, the audience is levelled with half of what the cut has left.
+    const ByteRate max_rate =
+        is_far_below && cut_rate_ > ByteRate{}
+            ? ledger.get_budget(Demand::drain).rate / 2 - survey_.switching_rate
+            : ledger.get_budget(Demand::raise).rate;
+    if (switcher_.get_reserved_rate(candidate.peer, *target) > max_rate) return;
     start_switch(now, candidate, *target);
     budget -= get_increase(target);
   }
