@@ -36,10 +36,11 @@ def build_with_pkg_config(prefix, program_path):
 
 
 def assert_flawless_recording(summary, output_path, source_path, cluster_directory):
-    """`summary` is the example's standard output."""
+    """`summary` is the example's standard output. Returns the number of chunks logged as lost."""
     skip_count = int(re.search(r"skipped (\d+)", summary)[1])
     assert skip_count <= count_excused_chunks(), summary
     lost_chunk_count = skip_count + assert_no_discards(cluster_directory)
     output, source = output_path.read_bytes(), source_path.read_bytes()
     run_offset = find_contiguous_run(output, source, lost_chunk_count)
     assert run_offset is not None, f"{output_path} is not a run of {source_path}"
+    return lost_chunk_count

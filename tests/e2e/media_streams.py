@@ -79,20 +79,20 @@ def hash_frames(path, tolerates_errors=False):
     return [line.split()[-1] for line in result.stdout.splitlines() if line.startswith("0,")]
 
 
-def assert_consecutive_frames(hashes, source_hashes):
-    """Only as many frames as a measured host stall excuses may be damaged or missing."""
+def assert_consecutive_frames(hashes, source_hashes, has_loss=False):
+    """After a logged loss (`has_loss`), the frames that a host stall excuses may be damaged."""
     source_indices = {value: index for index, value in enumerate(source_hashes)}
     indices = [source_indices[value] for value in hashes if value in source_indices]
     assert indices and indices == sorted(set(indices))
-    excused_count = measure_excused_duration_s() * FRAME_RATE
+    excused_count = measure_excused_duration_s() * FRAME_RATE if has_loss else 0
     assert len(hashes) - len(indices) <= excused_count, f"damaged frames besides {indices}"
     assert indices[-1] + 1 - indices[0] - len(indices) <= excused_count, f"gaps in {indices}"
 
 
-def assert_frame_run(hashes, source_hashes):
+def assert_frame_run(hashes, source_hashes, has_loss=False):
     # The last reordered frames of a cut stream can have gaps between them.
     assert len(hashes) >= KEYFRAME_INTERVAL
-    assert_consecutive_frames(hashes[:-3], source_hashes)
+    assert_consecutive_frames(hashes[:-3], source_hashes, has_loss)
 
 
 class Encoder:

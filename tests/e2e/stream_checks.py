@@ -35,9 +35,9 @@ def create_test_stream():
     return path
 
 
-def measure_inserted_preamble(output, output_offset, expected_bytes):
+def measure_inserted_preamble(output, output_offset, expected_bytes, max_size):
     """Returns the size of a preamble at `output_offset` that `expected_bytes` follow, or 0."""
-    for size in range(PACKET_SIZE, MAX_PREAMBLE_SIZE + 1, PACKET_SIZE):
+    for size in range(PACKET_SIZE, max_size + 1, PACKET_SIZE):
         start = output_offset + size
         following_bytes = output[start : start + len(expected_bytes)]
         if following_bytes and expected_bytes.startswith(following_bytes):
@@ -45,13 +45,14 @@ def measure_inserted_preamble(output, output_offset, expected_bytes):
     return 0
 
 
-def find_contiguous_run(output, source, lost_chunk_count=0):
+def find_contiguous_run(output, source, lost_chunk_count=0, preamble_size=MAX_PREAMBLE_SIZE):
     """Returns the offset in `source` of what follows the preamble of `output`, or None.
 
-    The run may omit `lost_chunk_count` chunks, and have one more preamble for each.
+    The run may omit `lost_chunk_count` chunks, and have one more preamble for each. A preamble has
+    at most `preamble_size` bytes, which are not compared.
     """
     assert len(output) > MIN_OUTPUT_SIZE, f"the output has only {len(output)} bytes"
-    output_offset = MAX_PREAMBLE_SIZE
+    output_offset = preamble_size
     body = output[output_offset:]
     start = source_offset = source.find(body[:PROBE_SIZE] if lost_chunk_count else body)
     omitted_size = preamble_count = 0
@@ -61,7 +62,9 @@ def find_contiguous_run(output, source, lost_chunk_count=0):
         if expected_bytes.startswith(packet):
             output_offset += PACKET_SIZE
             source_offset += PACKET_SIZE
-        elif size := measure_inserted_preamble(output, output_offset, expected_bytes):
+        elif size := measure_inserted_preamble(
+            output, output_offset, expected_bytes, preamble_size
+        ):
             output_offset += size
             preamble_count += 1
         else:
@@ -78,9 +81,9 @@ def get_percentile(values, fraction):
     return sorted(values)[math.ceil(fraction * len(values)) - 1]
 
 
-def assert_decodes(path):
-    """A chunk that is lost in a measured host stall may cause errors, but no fatal one."""
-    is_strict = count_excused_chunks() == 0
+def assert_decodes(path, has_loss=False):
+    """A logged loss (`has_loss`) in a measured host stall may cause errors, but no fatal one."""
+    is_strict = not has_loss or count_excused_chunks() == 0
     # The file ends wherever the player was stopped, so its last frames are left out.
     duration_s = path.stat().st_size / 500_000 - 1.5
     options = "-v error -xerror" if is_strict else "-v fatal"
@@ -118,12 +121,22 @@ def assert_no_skips(player):
     return len(skips)
 
 
+def read_origin_logs(cluster_directory):
+    return "".join(path.read_text() for path in cluster_directory.glob("logs/origin-*.log"))
+
+
+def has_logged_loss(player):
+    """Returns True if the player has logged a skip, or one of its origins a discard."""
+    log = read_origin_logs(player.events_path.parent)
+    return bool(player.read_events("skip") or DISCARD_PATTERN.search(log))
+
+
 def assert_no_discards(cluster_directory):
     """Ignores the input that an origin discards after a measured host stall (docs/origin.md).
 
     Returns an upper bound of that input, in chunks.
     """
-    log = "".join(path.read_text() for path in cluster_directory.glob("logs/origin-*.log"))
+    log = read_origin_logs(cluster_directory)
     times = [datetime.fromisoformat(text).timestamp() for text in DISCARD_PATTERN.findall(log)]
     assert all(is_chunk_excused(time - PLAYOUT_DEADLINE_S) for time in times), log
     return MAX_CHUNKS_PER_DISCARD * len(times)

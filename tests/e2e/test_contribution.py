@@ -20,7 +20,7 @@ from media_streams import (
 )
 from operator_commands import find_free_port
 from processes import run_command, run_fogrelay, stop_process, wait_until
-from stream_checks import PACKET_SIZE
+from stream_checks import PACKET_SIZE, has_logged_loss
 
 NULL_PACKET = b"\x47\x1f\xff\x10".ljust(PACKET_SIZE, b"\xff")
 BYTES_PER_SECOND = 125_000
@@ -55,9 +55,8 @@ def assert_new_viewer_sees(cluster, source_path):
     player = cluster.start_player()
     wait_until(lambda: player.get_played_size() > 1.2 * BYTES_PER_SECOND, "1 s of video")
     player.stop()
-    assert_frame_run(
-        hash_frames(player.output_path, tolerates_errors=True), hash_frames(source_path)
-    )
+    hashes = hash_frames(player.output_path, tolerates_errors=True)
+    assert_frame_run(hashes, hash_frames(source_path), has_logged_loss(player))
     return player.output_path
 
 

@@ -14,6 +14,7 @@ from stream_checks import (
     assert_flawless_playback,
     assert_no_discards,
     find_contiguous_run,
+    has_logged_loss,
 )
 
 
@@ -28,7 +29,7 @@ def test_players_receive_the_input_through_fog_nodes_across_key_rotations(
 
     for player in [*players, edge_only_player]:
         assert_flawless_playback(player, stream_path)
-        assert_decodes(player.output_path)
+        assert_decodes(player.output_path, has_logged_loss(player))
     assert min(player.get_fog_fraction() for player in players) >= 0.8
     assert edge_only_player.get_fog_fraction() == 0
 
@@ -107,10 +108,8 @@ def test_restarted_origin_keeps_its_last_minute_and_raises_sequence_numbers(
         assert stored_after[sequence] == stored_before.get(sequence, stored_after[sequence])
     old_size = sum(c["size"] for s, c in stored_after.items() if s <= old_sequences[-1])
     fetched = (cluster.directory / "fetched.ts").read_bytes()[:old_size]
-    if lost_chunk_count := assert_no_discards(cluster.directory):
-        assert find_contiguous_run(fetched, stream_path.read_bytes(), lost_chunk_count) is not None
-    else:
-        assert fetched in stream_path.read_bytes()
+    source, lost_chunk_count = stream_path.read_bytes(), assert_no_discards(cluster.directory)
+    assert find_contiguous_run(fetched, source, lost_chunk_count, preamble_size=0) is not None
 
 
 def test_contiguity_check_detects_planted_faults(stream_path):

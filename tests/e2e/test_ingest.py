@@ -37,6 +37,7 @@ from stream_checks import (
     assert_no_losses,
     assert_no_skips,
     find_contiguous_run,
+    has_logged_loss,
 )
 
 pytestmark = pytest.mark.real_time
@@ -84,7 +85,11 @@ class Broadcast:
 
     def assert_hls_shows(self, source_hashes):
         hls_path = save_last_hls_period(self.viewer, self.directory / "hls.mp4")
-        assert_frame_run(hash_frames(hls_path), source_hashes)
+        assert_frame_run(hash_frames(hls_path), source_hashes, has_logged_loss(self.viewer))
+
+
+def assert_output_shows(player, source_hashes):
+    assert_frame_run(hash_frames(player.output_path), source_hashes, has_logged_loss(player))
 
 
 def assert_output_is_suffix(player, sent_bytes):
@@ -137,7 +142,7 @@ class TsBroadcast(Broadcast):
         source_hashes = hash_frames(source_path)
         self.assert_viewers_receive(late_joiner, size_before_fault)
         late_joiner.stop()
-        assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
+        assert_output_shows(late_joiner, source_hashes)
         self.assert_hls_shows(source_hashes)
 
     def assert_output_is_current(self, player):
@@ -348,9 +353,10 @@ def test_encoder_dies_without_closing_and_reconnects_at_once(pool, tmp_path, url
     for player in (late_joiner, broadcast.viewer):
         player.stop()
         assert_no_skips(player)
-    assert_frame_run(hash_frames(late_joiner.output_path), source_hashes)
+    assert_output_shows(late_joiner, source_hashes)
     viewer_hashes = hash_frames(broadcast.viewer.output_path, tolerates_errors=True)
-    assert_frame_run(viewer_hashes[viewer_hashes.index(source_hashes[0]) :], source_hashes)
+    viewer_hashes = viewer_hashes[viewer_hashes.index(source_hashes[0]) :]
+    assert_frame_run(viewer_hashes, source_hashes, has_logged_loss(broadcast.viewer))
 
 
 def test_rtmp_audio_starts_after_video(pool, tmp_path):
@@ -360,5 +366,5 @@ def test_rtmp_audio_starts_after_video(pool, tmp_path):
     broadcast.wait_for_video(broadcast.viewer, 1.5)
     late_joiner = broadcast.add_late_joiner()
     late_joiner.stop()
-    assert_frame_run(hash_frames(late_joiner.output_path), hash_frames(path))
+    assert_output_shows(late_joiner, hash_frames(path))
     run_command(*FFMPEG, "-i", late_joiner.output_path, *"-map 0:a -f null -".split())

@@ -29,8 +29,10 @@ def test_example_builds_against_the_installed_library_and_records(
     cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 3)
     result = run_command(cmake_program, cluster.directory / "player.toml", output_path, 1_500_000)
     assert "admitted" in result.stderr
-    assert_flawless_recording(result.stdout, output_path, stream_path, cluster.directory)
-    assert_decodes(output_path)
+    lost_chunk_count = assert_flawless_recording(
+        result.stdout, output_path, stream_path, cluster.directory
+    )
+    assert_decodes(output_path, has_loss=lost_chunk_count > 0)
 
     command = [cmake_program, cluster.directory / "player.toml", output_path, 10**12]
     recorder = cluster.pool.start_process("recorder", command)

@@ -6,6 +6,7 @@ from media_streams import assert_consecutive_frames
 from nat_types import add_nat_home, start_reachable_fog_nodes
 from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
+from stream_checks import assert_no_discards
 from test_guards import get_udp_address
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_control
@@ -101,7 +102,8 @@ def test_corrupt_fog_nodes_get_no_byte_to_the_decoder(internet, start_servers, s
         hashes = decode_hashes(viewer.read_segments())
     assert statistics["skippedCount"] <= count_excused_chunks()
     assert len(hashes) >= 50
-    assert_consecutive_frames(hashes, decode_hashes(stream_path.read_bytes()))
+    has_loss = statistics["skippedCount"] + assert_no_discards(cluster.directory) > 0
+    assert_consecutive_frames(hashes, decode_hashes(stream_path.read_bytes()), has_loss)
 
 
 @pytest.mark.slow

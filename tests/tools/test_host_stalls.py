@@ -9,8 +9,9 @@ import host_stalls
 import pytest
 from cluster import Player
 from host_stalls import LOG_PATH_VARIABLE, count_excused_chunks, is_chunk_excused
+from media_streams import assert_consecutive_frames
 from processes import REPOSITORY, run_command
-from stream_checks import PACKET_SIZE, assert_flawless_playback
+from stream_checks import PACKET_SIZE, assert_flawless_playback, find_contiguous_run
 
 START_TIME = 1_700_000_000
 CHUNK_COUNT = 100
@@ -159,6 +160,23 @@ def test_skip_counter_is_limited_to_the_overlapped_chunks(write_stalls, monkeypa
     assert count_excused_chunks() == 0
     write_stalls(("cpu0", elapsed_s - 5, elapsed_s - 4))
     assert count_excused_chunks() == pytest.approx(2 * host_stalls.MAX_CHUNKS_PER_SECOND, abs=1)
+
+
+@pytest.mark.parametrize("hashes", ["abXde", "abde"])
+def test_stall_excuses_no_frame_without_a_logged_loss(write_stalls, hashes):
+    write_stalls(("cpu0", 0, 10**10))
+    assert_consecutive_frames(hashes, "abcde", has_loss=True)
+    with pytest.raises(AssertionError):
+        assert_consecutive_frames(hashes, "abcde")
+
+
+@pytest.mark.parametrize("offset", [0, CHUNK_SIZE // 2])
+def test_discard_permits_no_foreign_byte_in_a_fetched_log(offset):
+    source = random.Random(1).randbytes(3 * CHUNK_SIZE)
+    fetched = source[:CHUNK_SIZE] + source[-CHUNK_SIZE:]
+    assert find_contiguous_run(fetched, source, 1, preamble_size=0) == 0
+    damaged = fetched[:offset] + bytes(PACKET_SIZE) + fetched[offset:]
+    assert find_contiguous_run(damaged, source, 1, preamble_size=0) is None
 
 
 def test_failure_during_a_stall_is_final_and_summarized(pytester, write_stalls, monkeypatch):

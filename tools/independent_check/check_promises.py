@@ -36,7 +36,7 @@ def check_live_run(binary: Path, directory: Path, part: str, seed: int) -> Resul
     (lines, has_passed), _ = check_rules(record, plants_faults=True)
     summary, is_valid = summarize_record(record, exited_nodes)
     if record.track_rates:
-        reasons = {change.reason for s in record.sessions for change in s.rendition_changes}
+        reasons = {change.reason for s in record.sessions for change in s.rendition_changes[1:]}
         lines += [f"FAIL: no switch had the reason {r}" for r in REQUIRED_SWITCH_REASONS - reasons]
         is_valid &= REQUIRED_SWITCH_REASONS <= reasons
     title = f"Real processes at {list(SCHEDULES[part].config.rates_kbps)} kbps, seed {seed}:"

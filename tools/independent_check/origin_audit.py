@@ -15,6 +15,7 @@ from seeded_stream import (
     clear_continuity_counters,
     find_packets,
 )
+from video_stream import VideoStream
 
 
 @dataclass
@@ -55,7 +56,8 @@ def add_fetch(record: Record, fetch: Fetch, stream: SeededStream, times: list[fl
                 position = record.chunks[sequence].start if sequence in record.chunks else position
                 index = bisect.bisect_left(stream.video_counts, position)
                 start = stream.data.find(payload, index * PACKET_SIZE) // PACKET_SIZE
-            elif start is None:  # The middle of a frame of VideoStream names no index.
+            elif start is None and isinstance(stream, VideoStream):
+                # The middle of a frame names no index.
                 index = bisect.bisect_left(stream.video_counts, position)
                 if not audit.ranges:
                     continue
