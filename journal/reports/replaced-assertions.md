@@ -17,9 +17,9 @@ A chunk is *excused* if one CPU or the disk stalled for 0.5 s between its origin
 | | The output is one run of the source | The same, except that 64 KiB may be missing, and a preamble inserted, for each excused skip. A discard that the origin logged in a stall counts as 16 skips, and any other discard fails |
 | `test_ingest`, `test_key_rotation`, `test_ladder_ingest`, `test_match_day`, `test_matches`, `test_playback`, `test_viewer_accounts`, `test_origin_failover` | No `skip` event; in two tests, no `gap` either | `assert_no_skips`, `assert_no_skips_or_gaps` |
 | `test_ingest` (`assert_output_is_suffix`), `test_playback` (stalled readers), `test_delivery` (restarted origin) | An exact suffix or run of the input | The same without a logged loss, and otherwise the run check above |
-| `assert_frame_run`, and corrupt fog nodes in `test_web_player` | The frames are consecutive frames of the source | They are in order, and at most the excused duration is damaged or missing |
+| `assert_frame_run`, and corrupt fog nodes in `test_web_player` | The frames are consecutive frames of the source | They are in order. After a logged skip or discard, at most the excused duration is damaged or missing |
 | `test_web_player`, `test_web_controls`, `test_web_page`, `test_key_rotation` (browser), `test_operations_page`, `test_controls`, `test_library`, `test_upgrade` | A skip counter is 0 | It is at most the number of excused chunks for each viewer. A counter does not tell which chunks were skipped |
-| `assert_decodes` | FFmpeg reports no error | No fatal error, if a chunk is excused. The run check still covers the bytes |
+| `assert_decodes` | FFmpeg reports no error | No fatal error, if a chunk is excused and a loss is logged. The run check still covers the bytes |
 | `test_origin_failover` | No `gap` within an epoch | At most the number of excused chunks |
 | Short faults, on sockets | The players' and the origin's gaps are 0 ms | At most the excused duration. The simulator's case still requires 0 |
 | The documented multiplex | The required rate is under 1.1 times the declared one | The limit rises by the excused share of the 9 s |

@@ -52,3 +52,63 @@ and leases stay inside channels, and tickets, tags and signatures are checked as
 
 Fourteen fuzzers ran for a minute each with the address and undefined-behaviour sanitizers, and found nothing. The new one
 fails when the size check of a hello without a cookie is removed.
+
+## Changes after `5f17f50`
+
+Another reviewer, who wrote none of them, read these changes. The earlier versions were not run again. No floor, seed or
+saved scenario changed, and five scenarios were added. `random_scenarios.py` and the two earlier schedules of the
+independent check are unchanged. `cac1207` and `1a0747e` are covered above, and the tests of the former no longer run alone.
+
+Failed tests are no longer repeated, which is stricter than before. The rule for what replaced that: a measured host
+stall may excuse only the chunks whose deadline it overlaps, and no check of bytes, order, logging or durability.
+
+### Looser, and restored
+
+| Check | What it accepted | Now |
+|---|---|---|
+| `assert_consecutive_frames`, also in the test of corrupt fog nodes | Damaged or missing frames after any stall of 0.5 s, without a logged loss | A skip or a discard must be logged too |
+| `assert_decodes` | Any non-fatal decoder error after such a stall | The same |
+| The restarted origin's log | After a discard, any bytes in the first 16 packets, and in up to 16 insertions | Every fetched byte is compared |
+| The independent check's audit | Leading chunks that are not in the stream, in every part | Only with real video, where the middle of a frame has no index |
+| Its required switch reasons | The reason of a session's first rendition | Only switches count |
+
+### Looser, and open
+
+| Check | Change | Remark |
+|---|---|---|
+| Six cases of sockets mode | An invalid run passes if lateness is its reason, with no limit and no stall | Only `make bench` requires the contract's 10 ms, and CI does not run it. Violations still fail |
+| The smoke scenario on sockets | 6 threads, where the default is 2 | The setup changed because the default ran 2.7 s late under load |
+| The tests' `Encoder` | It catches up by at most 0.1 s | An easier workload in every run, whether or not a stall was measured |
+| The page's displayed delay | Any sample within 5 s may match, where one given sample had to | A figure that is mostly wrong can pass |
+| The household's delay | Packets in and after a stall of 25 ms on any CPU are omitted | No minimum share of them must remain |
+| `find_contiguous_run`, after an excused and logged loss | For each lost chunk, 64 KiB may be missing and 16 uncompared packets inserted | Neither is tied to the position of the loss. The same holds for damaged frames |
+| Skip counters, `gap_ms` and gaps within an epoch | At most what a stall could explain, where 0 was required | A skip at another time of that test passes too |
+| Chromium's priority | `keep_priority.cpp` disables its `setpriority`, and real-time tests run at niceness -19 | The browser is not scheduled as a viewer's is. In return, the simulations now run at the same time |
+| `LatePlayerReturnsToItsEntitlement…`, which is new | The player is 1.6 s late, where it first was 1.8 s | Beyond 1.7 s a player declines its restoration again, as at `5f17f50` |
+
+[The list of replaced assertions](replaced-assertions.md) agrees with the diff of `tests/e2e` and `tests/tools`. It omits
+the priorities, the removed marker `idle`, and the reworded `Track` line of `status`, which is as strict.
+
+### Justified by the contract or by a change of design
+
+- **A departed player's stream counts against its link** for 5 s (`57d6bb9`). The checker itself requires servers to send
+  it, and a player that would otherwise skip may move down. Tests show a violation after an announced exit, on a wider link
+  and later. As after any link fault, the two rules of restoration then apply only 30 s later.
+- **An encoder stall extends the switch time** (`ffd96c9`), by its overlap alone. A player moves back "when it can", and a
+  switch needs a keyframe.
+- **A ticket that is presented in a new session ends the old session**, in both checkers. The player asks for that, and a
+  node that serves only the old one still breaks `fog_stripe_stopped`.
+- **A new epoch may follow a stall** in `assert_flawless_playback`. Sequence numbers must increase regardless.
+- **The independent check's exceptions apply only to its new parts.** On separate machines, the rules for requests and
+  withdrawals cover only browsers and the first player of each machine. A subscription ends with its node's power, and a
+  grant that a partition dropped is no admission. A browser's last 2 s need not reach its decoder.
+- The expected values of `LowestLimitApplies`, `RaisesLeaveEachEdgeRoom…` and `FewEasyViewersFillSymmetricNodes…` follow the
+  new policy and planner, with equal or smaller tolerances. `StoppedRenditionLeavesTheCatalog…` keeps its 2 s for a second stop.
+
+### As strict, or stricter
+
+- The checker's optimizations (`4787761`, `4419444`). `find_next_link_change` has every time-dependent input of
+  `is_link_sufficient`, and the losses are sorted by player before they are searched.
+- The rewording of `docs/promises.md`, and `DueChunks` in the independent check, which also gains two rules.
+- `assert_no_skips`, which excuses each skip by its own deadline, and the page that falls behind in open GOPs.
+- The other changes of unit tests follow an interface or add assertions.
