@@ -58,6 +58,7 @@ Each run was on a different commit, beside builds and simulations in other sessi
 | 8 | 84 | 18:43 | 85 | 0 |
 | 32 | 95 | Stopped at 7:00 | | 8, in Chromium |
 | 32 | 40 | 5:11 | 87 | 0 |
+| 20 | 79 | 11:53 | 77 | 0 |
 
-In each of the four runs without such a failure, two or three saved schedules of the simulator failed deterministically,
-because the roles were being changed. These runs therefore do not show ten consecutive passes.
+The last run passed whole. In the other four without such a failure, two or three saved schedules of the simulator failed
+deterministically, because the roles were being changed. These runs therefore do not show ten consecutive passes.
