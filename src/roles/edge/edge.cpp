@@ -366,7 +366,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void update_capacity() {
-    context_.tracks.update_streams(follower_.get_catalog_store().get_catalog());
+    context_.tracks.update_streams(now_, follower_.get_catalog_store().get_catalog());
     if (!has_stream()) return;
     // The backlog of a shorter loss can still be sent in time.
     context_.has_lost_capacity =

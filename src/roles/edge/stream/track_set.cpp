@@ -3,8 +3,29 @@
 #include "wire/stream_access.h"
 
 namespace fogrelay::edge {
+namespace {
 
-void TrackSet::update_streams(const Catalog& catalog) {
+constexpr Duration first_chunks_timeout = 300ms;
+
+}  // namespace
+
+// After a restart the tracks' first chunks arrive one by one. The later tracks would count as
+// stopped meanwhile, and their players would be switched to the first one.
+bool TrackSet::is_awaiting_first_chunks(TimePoint now, const Catalog& catalog) {
+  if (first_chunk_time_ < now - first_chunks_timeout || largest_track_->is_live) return false;
+  bool has_empty_track = false;
+  for (const CatalogStream& stream : catalog.streams) {
+    for (const CatalogTrack& rendition : stream.renditions) {
+      const bool is_empty = add_track(rendition.id).get_stream_rate() == ByteRate{};
+      if (!is_empty) first_chunk_time_ = std::min(first_chunk_time_, now);
+      has_empty_track |= is_empty;
+    }
+  }
+  return has_empty_track && first_chunk_time_ <= now;
+}
+
+void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
+  if (is_awaiting_first_chunks(now, catalog)) return;
   for (auto& [name, stream] : streams_) stream.renditions.clear();
   for (auto& [id, track] : tracks_) track.is_live = false;
   ByteRate largest_rate;

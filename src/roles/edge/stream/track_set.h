@@ -20,7 +20,7 @@ class TrackSet {
   // Returns the existing track, if there is one.
   EdgeTrack& add_track(TrackId id) { return tracks_.try_emplace(id, settings_, id).first->second; }
   // Call when the catalog or a track's rate may have changed.
-  void update_streams(const Catalog& catalog);
+  void update_streams(TimePoint now, const Catalog& catalog);
 
   // Returns nullptr if the edge does not carry the track.
   [[nodiscard]] EdgeTrack* find_track(TrackId id) { return find_value(tracks_, id); }
@@ -35,10 +35,13 @@ class TrackSet {
   [[nodiscard]] const std::map<TrackId, EdgeTrack>& get_tracks() const { return tracks_; }
 
  private:
+  [[nodiscard]] bool is_awaiting_first_chunks(TimePoint now, const Catalog& catalog);
+
   const Settings& settings_;
   std::map<TrackId, EdgeTrack> tracks_;
   std::map<std::string, EdgeStream> streams_;
   const EdgeTrack* largest_track_;
+  TimePoint first_chunk_time_ = infinite_future;
   bool has_ladder_ = false;
 };
 
