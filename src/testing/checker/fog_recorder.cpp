@@ -196,7 +196,7 @@ class FogRecorder final : public GrantRecorder {
     if (status.state != SubscriptionState::ending) end_grant(now, grants, grant);
   }
 
-  void end_grant(RunTime stop_time, Grants& grants, Grants::iterator grant) {
+  void end_grant(RunTime stop_time, Grants& grants, const Grants::iterator& grant) {
     if (grant->notice && grant->is_needed) {
       shard_.record.withdrawals.emplace_back(*grant->notice).stop_time = stop_time;
     }
