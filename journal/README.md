@@ -50,6 +50,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 ## Renditions
 
 - [entitlements](entitlements.md): Admitting viewers to lower renditions, and raising them to fill the supply.
+- [short-outages](short-outages.md): Changes against short outages and false capacity estimates, which did not help on new schedules.
 - [switch-in-place](switch-in-place.md): A rendition switch keeps its fog nodes, so that revocations are cheap and a cut costs no picture.
 - [rendition-mix](rendition-mix.md): The first way of choosing a rendition for each join. *Replaced in part* by [entitlements](entitlements.md).
 - [rendition-switch](rendition-switch.md): Switching at a shared keyframe without receiving both renditions.
