@@ -3,7 +3,7 @@
 **Problem.** A site with 70% browsers never filled: 14,000 to 17,500 of 44,000 clients were served after 57 s. A native
 site needed 4.6 cores for 16 Gbps, against a target of 3.5.
 
-Unless marked as idle, each figure is from 12 pinned cores of a 32-vCPU virtual machine at a load of 30 to 90, with the
+Outside the [results](#results), each figure is from 12 pinned cores of a 32-vCPU virtual machine at a load of 30 to 90, with the
 [sender alone](sender-alone.md#method), and from one run unless several are given. Treat differences below 25% as noise.
 
 ## Rooflines
@@ -122,3 +122,42 @@ Of a native site's 75 MiB, sessions and channels took 35, code 18 and the heap 1
 queue entries saved about 8 MiB, and the further threads and longer queues took about 4 back. 52 MiB needs a session of about 200
 bytes instead of 530: two reservations, two token buckets and a dozen times. That was not attempted. A browser adds about
 0.7 KiB.
+
+## Results
+
+Three alternating rounds of 4 s a case on a fresh 32-vCPU machine, both commits under the new load generator, with no wrong
+byte. The host was not quiet: the vCPUs waited 0, 0 and 172 s in the rounds of `bb1ba53`, and 14, 1,019 and 391 s in those
+of `36b7ef1`. F means that the case timed out before every client was served.
+
+| Rounds 1, 2, 3 | `bb1ba53` | `36b7ef1` |
+|---|---|---|
+| nginx with TLS, the better client, viewers per core | | 1,359, 1,785, 1,593 |
+| Native whole streams; * needed three threads | 4,093, 2,703*, 3,953 | 3,431*, 4,935, 3,357*: 2.52, 2.76, 2.11 times nginx |
+| Whole streams to browsers | 1,297, F, 1,101 | 1,952, 2,393, 1,767: 1.44, 1.34, 1.11 times |
+| Handshakes per core-second, 3,000 offered | 127, 136, 122 | 4,297, 4,453, 3,809 |
+| 16 Gbps on eight cores: cores used | 5.83, 6.41, F | 5.89, 5.56, 5.55 |
+| The same: players' p99, ms; MiB | 45, 112; 81, 83 | 51, 46, 46; 75, 76, 75 |
+| 16 Gbps on four cores: cores used | | 2.90, F (42,585 of 44,000), 2.66 |
+| The same: players' p99, ms; feeds' p99; MiB | | 258, 324; 16, 28; 72, 72 |
+| 70% browsers on five cores: cores used | | 3.85, F (36,358), 3.74 |
+| The same: answer p99, ms; players' p99; MiB | | 614, 606; 216, 217; 92, 92 |
+| 32 Gbps on eight cores: cores used | | 5.19 (123 MiB), F (37,715 of 88,000), F (77,813) |
+| 1,500 browser joins a second: answer p99, ms; viewers' p99 | | 20, 23, 22; 13, 15, 15 |
+| 4,500 a second: completed; answer p99; viewers' p99 | | 4,492, 4,496, 4,476; 76, 110, 100; 19, 23, 20 |
+| Half the CPU time, from eight cores: cores before; delivered; feeds' p99, ms; recovery, s | | 6.0; 100%; 118; 0. F. 2.9; 13%; 1,229; 6 or more |
+| The same from four cores | | 3.0; 19%; 586; 3.6. F. 2.8; 21%; 651; 3.5 |
+| Fog node, % of a core | 3.8, 3.3, 4.1 | 4.5, 4.2, 5.0 |
+| The same with browsers, over native | 1.53, 1.42, 1.29 | 1.41, 1.20, 1.23 |
+| Scheduler: joins a second of 5,100; p99, ms; MiB | | 4,862, 5,044, 5,052; 7.6, 6.8, 6.0; 52, 53, 53 |
+
+No completed site or kickoff had a late stripe. On eight cores the edge did not coalesce, and costs what it did before.
+
+## What is left
+
+- **Filling a site on a contended host.** Native clients join at 4,000 a second here. When the host takes CPU time away,
+  the site can stall for longer than the 30 s that the case allows, as `bb1ba53` does too. In local runs beside a test
+  suite, the capacity estimate stayed near the feeds' rate, and waiting clients kept the edge's thread busy.
+- **Half the CPU time.** With about 1.5 cores the edge delivers a fifth. Lowering the sending threads' priority by 10 gave
+  80%, 100% and 24% on 1.8, 2.0 and 1.3 cores, against 23%, 22% and 50% on 1.9, 1.7 and 1.6. It was not kept: the runs were
+  noisy, and other programs would then starve those threads. Chunks from the origin also wait behind all other input.
+- **The fog node** took 19 to 26% more CPU time than `bb1ba53` in each round. The cause is unknown, and may be the host.
