@@ -172,6 +172,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [scale](reports/scale.md): Runs on several machines.
 - [failover](reports/failover.md): Failover tests.
 - [media-and-operations](reports/media-and-operations.md): Media, fog nodes and operators' commands.
+- [failing-schedules](reports/failing-schedules.md): The seeds of the random schedules that fail, by rule.
 - [replaced-assertions](reports/replaced-assertions.md): The assertions that changed when failed tests were no longer repeated.
 - [test-review](reports/test-review.md): The second review of changed tests, and of the DTLS handshake.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.

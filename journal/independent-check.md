@@ -294,9 +294,10 @@ ladder, a new rule requires all input outside a track's outage and the 3 s after
 | `820b58ee` | Not measured | Pass | Pass | One breach, the millisecond above | Pass |
 | 12 commits later | 0.4 to 0.8 s | Fail | Fail | Fail | Pass |
 | `e5ee8de6` | 1.0 to 3.8 s | Fail | Fail | Fail | Pass |
+| `3e33f23e`, on an idle machine | Not measured | Pass | Pass | Pass | Pass |
 
-Other work held the host's load at 60 to 100 on 32 cores during the last two. Their three separate clusters began to skip at the
-same moments, so we take both for overloads of the host. They do not exclude a regression, and need repeating on an idle machine.
-Besides `timeliness`, they broke rules on requests before a skip, on withdrawals and on lowerings. The last also had skips up to
+Other work held the host's load at 60 to 100 on 32 cores during the two failed runs. Their three separate clusters began to skip at the
+same moments, so we take both for overloads of the host.
+Besides `timeliness`, they broke rules on requests before a skip, on withdrawals and on lowerings. The second also had skips up to
 69 ms early, two unanswered joins, one browser that ended its own session, and two single frames that this browser did not output.
 None of these was traced. No wrong byte was played, and `order`, `durability`, `dead_assignment`, `hop_count` and `rate_cap` held.

@@ -44,6 +44,9 @@ first row is commit `5f17f50`, and the others also have the wait and a few unrel
 | In a switch down | 99.9% | 27 | 670 |
 | In both directions | 100% | 20 | 380 |
 
+`ladder-blackout.toml` got worse in one respect between `5347196` and `3e33f23`: 78.5% and 85.0% have no skip instead of 92.9%,
+although about 20 more are carried. The seeds differ, and the link estimator changed too, so the cause is not known.
+
 ## A wrong conclusion
 
 The first version made raises much worse: in one schedule 77% of the viewers skipped before any fault. We blamed the missing

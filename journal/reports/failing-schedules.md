@@ -1,0 +1,42 @@
+# Failing random schedules
+
+These are the failures among seeds 9,600,000 to 9,609,999 at commit `3e33f23`. `tools/random_scenarios.py --print SEED` shows a
+schedule. They have not been traced. [late-requests](../late-requests.md), [restoration](../restoration.md) and
+[short-outages](../short-outages.md) have the causes of earlier failures of the same rules.
+
+| Class | Rule | Seeds |
+|---|---|---|
+| mild | `window_p99_over_3_s` | 9600988, 9601188, 9601452, 9602596, 9602908, 9604056, 9604180, 9604588, 9605288, 9605336, 9605436, 9605960, 9606576, 9606920, 9607280, 9608228, 9609176 |
+| mild | `run_p99_over_3_s` | 9601188, 9601452, 9602908, 9605288, 9605336, 9607280 |
+| mild | `below_entitlement` | 9601420, 9605836, 9606920, 9607520 |
+| mild | `rendition_lowered` | 9606920, 9609392 |
+| mild | `rendition_not_restored` | 9601420 |
+| mild | `join_overtook_lowered_player` | 9606920 |
+| transient | `window_p99_over_3_s` | 9601144, 9601369, 9601559, 9601569, 9602144, 9602389, 9602714, 9603234, 9603819, 9604179, 9604254, 9604299, 9604414, 9604924, 9605114, 9605199, 9605684, 9606039, 9607624, 9607714, 9607844, 9608179, 9609039, 9609064, 9609379, 9609999 |
+| transient | `below_entitlement` | 9600659, 9601059, 9602384, 9602659, 9603819, 9604554, 9605214, 9605394, 9605684, 9607184, 9607524, 9609039, 9609134, 9609139, 9609174, 9609694, 9609814, 9609984 |
+| transient | `run_p99_over_3_s` | 9605114, 9607624 |
+| transient | `rendition_lowered` | 9607524, 9609139 |
+| transient | `bandwidth_not_kept` | 9605734 |
+| transient | `join_overtook_lowered_player` | 9609984 |
+| severe | `below_entitlement` | 9600402, 9600683, 9601042, 9601170, 9601261, 9601793, 9601963, 9602175, 9602206, 9602495, 9602543, 9602731, 9603311, 9603323, 9603353, 9603441, 9603501, 9603713, 9604238, 9604321, 9604553, 9604647, 9604663, 9604818, 9604861, 9604862, 9604975, 9605421, 9605525, 9605737, 9605861, 9606287, 9606415, 9606617, 9606865, 9607237, 9607273, 9607391, 9607425, 9607521, 9608397, 9608686, 9608823, 9609001, 9609087, 9609145, 9609737 |
+| severe | `player_not_playing` | 9600902, 9601337, 9601437, 9601713, 9601943, 9602398, 9602415, 9602541, 9602783, 9603397, 9603717, 9603862, 9603903, 9603991, 9604261, 9604967, 9607237, 9607261, 9607273, 9607761, 9607765, 9608381, 9608657, 9609197, 9609285, 9609386, 9609413, 9609737, 9609875 |
+| severe | `no_second_edge_asked` | 9600258, 9600381, 9600762, 9602466, 9602605, 9603811, 9604447, 9604498, 9604681, 9604693, 9605043, 9605145, 9605391, 9605653, 9605707, 9606397, 9607577, 9607677, 9607775, 9607795, 9607830, 9607958, 9608005, 9608298, 9609083, 9609387, 9609638 |
+| severe | `join_unanswered` | 9601127, 9601637, 9602475, 9602513, 9602903, 9603237, 9603253, 9605845, 9606421, 9607005, 9607401, 9607627, 9607827, 9608005, 9608377, 9609011 |
+| severe | `direct_stripe_revoked` | 9600237, 9600431, 9600713, 9602870, 9602882, 9604133, 9606550, 9607471, 9607486, 9607677, 9608845 |
+| severe | `skip_not_logged` | 9600150, 9601925, 9602343, 9602358, 9602475, 9605377, 9605858, 9607782, 9608991, 9609290 |
+| severe | `rendition_lowered` | 9601955, 9602586, 9603278, 9603783, 9604578, 9604975, 9608702, 9608927, 9608945, 9609946 |
+| severe | `join_overtook_lowered_player` | 9601170, 9602206, 9602326, 9602422, 9606766, 9608367, 9608683 |
+| severe | `delivered_chunk_skipped` | 9601665, 9605631, 9607913, 9609307, 9609493, 9609527, 9609870 |
+| severe | `wait_not_reported` | 9601611, 9602333, 9602343, 9605873, 9606503, 9609083 |
+| severe | `fog_stripe_revoked` | 9601761, 9605018, 9606807, 9607478, 9608490, 9608655 |
+| severe | `rendition_not_restored` | 9602495, 9603353, 9604647, 9604663, 9608683, 9609001 |
+| severe | `join_took_withdrawn_room` | 9600065, 9601387, 9608162 |
+| severe | `no_edge_asked` | 9600258, 9606975, 9609083 |
+| severe | `bandwidth_not_kept` | 9602845, 9603222, 9604261 |
+| severe | `admitted_during_overload` | 9603833, 9605287, 9606723 |
+| severe | `too_few_stripes_asked` | 9600381, 9603485 |
+| severe | `fog_stripe_stopped` | 9600530, 9608773 |
+| severe | `direct_stripe_stopped` | 9602102, 9605126 |
+| severe | `skip_logged_twice` | 9605377 |
+| severe | `omission_not_logged` | 9608413 |
+| severe | `skip_before_deadline` | 9609613 |
