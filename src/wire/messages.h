@@ -270,6 +270,7 @@ struct Heartbeat {
   std::uint32_t redeemed_serial = 0;  // The highest ticket serial of this channel that arrived.
   std::uint16_t mapped_port = 0;      // If not 0, it replaces the port that the scheduler observes.
   bool sends_ice_checks = false;      // The node knows Introduction::ice_check.
+  std::uint32_t ending_count = 0;     // Slots that it still serves until their players have moved.
 };
 
 struct HeartbeatReply {
@@ -340,6 +341,7 @@ struct FogGrant {
   // A node of another pool, from which the player takes one stripe less once this one arrives.
   std::optional<std::uint64_t> replaced_node_id;
   std::uint32_t receipt = 0;  // Proves to this scheduler that it gave the node to the account.
+  std::uint32_t cluster_receipt = 0;  // Proves the same to every scheduler, in a CreditRequest.
 };
 
 // Scheduler to player. A long answer is split; the last message has is_last.
@@ -373,7 +375,7 @@ struct SourceReport {
   std::uint32_t lost_count = 0;
   bool is_corrupt = false;
   std::uint32_t byte_count = 0;  // Of the stripe data that arrived.
-  std::uint32_t receipt = 0;     // From the FogGrant. Without it, the bytes are not credited.
+  std::uint32_t receipt = 0;     // Of a FogGrant without cluster_receipt: credits byte_count.
 };
 
 // Player to scheduler: what each of the player's fog nodes delivered.
@@ -394,6 +396,8 @@ struct SubscriptionUpdate {
   Duration session_age{};             // With ticket: the time since the player's admission.
   std::uint32_t retransmit_mask = 0;  // Bit n also requests retransmit_sequence + 1 + n.
   bool lacks_replacement = false;     // With is_leaving: the player has fewer than 20 stripes.
+  // The node's scheduler, as far as the player knows. The node answers if it has another.
+  std::optional<std::uint32_t> scheduler_site_id;
 };
 
 enum class SubscriptionState : std::uint8_t {
@@ -410,6 +414,7 @@ struct SubscriptionStatus {
   std::uint64_t challenge = 0;
   SequenceNumber first_sequence;  // The first chunk that the node will send.
   std::uint8_t session_id = 0;
+  std::optional<std::uint32_t> scheduler_site_id;  // Where a CreditRequest for the node must go.
 };
 
 // From an edge to one of its clients, which returns it at once.
@@ -429,12 +434,34 @@ struct StreamReport {
   std::vector<StreamClaim> claims;
 };
 
+struct CreditEntry {
+  std::uint64_t node_id = 0;
+  std::uint32_t receipt = 0;     // FogGrant::cluster_receipt, or its renewal.
+  std::uint32_t byte_count = 0;  // Of stripe data.
+};
+
+// Player to the present scheduler of some fog nodes: their bytes that no scheduler has credited.
+// The player repeats it, unchanged except for `age`, until that scheduler replies.
+struct CreditRequest {
+  std::uint64_t reporter_id = 0;  // Random. Distinguishes the players of one account.
+  std::uint32_t serial = 0;       // Increases with each new request of the reporter.
+  Duration age{};                 // The time since the first transmission.
+  std::string stream_name;
+  std::vector<CreditEntry> entries;
+};
+
+// Lists only entries with a renewed receipt, or with bytes that the player must request again.
+struct CreditReply {
+  std::uint32_t serial = 0;
+  std::vector<CreditEntry> entries;
+};
+
 using ControlMessage =
     std::variant<PlayerUpdate, EdgeStatus, RepairRequest, RepairRefusal, AuditRequest, AuditReply,
                  FeedUpdate, FeedStatus, HeadroomReport, Heartbeat, HeartbeatReply, Introduction,
                  AssignmentRequest, Assignment, ReceiverReport, SubscriptionUpdate,
                  SubscriptionStatus, SiteListPage, DelayProbe, TrackSwitch, PoolReport,
-                 StreamReport>;
+                 StreamReport, CreditRequest, CreditReply>;
 
 template <typename... Messages>
 using PointerVariant = std::variant<const Messages*...>;

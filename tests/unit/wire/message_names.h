@@ -56,7 +56,7 @@ BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,
-                       redeemed_serial, mapped_port, sends_ice_checks))
+                       redeemed_serial, mapped_port, sends_ice_checks, ending_count))
 BOOST_DESCRIBE_STRUCT(HeartbeatReply, (),
                       (scheduler_time, stripe_indices, is_draining, is_suspended, echoed_send_time,
                        site_id))
@@ -70,7 +70,7 @@ BOOST_DESCRIBE_STRUCT(AssignmentRequest, (),
 BOOST_DESCRIBE_STRUCT(Ticket, (), (serial, stripe_index, node_time, track_id))
 BOOST_DESCRIBE_STRUCT(FogGrant, (),
                       (node_id, address, ticket, key, is_revocable, path_class, introduction_token,
-                       replaced_node_id, receipt))
+                       replaced_node_id, receipt, cluster_receipt))
 BOOST_DESCRIBE_STRUCT(Assignment, (),
                       (request_id, grants, is_last, grant_count, is_draining, site_id,
                        lender_site_ids))
@@ -81,9 +81,14 @@ BOOST_DESCRIBE_STRUCT(SourceReport, (),
 BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
-                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement))
+                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
+                       scheduler_site_id))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
-BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (), (state, challenge, first_sequence, session_id))
+BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
+                      (state, challenge, first_sequence, session_id, scheduler_site_id))
+BOOST_DESCRIBE_STRUCT(CreditEntry, (), (node_id, receipt, byte_count))
+BOOST_DESCRIBE_STRUCT(CreditRequest, (), (reporter_id, serial, age, stream_name, entries))
+BOOST_DESCRIBE_STRUCT(CreditReply, (), (serial, entries))
 BOOST_DESCRIBE_STRUCT(DelayProbe, (), (send_time, receive_time))
 BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
 BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
