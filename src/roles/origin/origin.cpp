@@ -119,6 +119,21 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
   [[nodiscard]] bool is_active() const override { return term_.has_value(); }
 
+  void set_input_program(TrackId track_id, std::uint16_t program_number) override {
+    input_programs_[track_id] = program_number;
+  }
+
+  [[nodiscard]] std::optional<std::uint16_t> find_peer_program(TrackId track_id) const override {
+    std::optional<std::uint16_t> program_number;
+    for (const OriginLink& peer : peers_.get_links()) {
+      const OriginStatus* status = peer.find_track_status(track_id);
+      if (status == nullptr || !status->input_program || !peer.is_responsive(now_)) continue;
+      if (status->role == OriginRole::leader && !is_active()) return status->input_program;
+      if (!input_programs_.contains(track_id)) program_number = status->input_program;
+    }
+    return program_number;
+  }
+
   [[nodiscard]] std::optional<ByteView> find_stored_chunk(TrackId track_id,
                                                           SequenceNumber sequence) const override {
     const TrackLog& log = log_.get_track(track_id);
@@ -378,6 +393,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     status.track_id = track_id;
     status.published_sequence = log_.get_track(track_id).get_published_sequence();
     status.ended_epoch = ended_epoch_;
+    if (const auto* number = find_value(input_programs_, track_id)) status.input_program = *number;
     status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
@@ -409,6 +425,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::map<TrackId, TrackPublisher> publishers_;        // None for a track that is only replicated.
   std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
   std::map<TrackId, std::size_t> ladder_indices_;
+  std::map<TrackId, std::uint16_t> input_programs_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;
   Generation catalog_generation_ = 0;
