@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
+#include <regex>
 
 #include "apps/admin/json_parser.h"
+#include "base/map_lookup.h"
 #include "base/printable_text.h"
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
@@ -17,6 +19,11 @@ constexpr std::size_t month_text_size = 7;
 constexpr std::size_t day_text_size = 10;
 constexpr std::size_t max_match_name_size = 200;  // It is part of a file name.
 constexpr std::size_t max_file_size = 64 << 20;
+
+bool is_day_file(const std::filesystem::directory_entry& entry) {
+  static const std::regex name_pattern{R"(\d{4}-\d\d-\d\d\..+\.json)"};
+  return std::regex_match(entry.path().filename().string(), name_pattern) && !entry.is_directory();
+}
 
 }  // namespace
 
@@ -38,11 +45,17 @@ std::string format_day(Duration wall_time) {
   return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(wall_time / 1s)));
 }
 
+std::string name_match(const admin::Controls& controls, const std::string& stream_name) {
+  const Duration* time = find_value(controls.match_start_times, stream_name);
+  if (time == nullptr) return {};
+  return fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{*time / 1s}));
+}
+
 std::string name_running_matches(const admin::Controls& controls) {
   std::vector<std::string> names;
   for (const auto& [stream_name, time] : controls.match_start_times) {
-    if (controls.ended_streams.contains(stream_name)) continue;
-    names.push_back(fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{time / 1s})));
+    if (!controls.ended_streams.contains(stream_name))
+      names.push_back(name_match(controls, stream_name));
   }
   return fmt::to_string(fmt::join(names, ",")).substr(0, max_match_name_size);
 }
@@ -92,11 +105,11 @@ DeliveryTotals DeliveryStore::sum_matches(const std::string& period) {
 void DeliveryStore::read_files(const std::string& period, const FileVisitor& visit_file) {
   validate_period(period);
   const std::scoped_lock lock{file_mutex_};
-  write_files();
+  write_files(period);
   if (!std::filesystem::exists(directory_)) return;
   for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
     const std::filesystem::path& path = entry.path();
-    if (!path.filename().string().starts_with(period) || path.extension() != ".json") continue;
+    if (!path.filename().string().starts_with(period) || !is_day_file(entry)) continue;
     const std::string key = path.stem().stem();
     try {
       visit_file(key.substr(std::min(key.size(), day_text_size + 1)),
@@ -109,21 +122,23 @@ void DeliveryStore::read_files(const std::string& period, const FileVisitor& vis
 
 void DeliveryStore::run_writer(const std::stop_token& stop_token) {
   std::unique_lock lock{file_mutex_};
-  bool has_failed = false;
   for (bool is_last_write = false; !is_last_write;) {
     is_last_write = std::condition_variable_any{}.wait_for(
         lock, stop_token, flush_interval, [&] { return stop_token.stop_requested(); });
     try {
-      write_files();
-      has_failed = false;
+      write_files({});
+      has_write_failed_ = false;
     } catch (const std::system_error& error) {
-      if (!std::exchange(has_failed, true))
+      if (is_last_write) {
+        spdlog::error("{}; the delivered bytes since the last write are lost", error.what());
+      } else if (!has_write_failed_.exchange(true)) {
         spdlog::error("{}; delivered bytes stay in memory", error.what());
+      }
     }
   }
 }
 
-void DeliveryStore::write_files() {
+void DeliveryStore::write_files(const std::string& period) {
   std::unique_lock pending_lock{pending_mutex_};
   const std::map<std::string, DeliveryTotals> pending_totals = std::exchange(pending_totals_, {});
   pending_lock.unlock();
@@ -131,7 +146,10 @@ void DeliveryStore::write_files() {
   for (const auto& [key, totals] : pending_totals) {
     if (!files_.contains(key)) {
       has_new_file = true;
-      std::erase_if(files_, [](const auto& entry) { return entry.second.is_stored; });
+      // Several matches of one day may grow at the same time.
+      std::erase_if(files_, [day = key.substr(0, day_text_size)](const auto& entry) {
+        return entry.second.is_stored && !entry.first.starts_with(day);
+      });
       files_[key].path =
           directory_ /
           fmt::format("{}.{:016x}.json", key, Random{generate_system_seed()}.generate_integer());
@@ -142,17 +160,22 @@ void DeliveryStore::write_files() {
   }
   for (auto& [key, file] : files_) {
     if (file.is_stored) continue;
-    std::filesystem::create_directories(directory_);
-    posix::write_text_file(file.path, format_totals(file.totals), posix::FileAccess::owner_only);
-    file.is_stored = true;
+    try {
+      std::filesystem::create_directories(directory_);
+      posix::write_text_file(file.path, format_totals(file.totals), posix::FileAccess::owner_only);
+      file.is_stored = true;
+    } catch (const std::system_error&) {
+      if (key.starts_with(period)) throw;
+    }
   }
-  if (has_new_file) remove_expired_files();
+  if (has_new_file && std::filesystem::is_directory(directory_)) remove_expired_files();
 }
 
 // Counts days instead of comparing dates, so that a wrong clock deletes nothing.
 void DeliveryStore::remove_expired_files() const {
   std::map<std::string, std::vector<std::filesystem::path>> paths_by_day;
   for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
+    if (!is_day_file(entry)) continue;
     paths_by_day[entry.path().filename().string().substr(0, day_text_size)].push_back(entry.path());
   }
   for (; paths_by_day.size() > retained_day_count; paths_by_day.erase(paths_by_day.begin())) {

@@ -14,6 +14,7 @@ namespace fogrelay::server {
 namespace {
 
 constexpr Duration collection_interval = 1s;
+constexpr Duration last_report_delay = 10s;  // After end-match.
 
 // A JSON array of [node id, version, state, is duplicate, seconds since the last check-in].
 std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
@@ -31,7 +32,7 @@ Key256 load_receipt_key(const std::filesystem::path& state_directory) {
   const std::filesystem::path path = state_directory / "receipt_key";
   const Key256 new_key = generate_system_seed();
   try {
-    if (std::filesystem::exists(path)) {
+    if (std::filesystem::exists(path) && !std::filesystem::is_empty(path)) {
       if (const std::optional<Key256> key = parse_key(posix::read_secret_file(path))) return *key;
     }
     posix::write_text_file(path, format_key(new_key) + '\n', posix::FileAccess::owner_only);
@@ -45,6 +46,11 @@ Key256 load_receipt_key(const std::filesystem::path& state_directory) {
 FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop)
     : store_(state_directory / "deliveries") {
   loop.add_periodic_task(collection_interval, [this](TimePoint) { collect_deliveries_(); });
+  loop.add_metric_source([this](MetricSink& sink) {
+    sink.add_count("deliveries_write_failed",
+                   "1 while delivered bytes cannot be stored, so that a restart would lose them.",
+                   store_.has_write_failed());
+  });
   documents_["/deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
     loop.call([this](TimePoint) { collect_deliveries_(); });
     return fleet::format_totals(store_.read_period(query["period"]));
@@ -64,10 +70,20 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
                            apply_others = target.apply_controls](const admin::Controls& controls) {
     apply_others(controls);
     collect_deliveries_();
-    // The last reports of a match follow its end.
-    std::string name = fleet::name_running_matches(controls);
-    if (!name.empty()) match_name_ = std::move(name);
+    if (std::string names = fleet::name_running_matches(matches_); !names.empty()) {
+      last_match_names_ = std::move(names);
+      match_end_time_ = posix::get_monotonic_time();
+    }
+    matches_ = {.ended_streams = controls.ended_streams,
+                .match_start_times = controls.match_start_times};
   };
+}
+
+std::string FleetRecords::find_match_name(const std::optional<std::string>& stream_name) const {
+  if (stream_name) return fleet::name_match(matches_, *stream_name);
+  std::string names = fleet::name_running_matches(matches_);
+  const bool has_just_ended = posix::get_monotonic_time() < match_end_time_ + last_report_delay;
+  return names.empty() && has_just_ended ? last_match_names_ : names;
 }
 
 FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
@@ -75,8 +91,9 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
     : FleetRecords(state_directory, loop) {
   collect_deliveries_ = [this, &scheduler] {
     const std::string day = fleet::format_day(posix::get_wall_time());
-    for (const auto& [node_id, isp_name, byte_count] : scheduler.get_ledger().take_deliveries()) {
-      store_.add_bytes(day, node_id, isp_name, byte_count, match_name_);
+    for (const scheduler::NodeDelivery& delivery : scheduler.get_ledger().take_deliveries()) {
+      store_.add_bytes(day, delivery.node_id, delivery.isp_name, delivery.byte_count,
+                       find_match_name(delivery.stream_name));
     }
   };
   documents_["/boxes"] = [&scheduler, &loop](const auto& /*query*/) {
@@ -85,13 +102,13 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
   };
 }
 
-FleetRecords::FleetRecords(const edge::Edge& edge, std::uint32_t site_id,
+FleetRecords::FleetRecords(edge::Edge& edge, std::uint32_t site_id,
                            const std::filesystem::path& state_directory, posix::EventLoop& loop)
     : FleetRecords(state_directory, loop) {
-  collect_deliveries_ = [this, &edge, site_id, collected_count = std::uint64_t{}]() mutable {
-    const std::uint64_t byte_count = edge.get_player_byte_count();
-    store_.add_bytes(fleet::format_day(posix::get_wall_time()), site_id, "",
-                     byte_count - std::exchange(collected_count, byte_count), match_name_);
+  collect_deliveries_ = [this, &edge, site_id] {
+    const std::string day = fleet::format_day(posix::get_wall_time());
+    for (const auto& [stream_name, byte_count] : edge.take_player_byte_counts())
+      store_.add_bytes(day, site_id, "", byte_count, find_match_name(stream_name));
   };
 }
 

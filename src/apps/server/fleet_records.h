@@ -17,7 +17,7 @@ class FleetRecords {
   // Call before `loop` runs. The references must outlive *this, and *this the run.
   FleetRecords(scheduler::Scheduler& scheduler, const std::filesystem::path& state_directory,
                posix::EventLoop& loop);
-  FleetRecords(const edge::Edge& edge, std::uint32_t site_id,
+  FleetRecords(edge::Edge& edge, std::uint32_t site_id,
                const std::filesystem::path& state_directory, posix::EventLoop& loop);
   ~FleetRecords() { collect_deliveries_(); }
 
@@ -27,8 +27,13 @@ class FleetRecords {
  private:
   FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop);
 
+  // Without `stream_name`, the bytes count for the matches that run, or that have just ended.
+  [[nodiscard]] std::string find_match_name(const std::optional<std::string>& stream_name) const;
+
   fleet::DeliveryStore store_;
-  std::string match_name_;
+  admin::Controls matches_;  // Only the fields about matches.
+  std::string last_match_names_;
+  TimePoint match_end_time_ = infinite_past;
   std::function<void()> collect_deliveries_;  // Runs on the role's thread.
   std::map<std::string, admin::DocumentReader> documents_;
 };

@@ -169,8 +169,14 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_ended_streams(std::set<std::string> stream_names) override {
     players_.set_ended_streams(std::move(stream_names));
   }
-  [[nodiscard]] std::uint64_t get_player_byte_count() const override {
-    return context_.queue.get_counters().player_byte_count;
+  [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
+    std::map<std::string, std::uint64_t> byte_counts;
+    for (const auto& [track_id, total] : context_.queue.get_counters().player_byte_counts) {
+      const EdgeTrack* track = context_.tracks.find_track(track_id);
+      byte_counts[track != nullptr && track->stream != nullptr ? track->stream->name : ""] +=
+          total - std::exchange(taken_byte_counts_[track_id], total);
+    }
+    return byte_counts;
   }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
   [[nodiscard]] bool is_drained() const override {
@@ -422,6 +428,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   EgressMonitor egress_;
   OverloadDetector overload_;
   std::set<std::uint64_t> revoked_nodes_;
+  std::map<TrackId, std::uint64_t> taken_byte_counts_;
   bool is_draining_ = false;
   bool are_joins_frozen_ = false;
   std::uint32_t feed_count_ = 0;

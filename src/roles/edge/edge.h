@@ -1,6 +1,7 @@
 // The edge role: follows the origin, feeds fog nodes, admits players and fills their gaps.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -56,8 +57,8 @@ class Edge : public Node {
   virtual void set_overflow_url(std::optional<std::string> url) = 0;
   // Players of these streams are told that the match has ended, and are no longer served.
   virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
-  // The stripe data sent to players.
-  [[nodiscard]] virtual std::uint64_t get_player_byte_count() const = 0;
+  // The stripe data sent to players since the last call, by stream name.
+  [[nodiscard]] virtual std::map<std::string, std::uint64_t> take_player_byte_counts() = 0;
   // A draining edge keeps serving, and asks its fog nodes and players to move.
   virtual void set_draining(bool is_draining) = 0;
   // True once a draining edge feeds no fog node and serves no player.

@@ -334,6 +334,7 @@ class FogNodeImpl final : public FogNode {
     heartbeat_.slot_count = table_.get_slot_count();
     heartbeat_.needed_count = table_.get_needed_count();
     heartbeat_.revocable_count = table_.get_revocable_count();
+    heartbeat_.ending_count = table_.get_ending_count();
     registration_.send_heartbeats(now_, heartbeat_);
   }
 

@@ -44,6 +44,7 @@ class Registration {
            now - unusable_time_.value_or(now) > unusable_sites_timeout;
   }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
+  [[nodiscard]] std::uint32_t get_site_id() const { return schedulers_.get_current().site.id; }
   [[nodiscard]] const Bytes& get_stripe_indices() const { return stripe_indices_; }
   [[nodiscard]] const ChannelClient& get_channel() const { return schedulers_.get_current(); }
 

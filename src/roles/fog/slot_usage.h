@@ -12,6 +12,7 @@ inline constexpr double load_tolerance = 1e-6;  // In slots. It covers rounding 
 
 struct SubscriptionCounts {
   int served = 0;
+  int ending = 0;
   int needed = 0;  // These three include no ending subscription.
   int revocable = 0;
   int native = 0;  // Needed, and not on WebRTC.

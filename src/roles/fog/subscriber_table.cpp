@@ -104,7 +104,10 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   subscriber.is_revocable = update->is_revocable;
   subscriber.state = SubscriberState::active;
   count_subscriber(subscriber, 1);
-  if (update->ticket) send_status(subscriber, SubscriptionState::accepted);
+  const std::uint32_t site_id = registration_.get_site_id();
+  if (update->ticket || update->scheduler_site_id.value_or(site_id) != site_id) {
+    send_status(subscriber, SubscriptionState::accepted);
+  }
   if (!update->retransmit_sequence.is_set()) return std::nullopt;
   return RetransmitRequest{.subscriber_index = index,
                            .sequence = update->retransmit_sequence,
@@ -243,6 +246,7 @@ void SubscriberTable::set_state(Subscriber& subscriber, SubscriberState state) {
 void SubscriberTable::count_subscriber(const Subscriber& subscriber, int change) {
   SubscriptionCounts& counts = usage_.get_counts(subscriber.track_id);
   if (subscriber.is_served()) counts.served += change;
+  if (subscriber.state == SubscriberState::ending) counts.ending += change;
   if (subscriber.state != SubscriberState::active && subscriber.state != SubscriberState::held) {
     return;
   }
@@ -289,6 +293,9 @@ bool SubscriberTable::validate_address(const Address& source, const Key128& key,
 void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionState state) {
   SubscriptionStatus status{.state = state, .session_id = subscriber.session_id};
   if (state == SubscriptionState::accepted) status.first_sequence = subscriber.first_sequence;
+  if (state == SubscriptionState::accepted || state == SubscriptionState::ending) {
+    status.scheduler_site_id = registration_.get_site_id();
+  }
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
                            subscriber.key, subscriber.counter, encode_control_message(status));
 }

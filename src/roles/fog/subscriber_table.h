@@ -81,7 +81,7 @@ class SubscriberTable {
   // A subscriber keeps its index, and so its position in every chunk's send order.
   [[nodiscard]] std::vector<Subscriber>& get_subscribers() { return subscribers_; }
   [[nodiscard]] std::uint32_t get_slot_count() const { return slot_count_; }
-  // These three are in slots.
+  // These four are in slots.
   [[nodiscard]] std::uint32_t get_needed_count() const {
     return usage_.count_slots(&SubscriptionCounts::needed);
   }
@@ -90,6 +90,9 @@ class SubscriberTable {
   }
   [[nodiscard]] std::uint32_t get_served_count() const {
     return usage_.count_slots(&SubscriptionCounts::served);
+  }
+  [[nodiscard]] std::uint32_t get_ending_count() const {
+    return usage_.count_slots(&SubscriptionCounts::ending);
   }
   [[nodiscard]] const SlotUsage& get_usage() const { return usage_; }
 

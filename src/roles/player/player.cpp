@@ -102,7 +102,9 @@ class PlayerImpl final : public Player {
     timeline_.run_tick(now);
     if (lease_.is_active()) estimate_link(now);
     if (switcher_.run_tick(now)) start_track();
+    schedulers_.send_credit_requests(now);
     if (!lease_.is_active()) {
+      if (report_time_ && now >= *report_time_ + report_interval_) send_report(now);
       next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
       return;
     }
@@ -169,7 +171,7 @@ class PlayerImpl final : public Player {
   }
 
   void shut_down(TimePoint now) override {
-    send_report(now);
+    send_report(now, true);
     fog_.leave_all(now);
     for (EdgeConnection& edge : edges_) client_.leave_edge(now, edge);
     schedulers_.close_channels();
@@ -482,13 +484,16 @@ class PlayerImpl final : public Player {
     output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
 
-  void send_report(TimePoint now) {
+  void send_report(TimePoint now, bool is_final = false) {
     std::uint32_t scheduler_mask = 0;
     ReceiverReport report = fog_.make_report(now, scheduler_mask);
     if (report_time_) {
       if (hooks_.edit_report) hooks_.edit_report(report);
       schedulers_.send_report(now, report, scheduler_mask);
     }
+    const CatalogStream* stream = find_stream(get_catalog(), config_.stream_name);
+    schedulers_.request_credit(now, stream != nullptr ? stream->name : config_.stream_name,
+                               is_final);
     report_time_ = now;
     report_interval_ = random_.add_jitter(settings_.report_interval);
   }

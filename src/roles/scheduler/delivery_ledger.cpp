@@ -1,6 +1,7 @@
 #include "roles/scheduler/delivery_ledger.h"
 
 #include "base/map_lookup.h"
+#include "wire/catalog.h"
 #include "wire/credentials.h"
 
 namespace fogrelay::scheduler {
@@ -12,39 +13,60 @@ constexpr std::uint64_t hour_modulus = 16;
 constexpr Duration max_heartbeat_gap = 4s;
 constexpr double burst_report_count = 2;
 constexpr Duration sweep_interval = 1min;
+constexpr Duration min_report_window = 15s;  // It spans several heartbeats.
+constexpr Duration receipt_renewal_age = 6h;
 
-}  // namespace
-
-DeliveryLedger::DeliveryLedger(const Key256& receipt_key, std::uint32_t site_id,
-                               Duration report_interval, IspFinder find_isp)
-    : key_(truncate_key(derive_key(receipt_key, "receipt", {to_big_endian(site_id)}))),
-      report_window_(3 * report_interval),
-      initial_limit_(max_account_rate.get_bytes_per_second(),
-                     max_account_rate.get_bytes_per_second() * burst_report_count *
-                         to_seconds(report_interval)),
-      find_isp_(std::move(find_isp)) {}
-
-std::uint32_t DeliveryLedger::issue_receipt(Duration wall_time, std::uint64_t account_id,
-                                            std::uint64_t node_id) const {
+std::uint32_t compute_receipt(const Key128& key, Duration wall_time, std::uint64_t account_id,
+                              std::uint64_t node_id) {
   const auto hour = static_cast<std::uint64_t>(wall_time / 1h);
   std::array<std::uint8_t, 3 * sizeof(std::uint64_t)> message{};
   write_big_endian(message.data(), account_id);
   write_big_endian(&message[8], node_id);
   write_big_endian(&message[16], hour);
-  const std::uint64_t mac = compute_short_mac(key_, message) % max_mac + 1;
+  const std::uint64_t mac = compute_short_mac(key, message) % max_mac + 1;
   return static_cast<std::uint32_t>(mac * hour_modulus + hour % hour_modulus);
 }
 
-bool DeliveryLedger::verify_receipt(Duration wall_time, std::uint64_t account_id,
-                                    const SourceReport& source) const {
-  const auto hour = static_cast<std::uint64_t>(wall_time / 1h);
-  const Duration age = static_cast<int>((hour - source.receipt) % hour_modulus) * 1h;
-  return age <= receipt_lifetime &&
-         source.receipt == issue_receipt(wall_time - age, account_id, source.node_id);
+// Returns the receipt's age in whole hours, or nullopt if it is invalid or has expired.
+std::optional<Duration> verify_receipt(const Key128& key, Duration wall_time,
+                                       std::uint64_t account_id, const CreditEntry& entry) {
+  const Duration next_hour = wall_time + 1h;  // The issuer's clock may be a little ahead.
+  const auto hour = static_cast<std::uint64_t>(next_hour / 1h);
+  const Duration issue_time =
+      next_hour - static_cast<int>((hour - entry.receipt) % hour_modulus) * 1h;
+  const Duration age = wall_time - issue_time;
+  const bool is_valid =
+      age <= DeliveryLedger::receipt_lifetime &&
+      entry.receipt == compute_receipt(key, issue_time, account_id, entry.node_id);
+  return is_valid ? std::optional{age} : std::nullopt;
+}
+
+}  // namespace
+
+DeliveryLedger::DeliveryLedger(const LedgerConfig& config,
+                               const std::set<std::uint64_t>& revoked_nodes, TimePoint now)
+    : key_(
+          truncate_key(derive_key(config.receipt_key, "receipt", {to_big_endian(config.site_id)}))),
+      cluster_key_(truncate_key(derive_key(config.cluster_receipt_key, "cluster receipt"))),
+      report_window_(std::max(min_report_window, 3 * config.report_interval)),
+      initial_limit_(max_account_rate.get_bytes_per_second(),
+                     max_account_rate.get_bytes_per_second() * burst_report_count *
+                         to_seconds(config.report_interval)),
+      revoked_nodes_(revoked_nodes),
+      history_(now) {}
+
+std::uint32_t DeliveryLedger::issue_receipt(Duration wall_time, std::uint64_t account_id,
+                                            std::uint64_t node_id) const {
+  return compute_receipt(key_, wall_time, account_id, node_id);
+}
+
+std::uint32_t DeliveryLedger::issue_cluster_receipt(Duration wall_time, std::uint64_t account_id,
+                                                    std::uint64_t node_id) const {
+  return compute_receipt(cluster_key_, wall_time, account_id, node_id);
 }
 
 void DeliveryLedger::record_used_slots(TimePoint now, std::uint64_t node_id,
-                                       std::uint64_t slot_count) {
+                                       std::uint64_t slot_count, std::string_view isp_name) {
   if (slot_count == 0) {
     if (NodeAllowance* allowance = find_value(allowances_, node_id)) allowance->slot_count = 0;
     return;
@@ -53,48 +75,76 @@ void DeliveryLedger::record_used_slots(TimePoint now, std::uint64_t node_id,
   const double rate = static_cast<double>(slot_count) * max_slot_rate.get_bytes_per_second();
   const double added_count = rate * to_seconds(std::min(now - allowance.time, max_heartbeat_gap));
   const double max_count = std::max(allowance.byte_count, rate * to_seconds(report_window_));
-  allowance = {std::min(allowance.byte_count + added_count, max_count), slot_count, now};
+  allowance = {std::min(allowance.byte_count + added_count, max_count), slot_count, now,
+               std::string{isp_name}};
 }
 
 void DeliveryLedger::repeat_used_slots(TimePoint now) {
   for (const auto& [node_id, allowance] : allowances_) {
     if (now - allowance.time <= max_heartbeat_gap) {
-      record_used_slots(now, node_id, allowance.slot_count);
+      record_used_slots(now, node_id, allowance.slot_count, allowance.isp_name);
     }
   }
 }
 
 void DeliveryLedger::handle_report(TimePoint now, Duration wall_time, std::uint64_t account_id,
                                    const ReceiverReport& report) {
-  TokenBucket* limit = nullptr;
   for (const SourceReport& source : report.sources) {
-    if (source.byte_count == 0 || !verify_receipt(wall_time, account_id, source)) continue;
-    NodeAllowance* allowance = find_value(allowances_, source.node_id);
-    if (allowance == nullptr || now - allowance->time > report_window_) {
-      excess_byte_count_ += source.byte_count;
-      continue;
+    const CreditEntry entry{source.node_id, source.receipt, source.byte_count};
+    if (entry.receipt != 0 && verify_receipt(key_, wall_time, account_id, entry)) {
+      credit_bytes(now, account_id, entry, std::nullopt);
     }
-    if (limit == nullptr)
-      limit = &account_limits_.try_emplace(account_id, initial_limit_).first->second;
-    const auto byte_count = static_cast<std::uint32_t>(
-        std::min<double>({static_cast<double>(source.byte_count), limit->get_token_count(now),
-                          allowance->byte_count}));
-    limit->consume_tokens(now, byte_count);
-    allowance->byte_count -= byte_count;
-    credited_byte_count_ += byte_count;
-    excess_byte_count_ += source.byte_count - byte_count;
-    NodeDelivery& delivery = deliveries_[source.node_id];
-    if (delivery.byte_count == 0) {
-      delivery.node_id = source.node_id;
-      if (const auto name = find_isp_(source.node_id)) delivery.isp_name = *name;
-    }
-    delivery.byte_count += byte_count;
   }
+}
+
+CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
+                                           std::uint64_t account_id, const CreditRequest& request) {
+  if (const std::optional<CreditReply> reply = history_.find_reply(now, account_id, request)) {
+    return *reply;
+  }
+  CreditReply reply{.serial = request.serial};
+  const std::optional stream_name{is_valid_track_name(request.stream_name) ? request.stream_name
+                                                                           : ""};
+  bool has_receipt = false;
+  for (CreditEntry entry : request.entries) {
+    const std::optional<Duration> age = verify_receipt(cluster_key_, wall_time, account_id, entry);
+    if (!age) continue;
+    has_receipt = true;
+    // Returned bytes would count after restore-nodes.
+    if (revoked_nodes_.contains(entry.node_id)) continue;
+    const std::uint32_t credited_count = credit_bytes(now, account_id, entry, stream_name);
+    entry.byte_count -= credited_count;
+    const bool is_renewed = credited_count > 0 && *age >= receipt_renewal_age;
+    if (is_renewed) entry.receipt = issue_cluster_receipt(wall_time, account_id, entry.node_id);
+    if (is_renewed || entry.byte_count > 0) reply.entries.push_back(entry);
+  }
+  if (has_receipt) history_.add_reply(now, account_id, request.reporter_id, reply);
+  return reply;
+}
+
+std::uint32_t DeliveryLedger::credit_bytes(TimePoint now, std::uint64_t account_id,
+                                           const CreditEntry& entry,
+                                           const std::optional<std::string>& stream_name) {
+  NodeAllowance* allowance = find_value(allowances_, entry.node_id);
+  if (allowance == nullptr || now - allowance->time > report_window_) {
+    excess_byte_count_ += entry.byte_count;
+    return 0;
+  }
+  TokenBucket& limit = account_limits_.try_emplace(account_id, initial_limit_).first->second;
+  const auto byte_count = static_cast<std::uint32_t>(std::min<double>(
+      {static_cast<double>(entry.byte_count), limit.get_token_count(now), allowance->byte_count}));
+  limit.consume_tokens(now, byte_count);
+  allowance->byte_count -= byte_count;
+  credited_byte_count_ += byte_count;
+  excess_byte_count_ += entry.byte_count - byte_count;
+  if (byte_count > 0) deliveries_[{entry.node_id, allowance->isp_name, stream_name}] += byte_count;
+  return byte_count;
 }
 
 void DeliveryLedger::remove_expired(TimePoint now) {
   if (now < sweep_time_) return;
   sweep_time_ = now + sweep_interval;
+  history_.remove_expired(now);
   std::erase_if(allowances_,
                 [&](const auto& entry) { return now - entry.second.time > report_window_; });
   std::erase_if(account_limits_, [&](const auto& entry) {
@@ -104,9 +154,9 @@ void DeliveryLedger::remove_expired(TimePoint now) {
 
 std::vector<NodeDelivery> DeliveryLedger::take_deliveries() {
   std::vector<NodeDelivery> result;
-  for (auto& [node_id, delivery] : deliveries_) {
-    if (delivery.byte_count > 0) result.push_back(delivery);
-    delivery.byte_count = 0;  // The entry keeps the ISP, in case the node leaves the pool.
+  for (const auto& [key, byte_count] : std::exchange(deliveries_, {})) {
+    const auto& [node_id, isp_name, stream_name] = key;
+    result.push_back({node_id, isp_name, byte_count, stream_name});
   }
   return result;
 }

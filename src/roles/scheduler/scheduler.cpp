@@ -20,7 +20,7 @@ namespace fogrelay::scheduler {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-constexpr std::size_t max_grant_size = 90;  // With IPv6, and its share of the other fields.
+constexpr std::size_t max_grant_size = 95;  // With IPv6, and its share of the other fields.
 // Assignment::site_id, and either its lenders or the nodes that its grants replace.
 constexpr std::size_t max_referral_size = 64;
 constexpr double max_request_rate = 20'000;  // Beyond it, players' requests are dropped.
@@ -49,6 +49,12 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
         pool_(settings_, random_),
         reputation_(pool_),
         disclosure_limiter_({}, std::bind_front(&SchedulerImpl::find_live_node, this)),
+        ledger_({.receipt_key = config_.receipt_key,
+                 // Receipts outlast rotations, as viewer ids do.
+                 .cluster_receipt_key = config_.keys->get_generations().front().secret,
+                 .site_id = config_.site_id,
+                 .report_interval = settings_.report_interval},
+                revoked_nodes_, now),
         sweep_time_(now) {
     viewer_limits_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
   }
@@ -156,7 +162,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
  private:
   struct ViewerLimits {
     FixedTokenBucket<100, 75> tickets;
-    FixedTokenBucket<2000, 4> reports;
+    FixedTokenBucket<50, 160> reports;  // See try_consume_report.
+    FixedTokenBucket<200, 16> credit_requests;
     FixedTokenBucket<50, 150> introductions;
   };
 
@@ -167,9 +174,12 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
 
   void handle_message(TimePoint now, PeerIndex peer, ByteView bytes) override {
     const Peer& sender = server_.get_peer(peer);
-    if (sender.role == PeerRole::viewer && !request_limit_.try_consume_tokens(now, 1)) return;
     const std::optional<ControlMessage> message = decode_control_message(bytes);
     if (!message) return;
+    if (const auto* request = std::get_if<CreditRequest>(&*message)) {
+      return handle_credit_request(now, peer, *request);
+    }
+    if (sender.role == PeerRole::viewer && !request_limit_.try_consume_tokens(now, 1)) return;
     if (const auto* heartbeat = std::get_if<Heartbeat>(&*message)) {
       if (sender.role == PeerRole::fog) handle_heartbeat(now, peer, *heartbeat);
     } else if (const auto* poll = std::get_if<PoolReport>(&*message)) {
@@ -182,7 +192,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
       handle_request(now, peer, *request);
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
-      if (viewer_limits_[peer].reports.try_consume_token(now)) {
+      if (try_consume_report(now, peer)) {
         reputation_.handle_report(now, sender.id, *report);
         ledger_.handle_report(now, config_.get_wall_time(now), sender.id, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
@@ -191,6 +201,27 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
             *config_.prefix_table);
       }
     }
+  }
+
+  // Allows 2.5 reports per Settings::report_interval, and at least one in 2 s.
+  [[nodiscard]] bool try_consume_report(TimePoint now, PeerIndex peer) {
+    auto& limit = viewer_limits_[peer].reports;
+    const std::int64_t token_count = std::min<Duration>(settings_.report_interval, 5s) / 125ms;
+    if (limit.get_token_count(now) < token_count) return false;
+    limit.consume_tokens(now, token_count);
+    return true;
+  }
+
+  // The player repeats a request that a limit drops.
+  void handle_credit_request(TimePoint now, PeerIndex peer, const CreditRequest& request) {
+    const Peer& sender = server_.get_peer(peer);
+    if (sender.role != PeerRole::viewer ||
+        !viewer_limits_[peer].credit_requests.try_consume_token(now) ||
+        !credit_limit_.try_consume_tokens(now, 1)) {
+      return;
+    }
+    server_.send_message(peer, encode_control_message(ledger_.handle_request(
+                                   now, config_.get_wall_time(now), sender.id, request)));
   }
 
   void handle_close(TimePoint /*now*/, PeerIndex peer) override {
@@ -227,8 +258,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const bool can_deliver =
         heartbeat.has_feed && !registry_.is_fleet_idle() && !revoked_nodes_.contains(node_id);
     const std::uint64_t used_count =
-        std::uint64_t{heartbeat.needed_count} + heartbeat.revocable_count;
-    ledger_.record_used_slots(now, node_id, can_deliver ? used_count : 0);
+        std::uint64_t{heartbeat.needed_count} + heartbeat.revocable_count + heartbeat.ending_count;
+    ledger_.record_used_slots(now, node_id, can_deliver ? used_count : 0,
+                              config_.prefix_table->get_isp_name(listed.isp_id));
     if (is_draining_) {
       pool_.remove_node(node_id, peer);
     } else {
@@ -283,12 +315,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const std::vector<Site> sites =
         rank_sites(site_list_.get_cluster(), SiteService::scheduler, node_id, std::nullopt, 1);
     return sites.front().id == config_.site_id;
-  }
-
-  [[nodiscard]] std::optional<std::string_view> find_isp(std::uint64_t node_id) {
-    const FogEntry* entry = pool_.find_node(node_id);
-    if (entry == nullptr) return std::nullopt;
-    return config_.prefix_table->get_isp_name(entry->location.isp_id);
   }
 
   [[nodiscard]] std::optional<std::uint64_t> find_live_node(TimePoint now, PeerIndex peer) {
@@ -376,7 +402,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
            .path_class = match.path_class,
            .introduction_token = std::move(introduction_token),
            .replaced_node_id = match.replaced_node_id,
-           .receipt = ledger_.issue_receipt(config_.get_wall_time(now), player.id, node.id)});
+           .receipt = ledger_.issue_receipt(config_.get_wall_time(now), player.id, node.id),
+           .cluster_receipt =
+               ledger_.issue_cluster_receipt(config_.get_wall_time(now), player.id, node.id)});
     }
     assignment.is_last = true;
     assignment.lender_site_ids = std::move(lender_site_ids);
@@ -400,13 +428,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   IntroductionTokens introduction_tokens_{
       truncate_key(derive_key(config_.random_seed, "introduction"))};
   TokenBucket request_limit_{max_request_rate, max_request_rate / 4};
+  TokenBucket credit_limit_ = request_limit_;  // So that credit requests delay no join.
   std::vector<ViewerLimits> viewer_limits_;
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;
   BoxRegistry registry_{network_, std::bind_front(&SchedulerImpl::list_fog_tokens, this),
                         revoked_nodes_};
-  DeliveryLedger ledger_{config_.receipt_key, config_.site_id, settings_.report_interval,
-                         std::bind_front(&SchedulerImpl::find_isp, this)};
+  DeliveryLedger ledger_;
   bool is_draining_ = false;
   std::uint64_t assignment_count_ = 0;
   std::uint64_t ticket_count_ = 0;

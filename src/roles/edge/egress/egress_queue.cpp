@@ -363,8 +363,11 @@ StripeMask EgressQueue::send_run(PeerIndex peer, StoredChunk& chunk, StripeRun r
   }
   if (count == 0) return 0;
   available_size_ -= count * stripe_wire_size;
-  if (destination.role == PeerRole::viewer)
-    counters_.player_byte_count += count * chunk.get_stripe_size();
+  if (destination.role == PeerRole::viewer) {
+    const std::size_t byte_count = count * chunk.get_stripe_size();
+    counters_.player_byte_count += byte_count;
+    counters_.player_byte_counts[chunk.get_header().track_id] += byte_count;
+  }
   if (destination.role == PeerRole::fog) counters_.feed_wire_size += count * stripe_wire_size;
   batch_.add_stripes(destination, chunk, run, count * stripe_wire_size);
   return run.mask;

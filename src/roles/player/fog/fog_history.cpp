@@ -1,6 +1,7 @@
 #include "roles/player/fog/fog_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fogrelay::player {
 namespace {
@@ -26,12 +27,19 @@ void FogHistory::exclude_node(TimePoint now, const FogSource& source, NodeFault 
   exclusions_.push_back(exclusion);
 }
 
-void FogHistory::record_removal(const FogSource& source) {
-  if (source.byte_count == 0 || unreported_bytes_.size() == max_source_count) return;
-  unreported_bytes_.emplace_back(SourceReport{.node_id = source.grant.node_id,
-                                              .byte_count = source.byte_count,
-                                              .receipt = source.grant.receipt},
-                                 source.scheduler_index);
+SourceReport FogHistory::take_bytes(FogSource& source) {
+  const std::uint32_t byte_count = std::exchange(source.byte_count, 0);
+  credits.add_bytes(source.grant, source.scheduler_site_id, byte_count);
+  const bool needs_receipt = byte_count > 0 && source.grant.cluster_receipt == 0;
+  return {.node_id = source.grant.node_id,
+          .byte_count = byte_count,
+          .receipt = needs_receipt ? source.grant.receipt : 0};
+}
+
+void FogHistory::record_removal(FogSource& source) {
+  const SourceReport report = take_bytes(source);
+  if (report.byte_count == 0 || unreported_bytes_.size() == max_source_count) return;
+  unreported_bytes_.emplace_back(report, source.scheduler_index);
 }
 
 void FogHistory::add_departure(const FogSource& source) {

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/settings.h"
+#include "roles/player/fog/credit_reporter.h"
 #include "roles/player/fog/fog_source.h"
 #include "roles/player/fog/path_history.h"
 
@@ -23,8 +24,11 @@ class FogHistory {
   }
   // Excludes the node of `source` from assignments, for a duration that depends on `fault`.
   void exclude_node(TimePoint now, const FogSource& source, NodeFault fault);
+  // Passes the bytes that `source` has delivered since the last call to `credits`, and returns
+  // them.
+  [[nodiscard]] SourceReport take_bytes(FogSource& source);
   // Keeps the bytes that `source` has delivered for the next report.
-  void record_removal(const FogSource& source);
+  void record_removal(FogSource& source);
   // A node that misses a leave message would hold the slot, so repeat_leaves repeats it. A node
   // that has handed the player over also learns from it when the player is complete again.
   void add_departure(const FogSource& source);
@@ -36,6 +40,7 @@ class FogHistory {
   void fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask);
 
   PathHistory paths;
+  CreditReporter credits;
   std::uint32_t failure_count = 0;  // Increases whenever a needed source fails.
 
  private:

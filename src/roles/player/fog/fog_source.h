@@ -51,7 +51,8 @@ struct FogSource {
   FogGrant grant;
   StripeReceiver receiver;
   Address ticket_address;
-  std::size_t scheduler_index = 0;
+  std::size_t scheduler_index = 0;      // Of the scheduler that has issued the ticket.
+  std::uint32_t scheduler_site_id = 0;  // Of the one that the node uses now.
   std::uint32_t counter = 0;
   std::uint64_t challenge = 0;
   TimePoint update_time;
@@ -60,6 +61,7 @@ struct FogSource {
   void send_update(TimePoint now, Network& network, SubscriptionUpdate update) {
     update.session_id = session_id;
     update.is_revocable = grant.is_revocable;
+    update.scheduler_site_id = scheduler_site_id;
     send_subscription_packet(network, grant.address, PacketType::subscription_update, grant.key,
                              ++counter, encode_control_message(update));
     update_time = now;

@@ -32,7 +32,7 @@ FogSources::FogSources(const Settings& settings, Network& network, Random& rando
       assembler_(&assembler) {}
 
 void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
-                            const Address& own_address) {
+                            const Address& own_address, std::uint32_t scheduler_site_id) {
   if (grant.path_class >= path_class_count || grant.ticket.track_id != stream_->get_track_id())
     return;
   if (sources_.size() == max_source_count) {
@@ -47,7 +47,8 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
                       .state_time = connect_time,
                       .grant = grant,
                       .ticket_address = own_address,
-                      .scheduler_index = scheduler_index});
+                      .scheduler_index = scheduler_index,
+                      .scheduler_site_id = scheduler_site_id});
   update_supply(now);
 }
 
@@ -101,6 +102,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
   const auto* status = message ? std::get_if<SubscriptionStatus>(&*message) : nullptr;
   if (status == nullptr) return;
   network_.trace_message(Direction::received, address, packet->message);
+  source->scheduler_site_id = status->scheduler_site_id.value_or(source->scheduler_site_id);
   if (status->state == SubscriptionState::accepted && status->session_id != source->session_id) {
     // The node continues the previous track.
     check_time_ = now;
@@ -297,6 +299,7 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
                         .grant = source.grant,
                         .ticket_address = source.ticket_address,
                         .scheduler_index = source.scheduler_index,
+                        .scheduler_site_id = source.scheduler_site_id,
                         .counter = source.counter});
     remove_source(index);
   }
@@ -372,12 +375,9 @@ ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_m
   std::vector<double> losses;
   for (FogSource& source : sources_) {
     const auto [expected_count, lost_count] = source.tracker.take_counts();
-    report.sources.push_back({.node_id = source.grant.node_id,
-                              .expected_count = expected_count,
-                              .lost_count = lost_count,
-                              .byte_count = source.byte_count,
-                              .receipt = source.byte_count > 0 ? source.grant.receipt : 0});
-    source.byte_count = 0;
+    SourceReport& entry = report.sources.emplace_back(history_.take_bytes(source));
+    entry.expected_count = expected_count;
+    entry.lost_count = lost_count;
     losses.push_back(expected_count < min_judged_count ? 0.0 : 1.0 * lost_count / expected_count);
     scheduler_mask |= 1U << source.scheduler_index;
   }

@@ -24,7 +24,7 @@ class FogSources {
              ChunkAssembler& assembler);
 
   void add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
-                  const Address& own_address);
+                  const Address& own_address, std::uint32_t scheduler_site_id = 0);
   void handle_stripe_packet(TimePoint now, const StripePacket& packet);
   void handle_status_packet(TimePoint now, const Address& source, ByteView datagram);
   void handle_punch(TimePoint now, const Address& source, ByteView datagram);
@@ -66,6 +66,8 @@ class FogSources {
   // Reports on the time since the last report, and replaces the sources that lost far more than
   // the others. `scheduler_mask` gets a bit for each scheduler that the report concerns.
   [[nodiscard]] ReceiverReport make_report(TimePoint now, std::uint32_t& scheduler_mask);
+  // Has the bytes up to the last make_report.
+  [[nodiscard]] CreditReporter& get_credits() { return history_.credits; }
   [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
 
  private:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/credentials.h"
+
 namespace fogrelay::player {
 namespace {
 
@@ -26,7 +28,9 @@ SchedulerClient::SchedulerClient(const PlayerConfig& config, SiteSelector& sites
       random_(random),
       fog_(fog),
       locator_(sites, network, random),
-      schedulers_(identity, network) {
+      schedulers_(identity, network),
+      reporter_id_(read_big_endian<std::uint64_t>(
+          derive_key(config.random_seed, "credit reporter").data())) {
   set_sites(sites.get_sites(SiteService::scheduler));
 }
 
@@ -53,6 +57,9 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
                           request_->scheduler_index == schedulers_.get_index(*scheduler);
   if (is_pending && reception.event == ChannelEvent::reset) request_->state = RequestState::lost;
 
+  if (const auto* reply = reception.find_message<CreditReply>()) {
+    fog_.get_credits().handle_reply(scheduler->site.id, *reply);
+  }
   const auto* assignment = reception.find_message<Assignment>();
   if (assignment == nullptr || assignment->request_id != scheduler->request_id) return true;
   scheduler->set_unavailable(assignment->is_draining);
@@ -70,7 +77,8 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   for (FogGrant grant : assignment.grants) {
     grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
     scheduler.request_introduction(grant);
-    fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address());
+    fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address(),
+                    scheduler.site.id);
     scheduler.use_time = now;
   }
   request_->received_grant_count += static_cast<std::uint32_t>(assignment.grants.size());
@@ -244,6 +252,33 @@ void SchedulerClient::send_report(TimePoint now, ReceiverReport report,
     scheduler.use_time = now;
     scheduler.send_notification(now, report);
   }
+}
+
+void SchedulerClient::request_credit(TimePoint now, const std::string& stream_name, bool is_final) {
+  if (is_final) request_.reset();
+  fog_.get_credits().open_requests(now, {.reporter_id = reporter_id_, .stream_name = stream_name},
+                                   schedulers_.front().get_path().get_message_limit(), is_final);
+  send_credit_requests(now);
+}
+
+void SchedulerClient::send_credit_requests(TimePoint now) {
+  fog_.get_credits().send_requests(now, [&](std::uint32_t site_id, const CreditRequest& request) {
+    SchedulerConnection* scheduler = connect_scheduler(site_id);
+    if (scheduler == nullptr) return;
+    scheduler->use_time = now;
+    // A scheduler that ignores these requests is not silent.
+    scheduler->send_notification(now, request);
+  });
+}
+
+SchedulerConnection* SchedulerClient::connect_scheduler(std::uint32_t site_id) {
+  for (SchedulerConnection& scheduler : schedulers_) {
+    if (scheduler.site.id == site_id) return &scheduler;
+  }
+  if (request_) return nullptr;  // add_lender would change request_->scheduler_index.
+  const std::optional<Site> site =
+      sites_.find_scheduler(site_id, schedulers_.front().get_server_address());
+  return site ? &schedulers_[schedulers_.add_lender(*site)] : nullptr;
 }
 
 }  // namespace fogrelay::player

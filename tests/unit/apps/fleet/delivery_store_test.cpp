@@ -54,6 +54,30 @@ TEST_F(DeliveryStoreTest, KeepsBytesUntilTheDirectoryIsWritable) {
   EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 5}}));
 }
 
+TEST_F(DeliveryStoreTest, ReportsAFailedWriteAndStillReadsEarlierPeriods) {
+  DeliveryStore store{directory};
+  store.add_bytes("2026-12-31", 1, "", 3);
+  ASSERT_EQ(store.read_period("2026-12").size(), 1);
+  store.add_bytes("2027-01-08", 1, "", 5, "absent/directory");
+  const auto deadline = std::chrono::steady_clock::now() + 60s;
+  while (!store.has_write_failed() && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(50ms);
+  EXPECT_TRUE(store.has_write_failed());
+  EXPECT_EQ(store.read_period("2026-12"), (DeliveryTotals{{{1, ""}, 3}}));
+}
+
+TEST_F(DeliveryStoreTest, ForeignEntriesNeitherCountAsDaysNorAreDeleted) {
+  std::filesystem::create_directories(directory / "lost+found");
+  std::ofstream{directory / "0-notes.txt"} << "text";
+  for (std::size_t index = 1; index < DeliveryStore::retained_day_count; ++index) {
+    std::ofstream{directory / (format_day(24h * index) + ".0.json")} << R"([[1,"",1]])";
+  }
+  DeliveryStore store{directory};
+  store.add_bytes("2027-01-08", 1, "", 5);
+  EXPECT_EQ(store.read_period("1970-01"), (DeliveryTotals{{{1, ""}, 30}}));
+  EXPECT_TRUE(std::filesystem::exists(directory / "0-notes.txt"));
+}
+
 TEST_F(DeliveryStoreTest, NamesADamagedFileAndRejectsAnInvalidPeriod) {
   std::filesystem::create_directory(directory);
   std::ofstream{directory / "2027-01-08.0.json"} << "[[1,";

@@ -15,12 +15,12 @@ constexpr std::uint64_t node_id = 9;
 class DeliveryLedgerTest : public testing::Test {
  protected:
   DeliveryLedger make_ledger(std::uint32_t site_id) {
-    return {{1}, site_id, 5s, [this](std::uint64_t) { return isp_name; }};
+    return {{{1}, {2}, site_id, 5s}, revoked_nodes, TimePoint{}};
   }
   // The node reports `slot_count` just before the player does.
   void report_bytes(Duration time, std::uint32_t byte_count, std::uint32_t receipt,
                     std::uint32_t slot_count = 100) {
-    ledger.record_used_slots(TimePoint{time}, node_id, slot_count);
+    ledger.record_used_slots(TimePoint{time}, node_id, slot_count, isp_name);
     ledger.handle_report(TimePoint{time}, time, account_id,
                          {{{.node_id = node_id, .byte_count = byte_count, .receipt = receipt}}});
     ledger.remove_expired(TimePoint{time});
@@ -34,7 +34,8 @@ class DeliveryLedgerTest : public testing::Test {
     return deliveries.empty() ? 0 : deliveries[0].byte_count;
   }
 
-  std::optional<std::string_view> isp_name = "North";
+  std::string_view isp_name = "North";
+  std::set<std::uint64_t> revoked_nodes;
   DeliveryLedger ledger = make_ledger(0);
 };
 
@@ -51,11 +52,12 @@ TEST_F(DeliveryLedgerTest, ReceiptOutlastsARestartAndTheNodesDeparture) {
   const std::uint32_t receipt = make_ledger(0).issue_receipt(0s, account_id, node_id);
   report_bytes(0s, 1000, receipt);
   report_bytes(5s, 200, receipt);
-  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 1200)));
+  EXPECT_THAT(ledger.take_deliveries(),
+              ElementsAre(FieldsAre(node_id, "North", 1200, std::nullopt)));
   EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
-  isp_name.reset();
+  isp_name = {};
   report_bytes(10s, 30, receipt, /*slot_count=*/0);
-  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 30)));
+  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 30, std::nullopt)));
 }
 
 TEST_F(DeliveryLedgerTest, ReceiptExpiresForGood) {
@@ -75,9 +77,76 @@ TEST_F(DeliveryLedgerTest, NodeEarnsNoMoreThanItsUsedSlotsCarry) {
 }
 
 TEST_F(DeliveryLedgerTest, UnusedAllowanceDoesNotAccumulateButLastsThroughADrain) {
-  ledger.record_used_slots(TimePoint{}, node_id, 1);
+  ledger.record_used_slots(TimePoint{}, node_id, 1, isp_name);
   for (Duration time = 1s; time < 100s; time += 1s) ledger.repeat_used_slots(TimePoint{time});
   EXPECT_EQ(overstate_bytes(100s, 5s, 0), 15 * 1'000'000 / 8);
+}
+
+class CreditRequestTest : public DeliveryLedgerTest {
+ protected:
+  CreditReply request_credit(Duration time, std::uint32_t serial, std::uint32_t byte_count,
+                             Duration age = {}) {
+    ledger.record_used_slots(TimePoint{time}, node_id, 1, isp_name);
+    ledger.remove_expired(TimePoint{time});
+    return ledger.handle_request(TimePoint{time}, time, account_id,
+                                 {1, serial, age, "main", {{node_id, receipt, byte_count}}});
+  }
+
+  std::uint32_t receipt = make_ledger(1).issue_cluster_receipt(0s, account_id, node_id);
+};
+
+TEST_F(CreditRequestTest, CountsARepeatedOrOvertakenRequestOnce) {
+  request_credit(60s, 1, 100);
+  request_credit(61s, 1, 100, 1s);
+  request_credit(65s, 2, 20);
+  request_credit(65s, 1, 100, 2s);
+  request_credit(600s, 2, 20, 535s);
+  request_credit(600s, 3, 3, 30s);  // Its earlier transmissions were lost.
+  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 123, "main")));
+}
+
+TEST_F(CreditRequestTest, DoesNotCountWhatThePreviousProcessMayHaveCounted) {
+  EXPECT_THAT(request_credit(20s, 7, 100, 25s), FieldsAre(7, IsEmpty()));
+  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
+}
+
+TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
+  for (const Duration age : {0s, 1s}) {
+    EXPECT_THAT(request_credit(60s + age, 1, 600'000, age).entries,
+                ElementsAre(FieldsAre(node_id, receipt, 100'000)));
+  }
+  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 500'000);
+}
+
+TEST_F(CreditRequestTest, NeitherCountsNorReturnsTheBytesOfARevokedNodeOrAWrongReceipt) {
+  revoked_nodes = {node_id};
+  EXPECT_THAT(request_credit(60s, 1, 100).entries, IsEmpty());
+  revoked_nodes.clear();
+  std::uint32_t serial = 1;
+  for (const std::uint32_t wrong_receipt :
+       {ledger.issue_receipt(0s, account_id, node_id),
+        ledger.issue_cluster_receipt(0s, account_id + 1, node_id),
+        ledger.issue_cluster_receipt(0s, account_id, node_id + 1)}) {
+    receipt = wrong_receipt;
+    EXPECT_THAT(request_credit(60s, ++serial, 100).entries, IsEmpty());
+  }
+  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
+}
+
+TEST_F(CreditRequestTest, RenewsTheReceiptOnlyWhileTheSubscriptionDelivers) {
+  std::uint32_t serial = 0;
+  for (Duration time = 30min; time < 100h; time += 1h) {
+    for (const CreditEntry& entry : request_credit(time, ++serial, 1).entries)
+      receipt = entry.receipt;
+  }
+  request_credit(114h, ++serial, 1);
+  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 100);
+}
+
+TEST_F(CreditRequestTest, AcceptsAReceiptOfASchedulerWhoseClockIsAhead) {
+  receipt = ledger.issue_cluster_receipt(1h, account_id, node_id);
+  request_credit(1h - 1s, 1, 100);
+  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 100);
 }
 
 }  // namespace

@@ -1,0 +1,47 @@
+// Gets the bytes that fog nodes have delivered to a player credited exactly once.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "wire/messages.h"
+
+namespace fogrelay::player {
+
+// A node's bytes are either in its balance, or in the one open request to a scheduler. That request
+// goes to no other scheduler, since only the first knows whether it has counted.
+class CreditReporter {
+ public:
+  // Sends the request to the scheduler of `site_id`. It may be lost.
+  using Sender = std::function<void(std::uint32_t site_id, const CreditRequest& request)>;
+
+  // `site_id` is that of the node's present scheduler, which bounds the node's credit.
+  void add_bytes(const FogGrant& grant, std::uint32_t site_id, std::uint32_t byte_count);
+  // Moves the balances into requests of at most `max_message_size` bytes, which send_requests
+  // sends. `is_final`: no reply will be awaited, so open requests hold back nothing.
+  void open_requests(TimePoint now, const CreditRequest& header, std::size_t max_message_size,
+                     bool is_final);
+  // Call several times a second. Sends the new requests, and repeats the unanswered ones.
+  void send_requests(TimePoint now, const Sender& send_request);
+  void handle_reply(std::uint32_t site_id, const CreditReply& reply);
+
+ private:
+  struct Balance {
+    CreditEntry entry;
+    std::uint32_t site_id = 0;
+    std::optional<TimePoint> delivery_time;  // Unset if bytes have arrived since open_requests.
+  };
+  struct OpenRequest {
+    std::uint32_t site_id = 0;
+    CreditRequest message;
+    std::optional<TimePoint> first_send_time;
+    TimePoint next_send_time;
+  };
+  [[nodiscard]] OpenRequest* find_open_request(std::uint32_t site_id);
+
+  std::map<std::uint64_t, Balance> balances_;  // By node id.
+  std::vector<OpenRequest> requests_;          // In the order of their serials.
+  std::uint32_t last_serial_ = 0;
+};
+
+}  // namespace fogrelay::player

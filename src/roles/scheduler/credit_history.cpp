@@ -1,0 +1,49 @@
+#include "roles/scheduler/credit_history.h"
+
+#include <algorithm>
+
+#include "base/map_lookup.h"
+#include "wire/credit.h"
+
+namespace fogrelay::scheduler {
+namespace {
+
+constexpr std::size_t max_reporter_count = 256;  // Per account.
+// CreditRequest::age lacks the time on the path, and in the queue of a channel's handshake.
+constexpr Duration max_transit_time = 5s;
+
+}  // namespace
+
+std::optional<CreditReply> CreditHistory::find_reply(TimePoint now, std::uint64_t account_id,
+                                                     const CreditRequest& request) const {
+  CreditReply empty_reply{.serial = request.serial};
+  if (const auto* reporters = find_value(reporters_, account_id)) {
+    const auto reporter = std::ranges::find(*reporters, request.reporter_id, &Reporter::id);
+    if (reporter != reporters->end() && request.serial <= reporter->reply.serial) {
+      return request.serial == reporter->reply.serial ? reporter->reply : empty_reply;
+    }
+  }
+  // An earlier transmission may have reached the previous process, or have been forgotten.
+  const Duration known_duration = std::min(now - start_time_, 2 * max_credit_request_age);
+  if (request.age > 0us && request.age > known_duration - max_transit_time) return empty_reply;
+  return std::nullopt;
+}
+
+void CreditHistory::add_reply(TimePoint now, std::uint64_t account_id, std::uint64_t reporter_id,
+                              const CreditReply& reply) {
+  std::vector<Reporter>& reporters = reporters_[account_id];
+  std::erase_if(reporters, [&](const Reporter& reporter) { return reporter.id == reporter_id; });
+  if (reporters.size() == max_reporter_count) reporters.erase(reporters.begin());
+  reporters.push_back({reporter_id, now, reply});
+}
+
+void CreditHistory::remove_expired(TimePoint now) {
+  for (auto& [account_id, reporters] : reporters_) {
+    std::erase_if(reporters, [&](const Reporter& reporter) {
+      return now - reporter.time > 2 * max_credit_request_age;
+    });
+  }
+  std::erase_if(reporters_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+}  // namespace fogrelay::scheduler
