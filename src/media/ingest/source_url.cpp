@@ -41,8 +41,14 @@ SourceProtocol parse_scheme(const std::string& scheme) {
 }
 
 std::string parse_stream_key(std::string_view path, std::string_view query) {
-  if (std::ranges::count(path, '/') >= 2 && !path.ends_with('/')) {
-    return fmt::format("{}{}", path.substr(path.rfind('/') + 1), query);
+  if (path.size() > 1) {
+    if (std::ranges::count(path, '/') >= 2 && !path.ends_with('/')) {
+      return fmt::format("{}{}", path.substr(path.rfind('/') + 1), query);
+    }
+    if (query.size() <= 1) {
+      throw std::invalid_argument(
+          "the path must be /APP/KEY, without a final slash; to accept any key, omit the path");
+    }
   }
   if (query.size() > 1) {
     throw std::invalid_argument(

@@ -47,6 +47,8 @@ TEST(IngestOptionsTest, ErrorsNameTheCauseAndNoSecret) {
       {{.source = "udp://232.1.1.1:1?sources=::1"}, "IP version of its group"},
       {{.source = "udp://name@232.1.1.1:1"}, "must be an IP address"},
       {{.source = "udp://232.1.1.1:1?ttl=1"}, "parameter \"ttl\" is unsupported"},
+      {{.source = "rtmp://:1/live/secret/"}, "the path must be /APP/KEY"},
+      {{.source = "rtmp://:1/secret"}, "the path must be /APP/KEY"},
       {{.source = "rtmp://:1/live?secret"}, "must follow a stream key"},
       {{.source = "srt://127.0.0.1:1?passphrase=secret"}, "has 6 characters"},
       {{.source = "/nonexistent/match.ts"}, "No such file"},
