@@ -18,7 +18,8 @@ void wasm_player::set_decodable_audio(std::vector<std::string> codecs) {
   decodable_audio_codecs = std::move(codecs);
 }
 
-std::unique_ptr<containers::FrameSplitter> containers::create_frame_splitter(Codec codec) {
+std::unique_ptr<containers::FrameSplitter> containers::create_frame_splitter(
+    Codec codec, ByteView /*extradata*/) {
   return remux::create_splitter(codec);
 }
 

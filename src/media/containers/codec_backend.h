@@ -8,7 +8,7 @@
 namespace fogrelay::containers {
 
 // Returns null if each PES packet is one frame.
-[[nodiscard]] std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec);
+[[nodiscard]] std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec, ByteView extradata);
 
 // Without `pts`, the frame follows the previous one. A frame that cannot be decoded is ignored.
 using FrameConverter =

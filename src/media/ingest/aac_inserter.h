@@ -30,7 +30,7 @@ class AacInserter final : private containers::DemuxerOutput {
   void append_pmt();
   [[nodiscard]] std::uint16_t find_unused_pid(std::uint16_t previous_pid) const;
 
-  containers::TsDemuxer demuxer_{*this};
+  containers::TsDemuxer demuxer_{*this, /*max_audio_stream_count=*/SIZE_MAX};
   std::vector<AddedStream> added_streams_;
   Bytes input_pmt_;  // The source of the last one written.
   std::map<std::uint16_t, std::uint8_t> continuity_counters_;  // By PID, of its last packet.

@@ -42,9 +42,13 @@ std::vector<CodedAudioFrame> AudioConverter::convert_timed_frame(const ParsedFra
     transcoder_ = nullptr;
     return {std::move(*coded_frame)};
   }
+  if (!std::ranges::equal(frame.decoder_config, decoder_config_)) {
+    decoder_config_.assign(frame.decoder_config.begin(), frame.decoder_config.end());
+    transcoder_ = nullptr;
+  }
   const bool needs_pts = frame.timestamps || !transcoder_;
   if (!transcoder_) {
-    transcoder_ = create_frame_converter(codec_, ByteView{}, AudioConfig{});
+    transcoder_ = create_frame_converter(codec_, decoder_config_, AudioConfig{});
   }
   return transcoder_(frame.bytes, needs_pts ? std::optional(pts) : std::nullopt);
 }

@@ -18,6 +18,7 @@ class AudioConverter {
 
   Codec codec_;
   FrameConverter transcoder_;
+  Bytes decoder_config_;  // Of `transcoder_`.
   std::optional<std::int64_t> last_pts_;
   std::int64_t sample_count_ = 0;  // Since `last_pts_`.
   // The frames before the first timestamp. nullopt once they have been returned.

@@ -7,12 +7,13 @@ namespace {
 
 class FfmpegSplitter final : public FrameSplitter {
  public:
-  explicit FfmpegSplitter(Codec codec)
+  FfmpegSplitter(Codec codec, ByteView extradata)
       : codec_(codec),
         context_(get_ffmpeg().avcodec_alloc_context3(nullptr)),
         parser_(get_ffmpeg().av_parser_init(get_codec_id(codec)), get_ffmpeg().av_parser_close) {
     check_ffmpeg_result(parser_ ? 0 : AVERROR_DECODER_NOT_FOUND, "creating a frame parser");
     context_->codec_id = get_codec_id(codec);
+    if (!extradata.empty()) set_extradata(*context_, extradata);
   }
 
   void split_frames(Bytes& bytes, const FrameHandler& handle_frame) override {
@@ -53,9 +54,9 @@ class FfmpegSplitter final : public FrameSplitter {
 
 }  // namespace
 
-std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec) {
+std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec, ByteView extradata) {
   const bool is_pcm = codec == Codec::blu_ray_pcm || codec == Codec::smpte_302m;
-  return is_pcm ? nullptr : std::make_unique<FfmpegSplitter>(codec);
+  return is_pcm ? nullptr : std::make_unique<FfmpegSplitter>(codec, extradata);
 }
 
 bool can_carry_audio(Codec audio_codec) { return audio_codec != Codec::other_audio; }

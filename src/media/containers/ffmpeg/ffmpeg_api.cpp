@@ -76,6 +76,10 @@ void set_extradata(AVCodecParameters& parameters, ByteView extradata) {
   copy_extradata(parameters, extradata);
 }
 
+void set_extradata(AVCodecContext& context, ByteView extradata) {
+  copy_extradata(context, extradata);
+}
+
 CodecContextPointer open_decoder(AVCodecID codec_id, FfmpegOptions options, ByteView extradata) {
   const FfmpegApi& ffmpeg = get_ffmpeg();
   const AVCodec* decoder = ffmpeg.avcodec_find_decoder(codec_id);

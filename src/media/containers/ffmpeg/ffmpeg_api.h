@@ -113,6 +113,7 @@ class FfmpegOptions {
 // Returns AV_CODEC_ID_NONE for a codec that players do not demultiplex.
 [[nodiscard]] AVCodecID get_codec_id(Codec codec);
 void set_extradata(AVCodecParameters& parameters, ByteView extradata);
+void set_extradata(AVCodecContext& context, ByteView extradata);
 [[nodiscard]] CodecContextPointer open_decoder(AVCodecID codec_id, FfmpegOptions options,
                                                ByteView extradata = {});
 // Copies `bytes`. The presentation timestamp equals `dts`.

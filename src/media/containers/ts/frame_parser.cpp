@@ -12,9 +12,11 @@ constexpr std::size_t max_entry_count = 256;
 
 }  // namespace
 
-FrameParser::FrameParser(Codec codec, FrameHandler handle_frame)
-    : handle_frame_(std::move(handle_frame)),
-      splitter_(codec == Codec::timed_metadata ? nullptr : create_frame_splitter(codec)) {}
+FrameParser::FrameParser(Codec codec, Bytes decoder_config, FrameHandler handle_frame)
+    : decoder_config_(std::move(decoder_config)),
+      handle_frame_(std::move(handle_frame)),
+      splitter_(codec == Codec::timed_metadata ? nullptr
+                                               : create_frame_splitter(codec, decoder_config_)) {}
 
 void FrameParser::add_timestamps(Timestamps timestamps) {
   // A preamble, and some muxers, repeat the timestamps in each PES packet of a frame.
@@ -59,6 +61,7 @@ void FrameParser::report_frame(ParsedFrame frame, std::int64_t next_frame_offset
        loss_offsets_.pop_front()) {
     frame.is_damaged = true;
   }
+  frame.decoder_config = decoder_config_;
   handle_frame_(frame);
 }
 

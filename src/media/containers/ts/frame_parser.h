@@ -32,6 +32,7 @@ struct ParsedFrame {
   ByteView bytes;  // An audio frame with its header, or a frame or field in Annex B format.
   std::optional<Timestamps> timestamps;
   bool is_damaged = false;
+  ByteView decoder_config;  // See ElementaryStream.
   // For video.
   VideoFormat format;
   int picture_order_count = 0;
@@ -60,7 +61,7 @@ class FrameParser {
   // The frame's bytes are valid only during the call.
   using FrameHandler = std::function<void(const ParsedFrame&)>;
 
-  FrameParser(Codec codec, FrameHandler handle_frame);
+  FrameParser(Codec codec, Bytes decoder_config, FrameHandler handle_frame);
 
   // `timestamps` belong to the first frame that starts in the bytes appended from now on.
   void add_timestamps(Timestamps timestamps);
@@ -80,6 +81,7 @@ class FrameParser {
 
   void report_frame(ParsedFrame frame, std::int64_t next_frame_offset);
 
+  Bytes decoder_config_;
   FrameHandler handle_frame_;
   std::unique_ptr<FrameSplitter> splitter_;  // Null if each PES packet is one frame.
   Bytes unparsed_bytes_;

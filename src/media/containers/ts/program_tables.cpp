@@ -3,6 +3,8 @@
 #include <boost/crc.hpp>
 #include <utility>
 
+#include "media/containers/ts/opus_header.h"
+
 namespace fogrelay::containers {
 namespace {
 
@@ -46,6 +48,15 @@ std::string read_language(ByteView descriptors) {
     }
   }
   return {};
+}
+
+void configure_opus_stream(ElementaryStream& stream, ByteView descriptors) {
+  if (auto header = create_opus_header(descriptors)) {
+    stream.decoder_config = std::move(*header);
+  } else {
+    stream.codec = Codec::other_audio;
+    stream.format_name = "Opus audio with an unknown channel mapping";
+  }
 }
 
 Bytes start_section(std::uint8_t table_id, std::uint16_t table_id_extension, std::uint8_t version) {
@@ -155,6 +166,7 @@ std::optional<PmtSection> parse_pmt_section(ByteView section) {
     const StreamFormat format =
         identify_stream_format(stream_type, descriptors, program_descriptors);
     pmt.streams.push_back(create_elementary_stream(pid, format, read_language(descriptors)));
+    if (format.codec == Codec::opus) configure_opus_stream(pmt.streams.back(), descriptors);
   }
   return pmt;
 }

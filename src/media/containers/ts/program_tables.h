@@ -45,6 +45,7 @@ struct ElementaryStream {
   StreamKind kind = StreamKind::video;
   std::string_view format_name;
   std::string_view sequence_header;
+  Bytes decoder_config;  // What the frames do not say about themselves. Only Opus has any.
   bool operator==(const ElementaryStream&) const = default;
 };
 

@@ -9,7 +9,6 @@ using namespace std::string_view_literals;
 
 constexpr std::uint8_t private_data_stream_type = 0x06;
 constexpr std::uint8_t registration_tag = 0x05;
-constexpr std::uint8_t dvb_extension_tag = 0x7f;
 
 constexpr StreamFormat define_video(std::string_view name, std::string_view sequence_header = {}) {
   return {StreamKind::video, Codec::other_video, name, sequence_header};

@@ -7,6 +7,8 @@
 
 namespace fogrelay::containers {
 
+inline constexpr std::uint8_t dvb_extension_tag = 0x7f;  // Of a descriptor.
+
 enum class StreamKind : std::uint8_t { video, audio, data };
 enum class Codec : std::uint8_t {
   h264,

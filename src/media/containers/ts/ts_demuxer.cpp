@@ -62,7 +62,7 @@ void TsDemuxer::select_streams() {
     const bool is_video =
         stream == tracker_.get_program().video && stream.codec != Codec::other_video;
     const bool is_audio = stream.kind == StreamKind::audio && can_carry_audio(stream.codec) &&
-                          selection.audio.size() < max_carried_audio_stream_count;
+                          selection.audio.size() < max_audio_stream_count_;
     const bool is_metadata = stream.codec == Codec::timed_metadata;
     if ((!is_video && !is_audio && !is_metadata) || pes_streams_.contains(stream.pid)) {
       continue;
@@ -126,8 +126,9 @@ FrameParser::FrameHandler TsDemuxer::create_frame_handler(const ElementaryStream
 void TsDemuxer::start_pes_packet(PesStream& stream, const PesHeader& header) {
   const bool is_video = stream.description.kind == StreamKind::video;
   if (!stream.parser) {
-    stream.parser = std::make_unique<FrameParser>(stream.description.codec,
-                                                  create_frame_handler(stream.description));
+    stream.parser =
+        std::make_unique<FrameParser>(stream.description.codec, stream.description.decoder_config,
+                                      create_frame_handler(stream.description));
   }
   stream.parser->parse_frames();
   if (header.pts) {

@@ -30,7 +30,10 @@ class DemuxerOutput {
 // A video frame with lost packets is reported as damaged. Audio resumes at the next PES packet.
 class TsDemuxer {
  public:
-  explicit TsDemuxer(DemuxerOutput& output) : output_(&output) {}  // `output` must outlive *this.
+  // `output` must outlive *this.
+  explicit TsDemuxer(DemuxerOutput& output,
+                     std::size_t max_audio_stream_count = max_carried_audio_stream_count)
+      : output_(&output), max_audio_stream_count_(max_audio_stream_count) {}
   void demux_packets(ByteView packets);
   // Reports the buffered H.264 or HEVC frame, which the caller knows to be whole. No packet may
   // follow.
@@ -53,6 +56,7 @@ class TsDemuxer {
   void start_pes_packet(PesStream& stream, const PesHeader& header);
 
   DemuxerOutput* output_;
+  std::size_t max_audio_stream_count_;
   ProgramTracker tracker_;
   std::vector<ElementaryStream> pmt_streams_;
   std::map<std::uint16_t, PesStream> pes_streams_;
