@@ -8,6 +8,7 @@ namespace fogrelay::containers {
 namespace {
 
 constexpr int io_buffer_size = 65536;
+constexpr int video_pid = 0x100;
 
 int append_output(void* output, std::uint8_t* data, int size) {
   append_bytes(*static_cast<Bytes*>(output), {data, static_cast<std::size_t>(size)});
@@ -24,7 +25,7 @@ void Muxer::ContextDeleter::operator()(AVFormatContext* context) const {
 }
 
 Muxer::Muxer(const char* format_name, const std::vector<const AVCodecParameters*>& streams,
-             FfmpegOptions options) {
+             FfmpegOptions options, int first_stream_id) {
   const FfmpegApi& ffmpeg = get_ffmpeg();
   AVFormatContext* context = nullptr;
   check_ffmpeg_result(
@@ -36,6 +37,7 @@ Muxer::Muxer(const char* format_name, const std::vector<const AVCodecParameters*
   context_.reset(context);
   for (const AVCodecParameters* parameters : streams) {
     AVStream* stream = ffmpeg.avformat_new_stream(context, nullptr);
+    stream->id = first_stream_id + stream->index;
     stream->time_base = {1, ticks_per_second};
     check_ffmpeg_result(ffmpeg.avcodec_parameters_copy(stream->codecpar, parameters),
                         "copying codec parameters");
@@ -69,7 +71,8 @@ std::unique_ptr<Muxer> create_ts_muxer(const std::vector<const AVCodecParameters
       FfmpegOptions::List{{"pes_payload_size", "0"},
                           {"max_delay", "0"},
                           {"omit_video_pes_length", "0"},
-                          {"tables_version", std::to_string(table_version % 32)}});
+                          {"tables_version", std::to_string(table_version % 32)}},
+      video_pid + (streams.front()->codec_type == AVMEDIA_TYPE_VIDEO ? 0 : 1));
 }
 
 }  // namespace fogrelay::containers

@@ -8,9 +8,10 @@ namespace fogrelay::containers {
 // All methods throw std::runtime_error on failure.
 class Muxer {
  public:
-  // Writes the header. Stream indices follow the order of `streams`.
+  // Writes the header. Stream indices follow the order of `streams`, and so do their ids, from
+  // `first_stream_id` on.
   Muxer(const char* format_name, const std::vector<const AVCodecParameters*>& streams,
-        FfmpegOptions options);
+        FfmpegOptions options, int first_stream_id);
   ~Muxer();
   Muxer(const Muxer&) = delete;
   Muxer& operator=(const Muxer&) = delete;
@@ -30,7 +31,7 @@ class Muxer {
   std::unique_ptr<AVFormatContext, ContextDeleter> context_;
 };
 
-// An MPEG-TS muxer that delays no packet.
+// An MPEG-TS muxer that delays no packet. The audio has the same PID with and without video.
 [[nodiscard]] std::unique_ptr<Muxer> create_ts_muxer(
     const std::vector<const AVCodecParameters*>& streams, int table_version = 0);
 

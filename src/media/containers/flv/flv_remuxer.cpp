@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/printable_text.h"
+#include "media/containers/ts/nal_unit.h"
 #include "media/containers/ts/ts_packet.h"
 
 namespace fogrelay::containers {
@@ -64,6 +65,43 @@ bool is_complete_hevc_record(ByteView record) {
   return offset <= record.size();
 }
 
+// True if `frame` consists of H.264 NAL units with their lengths, and none is an IDR slice.
+bool is_non_idr_frame(ByteView frame, std::size_t length_size) {
+  while (frame.size() > length_size) {
+    std::size_t size = 0;
+    for (const std::uint8_t byte : frame.first(length_size)) size = (size << 8) | byte;
+    frame = frame.subspan(length_size);
+    if (size > frame.size() || (frame[0] & 0x1f) == h264_idr_slice) return false;
+    frame = frame.subspan(size);
+  }
+  return frame.empty();
+}
+
+// Returns the parameter sets of an AVCDecoderConfigurationRecord in the format of `frame`, unless
+// FFmpeg inserts them. It does so only before IDR pictures, of which open GOPs may have none.
+Bytes get_missing_parameter_sets(ByteView record, ByteView frame) {
+  constexpr std::size_t header_size = 5;
+  if (record.size() < header_size || record[0] != 1) return {};
+  const std::size_t length_size = (record[4] & 0x03) + 1;
+  if (!is_non_idr_frame(frame, length_size)) return {};
+  record = record.subspan(header_size);
+  Bytes units;
+  for (const unsigned count_mask : {0x1f, 0xff}) {  // The SPSs, and then the PPSs.
+    if (record.empty()) return {};
+    unsigned unit_count = record[0] & count_mask;
+    for (record = record.subspan(1); unit_count > 0; --unit_count) {
+      const std::uint32_t size =
+          record.size() < 2 ? 0 : read_big_endian<std::uint16_t>(record.data());
+      if (size == 0 || record.size() < 2 + size) return {};
+      const auto length = to_big_endian(size);
+      append_bytes(units, ByteView(length).last(length_size));
+      append_bytes(units, record.subspan(2, size));
+      record = record.subspan(2 + size);
+    }
+  }
+  return units;
+}
+
 }  // namespace
 
 Bytes FlvRemuxer::remux_bytes(ByteView bytes) {
@@ -103,6 +141,7 @@ void FlvRemuxer::handle_tag(const FlvTag& tag) {
   if (!codec.has_headers) {
     set_codec(track, codec.id, {});
   } else if (!track.parameters || track.parameters->codec_id != codec.id) {
+    if (!tag.is_video) return report_invalid_frame(track, tag, "it precedes the codec headers");
     throw std::runtime_error(
         fmt::format("its first {} frame precedes the codec headers", codec.name));
   }
@@ -121,7 +160,14 @@ void FlvRemuxer::set_codec(Track& track, AVCodecID codec_id, ByteView codec_head
   parameters->codec_id = codec_id;
   parameters->sample_rate = nominal_sample_rate;
   set_extradata(*parameters, codec_headers);
+  track.needs_parameter_sets = codec_id == AV_CODEC_ID_H264;
   muxer_.reset();
+}
+
+void FlvRemuxer::report_invalid_frame(Track& track, const FlvTag& tag, std::string_view cause) {
+  if (std::exchange(track.has_reported_invalid_frame, true)) return;
+  spdlog::warn("the RTMP {} frame at {} ms is omitted, as are further invalid ones: {}",
+               tag.is_video ? "video" : "audio", tag.dts_ms, cause);
 }
 
 // The muxer requires strictly increasing decoding timestamps, none after its presentation time.
@@ -144,10 +190,20 @@ void FlvRemuxer::write_frame(Track& track, const FlvTag& tag) {
     std::erase(streams, nullptr);
     muxer_ = create_ts_muxer(streams, table_version_++);
   }
-  const PacketPointer packet = create_packet(tag.payload, dts, 0);
+  const ByteView codec_headers(track.parameters->extradata, track.parameters->extradata_size);
+  Bytes frame =
+      track.needs_parameter_sets ? get_missing_parameter_sets(codec_headers, tag.payload) : Bytes{};
+  append_bytes(frame, tag.payload);
+  const PacketPointer packet = create_packet(frame, dts, 0);
   packet->pts = std::max(dts, tag_time + composition_offset);
   packet->flags = tag.is_keyframe ? AV_PKT_FLAG_KEY : 0;
-  muxer_->write_packet(!tag.is_video && video_.parameters ? 1 : 0, *packet, {1, ticks_per_second});
+  try {
+    muxer_->write_packet(!tag.is_video && video_.parameters ? 1 : 0, *packet,
+                         {1, ticks_per_second});
+    track.needs_parameter_sets = false;
+  } catch (const std::runtime_error& error) {
+    report_invalid_frame(track, tag, error.what());
+  }
   append_bytes(output_, muxer_->take_output());
 }
 

@@ -13,7 +13,8 @@ namespace fogrelay::containers {
 class FlvRemuxer {
  public:
   // `bytes` continues the stream, from its file header. Returns the packets of the tags that it
-  // completes. Throws std::runtime_error, naming the cause, if the stream cannot be converted.
+  // completes. An invalid frame is omitted. Throws std::runtime_error, naming the cause, if the
+  // stream cannot be converted.
   [[nodiscard]] Bytes remux_bytes(ByteView bytes);
 
  private:
@@ -22,10 +23,13 @@ class FlvRemuxer {
     CodecParametersPointer parameters;
     std::optional<std::int64_t> last_dts;
     std::int64_t min_composition_offset = 0;
+    bool needs_parameter_sets = false;  // H.264 has had no frame since its codec headers.
+    bool has_reported_invalid_frame = false;
   };
 
   void handle_tag(const FlvTag& tag);
   void set_codec(Track& track, AVCodecID codec_id, ByteView codec_headers);
+  static void report_invalid_frame(Track& track, const FlvTag& tag, std::string_view cause);
   void write_frame(Track& track, const FlvTag& tag);
 
   Bytes input_;

@@ -36,7 +36,8 @@ CodecParametersPointer create_parameters(const AudioTrack& track) {
 
 Mp4Fragmenter::Mp4Fragmenter(const TrackSet& tracks, TrackSelection selection)
     : video_(selection.has_video ? tracks.video : std::nullopt),
-      audio_index_(selection.audio_index.value_or(tracks.audio.size())) {
+      audio_index_(selection.audio_index.value_or(tracks.audio.size())),
+      first_track_id_(selection.has_video && !tracks.video ? 2 : 1) {
   if (audio_index_ < tracks.audio.size()) {
     audio_ = tracks.audio[audio_index_];
   }
@@ -90,8 +91,10 @@ std::unique_ptr<Muxer> Mp4Fragmenter::create_muxer(std::uint64_t fragment_index)
       "mp4", streams,
       FfmpegOptions::List{{"movflags", "frag_custom+empty_moov+default_base_moof+frag_discont"},
                           {"use_editlist", "0"},
+                          {"use_stream_ids_as_track_ids", "1"},
                           {"avoid_negative_ts", "make_non_negative"},
-                          {"fragment_index", std::to_string((fragment_index % INT_MAX) + 1)}});
+                          {"fragment_index", std::to_string((fragment_index % INT_MAX) + 1)}},
+      first_track_id_);
 }
 
 }  // namespace fogrelay::containers

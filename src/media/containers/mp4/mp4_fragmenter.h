@@ -33,6 +33,8 @@ class Mp4Fragmenter {
   std::optional<VideoTrack> video_;
   std::optional<AudioTrack> audio_;
   std::size_t audio_index_ = 0;
+  // A client can keep the tracks of an earlier period, so audio never takes the id of absent video.
+  int first_track_id_;
 };
 
 }  // namespace fogrelay::containers

@@ -66,6 +66,14 @@ TEST_F(FlvRemuxerTest, AcceptsRepeatedTimestampsNegativeOffsetsAndARestart) {
               ElementsAre(Pair(5000, 5000), Pair(5000, 5000), Pair(5040, 5040), Pair(60, 100)));
 }
 
+TEST_F(FlvRemuxerTest, OmitsOnlyAFrameWithAWrongNalLengthAndAudioWithoutHeaders) {
+  send_tags({build_h264_headers_tag(), build_h264_frame_tag(1000),
+             build_flv_tag(8, 1000, join_bytes({{0xaf, 1}, Bytes(200, 0x21)})),
+             build_flv_tag(9, 1040, {0x27, 1, 0, 0, 0, 0, 0, 9, 9, 0x41, 0x9a}),
+             build_h264_frame_tag(1080)});
+  EXPECT_THAT(video_times, ElementsAre(Pair(1000, 1000), Pair(1080, 1080)));
+}
+
 TEST_F(FlvRemuxerTest, NamesTheCauseOfAFailure) {
   expect_error(build_flv_tag(9, 0, {0x90, 'a', 'v', '0', '1', 1}), "video codec is \"av01\"");
   expect_error(build_flv_tag(9, 0, {0x90, 'a', '\n', 0xff, 0xf0, 1}), "codec is \"a???\"");
