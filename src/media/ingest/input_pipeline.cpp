@@ -51,6 +51,8 @@ void InputPipeline::add_datagram(TimePoint now, const std::string& sender_name, 
 
 void InputPipeline::handle_timeout(TimePoint now) {
   const std::scoped_lock lock(mutex_);
+  now = clock_.advance_time(now);
+  clock_.expect_polling();
   for (NamedSender& named_sender : senders_) {
     named_sender.second.handle_timeout(now);
     if (named_sender.second.get_activity().packet_time == now) {
@@ -83,8 +85,19 @@ void InputPipeline::set_preferred_encoder(const std::string& address) {
   preferred_address_ = address;
 }
 
+void InputPipeline::set_chosen_program(std::uint16_t program_number) {
+  const std::scoped_lock lock(mutex_);
+  choose_program(program_number);
+}
+
+std::optional<std::uint16_t> InputPipeline::get_chosen_program() const {
+  const std::scoped_lock lock(mutex_);
+  return program_number_ ? program_number_ : chosen_program_number_;
+}
+
 std::vector<EncoderStatus> InputPipeline::list_encoders(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
+  now = clock_.get_time(now);
   std::vector<EncoderStatus> encoders;
   for (const NamedSender& sender : senders_) {
     const SenderActivity& activity = sender.second.get_activity();
@@ -123,6 +136,7 @@ void InputPipeline::add_input(TimePoint now, const std::string& sender_name,
                               void (InputSender::*add_to_sender)(TimePoint, ByteView),
                               ByteView bytes) {
   const std::scoped_lock lock(mutex_);
+  now = clock_.advance_time(now);
   NamedSender& named_sender = find_or_add_sender(now, sender_name);
   std::invoke(add_to_sender, named_sender.second, now, bytes);
   report_invalid_input(now, named_sender);
@@ -138,7 +152,9 @@ InputPipeline::NamedSender& InputPipeline::find_or_add_sender(TimePoint now,
                                                  entry.second.get_activity().primary_time);
     }));
   }
-  return *senders_.try_emplace(sender_name, now, program_number_).first;
+  const auto [sender, is_new] = senders_.try_emplace(sender_name, now, program_number_);
+  if (is_new) sender->second.set_preferred_program(chosen_program_number_);
+  return *sender;
 }
 
 void InputPipeline::report_invalid_input(TimePoint now, NamedSender& named_sender) {
@@ -159,6 +175,7 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
     return;
   }
   if (&named_sender != active_sender_) {
+    record_standby_resumption(now, sender);
     const bool has_discarded = sender.discard_packets_before(
         std::max(last_active_time_ - max_sender_overlap, now - max_standby_delay));
     if (can_take_over(now, sender)) {
@@ -176,18 +193,52 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
     }
     activate_sender(now, named_sender);
   }
+  follow_active_program();
   scan_packets(now, sender.take_queued_packets());
+}
+
+void InputPipeline::choose_program(std::uint16_t program_number) {
+  chosen_program_number_ = program_number;
+  for (auto& [name, sender] : senders_) sender.set_preferred_program(program_number);
+}
+
+// A stream with one program is no choice among channels, and may be only a test signal.
+void InputPipeline::follow_active_program() {
+  const containers::ProgramFilter& filter = active_sender_->second.get_filter();
+  const std::optional<std::uint16_t> number = filter.get_selected_number();
+  if (program_number_ || !number || !filter.is_multiplex()) return;
+  if (number != chosen_program_number_) choose_program(*number);
+  if (std::exchange(logged_program_number_, number) != number) {
+    spdlog::info("relaying program {} of the programs {}; input_program selects another", *number,
+                 fmt::join(filter.get_listed_numbers(), ", "));
+  }
+}
+
+// If both senders were silent, their common path has stalled, and the active one may be about to
+// resume too. It gets that time once, so that a standby that sends in bursts can still take over.
+void InputPipeline::record_standby_resumption(TimePoint now, const InputSender& standby) {
+  const TimePoint previous_time = standby.get_activity().previous_packet_time;
+  if (active_sender_ != nullptr && previous_time > infinite_past &&
+      now - previous_time >= takeover_timeout &&
+      standby_resume_time_ <= active_sender_->second.get_activity().primary_time) {
+    standby_resume_time_ = now;
+  }
 }
 
 bool InputPipeline::can_take_over(TimePoint now, const InputSender& standby) const {
   if (active_sender_ == nullptr) {
     return true;
   }
-  if (!standby.has_queued_primary_packets()) {
+  if (now - standby_resume_time_ < takeover_timeout) {
     return false;
   }
   const InputSender& active = active_sender_->second;
   const SenderActivity& activity = active.get_activity();
+  if (!standby.has_queued_packets_until(standby.get_activity().primary_time)) {
+    // An encoder can reconnect while it has no video.
+    return standby.has_queued_packets_until(standby.get_activity().audio_time) &&
+           now - activity.packet_time > max_input_gap;
+  }
   if (now - activity.packet_time >= takeover_timeout) {
     return true;
   }
@@ -219,12 +270,7 @@ void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
   auto& [name, sender] = named_sender;
   sender.is_logged_as_backup = false;
   spdlog::info("receiving input from {}", name);
-  const containers::ProgramFilter& filter = sender.get_filter();
-  if (const auto numbers = filter.get_listed_numbers();
-      !program_number_ && numbers.size() > 1 && filter.get_selected_number()) {
-    spdlog::info("relaying program {} of the programs {}; input_program selects another",
-                 *filter.get_selected_number(), fmt::join(numbers, ", "));
-  }
+  sender.repeat_headers();
   active_sender_ = &named_sender;
   ++sender_change_count_;
   last_random_access_time_ = now;

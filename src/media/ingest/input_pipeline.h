@@ -8,14 +8,15 @@
 #include "base/stream/encoder_status.h"
 #include "media/ingest/aac_inserter.h"
 #include "media/ingest/input_sender.h"
+#include "media/ingest/reading_clock.h"
 #include "media/ingest/ts_scanner.h"
 
 namespace fogrelay::ingest {
 
 // One sender is active. Another replaces it once it has closed or has sent no video for
 // takeover_timeout, without loss of the new sender's first packets. So an encoder that died
-// without closing can reconnect at once, and a second encoder cannot corrupt the stream.
-// Thread-safe.
+// without closing can reconnect at once, and a second encoder cannot corrupt the stream. All
+// senders relay the same program of a multiplex. Thread-safe.
 class InputPipeline {
  public:
   static constexpr Duration takeover_timeout = 300ms;
@@ -30,8 +31,9 @@ class InputPipeline {
   // `sender_name` identifies one connection or source address, and appears in the log. That of
   // a network encoder has its address as one word.
   void add_bytes(TimePoint now, const std::string& sender_name, ByteView bytes);
-  // `datagram` can be RTP. A source that calls this must call handle_timeout periodically.
+  // `datagram` can be RTP.
   void add_datagram(TimePoint now, const std::string& sender_name, ByteView datagram);
+  // A network source calls it every source_poll_interval, unless input arrives.
   void handle_timeout(TimePoint now);
   void remove_sender(const std::string& sender_name);
   // A source at its connection limit closes the connection with the lowest value: the time of its
@@ -40,6 +42,10 @@ class InputPipeline {
   // The sender that EncoderStatus::matches_address selects takes over at a keyframe, once it has
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
+  // The program that each sender relays if its PAT lists it. An active sender of a multiplex that
+  // does not list it replaces the choice. The constructor's `program_number` overrides both.
+  void set_chosen_program(std::uint16_t program_number);
+  [[nodiscard]] std::optional<std::uint16_t> get_chosen_program() const;
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;
   [[nodiscard]] std::vector<std::string> describe_browser_limits()
       const;  // Of the relayed program.
@@ -55,8 +61,11 @@ class InputPipeline {
   NamedSender& find_or_add_sender(TimePoint now, const std::string& sender_name);
   void report_invalid_input(TimePoint now, NamedSender& named_sender);
   void process_queue(TimePoint now, NamedSender& named_sender);
+  void choose_program(std::uint16_t program_number);
   [[nodiscard]] bool can_take_over(TimePoint now, const InputSender& standby) const;
   [[nodiscard]] bool is_switch_due(TimePoint now, const NamedSender& standby);
+  void record_standby_resumption(TimePoint now, const InputSender& standby);
+  void follow_active_program();
   void activate_sender(TimePoint now, NamedSender& named_sender);
   void scan_packets(TimePoint now, ByteView packets);
   void deliver_input(InputData input);
@@ -65,6 +74,9 @@ class InputPipeline {
   mutable std::mutex mutex_;
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
+  std::optional<std::uint16_t> chosen_program_number_;
+  std::optional<std::uint16_t> logged_program_number_;
+  ReadingClock clock_;  // Of all times below, and of the senders.
   std::optional<AacInserter> aac_inserter_;
   TsScanner scanner_;
   Senders senders_;
@@ -72,6 +84,7 @@ class InputPipeline {
   std::string preferred_address_;
   TimePoint preferred_start_time_;  // Of the preferred standby's uninterrupted input.
   TimePoint preferred_input_time_ = infinite_past;
+  TimePoint standby_resume_time_ = infinite_past;  // After a silence that the active sender shared.
   TimePoint last_active_time_ = infinite_past;
   TimePoint last_random_access_time_ = infinite_past;
   TimePoint next_log_time_ = infinite_past;

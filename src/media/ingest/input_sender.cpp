@@ -32,13 +32,15 @@ void InputSender::add_datagram(TimePoint now, ByteView datagram) {
     return;
   }
   const auto packet = parse_rtp_packet(datagram);
+  const bool was_rtp = rtp_stream_.has_value();
   if (rtp_stream_ && (!packet || packet->ssrc != rtp_stream_->ssrc ||
                       packet->payload_type != rtp_stream_->payload_type)) {
     add_bytes(now, rtp_stream_->buffer.release_payloads(infinite_future));
     rtp_stream_.reset();
     aligner_.discard_partial_packet();
   }
-  if (!rtp_stream_ && packet && !is_bare_transport_stream(datagram) &&
+  if (!rtp_stream_ && packet &&
+      !(was_rtp ? containers::is_packet_sequence(datagram) : is_bare_transport_stream(datagram)) &&
       (packet->payload_type == mpeg_ts_payload_type ||
        containers::is_packet_sequence(packet->payload))) {
     rtp_stream_ = {packet->ssrc, packet->payload_type, RtpReorderBuffer(packet->sequence_number)};
@@ -56,6 +58,14 @@ void InputSender::handle_timeout(TimePoint now) {
   }
 }
 
+void InputSender::set_preferred_program(std::optional<std::uint16_t> program_number) {
+  if (!filter_.set_preferred_number(program_number)) return;
+  queue_.clear();
+  queued_size_ = 0;
+  header_repeater_ = {};
+  activity_ = {};
+}
+
 Bytes InputSender::take_queued_packets() {
   Bytes packets;
   for (const QueuedPackets& entry : queue_) {
@@ -63,24 +73,23 @@ Bytes InputSender::take_queued_packets() {
   }
   queue_.clear();
   queued_size_ = 0;
-  return packets;
+  return header_repeater_.insert_headers(packets);
 }
 
 void InputSender::discard_earlier_packets() {
-  for (; queue_.size() > 2; queue_.pop_front()) queued_size_ -= queue_.front().packets.size();
+  while (queue_.size() > 2) discard_first_packets();
 }
 
 bool InputSender::discard_packets_before(TimePoint time) {
   const std::size_t previous_size = queued_size_;
   while (queue_.size() > 1 && (queue_.front().time < time || queued_size_ > max_queued_size)) {
-    queued_size_ -= queue_.front().packets.size();
-    queue_.pop_front();
+    discard_first_packets();
   }
   return queued_size_ < previous_size;
 }
 
-bool InputSender::has_queued_primary_packets() const {
-  return !queue_.empty() && activity_.primary_time >= queue_.front().time;
+bool InputSender::has_queued_packets_until(TimePoint time) const {
+  return !queue_.empty() && time >= queue_.front().time;
 }
 
 std::uint64_t InputSender::take_invalid_size() {
@@ -101,12 +110,24 @@ std::optional<std::string> InputSender::explain_unusable_input(TimePoint now) co
 
 // Such a datagram can resemble RTP, if it starts with an M2TS timestamp or the rest of a packet.
 bool InputSender::is_bare_transport_stream(ByteView datagram) const {
-  return aligner_.is_inside_packet() || containers::is_packet_sequence(datagram);
+  return aligner_.is_continuation(datagram) || containers::is_packet_sequence(datagram);
+}
+
+void InputSender::discard_first_packets() {
+  header_repeater_.read_discarded_packets(queue_.front().packets);
+  queued_size_ -= queue_.front().packets.size();
+  queue_.pop_front();
 }
 
 void InputSender::record_activity(TimePoint now, const containers::TsPacket& packet) {
-  activity_.packet_time = now;
+  if (now != activity_.packet_time) {
+    activity_.previous_packet_time = std::exchange(activity_.packet_time, now);
+  }
   tracker_.handle_packet(packet);
+  if (const auto& audio = tracker_.get_program().audio;
+      audio && packet.pid == audio->pid && !packet.payload.empty()) {
+    activity_.audio_time = now;
+  }
   if (!tracker_.get_program().has_primary_payload(packet)) {
     return;
   }

@@ -5,6 +5,7 @@
 
 #include "media/containers/ts/packet_aligner.h"
 #include "media/containers/ts/program_filter.h"
+#include "media/ingest/header_repeater.h"
 #include "media/ingest/rtp/rtp_packet.h"
 #include "media/ingest/rtp/rtp_reorder_buffer.h"
 
@@ -13,7 +14,9 @@ namespace fogrelay::ingest {
 // When a sender last sent each kind of packet. "Primary" is as in Program::get_primary_stream.
 struct SenderActivity {
   TimePoint packet_time = infinite_past;
+  TimePoint previous_packet_time = infinite_past;  // The last earlier value of packet_time.
   TimePoint primary_time = infinite_past;
+  TimePoint audio_time = infinite_past;
   TimePoint video_time = infinite_past;
   TimePoint keyframe_time = infinite_past;  // By the random access indicator.
   // The starts of the primary stream's last PES packets, oldest first.
@@ -30,13 +33,18 @@ class InputSender {
   void add_datagram(TimePoint now, ByteView datagram);  // With or without an RTP header.
   void handle_timeout(TimePoint now);
 
+  // See ProgramFilter::set_preferred_number.
+  void set_preferred_program(std::optional<std::uint16_t> program_number);
+  // The sender becomes the active one: see HeaderRepeater.
+  void repeat_headers() { header_repeater_.request_repetition(); }
   [[nodiscard]] Bytes take_queued_packets();
   // Keeps the latest input, and the one before it, which may have the tables.
   void discard_earlier_packets();
   // Also limits the size of the queue. Returns true if it discarded any.
   bool discard_packets_before(TimePoint time);
   [[nodiscard]] bool has_queued_packets() const { return !queue_.empty(); }
-  [[nodiscard]] bool has_queued_primary_packets() const;
+  // True if the queue has a packet of `time` or earlier.
+  [[nodiscard]] bool has_queued_packets_until(TimePoint time) const;
 
   [[nodiscard]] const SenderActivity& get_activity() const { return activity_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
@@ -61,6 +69,7 @@ class InputSender {
   };
 
   [[nodiscard]] bool is_bare_transport_stream(ByteView datagram) const;
+  void discard_first_packets();
   void record_activity(TimePoint now, const containers::TsPacket& packet);
 
   TimePoint start_time_;
@@ -68,6 +77,7 @@ class InputSender {
   containers::PacketAligner aligner_;
   containers::ProgramFilter filter_;
   containers::ProgramTracker tracker_;
+  HeaderRepeater header_repeater_;
   SenderActivity activity_;
   std::deque<QueuedPackets> queue_;
   std::size_t queued_size_ = 0;

@@ -35,6 +35,7 @@ class KeyframeFinder {
   // After keyframe: the stored parameter sets in Annex B format, if the frame lacks any of them.
   [[nodiscard]] const Bytes& get_missing_parameter_sets() const { return missing_parameter_sets_; }
   [[nodiscard]] bool lacks_parameter_sets() const;
+  [[nodiscard]] const ParameterSetStore& get_parameter_sets() const { return parameter_sets_; }
 
  private:
   enum class UnitRole : std::uint8_t { frame_prefix, first_slice, further_slice, other };

@@ -71,8 +71,14 @@ Bytes PacketAligner::align_bytes(ByteView bytes) {
   return packets;
 }
 
+bool PacketAligner::is_continuation(ByteView bytes) const {
+  const std::size_t boundary_skip_size = stride_ == m2ts_packet_size ? m2ts_header_size : 0;
+  return stride_ && (!buffer_.empty() || skip_size_ != boundary_skip_size ||
+                     bytes.size() <= skip_size_ || bytes[skip_size_] == ts_sync_byte);
+}
+
 void PacketAligner::discard_partial_packet() {
-  if (is_inside_packet()) {
+  if (stride_) {
     discarded_size_ += buffer_.size();
     buffer_.clear();
   }

@@ -14,8 +14,9 @@ class PacketAligner {
   // Returns the 188-byte packets that `bytes` completes. While the aligner is synchronized, it
   // retains only an incomplete packet.
   [[nodiscard]] Bytes align_bytes(ByteView bytes);
-  // True if the aligner is synchronized, and the bytes so far end inside a packet.
-  [[nodiscard]] bool is_inside_packet() const { return stride_ && !buffer_.empty(); }
+  // True if the aligner is synchronized, and `bytes` can continue its input: that ends inside a
+  // packet, with its timestamp or parity, or `bytes` has the next sync byte at the expected offset.
+  [[nodiscard]] bool is_continuation(ByteView bytes) const;
   void discard_partial_packet();
   // The number of bytes so far that belonged to no packet.
   [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }

@@ -13,6 +13,8 @@ namespace {
 // The time after which a program counts as absent. ETSI TR 101 290 requires a PMT every 0.5 s and a
 // PTS every 0.7 s.
 constexpr std::int64_t presence_timeout = ticks_per_second * 7 / 10;
+// Replaces it for a PMT while a stream arrives that no PMT lists, so that one may be lost.
+constexpr std::int64_t lost_pmt_timeout = ticks_per_second * 12 / 10;
 // The time after which a missing PAT or PMT is inferred.
 constexpr std::int64_t table_timeout = ticks_per_second;
 // A real PAT is unlikely to list this number, so its arrival starts a new selection.
@@ -81,6 +83,16 @@ Bytes ProgramFilter::filter_packets(ByteView packets) {
   return std::exchange(output_, {});
 }
 
+bool ProgramFilter::set_preferred_number(std::optional<std::uint16_t> program_number) {
+  preferred_number_ = program_number;
+  if (requested_number_ || !selected_number_ || selected_number_ == program_number ||
+      find_entry(program_number) == nullptr) {
+    return false;
+  }
+  selected_number_.reset();
+  return true;
+}
+
 std::vector<std::uint16_t> ProgramFilter::get_listed_numbers() const {
   std::vector<std::uint16_t> numbers(entries_.size());
   std::ranges::transform(entries_, numbers.begin(), &PatEntry::program_number);
@@ -92,6 +104,11 @@ std::string ProgramFilter::explain_missing_program() const {
     return "it has no PAT that lists a program";
   }
   const std::string numbers = fmt::to_string(fmt::join(get_listed_numbers(), ", "));
+  if (!requested_number_ && find_entry(preferred_number_) != nullptr) {
+    return fmt::format(
+        "program {}, which was chosen earlier, has no PMT; input_program selects another of {}",
+        *preferred_number_, numbers);
+  }
   if (!requested_number_) {
     return fmt::format("its PAT lists the programs {}, and each is absent or scrambled", numbers);
   }
@@ -137,6 +154,7 @@ void ProgramFilter::handle_pat_section(PatSection section) {
   if (pat_sections_.size() < section_count || entries.empty()) {
     return;
   }
+  if (entries != entries_) probe_.duration_to_pat = probe_.duration;
   entries_ = std::move(entries);
   // Keeps only the state of the listed programs.
   auto previous_assemblers = std::exchange(assemblers_, {});
@@ -194,8 +212,9 @@ void ProgramFilter::infer_tables() {
 }
 
 std::optional<std::uint16_t> ProgramFilter::select_program() const {
-  if (requested_number_) {
-    return program_maps_.contains(*requested_number_) ? requested_number_ : std::nullopt;
+  if (requested_number_ || find_entry(preferred_number_) != nullptr) {
+    const auto number = requested_number_ ? requested_number_ : preferred_number_;
+    return program_maps_.contains(*number) ? number : std::nullopt;
   }
   if (!is_multiplex()) {
     return program_maps_.empty() ? std::nullopt : std::optional(entries_.front().program_number);
@@ -203,8 +222,14 @@ std::optional<std::uint16_t> ProgramFilter::select_program() const {
   std::optional<std::uint16_t> audio_program_number;
   for (const PatEntry& entry : entries_) {
     const auto map = program_maps_.find(entry.program_number);
-    const Program program =
-        map == program_maps_.end() ? Program{} : select_main_streams(map->second.pmt);
+    if (map == program_maps_.end()) {
+      const std::int64_t wait = probe_.duration - probe_.duration_to_pat;
+      if (wait < presence_timeout || (wait < lost_pmt_timeout && has_unlisted_stream())) {
+        return std::nullopt;
+      }
+      continue;
+    }
+    const Program program = select_main_streams(map->second.pmt);
     const auto& stream = program.get_primary_stream();
     if (!stream || !probe_.first_dts_by_pid.contains(stream->pid)) {
       if (probe_.duration < presence_timeout) {
@@ -217,6 +242,14 @@ std::optional<std::uint16_t> ProgramFilter::select_program() const {
     }
   }
   return audio_program_number;
+}
+
+bool ProgramFilter::has_unlisted_stream() const {
+  return std::ranges::any_of(probe_.first_dts_by_pid, [this](const auto& stream) {
+    return std::ranges::none_of(program_maps_, [&](const auto& map) {
+      return std::ranges::count(map.second.pmt.streams, stream.first, &ElementaryStream::pid) > 0;
+    });
+  });
 }
 
 const PatEntry* ProgramFilter::find_entry(std::optional<std::uint16_t> program_number) const {

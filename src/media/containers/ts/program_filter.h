@@ -24,6 +24,10 @@ class ProgramFilter {
   [[nodiscard]] std::optional<std::uint16_t> get_selected_number() const {
     return selected_number_;
   }
+  // Without a number in the constructor, selects this program whenever the PAT lists it, even if it
+  // is absent. Returns true if that ends the selection of another program.
+  bool set_preferred_number(std::optional<std::uint16_t> program_number);
+  [[nodiscard]] bool is_multiplex() const { return entries_.size() > 1; }
   [[nodiscard]] std::vector<std::uint16_t> get_listed_numbers() const;  // In the order of the PAT.
   // Says why no program is selected.
   [[nodiscard]] std::string explain_missing_program() const;
@@ -34,7 +38,8 @@ class ProgramFilter {
     Bytes packets;
     StreamDetector detector;
     std::map<std::uint16_t, std::int64_t> first_dts_by_pid;
-    std::int64_t duration = 0;  // In ticks.
+    std::int64_t duration = 0;         // In ticks.
+    std::int64_t duration_to_pat = 0;  // The part of `duration` in which no PMT could be read.
   };
   struct ProgramMap {
     PmtSection pmt;
@@ -47,7 +52,7 @@ class ProgramFilter {
   void infer_tables();
   [[nodiscard]] std::optional<std::uint16_t> select_program() const;
   [[nodiscard]] const PatEntry* find_entry(std::optional<std::uint16_t> program_number) const;
-  [[nodiscard]] bool is_multiplex() const { return entries_.size() > 1; }
+  [[nodiscard]] bool has_unlisted_stream() const;
   [[nodiscard]] Bytes serialize_pat() const;
   void insert_late_tables(ByteView retained_packets);
   void write_pat();
@@ -56,6 +61,7 @@ class ProgramFilter {
   void write_packet(const TsPacket& packet, ByteView bytes);
 
   std::optional<std::uint16_t> requested_number_;
+  std::optional<std::uint16_t> preferred_number_;
   std::optional<std::uint16_t> selected_number_;
   std::map<std::uint16_t, SectionAssembler> assemblers_{{pat_pid, {}}};  // By PID.
   std::map<std::uint8_t, PatSection> pat_sections_;                      // By section number.

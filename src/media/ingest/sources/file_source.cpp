@@ -39,9 +39,14 @@ class FileSource final : public Source {
   void read_input(const std::stop_token& stop_token, ProgramSplitter& splitter) override {
     send_time_ = posix::get_monotonic_time();
     do {
+      const TimePoint start_time = send_time_;
       rewind_file();
       while (!file_.eof() && !stop_token.stop_requested()) add_packets(stop_token, splitter);
       send_packets(std::nullopt, stop_token, splitter);
+      // The file has become empty, as while it is overwritten.
+      if (options_.is_looping && send_time_ - start_time < send_interval) {
+        sleep_until(stop_token, posix::get_monotonic_time() + stop_check_interval);
+      }
     } while (options_.is_looping && !stop_token.stop_requested());
     splitter.remove_sender(name_);
   }

@@ -21,8 +21,6 @@ constexpr std::size_t max_pending_count = 128;
 constexpr std::size_t max_publisher_count = 8;
 constexpr Duration publish_timeout = 10s;  // From the accept to the publish command.
 constexpr Duration idle_timeout = 30s;
-// A silent connection is closed sooner if a publisher sends.
-constexpr Duration replaced_timeout = 2s;
 constexpr std::size_t read_buffer_size = 65536;
 
 struct Connection {
@@ -61,6 +59,7 @@ class RtmpSource final : public Source {
       if (event->revents != 0) {
         accept_connection(stop_token, now);
       }
+      splitter.handle_timeout(now);
       close_idle_connections(now, splitter);
     }
   }
@@ -73,7 +72,7 @@ class RtmpSource final : public Source {
       events.push_back({.fd = connection.socket.get_value(), .events = POLLIN});
     }
     events.push_back({.fd = listener_.get_value(), .events = POLLIN});
-    poll(events.data(), events.size(), stop_check_interval.count());
+    poll(events.data(), events.size(), source_poll_interval.count());
     return events;
   }
 
@@ -107,7 +106,6 @@ class RtmpSource final : public Source {
       connection.session.receive_bytes(ByteView(buffer_).first(size));
       const Bytes packets = connection.remuxer.remux_bytes(connection.session.take_flv_bytes());
       if (!packets.empty()) {
-        last_input_time_ = now;
         splitter.add_bytes(now, connection.name, packets);
       }
       if (!send_reply(connection)) {
@@ -130,10 +128,9 @@ class RtmpSource final : public Source {
     return size == std::ssize(reply) || (size < 0 && errno != EAGAIN);
   }
 
-  [[nodiscard]] std::optional<std::string> explain_timeout(TimePoint now,
-                                                           const Connection& connection) const {
+  static std::optional<std::string> explain_timeout(TimePoint now, const Connection& connection) {
     const TimePoint active_time = std::max(connection.accept_time, connection.receive_time);
-    if (now - active_time > idle_timeout || last_input_time_ > active_time + replaced_timeout) {
+    if (now - active_time > idle_timeout) {
       return fmt::format("it sent nothing for {:.0f} s", to_seconds(now - active_time));
     }
     if (!connection.session.is_publishing() && now - connection.accept_time > publish_timeout) {
@@ -192,7 +189,6 @@ class RtmpSource final : public Source {
   Bytes buffer_ = Bytes(read_buffer_size);
   TokenBucket log_limit_{2, 20};  // Messages per second, and their burst.
   std::uint64_t connection_count_ = 0;
-  TimePoint last_input_time_ = infinite_past;  // Of any publisher.
 };
 
 }  // namespace

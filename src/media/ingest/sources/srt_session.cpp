@@ -8,6 +8,11 @@ namespace fogrelay::ingest {
 namespace {
 
 constexpr int max_event_count = 16;
+// The receive buffer holds each packet for the whole latency, which the peer can raise above
+// srt_latency_ms. This is 13 s of 1,316-byte packets at 200 Mbit/s, the origin's max_input_rate.
+// libsrt allocates only the packets in use.
+constexpr int receive_buffer_packet_count = 1 << 18;
+constexpr int buffered_packet_size = 1472;  // SRTO_RCVBUF's unit: SRTO_MSS without IP and UDP.
 
 // libsrt's log is the only report of a caller that it rejects, for example for its passphrase.
 void forward_log_message(void* /*context*/, int /*level*/, const char* /*file*/, int /*line*/,
@@ -34,6 +39,8 @@ SRTSOCKET SrtSession::create_socket(const SrtOptions& options) const {
   const SRTSOCKET socket = srt_create_socket();
   set_option(socket, SRTO_RCVSYN, 0);
   set_option(socket, SRTO_RCVLATENCY, static_cast<int>(options.latency / 1ms));
+  set_option(socket, SRTO_FC, receive_buffer_packet_count);  // It limits SRTO_RCVBUF.
+  set_option(socket, SRTO_RCVBUF, receive_buffer_packet_count * buffered_packet_size);
   set_option(socket, SRTO_PASSPHRASE, options.passphrase);
   watch_socket(socket);
   return socket;
@@ -55,7 +62,7 @@ void SrtSession::watch_socket(SRTSOCKET socket) const {
 std::vector<SRT_EPOLL_EVENT> SrtSession::wait_for_events() const {
   std::vector<SRT_EPOLL_EVENT> events(max_event_count);
   const int event_count =
-      srt_epoll_uwait(poller_, events.data(), max_event_count, stop_check_interval.count());
+      srt_epoll_uwait(poller_, events.data(), max_event_count, source_poll_interval.count());
   check_result(event_count);
   events.resize(std::min(event_count, max_event_count));
   return events;

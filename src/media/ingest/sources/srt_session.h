@@ -49,7 +49,7 @@ class SrtSession : public SrtApi {
   void set_option(SRTSOCKET socket, SRT_SOCKOPT option, int value) const;
   void set_option(SRTSOCKET socket, SRT_SOCKOPT option, const std::string& value) const;
   void watch_socket(SRTSOCKET socket) const;
-  // Returns the sockets that are readable or have failed, within stop_check_interval.
+  // Returns the sockets that are readable or have failed, within source_poll_interval.
   [[nodiscard]] std::vector<SRT_EPOLL_EVENT> wait_for_events() const;
   // Passes the received messages to `splitter`. Returns false if the connection has ended.
   [[nodiscard]] bool receive_messages(SRTSOCKET connection, const std::string& sender_name,

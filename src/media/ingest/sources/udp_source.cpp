@@ -33,7 +33,7 @@ class UdpSource final : public Source {
                                     &source.generic, &source_size);
       if (size < 0) {
         splitter.handle_timeout(posix::get_monotonic_time());
-        poll(&request, 1, stop_check_interval.count());
+        poll(&request, 1, source_poll_interval.count());
         continue;
       }
       splitter.add_datagram(
