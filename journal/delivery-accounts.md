@@ -1,5 +1,7 @@
 # Accounts of delivered bytes
 
+*Replaced in part* by [credit requests](bugs/credit-lost-when-node-changes-scheduler.md).
+
 ## Problem
 
 A broadcaster that rewards homes, or settles with ISPs, needs bytes per box. A box's own counter is its owner's word.

@@ -68,3 +68,35 @@ def test_export_separates_the_matches(start_cluster) -> None:
     assert sum(int(box_row["bytes"]) for box_row in box_rows) >= int(row["fog_bytes"])
     result = operator.run_command("fleet", "export", "--match", "main@1999", check=False)
     assert result.returncode == 1 and "has no deliveries" in result.stderr
+
+
+def test_export_gives_each_stream_its_own_bytes(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 2)
+    operator = Operator(cluster)
+    cluster.kill_member(*cluster.get_members("player"))
+    with (cluster.directory / "origin-0.toml").open("a") as file:
+        file.write('\n[[tracks]]\nstream = "derby"\nmean_rate_kbps = 500\n')
+    operator.restart_server(*cluster.get_members("origin"))
+    wait_until(lambda: "derby" in operator.run_command("status", check=False).stdout, "derby")
+    for stream_name in ("main", "derby"):
+        operator.send_control("end-match", "--stream", stream_name)
+        operator.send_control("start-match", "--stream", stream_name)
+    cluster.start_player(stream="derby")
+
+    def find_credited_matches():
+        rows = parse_csv(operator.run_command("fleet", "export", "--by", "match"))
+        return [row for row in rows if "derby@" in row["match"] and "0" not in row.values()]
+
+    (row,) = wait_until(find_credited_matches, "a credit for the stream derby", interval_s=0.5)
+    assert row["match"].startswith("derby@") and "main" not in row["match"]
+
+
+def test_export_refuses_an_address_that_leads_to_another_server(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 2, "--fog-count", 0)
+    operator = Operator(cluster)
+    first, second = (member.admin for member in cluster.get_members("scheduler"))
+    text = operator.config_path.read_text()
+    operator.config_path.write_text(text.replace(second, first.replace("127.0.0.1", "localhost")))
+    result = operator.run_command("fleet", "export", check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "scheduler 1" in result.stderr

@@ -38,11 +38,20 @@ std::size_t read_documents(const FleetOptions& options, Role role, const std::st
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path))
           .endpoints;
   std::erase_if(endpoints, [role](const auto& endpoint) { return endpoint.name.role != role; });
-  return print_failures(
+  // A document names no server, so an address that leads to another would count that one twice.
+  std::vector<admin::ServerReply> failures = admin::fetch_statuses(endpoints, document_timeout);
+  endpoints.clear();
+  for (const admin::ServerReply& reply : failures) {
+    if (reply.status) endpoints.push_back(reply.endpoint);
+  }
+  std::erase_if(failures, [](const admin::ServerReply& reply) { return reply.status.has_value(); });
+  std::ranges::move(
       admin::fetch_documents(endpoints, path, document_timeout,
                              [&](const admin::AdminEndpoint&, const nlohmann::json& document) {
                                handle_document(document);
-                             }));
+                             }),
+      std::back_inserter(failures));
+  return print_failures(failures);
 }
 
 // A box that has failed over is listed by several schedulers. Its latest check-in counts.

@@ -20,12 +20,6 @@ constexpr std::uint64_t min_usage_step = 100'000'000;
 // A paused node keeps sending until its players have moved, so it pauses ahead of the quota.
 constexpr double handover_seconds = 6;
 
-std::int64_t get_month(Duration wall_time) {
-  const std::chrono::year_month_day date{
-      std::chrono::sys_days{std::chrono::floor<std::chrono::days>(wall_time)}};
-  return std::int64_t{static_cast<int>(date.year())} * 100 + static_cast<unsigned>(date.month());
-}
-
 double to_gigabytes(std::uint64_t byte_count) { return static_cast<double>(byte_count) / 1e9; }
 double to_mbps(Bitrate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
 
@@ -35,9 +29,8 @@ OwnerControls::OwnerControls(OwnerOptions options, fog::FogNode& node, Duration 
     : options_(std::move(options)), node_(node) {
   if (std::filesystem::exists(options_.state_path)) {
     const config_file::ConfigTable table = config_file::ConfigTable::read_file(options_.state_path);
-    month_ = table.get_integer("month", 0, INT64_MAX);
-    used_byte_count_ = static_cast<std::uint64_t>(table.get_integer("used_bytes", 0, INT64_MAX));
-    stored_byte_count_ = used_byte_count_;
+    usage_ = MonthlyUsage{table};
+    stored_byte_count_ = usage_.get_byte_count();
     is_paused_by_owner_ = table.find_boolean("paused").value_or(false);
     if (const auto mbps = table.find_number("upload_mbps", min_upload_mbps, max_upload_mbps)) {
       upload_cap_ = Bitrate::from_mbps(*mbps);
@@ -49,18 +42,13 @@ OwnerControls::OwnerControls(OwnerOptions options, fog::FogNode& node, Duration 
 
 void OwnerControls::update_usage(Duration wall_time) {
   count_sent_bytes();
-  // Only a later month resets the usage: a router without a battery clock boots in the past.
-  const bool is_new_month = get_month(wall_time) > month_;
-  if (is_new_month) {
-    month_ = get_month(wall_time);
-    used_byte_count_ = 0;
-  }
-  if (is_new_month || has_storage_error_ || used_byte_count_ > stored_byte_count_) {
+  const bool is_new_month = usage_.select_month(wall_time);
+  if (is_new_month || has_storage_error_ || usage_.get_byte_count() > stored_byte_count_) {
     const std::optional<std::uint64_t>& quota = options_.monthly_quota_bytes;
     try {
-      store_state(used_byte_count_ +
+      store_state(usage_.get_byte_count() +
                   (quota ? *quota / quota_step_count
-                         : std::max(min_usage_step, used_byte_count_ / usage_step_divisor)));
+                         : std::max(min_usage_step, usage_.get_byte_count() / usage_step_divisor)));
     } catch (const std::system_error& error) {
       if (!has_storage_error_) spdlog::error("{}", error.what());
       has_storage_error_ = true;
@@ -72,26 +60,27 @@ void OwnerControls::update_usage(Duration wall_time) {
 void OwnerControls::set_paused(bool is_paused) {
   is_paused_by_owner_ = is_paused;
   apply_controls();
-  store_state(stored_byte_count_);
+  store_state(std::max(stored_byte_count_, usage_.get_byte_count()));
 }
 
 void OwnerControls::set_upload_cap(std::optional<Bitrate> upload_cap) {
   upload_cap_ = upload_cap;
   node_.set_upload_cap(get_upload_cap());
-  store_state(stored_byte_count_);
+  store_state(std::max(stored_byte_count_, usage_.get_byte_count()));
 }
 
 void OwnerControls::store_exact_usage() {
   count_sent_bytes();
-  store_state(used_byte_count_);
+  store_state(usage_.get_byte_count());
 }
 
 std::string OwnerControls::format_status() const {
   const std::optional<std::uint64_t>& quota = options_.monthly_quota_bytes;
   return fmt::format(
       "state: {}\nupload_cap_mbps: {}\nmonth: {}-{:02}\nused_gb: {:.6f}\nmonthly_quota_gb: {}\n",
-      get_state_name(), to_mbps(get_upload_cap()), month_ / 100, month_ % 100,
-      to_gigabytes(used_byte_count_), quota ? fmt::to_string(to_gigabytes(*quota)) : "none");
+      get_state_name(), to_mbps(get_upload_cap()), usage_.get_month() / 100,
+      usage_.get_month() % 100, to_gigabytes(usage_.get_byte_count()),
+      quota ? fmt::to_string(to_gigabytes(*quota)) : "none");
 }
 
 Bitrate OwnerControls::get_upload_cap() const {
@@ -103,7 +92,7 @@ bool OwnerControls::is_quota_exhausted() const {
   const std::uint64_t quota = *options_.monthly_quota_bytes;
   const auto handover_size =
       static_cast<std::uint64_t>(get_upload_cap().get_bytes_per_second() * handover_seconds);
-  return used_byte_count_ + std::min(handover_size, quota / 2) >= quota;
+  return usage_.get_byte_count() + std::min(handover_size, quota / 2) >= quota;
 }
 
 std::string_view OwnerControls::get_state_name() const {
@@ -116,7 +105,7 @@ std::string_view OwnerControls::get_state_name() const {
 
 void OwnerControls::count_sent_bytes() {
   const std::uint64_t sent_byte_count = node_.get_sent_byte_count();
-  used_byte_count_ += sent_byte_count - std::exchange(node_byte_count_, sent_byte_count);
+  usage_.add_bytes(sent_byte_count - std::exchange(node_byte_count_, sent_byte_count));
 }
 
 void OwnerControls::apply_controls() {
@@ -129,9 +118,9 @@ void OwnerControls::apply_controls() {
 }
 
 void OwnerControls::store_state(std::uint64_t byte_count) {
-  std::string text = fmt::format("month = {}\nused_bytes = {}\npaused = {}\n", month_, byte_count,
-                                 is_paused_by_owner_);
+  std::string text = fmt::format("paused = {}\n", is_paused_by_owner_);
   if (upload_cap_) text += fmt::format("upload_mbps = {}\n", to_mbps(*upload_cap_));
+  text += usage_.format_counts(byte_count - usage_.get_byte_count());
   posix::write_text_file(options_.state_path, text, posix::FileAccess::owner_only);
   stored_byte_count_ = byte_count;
   has_storage_error_ = false;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "apps/fog_service/monthly_usage.h"
 #include "roles/fog/fog_node.h"
 
 namespace fogrelay::fog_service {
@@ -39,7 +40,7 @@ class OwnerControls {
   [[nodiscard]] std::string_view get_state_name() const;
   void count_sent_bytes();
   void apply_controls();
-  void store_state(std::uint64_t byte_count);
+  void store_state(std::uint64_t byte_count);  // `byte_count` is at least the usage.
 
   OwnerOptions options_;
   fog::FogNode& node_;
@@ -47,8 +48,7 @@ class OwnerControls {
   bool is_node_paused_ = false;
   bool has_storage_error_ = false;
   std::optional<Bitrate> upload_cap_;
-  std::int64_t month_ = 0;  // As YYYYMM.
-  std::uint64_t used_byte_count_ = 0;
+  MonthlyUsage usage_;
   std::uint64_t stored_byte_count_ = 0;
   std::uint64_t node_byte_count_ = 0;  // The part of FogNode::get_sent_byte_count() counted.
 };

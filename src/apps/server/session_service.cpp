@@ -27,10 +27,17 @@ SessionService::SessionService(const std::filesystem::path& state_directory,
     sink.add_count("edge_unrecorded_updates_total",
                    "Players' updates that exceeded the limits of the session records.",
                    store_.get_dropped_count());
+    sink.add_count("edge_sessions_write_failed",
+                   "1 while session records cannot be stored, so that a restart would lose them.",
+                   has_write_failed_.load());
   });
 }
 
-SessionService::~SessionService() { write_records(posix::get_wall_time() + 1min); }
+SessionService::~SessionService() {
+  thread_ = {};
+  write_records(posix::get_wall_time() + 1min);
+  if (has_write_failed_) spdlog::error("the session records since the last write are lost");
+}
 
 nlohmann::json SessionService::answer_query(const nlohmann::json& query) {
   return store_.find_records(keys_.derive_viewer_id(query.at("account").get<std::string>()),
@@ -40,8 +47,10 @@ nlohmann::json SessionService::answer_query(const nlohmann::json& query) {
 void SessionService::write_records(Duration wall_time) {
   try {
     store_.write_records(wall_time);
+    has_write_failed_ = false;
   } catch (const std::exception& error) {
-    spdlog::error("a minute of session records is lost: {}", error.what());
+    if (!has_write_failed_.exchange(true))
+      spdlog::error("{}; session records stay in memory", error.what());
   }
 }
 

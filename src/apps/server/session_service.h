@@ -23,6 +23,7 @@ class SessionService {
 
   sessions::SessionStore store_;
   KeyRing keys_;
+  std::atomic<bool> has_write_failed_ = false;
   std::jthread thread_;
 };
 

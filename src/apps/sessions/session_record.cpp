@@ -24,7 +24,8 @@ constexpr std::array condition_texts{
 
 // The highest four bits of condition_mask are 0, or a DenialCause plus 1.
 constexpr int denial_shift = 12;
-static_assert(condition_texts.size() <= denial_shift && denial_cause_names.size() < 16);
+constexpr int omission_shift = denial_shift - 1;  // See mark_omissions.
+static_assert(condition_texts.size() <= omission_shift && denial_cause_names.size() < 16);
 
 // By SwitchReason. Empty if the rendition was not lowered.
 constexpr std::array<std::string_view, 8> switch_texts{
@@ -87,6 +88,8 @@ SessionRecord start_denial_record(std::uint64_t viewer_id, DenialCause cause, st
       .first_second = second,
       .last_second = second};
 }
+
+void mark_omissions(SessionRecord& record) { record.condition_mask |= 1 << omission_shift; }
 
 bool is_same_session(const SessionRecord& left, const SessionRecord& right) {
   return left.player_id == right.player_id && left.track_id == right.track_id &&
@@ -156,6 +159,10 @@ nlohmann::json describe_record(Minute minute, const SessionRecord& record) {
   for (std::size_t index = 0; index < record.skip_counts.size(); ++index) {
     json["skipped"][get_skip_reason_name(static_cast<SkipReason>(index))] =
         record.skip_counts[index];
+  }
+  if ((record.condition_mask >> omission_shift & 1) != 0) {
+    json["causes"].push_back(
+        "further records of this account and minute exceeded the edge's limit");
   }
   if (has_skips(record)) {
     json["first_skip"] = format_time(record.first_skip_second);

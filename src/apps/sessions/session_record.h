@@ -36,6 +36,8 @@ static_assert(sizeof(SessionRecord) == 40);
 [[nodiscard]] SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second);
 [[nodiscard]] bool is_same_session(const SessionRecord& left, const SessionRecord& right);
 void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::uint8_t second);
+// Notes that further records of the viewer in the same minute have exceeded a limit.
+void mark_omissions(SessionRecord& record);
 // The record of an account's denials for `cause`. It names no player.
 [[nodiscard]] SessionRecord start_denial_record(std::uint64_t viewer_id, DenialCause cause,
                                                 std::uint8_t second);

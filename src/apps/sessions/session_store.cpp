@@ -5,7 +5,7 @@
 
 #include <boost/iterator/counting_iterator.hpp>
 #include <nlohmann/json.hpp>
-#include <set>
+#include <regex>
 
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/text_file.h"
@@ -14,8 +14,21 @@ namespace fogrelay::sessions {
 namespace {
 
 constexpr std::size_t max_record_count_per_minute = 250'000;
-constexpr std::size_t max_record_count_per_viewer = 16;  // In one minute.
-constexpr std::size_t max_table_count = 4;               // While the disk stalls.
+// In one minute: four for each player of the largest max_streams_per_account.
+constexpr std::size_t max_record_count_per_viewer = 400;
+constexpr std::size_t max_table_count = 4;                     // While the disk stalls.
+constexpr std::size_t max_unwritten_record_count = 2'000'000;  // While writes fail.
+// A machine may run with a wrong date until NTP steps its clock. Files therefore expire only by a
+// clock that has run for this long without a step of this size.
+constexpr Minute clock_check_minute_count = 60;
+
+// Returns nullopt for an entry that the store has not written, such as lost+found.
+std::optional<Minute> parse_file_minute(const std::filesystem::directory_entry& entry) {
+  static const std::regex name_pattern{R"(\d{10}\.v1)"};
+  const std::string name = entry.path().filename();
+  if (!std::regex_match(name, name_pattern) || !entry.is_regular_file()) return std::nullopt;
+  return std::stoll(name);
+}
 
 // Appends the records of the file whose viewer ids are in [first_id, last_id].
 void read_records(const std::filesystem::path& path, std::uint64_t first_id, std::uint64_t last_id,
@@ -45,9 +58,12 @@ void read_records(const std::filesystem::path& path, std::uint64_t first_id, std
 }  // namespace
 
 void SessionStore::record_sample(Duration wall_time, const edge::PlayerSample& sample) {
-  // A player reports to its home edge, and waits at several edges, of which one counts it.
-  if (limits_.retention == 0us || !sample.update.is_home ||
-      (sample.update.is_queued_elsewhere && !sample.status.is_admitted)) {
+  // A player reports to its home edge, and waits at several edges, of which one records the wait.
+  // It gives each of its counts to only one of them.
+  const PlayerUpdate& update = sample.update;
+  const bool has_counts = update.played_count > 0 || update.skipped_count > 0;
+  if (limits_.retention == 0us || !update.is_home ||
+      (update.is_queued_elsewhere && !sample.status.is_admitted && !has_counts)) {
     return;
   }
   const auto second = static_cast<std::uint8_t>(wall_time % 1min / 1s);
@@ -68,20 +84,25 @@ void SessionStore::record_denial(Duration wall_time, std::uint64_t viewer_id, De
 }
 
 SessionRecord* SessionStore::find_or_add_record(Minute minute, const SessionRecord& initial) {
-  if (tables_.size() > max_table_count) tables_.erase(tables_.begin());
+  if (tables_.size() > max_table_count) {
+    dropped_count_ += tables_.extract(tables_.begin()).mapped().entries.size();
+  }
   MinuteTable& table = tables_[minute];
   const std::uint32_t last_index = table.get_last_index(initial.viewer_id);
   SessionRecord* latest = nullptr;
   std::size_t record_count = 0;
   for (std::uint32_t index = last_index; index != no_index; ++record_count) {
     Entry& entry = table.entries[index];
-    if (latest == nullptr && entry.record.player_id == initial.player_id) latest = &entry.record;
+    if (latest == nullptr && entry.record.player_id == initial.player_id) {
+      latest = &entry.record;
+      if (is_same_session(*latest, initial)) return latest;
+    }
     index = entry.previous_index;
   }
-  if (latest != nullptr && is_same_session(*latest, initial)) return latest;
   if (table.entries.size() >= max_record_count_per_minute ||
       record_count >= max_record_count_per_viewer) {
     ++dropped_count_;
+    if (last_index != no_index) mark_omissions(table.entries[last_index].record);
     return nullptr;
   }
   table.last_indices[initial.viewer_id] = static_cast<std::uint32_t>(table.entries.size());
@@ -91,17 +112,39 @@ SessionRecord* SessionStore::find_or_add_record(Minute minute, const SessionReco
 void SessionStore::write_records(Duration wall_time) {
   const Minute minute = wall_time / 1min;
   const std::lock_guard file_lock{file_mutex_};
-  std::map<Minute, MinuteTable> ended_tables;
-  {
-    const std::lock_guard lock{table_mutex_};
-    ended_tables.swap(tables_);
-    tables_.insert(ended_tables.extract(minute));
+  const std::size_t record_count = collect_ended_tables(minute);
+  const std::optional<Minute> previous_minute = std::exchange(written_minute_, minute);
+  if (!previous_minute || std::abs(minute - *previous_minute) > clock_check_minute_count) {
+    clock_start_minute_ = minute;
   }
-  std::uintmax_t new_size = 0;
-  for (const auto& entry : ended_tables)
-    new_size += entry.second.entries.size() * sizeof(SessionRecord);
-  if (std::exchange(written_minute_, minute) != minute) remove_old_files(minute, new_size);
-  for (const auto& [ended_minute, table] : ended_tables) write_table(ended_minute, table);
+  if (previous_minute != minute) remove_old_files(minute, record_count * sizeof(SessionRecord));
+  for (; !ended_tables_.empty(); ended_tables_.pop_front()) {
+    write_table(ended_tables_.front().first, ended_tables_.front().second);
+  }
+}
+
+std::size_t SessionStore::collect_ended_tables(Minute minute) {
+  std::unique_lock lock{table_mutex_};
+  std::map<Minute, MinuteTable> tables = std::exchange(tables_, {});
+  tables_.insert(tables.extract(minute));
+  lock.unlock();
+  std::ranges::move(tables, std::back_inserter(ended_tables_));
+  std::size_t record_count = 0;
+  for (const auto& entry : ended_tables_) record_count += entry.second.entries.size();
+  for (; record_count > max_unwritten_record_count; ended_tables_.pop_front()) {
+    record_count -= ended_tables_.front().second.entries.size();
+    dropped_count_ += ended_tables_.front().second.entries.size();
+  }
+  return record_count;
+}
+
+void SessionStore::MinuteTable::copy_records(std::uint64_t viewer_id,
+                                             std::vector<SessionRecord>& records) const {
+  const std::ptrdiff_t earlier_count = std::ssize(records);
+  for (std::uint32_t index = get_last_index(viewer_id); index != no_index;
+       index = entries[index].previous_index) {
+    records.insert(records.begin() + earlier_count, entries[index].record);
+  }
 }
 
 nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_minute,
@@ -116,13 +159,11 @@ nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_
   for (Minute minute = first_minute; minute <= last_minute; ++minute) {
     std::vector<SessionRecord> records;
     read_records(get_path(minute), viewer_id, viewer_id, records);
+    for (const auto& [ended_minute, table] : ended_tables_) {
+      if (ended_minute == minute) table.copy_records(viewer_id, records);
+    }
     if (const std::lock_guard lock{table_mutex_}; tables_.contains(minute)) {
-      const MinuteTable& table = tables_[minute];
-      const std::ptrdiff_t stored_count = std::ssize(records);
-      for (std::uint32_t index = table.get_last_index(viewer_id); index != no_index;
-           index = table.entries[index].previous_index) {
-        records.insert(records.begin() + stored_count, table.entries[index].record);
-      }
+      tables_[minute].copy_records(viewer_id, records);
     }
     for (const SessionRecord& record : records) {
       descriptions.push_back(describe_record(minute, record));
@@ -150,13 +191,22 @@ void SessionStore::write_table(Minute minute, const MinuteTable& table) const {
 
 void SessionStore::remove_old_files(Minute minute, std::uintmax_t reserved_size) const {
   if (!std::filesystem::exists(directory_)) return;
-  const std::filesystem::path first_path = get_path(minute - limits_.retention / 1min);
-  const std::set<std::filesystem::path, std::greater<>> paths(
-      std::filesystem::directory_iterator{directory_}, std::filesystem::directory_iterator{});
+  std::map<Minute, std::uintmax_t, std::greater<>> file_sizes;
+  for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
+    if (const std::optional<Minute> file_minute = parse_file_minute(entry))
+      file_sizes[*file_minute] = entry.file_size();
+  }
+  const Minute retention = limits_.retention / 1min;
+  const Minute clock_age = minute - clock_start_minute_;
   std::uintmax_t total_size = reserved_size;
-  for (const std::filesystem::path& path : paths) {
-    total_size += std::filesystem::file_size(path);
-    if (path < first_path || total_size > limits_.max_total_size) std::filesystem::remove(path);
+  for (const auto& [file_minute, size] : file_sizes) {
+    // A file of a later minute was written under a wrong clock, before clock_start_minute_.
+    const bool has_expired = file_minute > minute ? clock_age > retention
+                                                  : minute - file_minute > retention &&
+                                                        clock_age >= clock_check_minute_count;
+    total_size += has_expired ? 0 : size;
+    if (retention == 0 || has_expired || total_size > limits_.max_total_size)
+      std::filesystem::remove(get_path(file_minute));
   }
 }
 

@@ -29,8 +29,8 @@ class SessionStore {
   // These two never wait for the disk.
   void record_sample(Duration wall_time, const edge::PlayerSample& sample);
   void record_denial(Duration wall_time, std::uint64_t viewer_id, DenialCause cause);
-  // Writes the minutes that have ended, and deletes the oldest files beyond the limits. Throws
-  // std::exception, and the records are then lost.
+  // Call about every second. Writes the minutes that have ended, and deletes the oldest files
+  // beyond the limits. Throws std::exception, and then keeps the records for the next call.
   void write_records(Duration wall_time);
   // An array of the results of describe_record. Throws std::invalid_argument for a range of more
   // than max_query_minute_count.
@@ -52,17 +52,23 @@ class SessionStore {
       const auto entry = last_indices.find(viewer_id);
       return entry == last_indices.end() ? no_index : entry->second;
     }
+    // Appends the viewer's records, oldest first.
+    void copy_records(std::uint64_t viewer_id, std::vector<SessionRecord>& records) const;
   };
   // Returns the record that continues `initial`, or null beyond the limits. It needs table_mutex_.
   [[nodiscard]] SessionRecord* find_or_add_record(Minute minute, const SessionRecord& initial);
   [[nodiscard]] std::filesystem::path get_path(Minute minute) const;
   void write_table(Minute minute, const MinuteTable& table) const;
   void remove_old_files(Minute minute, std::uintmax_t reserved_size) const;
+  // Returns the number of records in ended_tables_. It needs file_mutex_.
+  std::size_t collect_ended_tables(Minute minute);
 
   std::filesystem::path directory_;
   StoreLimits limits_;
-  std::mutex file_mutex_;  // Guards the files and written_minute_. It is locked first.
-  Minute written_minute_ = 0;
+  std::mutex file_mutex_;  // Guards the files and the next three. It is locked first.
+  std::optional<Minute> written_minute_;
+  Minute clock_start_minute_ = 0;  // Of the first write, or of the first after a step of the clock.
+  std::deque<std::pair<Minute, MinuteTable>> ended_tables_;  // Not yet written, oldest first.
   std::mutex table_mutex_;
   std::map<Minute, MinuteTable> tables_;
   std::atomic<std::uint64_t> dropped_count_ = 0;

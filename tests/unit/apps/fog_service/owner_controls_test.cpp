@@ -88,6 +88,52 @@ TEST_F(OwnerControlsTest, PausesAheadOfTheQuotaUntilALaterMonth) {
   EXPECT_THAT(controls->format_status(), HasSubstr("month: 2027-02\nused_gb: 0.000000"));
 }
 
+TEST_F(OwnerControlsTest, AWrongDateAtOneStartNeitherRenewsTheQuotaNorStopsItsRenewal) {
+  for (const Duration error : {3000 * 24h, 15 * 24h, -40 * 24h, -3000 * 24h}) {
+    std::filesystem::remove(directory / "owner.toml");
+    restart_node(january_end);
+    send_bytes(6 * gigabyte);
+    restart_node(january_end + error);
+    node.sent_byte_count += gigabyte;
+    controls->update_usage(january_end + error);
+    restart_node(january_end);
+    EXPECT_FALSE(node.is_paused);
+    send_bytes(3 * gigabyte);
+    EXPECT_TRUE(node.is_paused);
+    restart_node(january_end + 1s);
+    EXPECT_THAT(controls->format_status(), HasSubstr("month: 2027-02\nused_gb: 0.000000"));
+  }
+}
+
+TEST_F(OwnerControlsTest, RenewsTheQuotaAfterAFirstStartInTheFuture) {
+  std::filesystem::remove(directory / "owner.toml");
+  restart_node(january_end + 400 * 24h);
+  restart_node(january_end);
+  send_bytes(10 * gigabyte);
+  EXPECT_TRUE(node.is_paused);
+  restart_node(january_end + 1s);
+  EXPECT_FALSE(node.is_paused);
+}
+
+TEST_F(OwnerControlsTest, ADistantMonthRenewsTheQuotaOnlyAfterTenMinutes) {
+  send_bytes(10 * gigabyte);
+  restart_node(january_end + 100 * 24h);
+  controls->update_usage(january_end + 100 * 24h + 9min);
+  EXPECT_TRUE(node.is_paused);
+  controls->update_usage(january_end + 100 * 24h + 10min);
+  EXPECT_FALSE(node.is_paused);
+}
+
+TEST_F(OwnerControlsTest, ReadsTheStateOfEarlierReleases) {
+  posix::write_text_file(directory / "owner.toml",
+                         "month = 202701\nused_bytes = 5000000\npaused = true\n",
+                         posix::FileAccess::owner_only);
+  restart_node(Duration{0});
+  restart_node(january_end);
+  EXPECT_TRUE(node.is_paused);
+  EXPECT_THAT(controls->format_status(), HasSubstr("month: 2027-01\nused_gb: 0.025000"));
+}
+
 TEST_F(OwnerControlsTest, PauseCapAndExactUsageSurviveARestart) {
   send_bytes(1'000'000);
   controls->set_paused(true);

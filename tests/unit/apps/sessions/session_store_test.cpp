@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 namespace fogrelay::sessions {
@@ -73,8 +74,63 @@ TEST_F(SessionStoreTest, KeepsBothPartsOfAMinuteWithARestart) {
 
 TEST_F(SessionStoreTest, OneAccountCannotFillTheRecords) {
   for (std::uint64_t id = 0; id < 1000; ++id) record_update(0s, 1, {.player_id = id});
-  EXPECT_EQ(find_records(1).size(), 16);
-  EXPECT_EQ(store->get_dropped_count(), 984);
+  const nlohmann::json records = find_records(1);
+  EXPECT_EQ(records.size(), 400);
+  EXPECT_THAT(records.back()["causes"].dump(), HasSubstr("exceeded the edge's limit"));
+  EXPECT_EQ(store->get_dropped_count(), 600);
+}
+
+TEST_F(SessionStoreTest, RecordsTheSkipsOfAPlayerThatAlsoWaitsElsewhere) {
+  record_update(0s, 1, {.is_queued_elsewhere = true}, {});
+  EXPECT_TRUE(find_records(1).empty());
+  record_update(1s, 1, {.skipped_count = 7, .is_queued_elsewhere = true}, {});
+  EXPECT_EQ(find_records(1).at(0)["skipped"]["deadline"], 7);
+}
+
+TEST_F(SessionStoreTest, IgnoresForeignEntries) {
+  fs::create_directories(directory / "lost+found");
+  std::ofstream{directory / "0-notes.txt"} << "text";
+  record_update(0s, 1);
+  for (Duration offset = 1min; offset < 3h; offset += 30min)
+    store->write_records(start_time + offset);
+  store.emplace(directory, StoreLimits{});
+  EXPECT_EQ(find_records(1).size(), 1);
+  EXPECT_TRUE(fs::exists(directory / "0-notes.txt"));
+}
+
+TEST_F(SessionStoreTest, KeepsRecordsUntilTheyCanBeWritten) {
+  std::ofstream{directory} << "a file";
+  for (Duration offset = 0min; offset < 10min; offset += 1min) {
+    record_update(offset, 1);
+    EXPECT_THROW(store->write_records(start_time + offset + 1min), std::system_error);
+  }
+  EXPECT_EQ(find_records(1).size(), 10);
+  fs::remove(directory);
+  store->write_records(start_time + 10min);
+  store.emplace(directory, StoreLimits{});
+  EXPECT_EQ(find_records(1).size(), 10);
+}
+
+TEST_F(SessionStoreTest, ExpiresRecordsOnlyByAClockThatHasRunForAnHour) {
+  record_update(0s, 1);
+  store->write_records(start_time + 1min);
+  store->write_records(start_time + 8 * 24h);  // A step.
+  store.emplace(directory, StoreLimits{});
+  for (Duration offset = 0min; offset < 1h; offset += 1min)
+    store->write_records(start_time + 8 * 24h + offset);
+  EXPECT_EQ(find_records(1).size(), 1);
+  store->write_records(start_time + 8 * 24h + 1h);
+  EXPECT_TRUE(find_records(1).empty());
+}
+
+TEST_F(SessionStoreTest, ExpiresRecordsThatAWrongClockHasDatedInTheFuture) {
+  store.emplace(directory, StoreLimits{.retention = 2h});
+  record_update(0s, 1);
+  store->write_records(start_time + 1min);
+  for (Duration offset = 0min; offset <= 3h; offset += 30min) {
+    store->write_records(start_time - 1000h + offset);
+    EXPECT_EQ(find_records(1).empty(), offset > 2h);
+  }
 }
 
 TEST_F(SessionStoreTest, FullSiteStaysWithinTheSizeAndTheRetention) {
