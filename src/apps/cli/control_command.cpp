@@ -3,11 +3,13 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "apps/admin/cluster_summary.h"
 #include "apps/admin/match_controls.h"
 #include "apps/cli/operator_options.h"
 #include "apps/config/cluster_config.h"
+#include "apps/config/command_line.h"
 #include "apps/launcher/key_directory.h"
 #include "apps/server/server_config.h"
 #include "transport/site_list.h"
@@ -136,6 +138,23 @@ int send_request(admin::OperatorConfig config, const admin::ControlRequest& requ
   return failure_count == 0 ? 0 : 1;
 }
 
+// Servers accept requests of up to 256 KiB.
+std::vector<std::set<std::string>> split_names(const std::set<std::string>& names) {
+  constexpr std::size_t max_batch_size = 200 << 10;
+  std::vector<std::set<std::string>> batches(1);
+  std::size_t batch_size = 0;
+  for (const std::string& name : names) {
+    const std::size_t size = nlohmann::json(name).dump().size() + 1;
+    if (batch_size + size > max_batch_size) {
+      batches.emplace_back();
+      batch_size = 0;
+    }
+    batches.back().insert(name);
+    batch_size += size;
+  }
+  return batches;
+}
+
 int run_control(const ControlOptions& options, admin::ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
@@ -156,7 +175,17 @@ int run_control(const ControlOptions& options, admin::ControlAction action) {
       admin::apply_request({}, request));  // Rejects a bad argument once, not per server.
   if (action == admin::ControlAction::exclude_sites) check_sites_exist(config, request.ids);
   if (action == admin::ControlAction::set_rate) check_track_rate(config, options);
-  return send_request(config, request);
+  if (action == admin::ControlAction::revoke_accounts &&
+      options.names.size() > admin::max_control_id_count) {
+    throw std::invalid_argument(fmt::format("{} accounts exceed the limit of {}",
+                                            options.names.size(), admin::max_control_id_count));
+  }
+  int exit_code = 0;
+  for (std::set<std::string>& names : split_names(options.names)) {
+    request.names = std::move(names);
+    exit_code |= send_request(config, request);
+  }
+  return exit_code;
 }
 
 int run_match_control(const ControlOptions& options, admin::ControlAction action) {
@@ -254,6 +283,7 @@ void add_control_command(CLI::App& app, int& exit_code) {
   add_action(admin::ControlAction::set_overflow_url,
              "Send waiting viewers to an HLS playlist, such as a CDN's")
       ->add_option("url", options->url, "An http:// or https:// URL, or an empty text for none")
+      ->type_name(config::optional_text_type)
       ->required();
   add_action(admin::ControlAction::reset_overflow_url, "Return to the configured overflow URL");
   add_action(admin::ControlAction::set_expected_viewers,

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "apps/config/command_line.h"
 #include "apps/config/commit.h"
 #include "apps/config/logging.h"
 
@@ -25,7 +26,7 @@ int run_program(const char* name, const char* description, int argument_count, c
     int exit_code = 0;
     configure(app, exit_code);
     try {
-      app.parse(argument_count, arguments);
+      parse_command_line(app, argument_count, arguments);
     } catch (const CLI::ParseError& error) {
       return app.exit(error) == 0 ? 0 : 2;
     }
