@@ -13,6 +13,7 @@ namespace fogrelay::cli {
 namespace {
 
 constexpr Duration poll_interval = 200ms;
+constexpr Duration conflict_timeout = 5s;  // For another operator's command to cancel its drain.
 
 struct DrainOptions {
   std::filesystem::path config_path;
@@ -38,9 +39,10 @@ std::vector<admin::AdminEndpoint> select_targets(const admin::OperatorConfig& co
   return targets;
 }
 
-void check_replacements_exist(const admin::OperatorConfig& config,
-                              const std::vector<admin::AdminEndpoint>& targets) {
-  const auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+// Returns the error if a target has no ready replacement.
+std::optional<std::string> find_missing_replacement(
+    const std::vector<admin::ServerReply>& replies,
+    const std::vector<admin::AdminEndpoint>& targets) {
   for (const admin::AdminEndpoint& target : targets) {
     const auto is_replacement = [&](const admin::ServerReply& reply) {
       return reply.endpoint.name.role == target.name.role &&
@@ -48,11 +50,54 @@ void check_replacements_exist(const admin::OperatorConfig& config,
              admin::get_health(reply) == admin::Health::ready;
     };
     if (std::ranges::none_of(replies, is_replacement)) {
-      throw std::runtime_error(fmt::format("cannot drain {}: no other {} is ready to take its load",
-                                           admin::format_server_name(target.name),
-                                           get_role_name(target.name.role)));
+      return fmt::format("cannot drain {}: no other {} is ready to take its load",
+                         admin::format_server_name(target.name), get_role_name(target.name.role));
     }
   }
+  return std::nullopt;
+}
+
+// Each command checks again after its own request, so of two concurrent ones, at least one sees the
+// other's drain. The one with the higher site id cancels first, which lets the other continue.
+bool start_drain(const admin::OperatorConfig& config, const admin::OperatorCredential& secret,
+                 const std::vector<admin::AdminEndpoint>& targets) {
+  const auto initial_replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+  std::optional<std::string> error = find_missing_replacement(initial_replies, targets);
+  if (error) throw std::runtime_error(*error);
+  std::vector<admin::AdminEndpoint> ready_others;
+  std::vector<admin::AdminEndpoint> new_targets;
+  for (const admin::ServerReply& reply : initial_replies) {
+    if (std::ranges::count(targets, reply.endpoint.name, &admin::AdminEndpoint::name) > 0) {
+      if (!reply.status || !reply.status->controls.is_draining)
+        new_targets.push_back(reply.endpoint);
+    } else if (admin::get_health(reply) == admin::Health::ready &&
+               admin::is_action_for_role(admin::ControlAction::start_drain,
+                                         reply.endpoint.name.role)) {
+      ready_others.push_back(reply.endpoint);
+    }
+  }
+  const auto send_action = [&](const auto& endpoints, admin::ControlAction action) {
+    return print_failures(
+               admin::send_control(endpoints, secret, {action}, admin_request_timeout)) == 0;
+  };
+  const bool is_confirmed = send_action(targets, admin::ControlAction::start_drain);
+  const auto is_expected_to_cancel = [&](const admin::ServerReply& reply) {
+    return reply.endpoint.name.id > targets.front().name.id && reply.status &&
+           reply.status->controls.is_draining;
+  };
+  const TimePoint deadline = posix::get_monotonic_time() + conflict_timeout;
+  while (true) {
+    const auto replies = admin::fetch_statuses(ready_others, admin_request_timeout);
+    error = find_missing_replacement(replies, targets);
+    if (!error) return is_confirmed;
+    if (std::ranges::none_of(replies, is_expected_to_cancel) ||
+        posix::get_monotonic_time() >= deadline) {
+      break;
+    }
+    std::this_thread::sleep_for(poll_interval);
+  }
+  const bool is_cancelled = send_action(new_targets, admin::ControlAction::cancel_drain);
+  throw std::runtime_error(*error + (is_cancelled ? "" : "; run the command with --cancel"));
 }
 
 // Returns the first replies that all satisfy `predicate`, or the last ones before `deadline`.
@@ -95,13 +140,12 @@ int run_drain(const DrainOptions& options) {
   if (options.is_cancel) {
     // A server that has just been restarted may not listen yet.
     poll_statuses(targets, deadline, [](const auto& reply) { return reply.status.has_value(); });
-  } else {
-    check_replacements_exist(config, targets);
-  }
-  const admin::ControlRequest request{options.is_cancel ? admin::ControlAction::cancel_drain
-                                                        : admin::ControlAction::start_drain};
-  if (print_failures(admin::send_control(targets, secret, request, admin_request_timeout)) > 0)
+    const admin::ControlRequest request{admin::ControlAction::cancel_drain};
+    if (print_failures(admin::send_control(targets, secret, request, admin_request_timeout)) > 0)
+      return 1;
+  } else if (!start_drain(config, secret, targets)) {
     return 1;
+  }
   const admin::Health expected = options.is_cancel ? admin::Health::ready : admin::Health::drained;
   return wait_for_health(targets, expected, deadline) ? 0 : 1;
 }
