@@ -12,14 +12,17 @@ constexpr Duration poll_interval = 250ms;
 constexpr std::size_t catch_up_poll_count = 8;  // In each tick.
 // The first peer that answers may lack a change that the next one has.
 constexpr Duration min_catch_up_duration = 200ms;
+// While the state keeps changing, each peer has another digest, so not all of them can be merged.
+constexpr std::ptrdiff_t sufficient_current_peer_count = 3;
 constexpr Duration answer_timeout = 2s;
 constexpr Duration isolation_timeout = 5s;
 constexpr Duration page_retry_interval = 250ms;
 constexpr std::size_t page_size = 1024;
 constexpr std::size_t page_window_size = 32;
 constexpr std::size_t reply_margin = 32;  // For the fields that only a reply has.
-constexpr std::size_t max_snapshot_count = 4;
+constexpr std::size_t max_snapshot_count = 16;
 constexpr std::size_t max_merged_count = 64;
+constexpr std::uint32_t no_peer_index = UINT32_MAX;
 constexpr std::size_t header_size = 1 + crypto_secretbox_NONCEBYTES;
 
 Key256 derive_gossip_key(const Key256& cluster_secret) {
@@ -47,26 +50,42 @@ Gossip::Gossip(const KeyRing& keys, const Key256& random_seed, Output output, Ti
   set_snapshot({});
 }
 
-void Gossip::set_peers(std::vector<PeerLocator> peers) {
+void Gossip::set_peers(std::vector<GossipPeer> peers, bool is_origin) {
   peers_ = std::move(peers);
+  is_origin_ = is_origin;
   for (std::size_t count = peers_.size(); count > 1; --count) {
     std::swap(peers_[count - 1], peers_[random_.generate_integer() % count]);
   }
+  origin_indexes_.clear();
+  for (std::uint32_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].is_origin) origin_indexes_.push_back(index);
+  }
   session_id_ = random_.generate_integer();
   if (catch_up_) catch_up_->answers.clear();
+  if (transfer_) transfer_->peer_index = no_peer_index;
 }
 
 void Gossip::set_snapshot(std::string snapshot) {
   const std::uint64_t digest = compute_short_mac({}, to_byte_view(snapshot));
   if (!snapshots_.empty() && snapshots_.front().digest == digest) return;
+  if (!snapshots_.empty()) add_merged_digest(snapshots_.front().digest);
+  if (snapshots_.size() >= max_snapshot_count) {
+    snapshots_.erase(std::ranges::min_element(snapshots_, {}, &Snapshot::use_time));
+  }
   snapshots_.push_front({digest, std::move(snapshot)});
-  if (snapshots_.size() > max_snapshot_count) snapshots_.pop_back();
+}
+
+void Gossip::add_merged_digest(std::uint64_t digest) {
+  merged_digests_.push_front(digest);
+  if (merged_digests_.size() > max_merged_count) merged_digests_.pop_back();
 }
 
 void Gossip::finish_merge(TimePoint now, bool is_merged) {
   if (!transfer_) return;
-  if (is_merged) merged_digests_.push_front(transfer_->digest);
-  if (merged_digests_.size() > max_merged_count) merged_digests_.pop_back();
+  if (is_merged) add_merged_digest(transfer_->digest);
+  if (is_merged && catch_up_ && catch_up_->answers.contains(transfer_->peer_index)) {
+    catch_up_->answers[transfer_->peer_index].is_merged = true;
+  }
   transfer_.reset();
   update_catch_up(now);
 }
@@ -74,7 +93,7 @@ void Gossip::finish_merge(TimePoint now, bool is_merged) {
 void Gossip::handle_packet(TimePoint now, const Address& source, ByteView packet) {
   std::optional<Message> message = open_message(packet);
   if (!message) return;
-  if (!message->is_reply) return answer_request(source, std::move(*message), packet.size());
+  if (!message->is_reply) return answer_request(now, source, std::move(*message), packet.size());
   // A recorded reply must not pass for the present state.
   if (message->session_id != session_id_ || message->peer_index >= peers_.size() ||
       now - TimePoint{message->request_time} > answer_timeout) {
@@ -93,26 +112,47 @@ void Gossip::run_tick(TimePoint now) {
       request_pages(now, page_window_size);
     }
   }
+  const auto is_unused = [&](const Snapshot& snapshot) {
+    return snapshot.use_time < now - answer_timeout;
+  };
+  snapshots_.erase(std::remove_if(snapshots_.begin() + 1, snapshots_.end(), is_unused),
+                   snapshots_.end());
+  if (!catch_up_ && is_isolated(now) && !has_quorum({})) start_catch_up(now);
   update_catch_up(now);
   if (!catch_up_ && now < poll_time_) return;
-  poll_time_ = now + poll_interval;
-  const std::size_t count = catch_up_ || is_isolated(now) ? catch_up_poll_count : 1;
-  for (std::size_t index = 0; index < std::min(count, peers_.size()); ++index) poll_next_peer(now);
+  if (now >= poll_time_) {
+    poll_time_ = now + poll_interval;
+    if (!origin_indexes_.empty()) {
+      poll_peer(now, origin_indexes_[origin_poll_count_++ % origin_indexes_.size()]);
+    }
+  }
+  // If most peers are down, the others must answer before isolation_timeout.
+  const bool lacks_answers = now - answer_time_ > answer_timeout / 2;
+  const std::size_t count = catch_up_ || lacks_answers ? catch_up_poll_count : 1;
+  for (std::size_t index = 0; index < std::min(count, peers_.size()); ++index) {
+    poll_peer(now, static_cast<std::uint32_t>(poll_count_++ % peers_.size()));
+  }
 }
 
 void Gossip::handle_resume(TimePoint now, Duration pause_duration) {
-  if (pause_duration <= (catch_up_ ? answer_timeout / 2 : isolation_timeout)) return;
+  if (pause_duration > (catch_up_ ? answer_timeout / 2 : isolation_timeout)) start_catch_up(now);
+}
+
+void Gossip::start_catch_up(TimePoint now) {
   catch_up_ = CatchUp{now};
   is_current_ = false;
+  if (transfer_) transfer_->peer_index = no_peer_index;  // Its snapshot may be outdated.
 }
 
 bool Gossip::is_isolated(TimePoint now) const { return now - answer_time_ > isolation_timeout; }
 
-void Gossip::answer_request(const Address& source, Message message, std::size_t request_size) {
+void Gossip::answer_request(TimePoint now, const Address& source, Message message,
+                            std::size_t request_size) {
   const auto snapshot = message.page_index
                             ? std::ranges::find(snapshots_, message.digest, &Snapshot::digest)
                             : snapshots_.begin();
   if (snapshot == snapshots_.end()) return;
+  snapshot->use_time = now;
   const ByteView text = to_byte_view(snapshot->text);
   message.is_reply = true;
   message.is_current = is_current_;
@@ -132,12 +172,26 @@ void Gossip::answer_request(const Address& source, Message message, std::size_t 
 
 void Gossip::handle_digest(TimePoint now, const Message& reply) {
   if (reply.page_count > max_snapshot_size / page_size) return;
-  const bool needs_merge = !is_merged(reply.digest);
-  if (needs_merge && !catch_up_ && is_isolated(now)) catch_up_ = CatchUp{now};
+  bool needs_merge = !is_merged(reply.digest);
+  // Servers that were cut off together have answered each other, and get the stream again now.
+  const bool is_origin = peers_[reply.peer_index].is_origin;
+  const bool is_origin_back = is_origin && now - origin_answer_time_ > isolation_timeout;
+  if (needs_merge && !catch_up_ && (is_isolated(now) || is_origin_back)) start_catch_up(now);
   answer_time_ = now;
-  if (catch_up_) catch_up_->answers[reply.peer_index] = {reply.digest, reply.is_current, now};
+  if (is_origin) origin_answer_time_ = now;
+  if (catch_up_) {
+    auto& answers = catch_up_->answers;
+    if (answers.empty() && !has_quorum({})) catch_up_->start_time = now;
+    PeerState& peer = answers[reply.peer_index];
+    // The merged state must be one from after the peer's own catch-up.
+    const bool was_merged = peer.is_merged && peer.is_current == reply.is_current;
+    peer = {reply.digest, reply.is_current, now, was_merged || !needs_merge};
+    const auto is_pending = [](const auto& entry) { return !entry.second.is_merged; };
+    if (was_merged && std::ranges::any_of(answers, is_pending)) needs_merge = false;
+  }
   if (needs_merge && !transfer_ && reply.peer_address) {
-    transfer_ = Transfer{*reply.peer_address, reply.digest, reply.page_count, now};
+    transfer_ =
+        Transfer{*reply.peer_address, reply.peer_index, reply.digest, reply.page_count, now};
     request_pages(now, page_window_size);
   }
   update_catch_up(now);
@@ -172,9 +226,8 @@ void Gossip::request_pages(TimePoint now, std::size_t count) {
   }
 }
 
-void Gossip::poll_next_peer(TimePoint now) {
-  const auto index = static_cast<std::uint32_t>(poll_count_++ % peers_.size());
-  const std::vector<Address> addresses = peers_[index]();
+void Gossip::poll_peer(TimePoint now, std::uint32_t index) {
+  const std::vector<Address> addresses = peers_[index].locate();
   const Address& address = addresses[random_.generate_integer() % addresses.size()];
   if (address.port == 0) return;
   output_.send_packet(address, seal_message({.session_id = session_id_,
@@ -184,29 +237,47 @@ void Gossip::poll_next_peer(TimePoint now) {
                                              .data = Bytes(reply_margin)}));
 }
 
-// Servers that start together may all lack the state, so they need each other's answers, or one
-// from a server that is current.
 void Gossip::update_catch_up(TimePoint now) {
   if (catch_up_ && !transfer_) {
-    auto& answers = catch_up_->answers;
-    std::erase_if(answers,
-                  [&](const auto& entry) { return now - entry.second.time > answer_timeout; });
-    const bool is_complete = std::ranges::all_of(
-        answers, [&](const auto& entry) { return is_merged(entry.second.digest); });
-    const bool has_current_peer =
-        std::ranges::any_of(answers, [](const auto& entry) { return entry.second.is_current; });
-    const Duration duration = now - catch_up_->start_time;
-    if (is_complete && (answers.size() == peers_.size() || duration >= answer_timeout ||
-                        (has_current_peer && duration >= min_catch_up_duration))) {
-      catch_up_.reset();
-    }
+    for (auto& [index, peer] : catch_up_->answers) peer.is_merged |= is_merged(peer.digest);
+    std::erase_if(catch_up_->answers, [&](const auto& entry) {
+      return now - entry.second.time >
+             (entry.second.is_merged ? isolation_timeout : answer_timeout);
+    });
+    if (is_catch_up_complete(now, *catch_up_)) catch_up_.reset();
   }
   is_current_ = !catch_up_ && !is_isolated(now);
 }
 
+// Servers that start together may all lack the state, so they need the answer of a server that is
+// current, or else those of a quorum and of all others that answer within answer_timeout.
+bool Gossip::is_catch_up_complete(TimePoint now, const CatchUp& catch_up) const {
+  const auto& answers = catch_up.answers;
+  const bool are_all_merged =
+      std::ranges::all_of(answers, [](const auto& entry) { return entry.second.is_merged; });
+  const std::ptrdiff_t current_count = std::ranges::count_if(
+      answers, [](const auto& entry) { return entry.second.is_merged && entry.second.is_current; });
+  const bool have_all_answered = answers.size() == peers_.size();
+  const Duration duration = now - catch_up.start_time;
+  if (current_count >= (are_all_merged ? 1 : sufficient_current_peer_count)) {
+    return have_all_answered || duration >= min_catch_up_duration;
+  }
+  return are_all_merged && has_quorum(answers) && (have_all_answered || duration >= answer_timeout);
+}
+
+// No viewer gets a stream without a majority of the origins, so each set of servers that has served
+// viewers includes one of them. A scheduler knows no origin, and relies on a current peer.
+bool Gossip::has_quorum(const std::map<std::uint32_t, PeerState>& answers) const {
+  const std::size_t own_count = is_origin_ ? 1 : 0;
+  const std::size_t origin_count = origin_indexes_.size() + own_count;
+  if (origin_count == 0) return peers_.empty();
+  std::size_t answer_count = own_count;
+  for (const std::uint32_t index : origin_indexes_) answer_count += answers.count(index);
+  return 2 * answer_count > origin_count || 2 * answers.size() > peers_.size();
+}
+
 bool Gossip::is_merged(std::uint64_t digest) const {
-  return std::ranges::count(snapshots_, digest, &Snapshot::digest) > 0 ||
-         std::ranges::count(merged_digests_, digest) > 0;
+  return snapshots_.front().digest == digest || std::ranges::count(merged_digests_, digest) > 0;
 }
 
 Bytes Gossip::seal_message(const Message& message) {

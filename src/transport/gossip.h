@@ -19,6 +19,11 @@ inline constexpr std::size_t max_snapshot_size = 8 << 20;
 // Returns the present addresses of one peer, or one unset address.
 using PeerLocator = std::function<std::vector<Address>()>;
 
+struct GossipPeer {
+  PeerLocator locate;
+  bool is_origin = false;
+};
+
 class Gossip {
  public:
   struct Output {
@@ -30,7 +35,8 @@ class Gossip {
   // `keys` must outlive *this.
   Gossip(const KeyRing& keys, const Key256& random_seed, Output output, TimePoint now);
 
-  void set_peers(std::vector<PeerLocator> peers);
+  // `is_origin` concerns this server.
+  void set_peers(std::vector<GossipPeer> peers, bool is_origin);
   // Equal states must have equal snapshots.
   void set_snapshot(std::string snapshot);
   // Unless `is_merged`, the snapshot is downloaded again.
@@ -41,8 +47,8 @@ class Gossip {
   // Call after a pause of the process.
   void handle_resume(TimePoint now, Duration pause_duration);
 
-  // True from a start, a long pause or the end of an isolation until the peers' states are merged.
-  // Without an answer from any peer, that takes 2 s.
+  // True from a start, a long pause or an isolation until this server has merged the state of a
+  // peer that has caught up, or the states of a quorum. No timeout ends it.
   [[nodiscard]] bool is_catching_up() const { return catch_up_.has_value(); }
   // True if no peer has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
@@ -52,9 +58,11 @@ class Gossip {
   struct Snapshot {
     std::uint64_t digest = 0;
     std::string text;
+    TimePoint use_time = infinite_past;  // When a peer last got its digest or a page.
   };
   struct Transfer {
     Address source;
+    std::uint32_t peer_index = 0;
     std::uint64_t digest = 0;
     std::uint32_t page_count = 0;
     TimePoint progress_time;
@@ -67,18 +75,24 @@ class Gossip {
     std::uint64_t digest = 0;
     bool is_current = false;
     TimePoint time;
+    bool is_merged = false;  // A state that the peer reported during this catch-up is merged.
   };
   struct CatchUp {
-    TimePoint start_time;
+    TimePoint start_time;  // Of the first answer, unless this server is a quorum by itself.
     std::map<std::uint32_t, PeerState> answers;  // By peer index.
   };
 
-  void answer_request(const Address& source, Message message, std::size_t request_size);
+  void answer_request(TimePoint now, const Address& source, Message message,
+                      std::size_t request_size);
   void handle_digest(TimePoint now, const Message& reply);
   void handle_page(TimePoint now, Message reply);
   void request_pages(TimePoint now, std::size_t count);
-  void poll_next_peer(TimePoint now);
+  void poll_peer(TimePoint now, std::uint32_t index);
+  void start_catch_up(TimePoint now);
   void update_catch_up(TimePoint now);
+  [[nodiscard]] bool is_catch_up_complete(TimePoint now, const CatchUp& catch_up) const;
+  [[nodiscard]] bool has_quorum(const std::map<std::uint32_t, PeerState>& answers) const;
+  void add_merged_digest(std::uint64_t digest);
   [[nodiscard]] bool is_merged(std::uint64_t digest) const;
   [[nodiscard]] Bytes seal_message(const Message& message);
   [[nodiscard]] std::optional<Message> open_message(ByteView packet) const;
@@ -86,11 +100,15 @@ class Gossip {
   const KeyRing& keys_;
   Random random_;
   Output output_;
-  std::vector<PeerLocator> peers_;  // In random order.
-  std::uint64_t session_id_ = 0;    // Changes with peers_.
+  std::vector<GossipPeer> peers_;              // In random order.
+  std::vector<std::uint32_t> origin_indexes_;  // In peers_.
+  bool is_origin_ = false;
+  std::uint64_t session_id_ = 0;  // Changes with peers_.
   std::uint64_t poll_count_ = 0;
   TimePoint poll_time_ = infinite_past;
   TimePoint answer_time_ = infinite_past;
+  std::uint64_t origin_poll_count_ = 0;
+  TimePoint origin_answer_time_ = infinite_past;
   std::deque<Snapshot> snapshots_;  // The latest first. The others complete running transfers.
   std::deque<std::uint64_t> merged_digests_;
   std::optional<Transfer> transfer_;

@@ -18,7 +18,9 @@ namespace fogrelay::admin {
 namespace {
 
 constexpr std::size_t max_connection_count = 768;  // Below the usual limit of 1,024 descriptors.
-constexpr int max_attempt_count = 8;               // Concurrent operators share one challenge.
+// Bounds the large requests or responses in transit, so that each meets its timeout at 50 Mbit/s.
+constexpr std::size_t max_total_transfer_size = 12 << 20;
+constexpr int max_attempt_count = 8;  // Concurrent operators share one challenge up to 0.2.0.
 
 using ResultHandler = std::function<void(const HttpResult&)>;
 // Must call the handler exactly once, with the result whose body is the server's status.
@@ -49,6 +51,7 @@ ServerReply parse_reply(const AdminEndpoint& endpoint, const HttpResult& result)
 std::vector<ServerReply> run_exchanges(boost::asio::io_context& context,
                                        const std::vector<AdminEndpoint>& endpoints,
                                        const Exchange& start_exchange,
+                                       std::size_t transfer_size = 0,
                                        const ReplyParser& parse_result = parse_reply) {
   std::vector<ServerReply> replies(endpoints.size());
   std::size_t started_count = 0;
@@ -62,7 +65,9 @@ std::vector<ServerReply> run_exchanges(boost::asio::io_context& context,
       start_next();
     });
   };
-  for (std::size_t count = 0; count < max_connection_count; ++count) start_next();
+  const std::size_t connection_count =
+      std::min(max_connection_count, max_total_transfer_size / (transfer_size + 1) + 1);
+  for (std::size_t count = 0; count < connection_count; ++count) start_next();
   context.run();
   return replies;
 }
@@ -73,6 +78,7 @@ struct ControlSender {
   std::string path;
   std::string body;
   Duration timeout;
+  TimePoint start_time = posix::get_monotonic_time();
 
   void start_attempt(const AdminEndpoint& endpoint, const ResultHandler& finish,
                      int attempt_number) const {
@@ -86,11 +92,12 @@ struct ControlSender {
 
   void post_request(const AdminEndpoint& endpoint, std::string_view challenge,
                     const ResultHandler& finish, int attempt_number) const {
-    const HttpCall call{.address = endpoint.address,
-                        .path = path,
-                        .body = body,
-                        .authorization = sign_control(credential, endpoint.name, challenge, body),
-                        .timeout = timeout};
+    const HttpCall call{
+        .address = endpoint.address,
+        .path = fmt::format("{}?age_us={}", path, (posix::get_monotonic_time() - start_time) / 1us),
+        .body = body,
+        .authorization = sign_control(credential, endpoint.name, challenge, body),
+        .timeout = timeout};
     start_http_call(context, call, [=, this](const HttpResult& result) {
       if (result.status_code != 409 || attempt_number == max_attempt_count) return finish(result);
       start_attempt(endpoint, finish, attempt_number + 1);
@@ -98,16 +105,16 @@ struct ControlSender {
   }
 };
 
-// The id joins the entries of one command in the servers' audit logs.
 std::string format_request(nlohmann::json request) {
-  request["request_id"] = config::format_key(generate_system_seed()).substr(0, 16);
+  request.emplace("request_id", generate_request_id());
   return request.dump();
 }
 
 std::vector<ServerReply> collect_documents(boost::asio::io_context& context,
                                            const std::vector<AdminEndpoint>& endpoints,
                                            const Exchange& start_exchange,
-                                           const DocumentHandler& handle_document) {
+                                           const DocumentHandler& handle_document,
+                                           std::size_t response_size = 0) {
   const auto parse_document = [&](const AdminEndpoint& endpoint, const HttpResult& result) {
     ServerReply reply{.endpoint = endpoint};
     try {
@@ -118,12 +125,16 @@ std::vector<ServerReply> collect_documents(boost::asio::io_context& context,
     return reply;
   };
   std::vector<ServerReply> failures =
-      run_exchanges(context, endpoints, start_exchange, parse_document);
+      run_exchanges(context, endpoints, start_exchange, response_size, parse_document);
   std::erase_if(failures, [](const ServerReply& reply) { return reply.error.empty(); });
   return failures;
 }
 
 }  // namespace
+
+std::string generate_request_id() {
+  return config::format_key(generate_system_seed()).substr(0, 16);
+}
 
 std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
                                         Duration timeout) {
@@ -140,9 +151,12 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
   boost::asio::io_context context;
   request.time = posix::get_wall_time();
   const ControlSender sender{context, credential, "/control", format_request(request), timeout};
-  return run_exchanges(context, endpoints, [&](const auto& endpoint, const ResultHandler& finish) {
-    sender.start_attempt(endpoint, finish, 1);
-  });
+  return run_exchanges(
+      context, endpoints,
+      [&](const auto& endpoint, const ResultHandler& finish) {
+        sender.start_attempt(endpoint, finish, 1);
+      },
+      sender.body.size());
 }
 
 std::vector<ServerReply> fetch_documents(const std::vector<AdminEndpoint>& endpoints,
@@ -159,13 +173,14 @@ std::vector<ServerReply> fetch_documents(const std::vector<AdminEndpoint>& endpo
 std::vector<ServerReply> send_query(const std::vector<AdminEndpoint>& endpoints,
                                     const OperatorCredential& credential,
                                     const nlohmann::json& query, Duration timeout,
-                                    const DocumentHandler& handle_document) {
+                                    const DocumentHandler& handle_document,
+                                    std::size_t response_size) {
   boost::asio::io_context context;
   const ControlSender sender{context, credential, "/query", format_request(query), timeout};
   const auto start_exchange = [&](const AdminEndpoint& endpoint, const ResultHandler& finish) {
     sender.start_attempt(endpoint, finish, 1);
   };
-  return collect_documents(context, endpoints, start_exchange, handle_document);
+  return collect_documents(context, endpoints, start_exchange, handle_document, response_size);
 }
 
 }  // namespace fogrelay::admin

@@ -33,10 +33,14 @@ using DocumentHandler =
                                                        const std::string& path, Duration timeout,
                                                        const DocumentHandler& handle_document);
 // Like fetch_documents, for a `query` that needs an operator's signature. Its member "action"
-// selects one of AdminConfig::queries.
+// selects one of AdminConfig::queries. A large expected `response_size` limits the concurrency.
 [[nodiscard]] std::vector<ServerReply> send_query(const std::vector<AdminEndpoint>& endpoints,
                                                   const OperatorCredential& credential,
                                                   const nlohmann::json& query, Duration timeout,
-                                                  const DocumentHandler& handle_document);
+                                                  const DocumentHandler& handle_document,
+                                                  std::size_t response_size = 0);
+// The member "request_id" joins the entries of one command in the servers' audit logs. A query
+// without it gets a new one.
+[[nodiscard]] std::string generate_request_id();
 
 }  // namespace fogrelay::admin

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <thread>
 
 #include "apps/admin/audit_log.h"
@@ -54,7 +55,7 @@ AuditEntry describe_request(std::string_view body) {
     entry.request_id = make_printable(request.value("request_id", ""));
     const nlohmann::json defaults = ControlRequest{};
     for (const auto& [key, value] : request.items()) {
-      if (key == "action" || key == "request_id" || key == "time_us" ||
+      if (key == "action" || key == "request_id" || key == "time_us" || key == "page" ||
           value == defaults.value(key, nlohmann::json{})) {
         continue;
       }
@@ -64,6 +65,14 @@ AuditEntry describe_request(std::string_view body) {
     entry.action = "(malformed)";
   }
   return entry;
+}
+
+// How long the command had run when it received the challenge. Earlier releases do not send it.
+Duration read_command_age(const http::HttpRequest& request) {
+  const std::string text = request.get_query_parameter("age_us").value_or("0");
+  std::uint32_t count = 0;
+  std::from_chars(text.data(), text.data() + text.size(), count);
+  return Duration{count};
 }
 
 // After construction, all members belong to the HTTP thread.
@@ -98,10 +107,13 @@ class HttpAdminServer final : public AdminServer {
  private:
   void enable_controls() {
     server_.add_route("GET", "/challenge", [this](const http::HttpRequest&) {
-      return http::HttpResponse{.body = authenticator_.get_challenge()};
+      return http::HttpResponse{.body =
+                                    authenticator_.issue_challenge(posix::get_monotonic_time())};
     });
-    config_.queries["audit"] = [this](const nlohmann::json&) {
-      return audit_log_.read_recent_entries();
+    config_.queries["audit"] = [this](const nlohmann::json& query) {
+      const AuditPage page = audit_log_.read_page(query.value("page", std::uint16_t{0}));
+      if (!query.contains("page")) return page.entries;  // For a command of an earlier release.
+      return nlohmann::json{{"entries", page.entries}, {"has_older", page.has_older_entries}};
     };
     for (const char* path : {"/control", "/query"}) {
       server_.add_route("POST", path,
@@ -123,11 +135,19 @@ class HttpAdminServer final : public AdminServer {
     if (config_.replica != nullptr) status.controls = get_controls()->role_controls;
     try {
       loop_.call([&](TimePoint) { collect_status(target_, loop_, status); }, role_call_timeout);
+      if (config_.replica != nullptr) add_replica_status(status);
       status_ = std::move(status);
     } catch (const std::runtime_error&) {
       status_.reset();
     }
     status_time_ = posix::get_monotonic_time();
+  }
+
+  void add_replica_status(ServerStatus& status) const {
+    status.is_ready &= !config_.replica->is_gate_closed();
+    status.metrics["ready"].value = status.is_ready ? 1 : 0;
+    status.set_flag("audit_write_failed", "1 while entries of the audit log are not stored.",
+                    !audit_log_.write_pending_entries());
   }
 
   [[nodiscard]] std::shared_ptr<const PreparedControls> get_controls() const {
@@ -143,16 +163,19 @@ class HttpAdminServer final : public AdminServer {
   }
 
   http::HttpResponse handle_signed_request(const http::HttpRequest& request) {
-    const auto [result, operator_name] = authenticator_.authenticate_request(
-        *config_.get_keys(), get_controls()->role_controls.revoked_operators,
+    const auto [result, operator_name, challenge_time] = authenticator_.authenticate_request(
+        posix::get_monotonic_time(), *config_.get_keys(),
+        get_controls()->role_controls.revoked_operators,
         request.get_header("authorization").value_or(""), request.body);
     if (result == AuthenticationResult::stale_challenge) {
-      return make_text_response(409, "another request has used the challenge");
+      return make_text_response(409, "the challenge is used or has expired");
     }
     // A new server may not know yet that the operator is revoked, and would spread the control.
     const bool is_named = result == AuthenticationResult::accepted && !operator_name.empty();
     if (is_named && !wait_for_catch_up()) {
-      return make_text_response(503, "the server is still receiving the cluster's controls");
+      return make_text_response(503,
+                                "the server lacks the cluster's controls, which may revoke the "
+                                "operator; only the control secret is accepted");
     }
     if (result == AuthenticationResult::revoked ||
         (is_named && get_controls()->role_controls.revoked_operators.contains(operator_name))) {
@@ -166,7 +189,9 @@ class HttpAdminServer final : public AdminServer {
                                         format_server_name(name_)));
     }
     http::HttpResponse response =
-        request.path == "/query" ? execute_query(request.body) : execute_control(request.body);
+        request.path == "/query"
+            ? execute_query(request.body)
+            : execute_control(request.body, challenge_time - read_command_age(request));
     AuditEntry entry = describe_request(request.body);
     entry.operator_name = operator_name.empty() ? "(control secret)" : operator_name;
     entry.result =
@@ -201,17 +226,14 @@ class HttpAdminServer final : public AdminServer {
   }
 
   // Applies the keys, which the operator does not have, and the server's clock to `request`.
-  [[nodiscard]] ControlRequest resolve_request(ControlRequest request) const {
-    if (const Duration wall_time = posix::get_wall_time();
+  [[nodiscard]] ControlRequest resolve_request(ControlRequest request, TimePoint start_time) const {
+    if (const Duration wall_time =
+            posix::get_wall_time() - (posix::get_monotonic_time() - start_time);
         std::chrono::abs(request.time - wall_time) > max_operator_clock_error) {
       request.time = wall_time;
     }
     const std::shared_ptr<const KeyRing> keys = config_.get_keys();
-    if (request.action == ControlAction::revoke_accounts ||
-        request.action == ControlAction::restore_accounts) {
-      for (const std::string& name : request.names)
-        request.ids.insert(keys->derive_viewer_id(name));
-    }
+    add_account_ids(request, *keys);
     // Roles also accept a retired key, which may have signed the stored list.
     const ClusterInfo cluster{.origin_public_key =
                                   keys->get_active().certificate.origin_public_key};
@@ -222,15 +244,16 @@ class HttpAdminServer final : public AdminServer {
     return request;
   }
 
-  http::HttpResponse execute_control(std::string_view body) {
+  http::HttpResponse execute_control(std::string_view body, TimePoint start_time) {
     try {
-      const ControlRequest request = resolve_request(parse_json(body).get<ControlRequest>());
+      const ControlRequest request =
+          resolve_request(parse_json(body).get<ControlRequest>(), start_time);
       const std::string_view action_name = get_action_name(request.action);
       if (!is_action_for_role(request.action, name_.role)) {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }
-      config_.replica->get_store().execute_request(request);
+      config_.replica->get_store().execute_request(request, start_time);
       spdlog::info("applied the control {}", action_name);
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());

@@ -3,6 +3,7 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <fstream>
 #include <mutex>
 
@@ -16,7 +17,61 @@ using RotatingFile = spdlog::sinks::rotating_file_sink_st;
 
 constexpr std::size_t max_file_size = 16 << 20;
 constexpr std::size_t rotated_file_count = 3;
-constexpr std::streamoff recent_size = 512 << 10;
+
+struct PendingLines {
+  std::deque<std::string> lines;
+  std::size_t size = 0;
+
+  void remove_oldest() {
+    size -= lines.front().size();
+    lines.pop_front();
+  }
+};
+
+// Several AuditLog objects have one path. The lock also covers the renaming of a rotation.
+std::pair<std::unique_lock<std::mutex>, PendingLines&> lock_log(const std::filesystem::path& path) {
+  static std::mutex mutex;
+  static std::map<std::filesystem::path, PendingLines> pending_lines;
+  std::unique_lock lock{mutex};
+  return {std::move(lock), pending_lines[path]};
+}
+
+// A full disk or a power cut leaves such a line.
+bool has_partial_line(const std::filesystem::path& path) {
+  std::ifstream file{path};
+  return file.seekg(-1, std::ios::end) && file.get() != '\n';
+}
+
+// Throws std::exception.
+void write_lines(const std::filesystem::path& path, PendingLines& pending) {
+  for (; !pending.lines.empty(); pending.remove_oldest()) {
+    const std::string text = (has_partial_line(path) ? "\n" : "") + pending.lines.front();
+    RotatingFile file{path, max_file_size, rotated_file_count};
+    using std::filesystem::perms;
+    std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
+    const std::uintmax_t previous_size = std::filesystem::file_size(path);
+    file.set_pattern("%v");
+    file.log({"audit", spdlog::level::info, text});
+    file.flush();
+    // spdlog before 1.11 ignores the result of fflush.
+    if (std::filesystem::file_size(path) == previous_size || has_partial_line(path)) {
+      throw std::runtime_error(path.string() + " was not extended by the whole entry");
+    }
+  }
+}
+
+void add_valid_entry(nlohmann::json& entries, const std::string& line) {
+  nlohmann::json entry = nlohmann::json::parse(line, nullptr, false);
+  if (entry.is_object()) entries.push_back(std::move(entry));
+}
+
+// The inverse of format_utc_time.
+std::optional<Duration> parse_entry_time(const std::string& text) {
+  std::tm fields{};
+  const char* rest = strptime(text.c_str(), "%FT%T", &fields);
+  if (rest == nullptr) return std::nullopt;
+  return std::chrono::seconds{timegm(&fields)} + from_seconds(std::strtod(rest, nullptr));
+}
 
 }  // namespace
 
@@ -30,34 +85,61 @@ void AuditLog::add_entry(const AuditEntry& entry) const {
       {"result", entry.result},
       {"request_id",
        entry.request_id}}.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
-  static std::mutex mutex;  // A rotation renames the files.
-  const std::lock_guard lock{mutex};
+  const auto [lock, pending] = lock_log(path_);
+  pending.lines.push_back(line);
+  pending.size += line.size();
+  while (pending.size > max_file_size) pending.remove_oldest();
   try {
-    RotatingFile file{path_, max_file_size, rotated_file_count};
-    using std::filesystem::perms;
-    std::filesystem::permissions(path_, perms::owner_read | perms::owner_write);
-    file.set_pattern("%v");
-    file.log({"audit", spdlog::level::info, line});
-    file.flush();
+    write_lines(path_, pending);
   } catch (const std::exception& error) {
     spdlog::error("cannot write to the audit log: {}. The entry is {}", error.what(), line);
   }
 }
 
-nlohmann::json AuditLog::read_recent_entries() const {
-  nlohmann::json entries = nlohmann::json::array();
-  std::streamoff remaining_size = recent_size;
-  for (const std::size_t index : {0, 1}) {
+bool AuditLog::write_pending_entries() const {
+  const auto [lock, pending] = lock_log(path_);
+  try {
+    write_lines(path_, pending);
+  } catch (const std::exception&) {
+    return false;
+  }
+  return true;
+}
+
+AuditPage AuditLog::read_page(std::size_t page_index) const {
+  const auto [lock, pending] = lock_log(path_);
+  AuditPage page;
+  if (page_index == 0) {
+    for (const std::string& line : pending.lines) add_valid_entry(page.entries, line);
+  }
+  constexpr auto page_size = static_cast<std::streamoff>(audit_page_size);
+  std::streamoff end_offset = -static_cast<std::streamoff>(page_index) * page_size;
+  for (std::size_t index = 0; index <= rotated_file_count; ++index) {
     std::ifstream file{RotatingFile::calc_filename(path_, index), std::ios::ate};
-    const auto size = std::clamp<std::streamoff>(file.tellg(), 0, remaining_size);
-    remaining_size -= size;
-    file.seekg(-size, std::ios::end);
-    for (std::string line; std::getline(file, line);) {
-      nlohmann::json entry = nlohmann::json::parse(line, nullptr, false);
-      if (entry.is_object()) entries.push_back(std::move(entry));
+    end_offset += std::max<std::streamoff>(file.tellg(), 0);  // It is relative to this file now.
+    std::streamoff offset = std::max<std::streamoff>(end_offset - page_size, 0);
+    file.seekg(std::max<std::streamoff>(offset - 1, 0));
+    std::string line;
+    if (offset > 0 && std::getline(file, line)) offset += std::ssize(line);  // Of an older page.
+    for (; offset < end_offset && std::getline(file, line); offset += std::ssize(line) + 1) {
+      add_valid_entry(page.entries, line);
     }
   }
-  return entries;
+  page.has_older_entries = end_offset > page_size;
+  return page;
+}
+
+void AuditLog::visit_entries(
+    const std::function<void(Duration, const nlohmann::json&)>& visit) const {
+  const auto [lock, pending] = lock_log(path_);
+  for (std::size_t count = rotated_file_count + 1; count > 0; --count) {
+    std::ifstream file{RotatingFile::calc_filename(path_, count - 1)};
+    for (std::string line; std::getline(file, line);) {
+      const nlohmann::json entry = nlohmann::json::parse(line, nullptr, false);
+      if (!entry.contains("time") || !entry["time"].is_string()) continue;
+      if (const std::optional<Duration> time = parse_entry_time(entry["time"])) visit(*time, entry);
+    }
+  }
 }
 
 }  // namespace fogrelay::admin

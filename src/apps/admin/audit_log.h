@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "apps/admin/server_name.h"
+#include "base/units.h"
 
 namespace fogrelay::admin {
 
@@ -16,15 +18,28 @@ struct AuditEntry {
   std::string result;      // "ok", or the error.
 };
 
+inline constexpr std::size_t audit_page_size = 512 << 10;
+
+struct AuditPage {
+  nlohmann::json entries = nlohmann::json::array();
+  bool has_older_entries = false;
+};
+
+// The methods are thread-safe.
 class AuditLog {
  public:
   AuditLog(const std::filesystem::path& state_directory, ServerName server)
       : path_(state_directory / "audit.jsonl"), server_(server) {}
 
-  // Thread-safe. A failure is logged with the entry, and does not stop the request.
+  // A failure is logged with the entry, and does not stop the request. The entry is then pending.
   void add_entry(const AuditEntry& entry) const;
-  // An array of the entries in the last 512 KiB.
-  [[nodiscard]] nlohmann::json read_recent_entries() const;
+  // Returns false if entries remain pending.
+  [[nodiscard]] bool write_pending_entries() const;
+  // Page 0 has the pending entries, and those that begin in the last audit_page_size bytes. If
+  // entries are added between two calls, consecutive pages overlap.
+  [[nodiscard]] AuditPage read_page(std::size_t page_index) const;
+  // Visits the stored entries with their wall times, the oldest first.
+  void visit_entries(const std::function<void(Duration, const nlohmann::json&)>& visit) const;
 
  private:
   std::filesystem::path path_;

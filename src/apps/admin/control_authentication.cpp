@@ -4,6 +4,8 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/key_text.h"
 #include "base/random.h"
 #include "wire/coding/chunk.h"
@@ -14,6 +16,7 @@ namespace {
 
 constexpr std::string_view scheme_prefix = "Fogrelay ";
 constexpr std::size_t challenge_size = 2 * sizeof(Key256);
+constexpr std::size_t time_text_size = 16;
 constexpr std::size_t proof_offset = scheme_prefix.size() + challenge_size + 1;
 
 Key256 hash_request(const Key256& key, ServerName recipient, std::string_view challenge,
@@ -41,11 +44,23 @@ ControlAuthenticator::ControlAuthenticator(ServerName recipient,
                                            std::filesystem::path operators_path)
     : recipient_(recipient),
       operators_path_(std::move(operators_path)),
-      challenge_(format_key(generate_system_seed())) {}
+      challenge_key_(generate_system_seed()) {}
+
+std::string ControlAuthenticator::issue_challenge(TimePoint now) {
+  last_issue_time_ = std::max(now, last_issue_time_ + 1us);
+  return format_challenge(last_issue_time_);
+}
+
+// The time of issue, which is unique, and its MAC.
+std::string ControlAuthenticator::format_challenge(TimePoint time) const {
+  const std::string text = fmt::format("{:0{}x}", time.time_since_epoch().count(), time_text_size);
+  return text + format_key(derive_key(challenge_key_, "challenge time", {to_byte_view(text)}))
+                    .substr(time_text_size);
+}
 
 Authentication ControlAuthenticator::authenticate_request(
-    const KeyRing& keys, const std::set<std::string>& revoked_names, std::string_view authorization,
-    std::string_view body) {
+    TimePoint now, const KeyRing& keys, const std::set<std::string>& revoked_names,
+    std::string_view authorization, std::string_view body) {
   if (!authorization.starts_with(scheme_prefix) || authorization.size() < proof_offset) return {};
   const std::string_view challenge = authorization.substr(scheme_prefix.size(), challenge_size);
   const std::string_view proof = authorization.substr(proof_offset);
@@ -64,9 +79,16 @@ Authentication ControlAuthenticator::authenticate_request(
     return {};
   }
   if (revoked_names.contains(name)) return {AuthenticationResult::revoked, name};
-  if (challenge != challenge_) return {AuthenticationResult::stale_challenge, name};
-  challenge_ = format_key(generate_system_seed());
-  return {AuthenticationResult::accepted, name};
+  Duration::rep count = 0;
+  std::from_chars(challenge.data(), challenge.data() + time_text_size, count, 16);
+  const TimePoint time{Duration{count}};
+  const TimePoint oldest_time = now - challenge_lifetime;
+  used_times_.erase(used_times_.begin(), used_times_.lower_bound(oldest_time));
+  if (challenge != format_challenge(time) || time < oldest_time ||
+      !used_times_.insert(time).second) {
+    return {AuthenticationResult::stale_challenge, name};
+  }
+  return {AuthenticationResult::accepted, name, time};
 }
 
 }  // namespace fogrelay::admin

@@ -6,9 +6,14 @@
 
 #include "apps/admin/operator_credential.h"
 #include "apps/admin/server_name.h"
+#include "base/units.h"
 #include "wire/key_ring.h"
 
 namespace fogrelay::admin {
+
+// A command waits at least this long for a response, so no request runs after its command has
+// reported a timeout.
+inline constexpr Duration challenge_lifetime = 3s;
 
 // Returns the Authorization header for a request with `body`.
 [[nodiscard]] std::string sign_control(const OperatorCredential& credential, ServerName recipient,
@@ -16,7 +21,7 @@ namespace fogrelay::admin {
 
 enum class AuthenticationResult : std::uint8_t {
   accepted,
-  stale_challenge,  // The signature is right, but another request has used the challenge.
+  stale_challenge,  // The signature is right, but the challenge is used or has expired.
   revoked,
   rejected,
 };
@@ -24,6 +29,7 @@ enum class AuthenticationResult : std::uint8_t {
 struct Authentication {
   AuthenticationResult result = AuthenticationResult::rejected;
   std::string operator_name;  // Verified. Empty for the shared control secret.
+  TimePoint challenge_time;   // When the challenge of an accepted request was issued.
 };
 
 class ControlAuthenticator {
@@ -31,17 +37,21 @@ class ControlAuthenticator {
   // The file at `operators_path` is read for each request.
   ControlAuthenticator(ServerName recipient, std::filesystem::path operators_path);
 
-  // Changes only when a request is accepted, so an unauthenticated client cannot invalidate it.
-  [[nodiscard]] const std::string& get_challenge() const { return challenge_; }
-  [[nodiscard]] Authentication authenticate_request(const KeyRing& keys,
+  // Stores nothing, so an unauthenticated client cannot invalidate the challenges of others.
+  [[nodiscard]] std::string issue_challenge(TimePoint now);
+  [[nodiscard]] Authentication authenticate_request(TimePoint now, const KeyRing& keys,
                                                     const std::set<std::string>& revoked_names,
                                                     std::string_view authorization,
                                                     std::string_view body);
 
  private:
+  [[nodiscard]] std::string format_challenge(TimePoint time) const;
+
   ServerName recipient_;
   std::filesystem::path operators_path_;
-  std::string challenge_;
+  Key256 challenge_key_;
+  TimePoint last_issue_time_ = infinite_past;
+  std::set<TimePoint> used_times_;  // Of the challenges that have not expired.
 };
 
 }  // namespace fogrelay::admin

@@ -10,7 +10,7 @@ ControlReplica::ControlReplica(ReplicaConfig config, Node& role, posix::EventLoo
     : NodeProxy(loop.get_network()),
       config_(std::move(config)),
       loop_(loop),
-      store_(config_.state_directory, config_.name.role, loop,
+      store_(config_.state_directory, config_.name.role, *config_.server.keys, loop,
              std::bind_front(&ControlReplica::adopt_controls, this)),
       gossip_(*config_.server.keys, derive_key(config_.server.random_seed, "gossip"),
               {.send_packet = std::bind_front(&ControlReplica::send_packet, this),
@@ -29,6 +29,7 @@ ControlReplica::ControlReplica(ReplicaConfig config, Node& role, posix::EventLoo
     gossip_.run_tick(now);
     update_gate();
   });
+  loop.add_periodic_task(1s, [this](TimePoint) { retry_failed_write(); });
   loop.add_metric_source(std::bind_front(&ControlReplica::collect_replica_metrics, this));
 }
 
@@ -76,25 +77,42 @@ void ControlReplica::update_peers() {
   const std::optional<ClusterInfo> update =
       open_site_list(*server.cluster, get_controls().site_list, server.keys->list_origin_keys());
   const bool is_newer = update && update->site_list_version > server.cluster->site_list_version;
-  std::vector<PeerLocator> peers;
+  std::vector<GossipPeer> peers;
   for (const Address& origin : config_.origins) {
-    peers.emplace_back([origin] { return std::vector{origin}; });
+    peers.push_back({[origin] { return std::vector{origin}; }, /*is_origin=*/true});
   }
   for (const Site& site : is_newer ? update->sites : server.cluster->sites) {
     for (const Role role : {Role::edge, Role::scheduler}) {
       if (config_.name == ServerName{role, site.id}) continue;
       const SiteService service = role == Role::edge ? SiteService::edge : SiteService::scheduler;
-      peers.emplace_back(
-          [site, service, &server] { return resolve_site(site, service, server.resolve_address); });
+      peers.push_back({[site, service, &server] {
+        return resolve_site(site, service, server.resolve_address);
+      }});
     }
   }
-  gossip_.set_peers(std::move(peers));
+  gossip_.set_peers(std::move(peers), config_.name.role == Role::origin);
 }
 
 void ControlReplica::update_gate() {
   if (is_catching_up_.exchange(gossip_.is_catching_up()) != gossip_.is_catching_up()) {
+    store_.set_caught_up(!is_catching_up_);
     apply_controls(*controls_, /*is_request=*/false);
   }
+}
+
+void ControlReplica::retry_failed_write() {
+  if (!store_.has_write_failed() ||
+      (write_retry_.valid() && write_retry_.wait_for(0s) != std::future_status::ready)) {
+    return;
+  }
+  write_retry_ = std::async(std::launch::async, [this] {
+    try {
+      store_.retry_write();
+      spdlog::info("the controls are stored again");
+    } catch (const std::system_error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  });
 }
 
 void ControlReplica::send_packet(const Address& destination, ByteView packet) {
@@ -128,7 +146,11 @@ void ControlReplica::collect_replica_metrics(MetricSink& sink) const {
   sink.add_metric("controls_age_seconds", "Time since those controls changed, or since the start.",
                   to_seconds(now_ - change_time_));
   sink.add_count("controls_isolated", "1 while no other server answers with its controls.",
-                 !gossip_.is_catching_up() && gossip_.is_isolated(now_));
+                 gossip_.is_isolated(now_));
+  sink.add_count("controls_catching_up", "1 while this server may lack the cluster's controls.",
+                 gossip_.is_catching_up());
+  sink.add_count("controls_write_failed", "1 while the controls in force are not stored.",
+                 store_.has_write_failed());
 }
 
 }  // namespace fogrelay::admin

@@ -31,18 +31,27 @@ class ControlReplica final : public NodeProxy {
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override;
   void handle_resume(TimePoint now, Duration pause_duration) override;
+  [[nodiscard]] bool is_ready() const override {
+    return NodeProxy::is_ready() && !is_gate_closed();
+  }
 
   // The controls of all roles.
   [[nodiscard]] const Controls& get_controls() const { return controls_->state.controls; }
-  // These two are thread-safe.
+  // These three are thread-safe.
   [[nodiscard]] ControlStore& get_store() { return store_; }
   [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
+  // True while this server keeps viewers out. Origins and packagers admit none.
+  [[nodiscard]] bool is_gate_closed() const {
+    return is_catching_up_ &&
+           (config_.name.role == Role::edge || config_.name.role == Role::scheduler);
+  }
 
  private:
   void adopt_controls(std::shared_ptr<const PreparedControls> controls, bool is_request);
   void apply_controls(const PreparedControls& controls, bool is_request);
   void update_peers();
   void update_gate();
+  void retry_failed_write();
   void send_packet(const Address& destination, ByteView packet);
   void merge_snapshot(const std::string& snapshot);  // Runs on a thread of its own.
   void collect_replica_metrics(MetricSink& sink) const;
@@ -55,7 +64,9 @@ class ControlReplica final : public NodeProxy {
   std::shared_ptr<const PreparedControls> controls_ = store_.get_controls();
   Gossip gossip_;
   std::atomic<bool> is_catching_up_ = true;
-  std::future<void> merge_;  // Last, so that its thread ends before the other members do.
+  // Last, so that their threads end before the other members do.
+  std::future<void> write_retry_;
+  std::future<void> merge_;
 };
 
 }  // namespace fogrelay::admin

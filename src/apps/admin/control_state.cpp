@@ -83,16 +83,25 @@ std::uint64_t advance_version(std::uint64_t version, Duration request_time) {
   return time > version ? time : version + 1 + time % 1'000'000;
 }
 
-void forget_oldest_undone_controls(ControlState& state) {
-  if (state.versions.size() <= max_version_count) return;
-  const std::set<std::string> set_keys = list_set_keys(state.controls);
-  std::set<std::pair<std::uint64_t, std::string>> undone_keys;
-  for (const auto& [key, version] : state.versions) {
-    if (!set_keys.contains(key)) undone_keys.emplace(version, key);
-  }
-  for (const auto& [version, key] : undone_keys) {
-    if (state.versions.size() > max_version_count) state.versions.erase(key);
-  }
+// Only these keys are unlimited in number.
+bool is_id_key(std::string_view key) {
+  return key.starts_with("revoked_nodes/") || key.starts_with("revoked_viewers/") ||
+         key.starts_with("excluded_sites/");
+}
+
+// True if `state` has seen the undo of that version of `key`, and has forgotten it.
+bool has_forgotten(const ControlState& state, const std::string& key, std::uint64_t version) {
+  return version > 0 && version <= state.forgotten_version && is_id_key(key) &&
+         !state.versions.contains(key);
+}
+
+template <typename Value>
+std::vector<std::string> list_keys(std::string_view name, const ControlRequest& request,
+                                   ControlAction set_action) {
+  if (!Collection<Value>) return {std::string{name}};
+  std::vector<std::string> keys = list_elements(request, set_action);
+  for (std::string& key : keys) key = fmt::format("{}/{}", name, key);
+  return keys;
 }
 
 // The list has a version of its own, so a server that accepts an older one cannot spread that.
@@ -104,34 +113,95 @@ void set_site_list_version(ControlState& state) {
 
 }  // namespace
 
-ControlState record_request(const ControlState& state, const ControlRequest& request) {
-  ControlState result{apply_request(state.controls, request), state.versions};
+void reject_superseded_request(const ControlRequest& request) {
+  throw std::invalid_argument(fmt::format("{} arrived after a later control, which stays in force",
+                                          get_action_name(request.action)));
+}
+
+void add_account_ids(ControlRequest& request, const KeyRing& keys) {
+  if (request.action != revoke_accounts && request.action != restore_accounts) return;
+  for (const std::string& name : request.names) request.ids.insert(keys.derive_viewer_id(name));
+}
+
+ControlState record_request(const ControlState& state, const ControlRequest& request,
+                            const ConcurrencyPredicate& is_concurrent) {
+  ControlState result{apply_request(state.controls, request), state.versions,
+                      state.forgotten_version};
+  ControlState later_state{state.controls};  // Has the versions that the request must not exceed.
+  const auto update_version = [&](const std::string& key, bool has_changed) {
+    const std::uint64_t version = get_version(state.versions, key);
+    if (std::cmp_greater(version, request.time.count()) && is_concurrent(key)) {
+      later_state.versions[key] = version;
+    } else if (has_changed || std::cmp_not_equal(version, request.time.count())) {
+      // Otherwise, another server has passed on this very request already.
+      result.versions[key] = advance_version(
+          std::max(version, is_id_key(key) ? state.forgotten_version : 0), request.time);
+    }
+  };
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member,
                                      ControlAction set_action, ControlAction undo_action) {
     if (request.action != set_action && request.action != undo_action) return;
     const bool has_changed = result.controls.*member != state.controls.*member;
     // A repeated start-match must not move the start.
     if (set_action == start_match && !has_changed) return;
-    const auto update_version = [&](const std::string& key) {
-      std::uint64_t& version = result.versions[key];
-      // Another server may have passed on this very request already.
-      if (has_changed || std::cmp_not_equal(version, request.time.count())) {
-        version = advance_version(version, request.time);
-      }
-    };
-    if (!Collection<Value>) return update_version(std::string{name});
-    for (const std::string& element : list_elements(request, set_action)) {
-      update_version(fmt::format("{}/{}", name, element));
+    for (const std::string& key : list_keys<Value>(name, request, set_action)) {
+      update_version(key, has_changed);
     }
   });
+  if (!later_state.versions.empty() &&
+      merge_states({result.controls}, later_state).controls != result.controls) {
+    reject_superseded_request(request);
+  }
   set_site_list_version(result);
-  forget_oldest_undone_controls(result);
   return result;
+}
+
+void restore_versions(ControlState& state, const std::vector<ControlRequest>& history) {
+  const std::set<std::string> set_keys = list_set_keys(state.controls);
+  const Versions initial_versions = state.versions;
+  for (const ControlRequest& request : history) {
+    visit_controls([&]<typename Value>(std::string_view name, Value Controls::*,
+                                       ControlAction set_action, ControlAction undo_action) {
+      if (set_action == undo_action) return;  // Its version does not derive from a request's time.
+      if (request.action != set_action && request.action != undo_action) return;
+      for (const std::string& key : list_keys<Value>(name, request, set_action)) {
+        const bool does_agree = set_keys.contains(key) == (request.action == set_action);
+        state.versions[key] = does_agree ? static_cast<std::uint64_t>(request.time.count())
+                                         : get_version(initial_versions, key);
+      }
+    });
+  }
+  std::erase_if(state.versions, [](const auto& entry) { return entry.second == 0; });
+}
+
+void forget_oldest_undone_ids(ControlState& state) {
+  if (state.versions.size() <= max_version_count) return;
+  const std::set<std::string> set_keys = list_set_keys(state.controls);
+  std::set<std::pair<std::uint64_t, std::string>> undone_keys;
+  for (const auto& [key, version] : state.versions) {
+    if (is_id_key(key) && !set_keys.contains(key)) undone_keys.emplace(version, key);
+  }
+  for (const auto& [version, key] : undone_keys) {
+    if (state.versions.size() <= max_version_count) break;
+    state.versions.erase(key);
+    state.forgotten_version = std::max(state.forgotten_version, version);
+  }
+}
+
+std::set<std::string> list_different_controls(const Controls& first, const Controls& second) {
+  std::set<std::string> names;
+  visit_controls([&](std::string_view name, auto member, auto, auto) {
+    if (first.*member != second.*member) names.emplace(name);
+  });
+  return names;
 }
 
 ControlState merge_states(ControlState state, const ControlState& other) {
   const auto is_newer = [&](const std::string& key) {
-    return get_version(other.versions, key) > get_version(state.versions, key);
+    const std::uint64_t version = get_version(state.versions, key);
+    const std::uint64_t other_version = get_version(other.versions, key);
+    return other_version > version ? !has_forgotten(state, key, other_version)
+                                   : has_forgotten(other, key, version);
   };
   std::set<std::string_view> known_names;
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
@@ -153,7 +223,9 @@ ControlState merge_states(ControlState state, const ControlState& other) {
       state.versions[key] = version;
     }
   }
-  forget_oldest_undone_controls(state);
+  std::erase_if(state.versions,
+                [&](const auto& entry) { return has_forgotten(other, entry.first, entry.second); });
+  state.forgotten_version = std::max(state.forgotten_version, other.forgotten_version);
   return state;
 }
 
@@ -173,10 +245,12 @@ std::uint32_t hash_shared_controls(Controls controls) {
 void to_json(nlohmann::json& json, const ControlState& state) {
   json = state.controls;
   json["versions"] = state.versions;
+  if (state.forgotten_version > 0) json["forgotten_version"] = state.forgotten_version;
 }
 
 void from_json(const nlohmann::json& json, ControlState& state) {
-  state = {json.get<Controls>(), json.value("versions", Versions{})};
+  state = {json.get<Controls>(), json.value("versions", Versions{}),
+           json.value("forgotten_version", std::uint64_t{0})};
   // A release without versions has written the file, and this server may have missed an undo. Only
   // revocations are safe to spread: a stale end-match would end the running match everywhere.
   if (!json.contains("versions")) {

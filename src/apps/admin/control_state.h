@@ -2,11 +2,14 @@
 // value with the highest version wins. See journal/control-replication.md.
 #pragma once
 
+#include <functional>
+
 #include "apps/admin/controls.h"
+#include "wire/key_ring.h"
 
 namespace fogrelay::admin {
 
-// Beyond this number of versions, those of the oldest undone controls are forgotten.
+// Beyond this number of versions, those of the oldest undone ids are forgotten.
 inline constexpr std::size_t max_version_count = 6 * max_control_id_count;
 
 struct ControlState {
@@ -14,18 +17,41 @@ struct ControlState {
   // By key, such as "joins_frozen" or "revoked_nodes/1701". An undone control keeps its version. A
   // control without one, such as a drain, concerns only this server.
   std::map<std::string, std::uint64_t> versions;
+  // An id that `versions` lacks counts as undone at this version.
+  std::uint64_t forgotten_version = 0;
   bool operator==(const ControlState&) const = default;
 };
 
+// Throws std::invalid_argument.
+[[noreturn]] void reject_superseded_request(const ControlRequest& request);
+// Converts the names of a request that revokes or restores accounts to their ids.
+void add_account_ids(ControlRequest& request, const KeyRing& keys);
+
+// True if the version of `key` has changed since the request's command began.
+using ConcurrencyPredicate = std::function<bool(const std::string& key)>;
+
 // Throws like apply_request. The new versions exceed those in `state`, whatever request.time is.
-[[nodiscard]] ControlState record_request(const ControlState& state, const ControlRequest& request);
+// Only a concurrent version above request.time stays; if the request would change that control, it
+// throws std::invalid_argument.
+[[nodiscard]] ControlState record_request(
+    const ControlState& state, const ControlRequest& request,
+    const ConcurrencyPredicate& is_concurrent = [](const std::string&) { return false; });
+// For a state from a release without versions. Each control gets the time of its last request in
+// `history`, which is in chronological order, if its value agrees with that request.
+void restore_versions(ControlState& state, const std::vector<ControlRequest>& history);
+// Enforces max_version_count. `state` must include the cluster's controls, because a merge then
+// removes each older id that it lacks.
+void forget_oldest_undone_ids(ControlState& state);
+// The names of the shared controls that differ, such as "revoked_nodes".
+[[nodiscard]] std::set<std::string> list_different_controls(const Controls& first,
+                                                            const Controls& second);
 [[nodiscard]] ControlState merge_states(ControlState state, const ControlState& other);
 // Resets the controls that do not apply to `role`.
 [[nodiscard]] Controls select_role_controls(Controls controls, Role role);
 // Equal for servers of one role that have the same controls, apart from a drain.
 [[nodiscard]] std::uint32_t hash_shared_controls(Controls controls);
 
-// The JSON of Controls, with the further member "versions". from_json throws as for Controls.
+// The JSON of Controls, with the versions as further members. from_json throws as for Controls.
 void to_json(nlohmann::json& json, const ControlState& state);
 void from_json(const nlohmann::json& json, ControlState& state);
 

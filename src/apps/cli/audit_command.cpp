@@ -1,9 +1,10 @@
-// `fogrelay audit`: the recent requests of operators, from the audit logs of all servers.
+// `fogrelay audit`: the requests of operators, from the audit logs of all servers.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "apps/admin/audit_log.h"
 #include "apps/cli/operator_options.h"
 
 namespace fogrelay::cli {
@@ -14,31 +15,43 @@ int run_audit(const std::filesystem::path& config_path) {
       admin::read_operator_config(config_file::ConfigTable::read_file(config_path));
   struct Occurrence {
     std::string first_time;
-    std::size_t server_count = 0;
+    std::set<std::string> server_names;
   };
   std::map<nlohmann::json, Occurrence> requests;
-  const auto add_entries = [&](const admin::AdminEndpoint&, const nlohmann::json& entries) {
-    for (nlohmann::json entry : entries) {
+  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;  // Those with a further page.
+  std::erase_if(endpoints,
+                [](const auto& endpoint) { return endpoint.name.role == Role::packager; });
+  const auto add_page = [&](const admin::AdminEndpoint& endpoint, const nlohmann::json& page) {
+    // A server of an earlier release returns the entries of its last 512 KiB, as an array.
+    for (nlohmann::json entry : page.is_array() ? page : page.at("entries")) {
       const std::string time = entry.at("time");
+      const std::string action = entry.at("action");
+      if (action.ends_with("-drain")) entry["arguments"]["site"] = endpoint.name.id;
+      if (action == "audit") entry["arguments"].erase("page");
       if (!entry.value("request_id", "").empty()) {
         entry.erase("time");
         entry.erase("server");
       }
       Occurrence& occurrence = requests.try_emplace(entry, Occurrence{time}).first->second;
-      occurrence = {std::min(time, occurrence.first_time), occurrence.server_count + 1};
+      occurrence.first_time = std::min(time, occurrence.first_time);
+      occurrence.server_names.insert(admin::format_server_name(endpoint.name));
     }
+    if (page.is_object() && page.at("has_older").get<bool>()) endpoints.push_back(endpoint);
   };
-  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
-  std::erase_if(endpoints,
-                [](const auto& endpoint) { return endpoint.name.role == Role::packager; });
-  const auto failures =
-      admin::send_query(endpoints, config.read_control_secret(), {{"action", "audit"}},
-                        admin_request_timeout, add_entries);
+  const admin::OperatorCredential credential = config.read_control_secret();
+  nlohmann::json query{{"action", "audit"}, {"request_id", admin::generate_request_id()}};
+  std::vector<admin::ServerReply> failures;
+  for (std::size_t page_index = 0; !endpoints.empty(); ++page_index) {
+    query["page"] = page_index;
+    std::ranges::move(admin::send_query(std::exchange(endpoints, {}), credential, query,
+                                        admin_request_timeout, add_page, admin::audit_page_size),
+                      std::back_inserter(failures));
+  }
   std::multimap<std::string, std::string> lines;
   for (const auto& [entry, occurrence] : requests) {
     nlohmann::ordered_json line{{"time", occurrence.first_time}};
     line.update(nlohmann::ordered_json(entry));
-    line["server_count"] = occurrence.server_count;
+    line["server_count"] = occurrence.server_names.size();
     lines.emplace(occurrence.first_time, line.dump(-1, ' ', true));
   }
   for (const auto& [time, line] : lines) fmt::print("{}\n", line);
@@ -51,7 +64,7 @@ int run_audit(const std::filesystem::path& config_path) {
 void add_audit_command(CLI::App& app, int& exit_code) {
   const auto config_path = std::make_shared<std::filesystem::path>();
   CLI::App* command = app.add_subcommand(
-      "audit", "Print operators' recent requests as JSON Lines, one line per request and result");
+      "audit", "Print operators' requests as JSON Lines, one line per request and result");
   add_operator_config_option(*command, *config_path);
   command->callback([config_path, &exit_code] { exit_code = run_audit(*config_path); });
 }

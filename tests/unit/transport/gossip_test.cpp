@@ -14,6 +14,7 @@ class GossipTest : public testing::Test {
     std::unique_ptr<Gossip> gossip;
     std::string state;
     bool is_reachable = true;
+    std::uint32_t partition_id = 0;
     std::optional<std::string> state_at_catch_up;  // When is_catching_up() first became false.
   };
   struct Packet {
@@ -23,6 +24,10 @@ class GossipTest : public testing::Test {
   };
 
   static Address get_address(std::uint32_t index) { return Address::from_ipv4(index, 1); }
+
+  [[nodiscard]] bool is_origin(std::uint32_t index) const {
+    return index + origin_count >= servers.size();
+  }
 
   void start_server(std::uint32_t index, const std::string& state = {}) {
     Server& server = servers.at(index) = {};
@@ -37,11 +42,12 @@ class GossipTest : public testing::Test {
               servers[index].gossip->finish_merge(now, /*is_merged=*/true);
             }};
     server.gossip = std::make_unique<Gossip>(*keys, random.generate_key<Key256>(), output, now);
-    std::vector<PeerLocator> peers;
+    std::vector<GossipPeer> peers;
     for (std::uint32_t other = 0; other < servers.size(); ++other) {
-      if (other != index) peers.emplace_back([other] { return std::vector{get_address(other)}; });
+      if (other == index) continue;
+      peers.push_back({[other] { return std::vector{get_address(other)}; }, is_origin(other)});
     }
-    server.gossip->set_peers(std::move(peers));
+    server.gossip->set_peers(std::move(peers), is_origin(index));
     set_state(index, state);
   }
   void start_cluster(std::uint32_t count, const std::string& state) {
@@ -57,6 +63,7 @@ class GossipTest : public testing::Test {
     for (const TimePoint end_time = now + duration; now < end_time; now += one_way_delay) {
       for (const auto& [source, destination, bytes] : std::exchange(packets, {})) {
         if (servers[source].is_reachable && servers[destination].is_reachable &&
+            servers[source].partition_id == servers[destination].partition_id &&
             random.generate_fraction() >= loss_fraction) {
           servers[destination].gossip->handle_packet(now, get_address(source), bytes);
         }
@@ -79,6 +86,7 @@ class GossipTest : public testing::Test {
   std::vector<Server> servers;
   std::vector<Packet> packets;
   double loss_fraction = 0;
+  std::uint32_t origin_count = 1;  // They have the highest indexes.
 };
 
 TEST_F(GossipTest, ChangeAtOneOfManyServersReachesAll) {
@@ -107,22 +115,62 @@ TEST_F(GossipTest, RestartWaitsOnlyBrieflyWhileMostPeersAreDown) {
   EXPECT_EQ(servers[0].state_at_catch_up, "b");
 }
 
-TEST_F(GossipTest, IsolatedServerServesWithItsOwnStateAndCatchesUpOnItsReturn) {
+TEST_F(GossipTest, IsolatedServerStaysInItsCatchUpUntilItHasThePeersState) {
   start_cluster(4, "b");
   start_server(0, "a");
   servers[0].is_reachable = false;
-  run_for(1900ms);
-  EXPECT_TRUE(servers[0].gossip->is_catching_up());
-  run_for(8s);
-  EXPECT_EQ(servers[0].state_at_catch_up, "a");
+  run_for(60s);
+  EXPECT_EQ(servers[0].state_at_catch_up, std::nullopt);
   EXPECT_TRUE(servers[0].gossip->is_isolated(now));
 
   servers[0].is_reachable = true;
-  while (servers[0].gossip->is_isolated(now)) run_for(one_way_delay);
-  EXPECT_TRUE(servers[0].gossip->is_catching_up());
   run_for(300ms);
-  EXPECT_FALSE(servers[0].gossip->is_catching_up());
+  EXPECT_EQ(servers[0].state_at_catch_up, "b");
   EXPECT_EQ(count_servers_with("b"), 4);
+
+  servers[0].is_reachable = false;
+  run_for(6s);
+  EXPECT_TRUE(servers[0].gossip->is_catching_up());
+}
+
+TEST_F(GossipTest, ServersThatRestartTogetherNeedAMajorityOfTheOriginsOrOfTheirPeers) {
+  origin_count = 3;
+  const std::vector<std::pair<std::set<std::uint32_t>, bool>> cases{
+      {{0, 1}, false}, {{0, 1, 8}, false}, {{0, 7, 8}, true}, {{0, 1, 2, 3, 4, 5}, true}};
+  for (const auto& [running_indexes, is_quorum] : cases) {
+    servers.resize(9);
+    for (std::uint32_t index = 0; index < servers.size(); ++index) {
+      start_server(index, index == *running_indexes.rbegin() ? "b" : "a");
+      servers[index].is_reachable = running_indexes.contains(index);
+    }
+    run_for(is_quorum ? 2500ms : 30s);
+    EXPECT_EQ(servers[0].state_at_catch_up.value_or("none"), is_quorum ? "b" : "none");
+  }
+}
+
+TEST_F(GossipTest, ServersThatWereCutOffTogetherCatchUpWhenAnOriginAnswersAgain) {
+  start_cluster(6, "a");
+  servers[0].partition_id = servers[1].partition_id = 1;
+  set_state(5, std::string(500'000, 'b'));
+  run_for(10s);
+  servers[0].partition_id = servers[1].partition_id = 0;
+  run_for(280ms);
+  servers[0].state_at_catch_up.reset();
+  run_for(3s);
+  EXPECT_TRUE(servers[0].state_at_catch_up == servers[5].state);
+}
+
+TEST_F(GossipTest, CatchUpEndsWhileTheStateKeepsChanging) {
+  const std::string prefix(100'000, 'a');
+  start_cluster(20, prefix);
+  start_server(0);
+  for (int count = 1000; count < 1100; ++count) {
+    for (std::uint32_t index = 1; index < servers.size(); ++index) {
+      set_state(index, prefix + std::to_string(count));
+    }
+    run_for(20ms);
+  }
+  EXPECT_TRUE(servers[0].state_at_catch_up > prefix);
 }
 
 TEST_F(GossipTest, ReplyIsNoLargerThanItsRequestAndCountsOnlyForThatRequest) {

@@ -169,11 +169,56 @@ TEST_F(AdminServerTest, RefusesToStartWithDamagedControls) {
 }
 
 TEST_F(AdminServerTest, AppliesAControlThatItCannotStoreAndSaysSo) {
-  const RunningEdge running{directory};
+  RunningEdge running{directory};
   fs::create_directories(directory / "controls.json");
   EXPECT_THAT(running.send_request({ControlAction::freeze_joins}),
               HasSubstr("applied, but not stored"));
   EXPECT_TRUE(running.edge.is_frozen);
+  EXPECT_TRUE(running.replica.get_store().has_write_failed());
+
+  fs::remove(directory / "controls.json");
+  while (running.replica.get_store().has_write_failed()) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(read_controls(get_controls_path(directory)).controls.are_joins_frozen);
+}
+
+TEST_F(AdminServerTest, DelayedRequestDoesNotUndoALaterOne) {
+  const RunningEdge running{directory};
+  for (const auto& [action, undo_action] :
+       {std::pair{ControlAction::freeze_joins, ControlAction::resume_joins},
+        std::pair{ControlAction::start_drain, ControlAction::cancel_drain}}) {
+    const std::string body =
+        nlohmann::json(ControlRequest{.action = action, .time = posix::get_wall_time()}).dump();
+    const std::string early_authorization = running.sign_body(body, running.endpoint.name);
+    EXPECT_EQ(running.send_request({undo_action}), "");
+    EXPECT_NE(running.call_path("/control", body, early_authorization).status_code, 200);
+    // The request for the challenge was delayed.
+    const std::string late_authorization = running.sign_body(body, running.endpoint.name);
+    EXPECT_NE(running.call_path("/control?age_us=60000000", body, late_authorization).status_code,
+              200);
+  }
+  EXPECT_FALSE(running.edge.is_frozen);
+  EXPECT_FALSE(running.edge.is_draining);
+}
+
+TEST(ControlAuthenticatorTest, AcceptsEachChallengeOnceAndOnlyWithinItsLifetime) {
+  const ServerName name{Role::edge, 3};
+  ControlAuthenticator authenticator{name, {}};
+  const TimePoint start_time{100s};
+  const auto authenticate_at = [&](Duration age, const std::string& challenge) {
+    return authenticator
+        .authenticate_request(start_time + age, *make_key_ring(get_cluster_secret()), {},
+                              sign_control(get_control_secret(), name, challenge, "{}"), "{}")
+        .result;
+  };
+  std::array<std::string, 3> challenges;
+  for (std::string& challenge : challenges) challenge = authenticator.issue_challenge(start_time);
+  using enum AuthenticationResult;
+  EXPECT_EQ(authenticate_at(1s, challenges[1]), accepted);
+  EXPECT_EQ(authenticate_at(1s, challenges[0]), accepted);
+  EXPECT_EQ(authenticate_at(2s, challenges[0]), stale_challenge);
+  EXPECT_EQ(authenticate_at(2s, ControlAuthenticator{name, {}}.issue_challenge(start_time + 1s)),
+            stale_challenge);
+  EXPECT_EQ(authenticate_at(challenge_lifetime + 1ms, challenges[2]), stale_challenge);
 }
 
 TEST_F(AdminServerTest, RejectsUnsignedAlteredMisaddressedAndRepeatedRequests) {

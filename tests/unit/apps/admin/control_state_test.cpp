@@ -106,9 +106,42 @@ TEST(ControlStateTest, LimitForgetsTheOldestUndoAndNoRevocation) {
     state.versions[fmt::format("revoked_nodes/{}", id)] = 2'000'000 + id;
   }
   state = record_action(state, freeze_joins, 9s);
+  forget_oldest_undone_ids(state);
   EXPECT_EQ(state.versions.size(), max_version_count);
   EXPECT_FALSE(state.versions.contains("revoked_nodes/1"));
   EXPECT_THAT(merge_states({}, state).controls.revoked_viewer_ids, ElementsAre(5));
+}
+
+TEST(ControlStateTest, ReturningServerRestoresNoControlWhoseUndoIsOlderThanTheLimit) {
+  const ControlState returning =
+      record_action(record_action(record_action({}, end_match, 1s), revoke_accounts, 1s, 5),
+                    revoke_accounts, 1s, 6);
+  ControlState state =
+      record_action(record_action(returning, start_match, 2s), restore_accounts, 2s, 5);
+  for (std::uint64_t id = 0; id < max_version_count; ++id) {
+    state.versions[fmt::format("revoked_nodes/{}", id)] = 3'000'000 + id;
+  }
+  forget_oldest_undone_ids(state);
+  ASSERT_FALSE(state.versions.contains("revoked_viewers/5"));
+  EXPECT_THAT(state.controls.revoked_viewer_ids, ElementsAre(6));
+  EXPECT_TRUE(merge_states(state, returning) == state);
+  EXPECT_TRUE(merge_states(returning, reload_state(state)) == state);
+  EXPECT_THAT(
+      merge_states(state, record_action(state, revoke_accounts, 1s, 5)).controls.revoked_viewer_ids,
+      ElementsAre(5, 6));
+}
+
+TEST(ControlStateTest, RequestDoesNotReplaceALaterOneThatOvertookIt) {
+  const auto is_concurrent = [](const std::string&) { return true; };
+  for (const auto& [action, undo_action] :
+       {std::pair{freeze_joins, resume_joins}, std::pair{restore_accounts, revoke_accounts}}) {
+    const ControlState state = record_action({}, undo_action, 2s);
+    ControlRequest request{.action = action, .ids = {1}, .time = 1s};
+    EXPECT_THROW(std::ignore = record_request(state, request, is_concurrent),
+                 std::invalid_argument);
+    request.action = undo_action;
+    EXPECT_EQ(record_request(state, request, is_concurrent), state);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,93 @@
+#include "apps/admin/control_file.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "apps/admin/audit_log.h"
+#include "base/random.h"
+
+namespace fogrelay::admin {
+namespace {
+
+namespace fs = std::filesystem;
+using enum ControlAction;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ControlFileTest : public testing::Test {
+ protected:
+  void SetUp() override { fs::create_directories(directory); }
+  void TearDown() override { fs::remove_all(directory); }
+
+  // What release 0.1.0 does for a control.
+  void execute_without_versions(ControlRequest request, const nlohmann::json& arguments) const {
+    add_account_ids(request, *keys);
+    const auto controls = nlohmann::json::parse(std::ifstream{path}).get<Controls>();
+    std::ofstream{path} << nlohmann::json(apply_request(controls, request));
+    audit_log.add_entry({.action = std::string{get_action_name(request.action)},
+                         .arguments = arguments,
+                         .result = "ok"});
+  }
+  [[nodiscard]] static ControlState make_large_state() {
+    ControlRequest request{.action = revoke_accounts, .time = 1'800'000'000s};
+    for (std::uint64_t id = 0; id < max_control_id_count; ++id) request.ids.insert(~id);
+    const ControlState state = record_request({}, request);
+    request.action = revoke_nodes;
+    return record_request(state, request);
+  }
+
+  const fs::path directory =
+      fs::temp_directory_path() / ("fogrelay-control-file-test-" + std::to_string(getpid()));
+  const fs::path path = get_controls_path(directory);
+  const AuditLog audit_log{directory, {Role::edge, 0}};
+  const std::shared_ptr<KeyRing> keys = make_key_ring(expand_test_seed(1));
+};
+
+TEST_F(ControlFileTest, ControlsFromARollbackWinOverTheStoredOnesOfAnotherRole) {
+  const std::uint64_t id = keys->derive_viewer_id("unpaid");
+  ControlState origin_state =
+      record_request({}, {.action = end_match, .stream_name = "main", .time = 1s});
+  origin_state =
+      record_request(origin_state, {.action = restore_accounts, .ids = {id}, .time = 2s});
+  origin_state = record_request(origin_state, {.action = revoke_nodes, .ids = {7}, .time = 3s});
+  write_controls(path, origin_state, Role::edge);
+  execute_without_versions({.action = start_match, .stream_name = "main"}, {{"stream", "main"}});
+  execute_without_versions({.action = revoke_accounts, .names = {"unpaid"}},
+                           {{"names", {"unpaid"}}});
+  execute_without_versions({.action = restore_nodes, .ids = {7}}, {{"ids", {7}}});
+
+  const ControlState edge_state = read_controls(path, keys.get());
+  for (const ControlState& state :
+       {merge_states(edge_state, origin_state), merge_states(origin_state, edge_state)}) {
+    EXPECT_THAT(state.controls.ended_streams, IsEmpty());
+    EXPECT_THAT(state.controls.revoked_node_ids, IsEmpty());
+    EXPECT_THAT(state.controls.revoked_viewer_ids, ElementsAre(id));
+  }
+}
+
+TEST_F(ControlFileTest, FileThatContradictsTheAuditLogUndoesNoRevocation) {
+  write_controls(path, {}, Role::edge);
+  execute_without_versions({.action = revoke_nodes, .ids = {7}}, {{"ids", {7}}});
+  std::ofstream{path} << nlohmann::json(Controls{});
+  EXPECT_THAT(read_controls(path, keys.get()).versions, IsEmpty());
+}
+
+TEST_F(ControlFileTest, EarlierReleaseCanReadAndChangeTheLargestState) {
+  const ControlState state = make_large_state();
+  write_controls(path, state, Role::edge);
+  EXPECT_LE(fs::file_size(path), 1 << 20);
+  EXPECT_TRUE(nlohmann::json::parse(std::ifstream{path}).get<Controls>() == state.controls);
+  EXPECT_TRUE(read_controls(path) == state);
+
+  execute_without_versions({.action = freeze_joins}, nlohmann::json::object());
+  const ControlState upgraded = read_controls(path, keys.get());
+  EXPECT_TRUE(upgraded.controls.are_joins_frozen);
+  EXPECT_TRUE(std::ranges::includes(upgraded.versions, state.versions));
+
+  write_controls(path, {}, Role::edge);
+  EXPECT_EQ(read_controls(path), ControlState{});
+}
+
+}  // namespace
+}  // namespace fogrelay::admin
