@@ -20,9 +20,11 @@ def test_concurrent_drains_leave_a_ready_site_and_are_audited(start_cluster) -> 
         with ThreadPoolExecutor() as executor:
             exit_codes = list(executor.map(drain_site, (0, 1)))
         assert exit_codes != [0, 0]
-        servers = json.loads(operator.run_command("status", "--json").stdout)["servers"]
+        servers = operator.get_status()["servers"]
         draining_ids = {server["id"] for server in servers if server["controls"]["draining"]}
         assert draining_ids == {site_id for site_id in (0, 1) if exit_codes[site_id] == 0}
+        ready_servers = [server for server in servers if server["health"] == "ready"]
+        assert {server["role"] for server in ready_servers} == {"origin", "edge", "scheduler"}
         for site_id in (0, 1):
             operator.run_command("drain", "--site", site_id, "--cancel")
     entries = map(json.loads, operator.run_command("audit").stdout.splitlines())

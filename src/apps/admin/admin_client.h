@@ -11,6 +11,10 @@
 
 namespace fogrelay::admin {
 
+// The query "reserve-drain" sets a server's metric drain_reserved for this long, until its drain
+// starts, or until "release-drain" arrives with the same request id.
+inline constexpr Duration drain_reservation_lifetime = 20s;
+
 struct ServerReply {
   AdminEndpoint endpoint;
   std::optional<ServerStatus> status;

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <thread>
 
+#include "apps/admin/admin_client.h"
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_authentication.h"
 #include "apps/admin/control_replica.h"
@@ -115,6 +116,16 @@ class HttpAdminServer final : public AdminServer {
       if (!query.contains("page")) return page.entries;  // For a command of an earlier release.
       return nlohmann::json{{"entries", page.entries}, {"has_older", page.has_older_entries}};
     };
+    for (const bool is_release : {false, true}) {
+      config_.queries[is_release ? "release-drain" : "reserve-drain"] =
+          [this, is_release](const nlohmann::json& query) {
+            drain_reservations_[query.at("request_id")] =
+                is_release ? infinite_past
+                           : posix::get_monotonic_time() + drain_reservation_lifetime;
+            update_status();
+            return nlohmann::json::object();
+          };
+    }
     for (const char* path : {"/control", "/query"}) {
       server_.add_route("POST", path,
                         std::bind_front(&HttpAdminServer::handle_signed_request, this));
@@ -143,7 +154,14 @@ class HttpAdminServer final : public AdminServer {
     status_time_ = posix::get_monotonic_time();
   }
 
-  void add_replica_status(ServerStatus& status) const {
+  void add_replica_status(ServerStatus& status) {
+    const TimePoint now = posix::get_monotonic_time();
+    std::erase_if(drain_reservations_, [&](const auto& entry) {
+      return entry.second < now || status.controls.is_draining;
+    });
+    status.set_flag("drain_reserved",
+                    "1 while a command checks whether this server can be drained.",
+                    !drain_reservations_.empty());
     status.is_ready &= !config_.replica->is_gate_closed();
     status.metrics["ready"].value = status.is_ready ? 1 : 0;
     status.set_flag("audit_write_failed", "1 while entries of the audit log are not stored.",
@@ -276,6 +294,7 @@ class HttpAdminServer final : public AdminServer {
   ControlAuthenticator authenticator_;
   AuditLog audit_log_{config_.state_directory, name_};
   std::map<std::string, TimePoint> refusal_audit_times_;  // By operator: the earliest next entry.
+  std::map<std::string, TimePoint> drain_reservations_;   // By request id: the expiry.
   std::optional<ServerStatus> status_;                    // Unset if the role did not respond.
   TimePoint status_time_ = infinite_past;
   http::HttpServer server_;  // Last, so that its thread ends before the other members do.

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "apps/admin/cluster_summary.h"
@@ -13,7 +14,7 @@ namespace fogrelay::cli {
 namespace {
 
 constexpr Duration poll_interval = 200ms;
-constexpr Duration conflict_timeout = 5s;  // For another operator's command to cancel its drain.
+constexpr Duration conflict_timeout = 2s;  // For another command to release its reservation.
 
 struct DrainOptions {
   std::filesystem::path config_path;
@@ -39,6 +40,10 @@ std::vector<admin::AdminEndpoint> select_targets(const admin::OperatorConfig& co
   return targets;
 }
 
+bool is_reserved(const admin::ServerReply& reply) {
+  return admin::find_metric(reply, "drain_reserved") > 0;
+}
+
 // Returns the error if a target has no ready replacement.
 std::optional<std::string> find_missing_replacement(
     const std::vector<admin::ServerReply>& replies,
@@ -47,7 +52,7 @@ std::optional<std::string> find_missing_replacement(
     const auto is_replacement = [&](const admin::ServerReply& reply) {
       return reply.endpoint.name.role == target.name.role &&
              reply.endpoint.name.id != target.name.id &&
-             admin::get_health(reply) == admin::Health::ready;
+             admin::get_health(reply) == admin::Health::ready && !is_reserved(reply);
     };
     if (std::ranges::none_of(replies, is_replacement)) {
       return fmt::format("cannot drain {}: no other {} is ready to take its load",
@@ -57,47 +62,51 @@ std::optional<std::string> find_missing_replacement(
   return std::nullopt;
 }
 
-// Each command checks again after its own request, so of two concurrent ones, at least one sees the
-// other's drain. The one with the higher site id cancels first, which lets the other continue.
-bool start_drain(const admin::OperatorConfig& config, const admin::OperatorCredential& secret,
-                 const std::vector<admin::AdminEndpoint>& targets) {
-  const auto initial_replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
-  std::optional<std::string> error = find_missing_replacement(initial_replies, targets);
-  if (error) throw std::runtime_error(*error);
-  std::vector<admin::AdminEndpoint> ready_others;
-  std::vector<admin::AdminEndpoint> new_targets;
-  for (const admin::ServerReply& reply : initial_replies) {
-    if (std::ranges::count(targets, reply.endpoint.name, &admin::AdminEndpoint::name) > 0) {
-      if (!reply.status || !reply.status->controls.is_draining)
-        new_targets.push_back(reply.endpoint);
-    } else if (admin::get_health(reply) == admin::Health::ready &&
-               admin::is_action_for_role(admin::ControlAction::start_drain,
-                                         reply.endpoint.name.role)) {
-      ready_others.push_back(reply.endpoint);
-    }
-  }
-  const auto send_action = [&](const auto& endpoints, admin::ControlAction action) {
-    return print_failures(
-               admin::send_control(endpoints, secret, {action}, admin_request_timeout)) == 0;
-  };
-  const bool is_confirmed = send_action(targets, admin::ControlAction::start_drain);
-  const auto is_expected_to_cancel = [&](const admin::ServerReply& reply) {
-    return reply.endpoint.name.id > targets.front().name.id && reply.status &&
-           reply.status->controls.is_draining;
+// Of two commands that see each other's reservation, the one with the higher site id fails.
+std::optional<std::string> check_replacements(const admin::OperatorConfig& config,
+                                              const std::vector<admin::AdminEndpoint>& targets) {
+  const auto is_expected_to_fail = [&](const admin::ServerReply& reply) {
+    return reply.endpoint.name.id > targets.front().name.id && is_reserved(reply);
   };
   const TimePoint deadline = posix::get_monotonic_time() + conflict_timeout;
   while (true) {
-    const auto replies = admin::fetch_statuses(ready_others, admin_request_timeout);
-    error = find_missing_replacement(replies, targets);
-    if (!error) return is_confirmed;
-    if (std::ranges::none_of(replies, is_expected_to_cancel) ||
+    const auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+    std::optional<std::string> error = find_missing_replacement(replies, targets);
+    if (!error || std::ranges::none_of(replies, is_expected_to_fail) ||
         posix::get_monotonic_time() >= deadline) {
-      break;
+      return error;
     }
     std::this_thread::sleep_for(poll_interval);
   }
-  const bool is_cancelled = send_action(new_targets, admin::ControlAction::cancel_drain);
-  throw std::runtime_error(*error + (is_cancelled ? "" : "; run the command with --cancel"));
+}
+
+// Each command reserves its targets before it reads the statuses, so of two concurrent commands, at
+// least one sees the other.
+bool start_drain(const admin::OperatorConfig& config, const admin::OperatorCredential& secret,
+                 const std::vector<admin::AdminEndpoint>& targets) {
+  const TimePoint deadline =
+      posix::get_monotonic_time() + admin::drain_reservation_lifetime - 2 * admin_request_timeout;
+  const auto send_query = [&, id = admin::generate_request_id()](const char* action) {
+    return admin::send_query(targets, secret, {{"action", action}, {"request_id", id}},
+                             admin_request_timeout, [](const auto&, const auto&) {});
+  };
+  std::vector<admin::ServerReply> failures = send_query("reserve-drain");
+  // Servers of earlier releases have no reservations.
+  std::erase_if(failures, [](const auto& reply) { return reply.error.ends_with("unknown query"); });
+  std::vector<admin::AdminEndpoint> reserved_targets = targets;
+  for (const admin::ServerReply& failure : failures) {
+    std::erase_if(reserved_targets,
+                  [&](const auto& target) { return target.name == failure.endpoint.name; });
+  }
+  std::optional<std::string> error = check_replacements(config, targets);
+  if (posix::get_monotonic_time() > deadline) error = "the reservation of the drain has expired";
+  if (error) {
+    send_query("release-drain");
+    throw std::runtime_error(*error);
+  }
+  const auto replies = admin::send_control(
+      reserved_targets, secret, {admin::ControlAction::start_drain}, admin_request_timeout);
+  return print_failures(failures) + print_failures(replies) == 0;
 }
 
 // Returns the first replies that all satisfy `predicate`, or the last ones before `deadline`.

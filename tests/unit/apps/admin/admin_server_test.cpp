@@ -43,7 +43,9 @@ struct FakeEdge final : edge::Edge {
   void set_site_list(Bytes /*signed_list*/) override {}
   void set_overflow_url(std::optional<std::string> /*url*/) override {}
   void set_ended_streams(std::set<std::string> /*stream_names*/) override {}
-  [[nodiscard]] std::uint64_t get_player_byte_count() const override { return 0; }
+  [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
+    return {};
+  }
   void set_draining(bool value) override { is_draining = value; }
   [[nodiscard]] bool is_drained() const override { return false; }
 
