@@ -269,8 +269,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     measure_egress();
     for (auto& [id, track] : tracks_) track.store.remove_expired(now_);
     context_.is_unavailable = is_draining_ || !follower_.is_current(now_) || !has_stream();
-    // Before the first chunk, nobody has been admitted who would need time to renew.
-    if (is_draining_ || !follower_.is_current(now_)) warm_time_ = now_ + warm_up_duration;
+    // Before the first chunk, only players from before a restart need time to request their
+    // stripes.
+    if (is_draining_ || !follower_.is_current(now_) || (!has_stream() && has_audience()))
+      warm_time_ = now_ + warm_up_duration;
     context_.origin_answer_time = std::max(TimePoint{}, follower_.get_confirmation_time());
     spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
     context_.referral_site_id =
@@ -372,22 +374,33 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void update_capacity() {
-    context_.tracks.update_streams(now_, follower_.get_catalog_store().get_catalog());
-    if (!has_stream()) return;
+    const Catalog& catalog = follower_.get_catalog_store().get_catalog();
+    context_.tracks.update_streams(now_, catalog);
+    // Players may hold leases on a track of which this edge has had no chunk.
+    for (const auto& [id, track] : tracks_) {
+      if (track.stream == nullptr) continue;
+      context_.ledger.set_track_stopped(id, track.is_stopped);
+      context_.ledger.set_stripe_rate(
+          id, track.get_stream_rate() > ByteRate{}
+                  ? track.meter.get_planning_cost().rate
+                  : get_stripe_cost(context_.settings, track.planning_rate).rate);
+    }
+    if (context_.tracks.get_stream_count() == 0) return;
     // The backlog of a shorter loss can still be sent in time.
     context_.has_lost_capacity =
         egress_.get_shortfall_duration(now_) > get_discard_backlog(context_.settings);
-    for (const auto& [id, track] : tracks_) {
-      if (!track.is_live) continue;
-      context_.has_lost_capacity |= track.meter.is_above_declared_rate();
-      context_.ledger.set_stripe_rate(id, track.meter.get_planning_cost().rate);
-    }
+    for (const auto& [id, track] : tracks_)
+      context_.has_lost_capacity |= track.is_live && track.meter.is_above_declared_rate();
     context_.ledger.set_capacity(ByteRate{get_sustained_rate(egress_.get_capacity())} -
                                  control_rate_);
     context_.queue.set_capacity_lost(context_.has_lost_capacity);
   }
 
   [[nodiscard]] bool has_stream() const { return context_.tracks.get_largest_track().is_live; }
+  [[nodiscard]] bool has_audience() const {
+    return context_.ledger.get_lease_count() > 0 ||
+           exchange_.estimate_sum(now_, &HeadroomReport::player_count) > 0;
+  }
 
   [[nodiscard]] HeadroomReport make_report() const {
     const Ledger& ledger = context_.ledger;
@@ -398,7 +411,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const ByteRate stream_rate =
         ledger.get_stripe_rate(context_.tracks.get_largest_track().id) * data_stripe_count;
     HeadroomReport report{
-        .committed_rate = ledger.get_committed().to_bitrate(),
+        .committed_rate = ledger.get_claimed_rate().to_bitrate(),
         .capacity = context_.is_unavailable ? Bitrate{} : capacity.to_bitrate(),
         .has_starved_players = ledger.get_starved_count() > 0,
         .feed_count = feed_count_,

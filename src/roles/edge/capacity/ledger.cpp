@@ -14,6 +14,9 @@ constexpr double max_grant_repair_ratio = 0.03;
 constexpr double max_paused_share = 0.5;    // Of the reserve.
 constexpr double min_playing_share = 0.95;  // Of the entitlements.
 constexpr double certain_supply_share = 0.9;
+// While a rendition is stopped, no load tests the supply, part of which may be overstated or out of
+// the audience's reach.
+constexpr double untested_supply_share = 0.75;
 // Excess repairs stop below the load at which an edge counts as saturated and joins stop.
 constexpr double max_excess_repair_utilization = 0.85;
 constexpr Duration report_delay = 2500ms;  // A player's renewal, and an edge's report.
@@ -118,7 +121,10 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
   decay_rate(successor_rate_, successor_duration);
   if (get_headroom() >= ByteRate{}) whole_time_ = now;
   if (now - whole_time_ > max_cut_duration) successor_rate_ = {};
+  if (!has_been_warm_) forgotten_rate_ = clamp_to_positive(previous_rate_ - get_committed());
+  if (now - previous_rate_time_ > get_hold_duration(settings_)) forgotten_rate_ = {};
   update_entitlement_limit();
+  has_been_warm_ |= conditions.is_warm;
   const double remainder =
       clamp_to_positive(capacity_ * max_excess_repair_utilization - get_load()).bytes_per_second;
   excess_repair_bucket_.set_limits(now, remainder,
@@ -128,18 +134,36 @@ void Ledger::set_conditions(TimePoint now, const EdgeConditions& conditions) {
 // While many players switch, as when a rendition stops and returns, the rates do not show what
 // their entitlements leave free. Joins therefore keep to the room that there was before.
 void Ledger::update_entitlement_limit() {
-  if (rates_.playing < rates_.entitled * min_playing_share &&
-      now_ - limit_time_ <= max_cut_duration)
+  const bool is_lowered = rates_.playing < rates_.entitled * min_playing_share;
+  if (is_lowered && has_been_warm_ &&
+      now_ - std::max(limit_time_, ladder_change_time_) <= max_cut_duration)
     return;
-  const ByteRate headroom = clamp_to_positive(get_headroom() - switching_rate_);
+  const ByteRate headroom = clamp_to_positive(
+      get_headroom() - switching_rate_ - (is_lowered ? get_entitlement_reserve() : ByteRate{}));
   const bool is_full = headroom * std::max(1, lease_count_) < rates_.entitled;
-  entitlement_limit_ = rates_.entitled + headroom + (is_full ? ByteRate{} : get_idle_fog_rate());
-  if (rates_.playing >= rates_.entitled * min_playing_share) limit_time_ = now_;
+  const ByteRate idle_fog_rate = clamp_to_positive(
+      get_idle_fog_rate() - (is_lowered ? rates_.entitled - rates_.playing : ByteRate{}));
+  entitlement_limit_ = rates_.entitled + headroom + (is_full ? ByteRate{} : idle_fog_rate);
+  if (!is_lowered) limit_time_ = now_;
 }
 
 void Ledger::set_stripe_rate(TrackId track_id, ByteRate stripe_rate) {
   track_totals_[track_id].stripe_rate = stripe_rate;
   update_rates();
+}
+
+void Ledger::set_track_stopped(TrackId track_id, bool is_stopped) {
+  TrackTotal& total = track_totals_[track_id];
+  if (std::exchange(total.is_stopped, is_stopped) != is_stopped && total.has_entitlements() &&
+      has_been_warm_) {
+    ladder_change_time_ = now_;
+  }
+}
+
+void Ledger::add_previous_commitments(ByteRate rate, Duration age) {
+  if (rate <= previous_rate_) return;
+  previous_rate_ = rate;
+  previous_rate_time_ = now_ - age;
 }
 
 void Ledger::set_fog_population(double node_count, double size_variation, double load_variation) {
@@ -207,13 +231,38 @@ ByteRate Ledger::get_idle_fog_rate() const {
   return clamp_to_positive(get_player_supply() * certain_supply_share - rates_.fog);
 }
 
+ByteRate Ledger::get_fog_cover(ByteRate lacking_rate) const {
+  const bool has_stopped_entitlements = std::ranges::any_of(track_totals_, [](const auto& entry) {
+    return entry.second.is_stopped && entry.second.has_entitlements();
+  });
+  if (!has_stopped_entitlements) return std::min(lacking_rate, get_idle_fog_rate());
+  // A player that needs direct stripes on a lower rendition will need them on its own too.
+  return std::min(lacking_rate * (rates_.fog / std::max(rates_.playing, ByteRate{1})),
+                  clamp_to_positive(get_player_supply() * untested_supply_share - rates_.fog));
+}
+
+ByteRate Ledger::get_stopped_feed_rate() const {
+  double feed_count = 0;
+  for (const auto& [track_id, total] : track_totals_)
+    feed_count = std::max(feed_count, total.weighted_counts.feed);
+  ByteRate rate;
+  for (const auto& [track_id, total] : track_totals_) {
+    if (!total.is_stopped) continue;
+    const StripeUsage<double>& counts = total.weighted_counts;
+    rate += total.stripe_rate * std::max(0.0, std::min(feed_count, counts.entitled) - counts.feed);
+  }
+  return rate;
+}
+
 ByteRate Ledger::get_entitlement_reserve() const {
   // Raises are revocable, so they offset what other players lack.
-  const ByteRate lacking_rate = clamp_to_positive(rates_.entitled - rates_.playing);
-  const ByteRate fog_rate = std::min(lacking_rate, get_idle_fog_rate());
+  const ByteRate lacking_rate =
+      clamp_to_positive(rates_.entitled + rates_.held_fog + rates_.held_direct - rates_.playing);
+  const ByteRate fog_rate = get_fog_cover(clamp_to_positive(lacking_rate - rates_.held_direct));
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.
   return lacking_rate - fog_rate + fog_rate * (get_cut_ratio() + settings_.repair_reserve) +
-         clamp_to_positive(rates_.paused - get_reserve() * max_paused_share);
+         clamp_to_positive(rates_.paused - get_reserve() * max_paused_share) +
+         get_stopped_feed_rate() + forgotten_rate_;
 }
 
 ByteRate Ledger::get_waived_repair_reserve() const {

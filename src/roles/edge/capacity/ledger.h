@@ -27,6 +27,9 @@ struct StripeUsage {
   Amount redundant{};  // The part of `playing` whose player has revocable stripes.
   Amount paused{};     // The part of `playing` whose player's line carries no rendition.
   Amount entitled{};   // The same as `playing`, in the rendition that the player may claim.
+  // What a player that has left had from fog nodes and from edges. It is kept for its restart.
+  Amount held_fog{};
+  Amount held_direct{};
 
   void add_usage(const auto& stripe_counts, Amount stripe_cost) {
     feed += stripe_cost * stripe_counts.feed;
@@ -41,6 +44,8 @@ struct StripeUsage {
     redundant += stripe_cost * stripe_counts.redundant;
     paused += stripe_cost * stripe_counts.paused;
     entitled += stripe_cost * stripe_counts.entitled;
+    held_fog += stripe_cost * stripe_counts.held_fog;
+    held_direct += stripe_cost * stripe_counts.held_direct;
   }
 };
 
@@ -101,6 +106,12 @@ class Ledger {
   void set_capacity(ByteRate capacity) { capacity_ = capacity; }
   // Applies to all present reservations of the track too.
   void set_stripe_rate(TrackId track_id, ByteRate stripe_rate);
+  // A stopped track has no input, and the entitlements to it stay reserved.
+  void set_track_stopped(TrackId track_id, bool is_stopped);
+  // Call with get_lasting_rate of the edge's previous process, and its age. What the warm-up does
+  // not account for stays reserved for the rest of the hold duration, since its players may be out
+  // of contact.
+  void add_previous_commitments(ByteRate rate, Duration age);
   // `node_count` is for the whole system.
   void set_fog_population(double node_count, double size_variation, double load_variation);
   // This edge's shares of the system's players and of its fog nodes. Both must be positive.
@@ -156,6 +167,13 @@ class Ledger {
   [[nodiscard]] ByteRate get_growth_reserve(ByteRate fog_rate) const;
   // Everything that admitted players may call on, the reserve included.
   [[nodiscard]] ByteRate get_committed() const;
+  // The same, with what lowered and absent players need for their return.
+  [[nodiscard]] ByteRate get_claimed_rate() const {
+    return get_committed() + get_entitlement_reserve();
+  }
+  // What players and feeds would claim again after a restart of the edge.
+  [[nodiscard]] ByteRate get_lasting_rate() const { return get_committed() + forgotten_rate_; }
+  [[nodiscard]] bool has_been_warm() const { return has_been_warm_; }
   // What the edge sends continuously now.
   [[nodiscard]] ByteRate get_load() const {
     return rates_.feed + rates_.direct + steady_repair_rate_;
@@ -168,6 +186,10 @@ class Ledger {
     ByteRate stripe_rate{1};
     StripeUsage<double> weighted_counts;
     int lease_count = 0;
+    bool is_stopped = false;
+
+    // The counts are sums of weights, which leave a rounding error.
+    [[nodiscard]] bool has_entitlements() const { return weighted_counts.entitled > 1; }
   };
 
   // Like replace_usage, for a client that may have moved to another edge.
@@ -182,6 +204,10 @@ class Ledger {
   [[nodiscard]] ByteRate get_waived_repair_reserve() const;
   // The part of get_player_supply that is certainly idle.
   [[nodiscard]] ByteRate get_idle_fog_rate() const;
+  // The part of `lacking_rate` that fog nodes can be relied on to supply.
+  [[nodiscard]] ByteRate get_fog_cover(ByteRate lacking_rate) const;
+  // The feeds that fog nodes will request when the stopped tracks return.
+  [[nodiscard]] ByteRate get_stopped_feed_rate() const;
   // What the edge would commit besides if every player returned to its entitlement.
   [[nodiscard]] ByteRate get_entitlement_reserve() const;
 
@@ -202,9 +228,14 @@ class Ledger {
   ByteRate successor_rate_;  // These three decay.
   ByteRate moved_rate_;      // It may now be at an edge that has yet to report it.
   ByteRate joined_rate_;
+  ByteRate previous_rate_;
+  ByteRate forgotten_rate_;  // The part of previous_rate_ that did not return during the warm-up.
+  TimePoint previous_rate_time_;
+  bool has_been_warm_ = false;
   ByteRate entitlement_limit_;
   TimePoint limit_time_;  // When nearly all players last had their entitlements.
-  TimePoint whole_time_;  // When the reserve was last whole.
+  TimePoint ladder_change_time_ = infinite_past;  // A track with entitlements stopped or returned.
+  TimePoint whole_time_;                          // When the reserve was last whole.
 
   TokenBucket excess_repair_bucket_{0, 0};  // In wire bytes.
   std::deque<ByteRate> repair_samples_;

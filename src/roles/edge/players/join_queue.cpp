@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace fogrelay::edge {
+namespace {
+
+// A player whose rendition has no input moves to another one after its admission.
+bool has_input(const EdgeTrack& track) {
+  return track.get_stream_rate() > ByteRate{} || track.has_live_stream();
+}
+
+}  // namespace
 
 void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   EdgeSession& session = sessions_.get_session(peer);
@@ -12,34 +20,72 @@ void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& up
                               .arrival_index = ++queue_counter_};
   }
   // The player's class changes once it knows its NAT type.
-  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
+  erase_entries(peer, *session.queue_position);
   if (session.is_first_join && !session.is_restart() &&
       sessions_.end_previous_session(now, session.key->viewer_id)) {
     session.queue_position->is_first_join = false;
     session.queue_position->is_restart = true;
   }
-  waiting_queues_.at(static_cast<std::size_t>(session.join_class))
+  TrackQueues& queues = queues_[session.track->id];
+  queues.track = session.track;
+  queues.by_class.at(static_cast<std::size_t>(session.join_class))
       .emplace(*session.queue_position, peer);
-  counted_peers_.erase(peer);
-  if (!update.is_queued_elsewhere) counted_peers_.insert(peer);
+  if (!update.is_queued_elsewhere) queues.counted_peers.insert(peer);
 }
 
 void JoinQueue::remove_player(PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
   if (!session.queue_position) return;
-  for (WaitingQueue& queue : waiting_queues_) queue.erase(*session.queue_position);
+  erase_entries(peer, *session.queue_position);
   session.queue_position.reset();
-  counted_peers_.erase(peer);
+}
+
+void JoinQueue::erase_entries(PeerIndex peer, const QueuePosition& position) {
+  for (auto& [track_id, queues] : queues_) {
+    for (WaitingQueue& queue : queues.by_class) queue.erase(position);
+    queues.counted_peers.erase(peer);
+  }
+}
+
+std::size_t JoinQueue::get_waiting_count() const {
+  std::size_t count = 0;
+  for (const auto& [track_id, queues] : queues_) count += queues.counted_peers.size();
+  return count;
+}
+
+std::size_t JoinQueue::get_admissible_count() const {
+  std::size_t count = 0;
+  for (const auto& [track_id, queues] : queues_)
+    count += has_input(*queues.track) ? queues.counted_peers.size() : 0;
+  return count;
+}
+
+const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
+    std::size_t class_index) const {
+  const WaitingQueue::value_type* first = nullptr;
+  for (const auto& [track_id, queues] : queues_) {
+    const WaitingQueue& queue = queues.by_class.at(class_index);
+    if (queue.empty() || !has_input(*queues.track)) continue;
+    const auto& [position, peer] = *queue.begin();
+    if (first != nullptr && first->first < position) continue;
+    const EdgeTrack& track = renditions_.get_join_track(sessions_.get_session(peer));
+    if (context_.get_stripe_rate(track.id, peer) * data_stripe_count <=
+        context_.ledger.get_capacity()) {
+      first = &*queue.begin();
+    }
+  }
+  return first;
 }
 
 std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
   const WaitingQueue::value_type* first = nullptr;
-  for (const WaitingQueue& queue : waiting_queues_) {
-    if (queue.empty()) continue;
-    const auto& [position, peer] = *queue.begin();
+  for (std::size_t index = 0; index < join_class_count; ++index) {
+    const WaitingQueue::value_type* entry = find_first_admissible(index);
+    if (entry == nullptr) continue;
+    const auto& [position, peer] = *entry;
     if ((first == nullptr || position < first->first) &&
         (!position.is_first_join || has_room(now, peer))) {
-      first = &*queue.begin();
+      first = entry;
     }
   }
   return first != nullptr && has_room(now, first->second) ? std::optional{first->second}
@@ -48,8 +94,8 @@ std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
 
 bool JoinQueue::has_cheap_waiting_player() const {
   for (std::size_t index = 0; index < join_class_count; ++index) {
-    if (!waiting_queues_.at(index).empty() &&
-        !join_classes_.is_expensive(static_cast<JoinClass>(index)))
+    if (!join_classes_.is_expensive(static_cast<JoinClass>(index)) &&
+        find_first_admissible(index) != nullptr)
       return true;
   }
   return false;
@@ -59,7 +105,6 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   const Ledger& ledger = context_.ledger;
   const EdgeSession& session = sessions_.get_session(peer);
   const EdgeTrack& track = renditions_.get_join_track(session);
-  if (track.get_stream_rate() == ByteRate{}) return false;
   const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
   // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
   // the reserve is short, others take a leaver's fog stripes at once, so every join seems

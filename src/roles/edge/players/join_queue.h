@@ -23,14 +23,27 @@ class JoinQueue {
   void add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // Has no effect if the player does not wait.
   void remove_player(PeerIndex peer);
-  // The first player for which there is room. Nobody passes one that rejoins.
+  // The first player for which there is room. Nobody passes one that rejoins, unless no departure
+  // could make room for it.
   [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now) const;
   // A player waits at several edges, and one of them counts it.
-  [[nodiscard]] std::size_t get_waiting_count() const { return counted_peers_.size(); }
+  [[nodiscard]] std::size_t get_waiting_count() const;
+  // The same, without the players that wait for their stream's input.
+  [[nodiscard]] std::size_t get_admissible_count() const;
 
  private:
   using WaitingQueue = std::map<QueuePosition, PeerIndex>;
+  struct TrackQueues {
+    const EdgeTrack* track = nullptr;
+    // The classes have different limits, so they queue apart.
+    std::array<WaitingQueue, join_class_count> by_class;
+    std::set<PeerIndex> counted_peers;
+  };
 
+  void erase_entries(PeerIndex peer, const QueuePosition& position);
+  // The first player of the class that the edge could serve if it had no other, or nullptr.
+  [[nodiscard]] const WaitingQueue::value_type* find_first_admissible(
+      std::size_t class_index) const;
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer) const;
   [[nodiscard]] bool has_cheap_waiting_player() const;
 
@@ -38,10 +51,8 @@ class JoinQueue {
   PlayerSessions& sessions_;
   const JoinClasses& join_classes_;
   const RenditionPlanner& renditions_;
-  // The classes have different limits, so they queue apart.
-  std::array<WaitingQueue, join_class_count> waiting_queues_;
+  std::map<TrackId, TrackQueues> queues_;
   std::uint64_t queue_counter_ = 0;
-  std::set<PeerIndex> counted_peers_;
 };
 
 }  // namespace fogrelay::edge

@@ -49,7 +49,9 @@ void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack&
 
 bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
-  if (!session.is_confirmed() || !session.is_home || !session.track->has_live_stream()) {
+  // A player leaves a track of which the edge has had no chunk through offer_live_track.
+  if (!session.is_confirmed() || !session.is_home || !session.track->has_live_stream() ||
+      session.track->has_stopped_unseen()) {
     cancel_switch(peer);
     return false;
   }

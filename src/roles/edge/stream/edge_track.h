@@ -26,15 +26,22 @@ struct EdgeTrack {
     return meter.get_planning_cost().rate * data_stripe_count;
   }
 
+  // True if the track stopped before this edge had a chunk of it.
+  [[nodiscard]] bool has_stopped_unseen() const {
+    return is_stopped && get_stream_rate() == ByteRate{};
+  }
+
   [[nodiscard]] bool has_live_stream() const {
     return stream != nullptr && !stream->renditions.empty();
   }
 
   TrackId id;
-  // These two are from the last catalog that listed the track. `stream` is null before that.
+  // These three are from the last catalog that named the track. `stream` is null before that.
   const EdgeStream* stream = nullptr;
   Bitrate mean_rate;
-  bool is_live = false;  // It is among its stream's renditions.
+  Bitrate planning_rate;
+  bool is_stopped = false;  // The catalog has named the track, and does not list it now.
+  bool is_live = false;     // It is among its stream's renditions.
   ChunkStore store;
   StreamMeter meter;
   EpochHistory epochs;

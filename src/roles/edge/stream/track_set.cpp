@@ -27,15 +27,24 @@ bool TrackSet::is_awaiting_first_chunks(TimePoint now, const Catalog& catalog) {
 void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
   if (is_awaiting_first_chunks(now, catalog)) return;
   for (auto& [name, stream] : streams_) stream.renditions.clear();
-  for (auto& [id, track] : tracks_) track.is_live = false;
+  for (auto& [id, track] : tracks_) {
+    track.is_live = false;
+    track.is_stopped = track.stream != nullptr;
+  }
   ByteRate largest_rate;
   for (const CatalogStream& listed_stream : catalog.streams) {
     EdgeStream& stream = streams_[listed_stream.name];
     if (stream.id == 0) stream = {listed_stream.name, derive_stream_id(listed_stream.name)};
-    for (const CatalogTrack& rendition : listed_stream.renditions) {
+    const auto describe_track = [&](const CatalogTrack& rendition, bool is_stopped) -> EdgeTrack& {
       EdgeTrack& track = add_track(rendition.id);
       track.stream = &stream;
       track.mean_rate = rendition.mean_rate;
+      track.planning_rate = rendition.planning_rate;
+      track.is_stopped = is_stopped;
+      return track;
+    };
+    for (const CatalogTrack& rendition : listed_stream.renditions) {
+      EdgeTrack& track = describe_track(rendition, false);
       track.is_live = track.get_stream_rate() > ByteRate{};
       if (track.is_live) stream.renditions.push_back(&track);
       if (track.get_stream_rate() <= largest_rate) continue;
