@@ -13,24 +13,32 @@ bool is_token_authentic(DenialCause cause) {
   return cause != DenialCause::malformed && cause != DenialCause::wrong_key;
 }
 
+std::optional<Principal> authenticate_lease(const ServerConfig& config, TimePoint now,
+                                            ByteView bytes) {
+  const Duration wall_time = config.get_wall_time(now);
+  const std::optional<Lease> lease = config.keys->open_lease(bytes);
+  if (!lease || lease->access_expiry <= wall_time ||
+      lease->access_expiry > wall_time + lease_access_duration + max_clock_error) {
+    return std::nullopt;
+  }
+  return Principal{
+      .id = lease->viewer_id,
+      .access_expiry = now + std::min(lease->access_expiry - wall_time, lease_access_duration),
+      .token_expiry = Duration::min(),
+      .match = lease->match};
+}
+
 Authentication authenticate_viewer(const ServerConfig& config, TimePoint now,
                                    const Credential& credential) {
   if (!config.verify_viewer_token) return Denial{DenialCause::wrong_audience};
-  const Duration wall_time = config.get_wall_time(now);
   if (credential.kind == CredentialKind::lease) {
-    const std::optional<Lease> lease = config.keys->open_lease(credential.bytes);
-    if (!lease || lease->access_expiry <= wall_time ||
-        lease->access_expiry > wall_time + lease_access_duration + max_clock_error) {
-      return Denial{DenialCause::invalid_lease};
-    }
-    Principal principal{lease->viewer_id,
-                        now + std::min(lease->access_expiry - wall_time, lease_access_duration)};
-    principal.token_validity_time = lease->access_expiry - lease_access_duration;
-    if (lease->stream_id != 0) principal.stream_access.stream_ids.emplace(1, lease->stream_id);
-    return principal;
+    const std::optional<Principal> holder = authenticate_lease(config, now, credential.bytes);
+    return holder ? Authentication{*holder} : Denial{DenialCause::invalid_lease};
   }
   const std::string_view token = to_string_view(credential.bytes);
-  const TokenVerdict verdict = config.verify_viewer_token(token, wall_time);
+  // Read first, because another thread may replace the keys.
+  const std::uint64_t login_key_version = config.get_login_key_version();
+  const TokenVerdict verdict = config.verify_viewer_token(token, config.get_wall_time(now));
   if (const auto* cause = std::get_if<DenialCause>(&verdict)) {
     if (!config.read_token_claims || !is_token_authentic(*cause)) return Denial{*cause};
     return Denial{*cause, config.keys->derive_viewer_id(config.read_token_claims(token).subject)};
@@ -39,9 +47,8 @@ Authentication authenticate_viewer(const ServerConfig& config, TimePoint now,
   const auto& subject =
       restricted != nullptr ? restricted->subject : std::get<std::string>(verdict);
   Principal principal{config.keys->derive_viewer_id(subject), now + lease_access_duration};
-  if (config.read_token_claims) {
-    principal.token_validity_time = config.read_token_claims(token).expiry;
-  }
+  principal.login_key_version = login_key_version;
+  if (config.read_token_claims) principal.token_expiry = config.read_token_claims(token).expiry;
   if (restricted != nullptr) {
     std::ranges::transform(restricted->stream_names,
                            std::back_inserter(principal.stream_access.stream_ids.emplace()),
@@ -81,6 +88,41 @@ Authentication authenticate_peer(const ServerConfig& config, TimePoint now, Peer
       }
   }
   return Denial{DenialCause::malformed};
+}
+
+bool is_admitted_to_current_match(const ServerConfig& config, TimePoint now,
+                                  std::uint64_t viewer_id, ByteView lease) {
+  const std::optional<Lease> content = config.keys->open_lease(lease);
+  return content && content->viewer_id == viewer_id &&
+         config.get_wall_time(now) < content->expiry &&
+         content->match.covers_match(config.get_current_match(content->match.stream_id));
+}
+
+MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principal& viewer,
+                             std::uint64_t stream_id, ByteView lease) {
+  const MatchId match = config.get_current_match(stream_id);
+  const auto has_joined = [&](const Principal& principal) {
+    return principal.match && principal.match->covers_match(match);
+  };
+  if (!has_joined(viewer)) {
+    const std::optional<Principal> holder = authenticate_lease(config, now, lease);
+    if (holder && holder->id == viewer.id && (has_joined(*holder) || !viewer.match)) {
+      viewer.match = holder->match;
+      viewer.access_expiry = std::max(viewer.access_expiry, holder->access_expiry);
+    }
+  }
+  if (has_joined(viewer)) {
+    viewer.match->stream_id = stream_id;
+    return MatchAccess::granted;
+  }
+  if (viewer.token_expiry <= config.get_wall_time(now) ||
+      viewer.login_key_version != config.get_login_key_version()) {
+    return MatchAccess::needs_token;
+  }
+  if (!viewer.stream_access.allows_stream(stream_id)) return MatchAccess::forbidden;
+  if (stream_id != 0) viewer.match = match;
+  viewer.access_expiry = now + lease_access_duration;
+  return MatchAccess::granted;
 }
 
 }  // namespace fogrelay::inline transport

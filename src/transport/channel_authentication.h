@@ -17,15 +17,34 @@ inline constexpr Duration lease_access_duration = 4h;
 struct Principal {
   std::uint64_t id = 0;     // The fog node id, or a hash of the viewer's subject.
   TimePoint access_expiry;  // Of a viewer: until when its leases open channels.
+  // These three describe a viewer's token. A channel that a lease has opened has an expired one.
   StreamAccess stream_access;
-  // Of a viewer: the latest wall time at which its token is known to be valid.
-  Duration token_validity_time = Duration::max();
+  Duration token_expiry = Duration::max();  // A wall time.
+  std::uint64_t login_key_version = 0;      // When the token was verified.
+  // The match that the viewer has joined, and may watch whatever becomes of its token.
+  std::optional<MatchId> match;
   Generation token_generation = 0;  // Of a fog node or a server.
+};
+
+enum class MatchAccess : std::uint8_t {
+  granted,
+  forbidden,    // The token is valid, and does not list the stream.
+  needs_token,  // The viewer has not joined the match, and its token is not known to be valid.
 };
 
 using Authentication = std::variant<Principal, Denial>;
 
 [[nodiscard]] Authentication authenticate_peer(const ServerConfig& config, TimePoint now,
                                                PeerRole role, const Credential& credential);
+
+// Decides whether `viewer` may now watch the current match of a stream, and sets viewer.match if
+// it joins that match with `lease` or with its token. `lease` may be empty. A `stream_id` of zero
+// stands for an unknown stream, which only a token for all streams opens.
+[[nodiscard]] MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now,
+                                           Principal& viewer, std::uint64_t stream_id,
+                                           ByteView lease = {});
+// True if `lease` proves the admission of `viewer_id` to a match that has not ended.
+[[nodiscard]] bool is_admitted_to_current_match(const ServerConfig& config, TimePoint now,
+                                                std::uint64_t viewer_id, ByteView lease);
 
 }  // namespace fogrelay::inline transport

@@ -31,9 +31,9 @@ void ChannelClient::send_message(TimePoint now, ByteView message) {
       credential_.kind == CredentialKind::token && find_lease_key() && !exchange_keys()) {
     reset_state();
   }
-  const bool is_token_due = identity_->role == PeerRole::viewer
-                                ? now - credential_time_ > token_presentation_interval
-                                : token_version_ != identity_->token_version;
+  const bool is_token_due =
+      token_version_ != identity_->token_version ||
+      (identity_->role == PeerRole::viewer && now - credential_time_ > token_presentation_interval);
   if (state_ == State::established && is_token_due) {
     select_credential(credential_.serial + 1, CredentialKind::token);
     credential_time_ = now;
@@ -149,8 +149,12 @@ bool ChannelClient::exchange_keys() {
   return true;
 }
 
+ByteView ChannelClient::get_lease() const {
+  return identity_->lease.empty() && uses_queue_lease_ ? identity_->queue_lease : identity_->lease;
+}
+
 std::optional<LeaseKey> ChannelClient::find_lease_key() const {
-  return is_lease_refused_ ? std::nullopt : parse_lease_key(identity_->lease);
+  return is_lease_refused_ ? std::nullopt : parse_lease_key(get_lease());
 }
 
 // Anyone on the path can forge a denial without a MAC, so that one must not end a session.
@@ -170,16 +174,21 @@ void ChannelClient::handle_denial_packet(TimePoint now, ByteView body) {
 // The lease and the token take turns, because a server whose clock was wrong may accept either
 // later.
 void ChannelClient::handle_denial(TimePoint now, DenialCause cause) {
+  const bool is_current_token = to_string_view(credential_.bytes) == identity_->token;
+  // The token precedes a queue lease, because servers do not defer the key exchanges of leases.
+  uses_queue_lease_ = is_current_token && !is_lease_refused_ && identity_->lease.empty() &&
+                      !identity_->queue_lease.empty() && !ends_session(cause);
   is_lease_refused_ = credential_.kind == CredentialKind::lease;
-  if (to_string_view(credential_.bytes) == identity_->token || ends_session(cause)) {
+  if ((is_current_token && !uses_queue_lease_) || ends_session(cause)) {
     denial_backoff_end_time_ =
         now + first_denial_backoff * (1 << std::min(denial_count_++, max_denial_doubling_count));
     denied_token_hash_ = hash_token();
     denial_cause_ = cause;
+    denial_time_ = state_ == State::connecting ? credential_time_ : now;
     reset_state();
     return;
   }
-  // The current token is untried. The server has opened nothing, so the generation stays.
+  // Another credential is untried. The server has opened nothing, so the generation stays.
   const std::uint32_t generation = generation_;
   reset_state();
   generation_ = generation;
@@ -199,7 +208,7 @@ std::optional<ByteView> ChannelClient::handle_reply(ByteView datagram) {
   if (state_ != State::established && datagram[1] == credential_.serial) {
     state_ = State::established;
     credential_.bytes = Bytes{};
-    is_lease_refused_ = false;
+    is_lease_refused_ = uses_queue_lease_ = false;
     denial_count_ = 0;
   }
   if (packet->plaintext.empty()) return std::nullopt;
@@ -227,7 +236,7 @@ void ChannelClient::set_observed_address(ByteView bytes) {
 
 void ChannelClient::select_credential(std::uint8_t serial, CredentialKind kind) {
   const ByteView bytes =
-      kind == CredentialKind::lease ? ByteView{identity_->lease} : to_byte_view(identity_->token);
+      kind == CredentialKind::lease ? get_lease() : to_byte_view(identity_->token);
   token_version_ = identity_->token_version;
   credential_.serial = serial;
   credential_.kind = kind;

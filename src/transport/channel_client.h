@@ -51,8 +51,10 @@ class ChannelClient {
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
   // True from a refusal of the token until the server next accepts a channel.
   [[nodiscard]] bool is_denied() const { return denial_count_ > 0; }
-  // Requires is_denied().
+  // These two require is_denied().
   [[nodiscard]] DenialCause get_denial_cause() const { return denial_cause_; }
+  // For a refused handshake, this is the time of its cookie.
+  [[nodiscard]] TimePoint get_denial_time() const { return denial_time_; }
   // The client's address as the server sees it.
   [[nodiscard]] const std::optional<Address>& get_observed_address() const {
     return observed_address_;
@@ -70,6 +72,7 @@ class ChannelClient {
   void handle_cookie(TimePoint now, ByteView datagram);
   // Chooses the credential, and derives the keys. Returns false if first_message_ is invalid.
   [[nodiscard]] bool exchange_keys();
+  [[nodiscard]] ByteView get_lease() const;
   [[nodiscard]] std::optional<LeaseKey> find_lease_key() const;
   void handle_denial_packet(TimePoint now, ByteView body);
   void handle_denial(TimePoint now, DenialCause cause);
@@ -102,8 +105,10 @@ class ChannelClient {
   std::optional<Address> observed_address_;
   bool has_received_probe_ = false;
   bool is_lease_refused_ = false;
+  bool uses_queue_lease_ = false;
   std::uint32_t denial_count_ = 0;
   DenialCause denial_cause_{};
+  TimePoint denial_time_;
   std::uint64_t denied_token_hash_ = 0;
   TimePoint denial_backoff_end_time_ = infinite_past;
 };

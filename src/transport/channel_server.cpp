@@ -115,26 +115,10 @@ void ChannelServer::close_with_denial(TimePoint now, PeerIndex peer, const Denia
   }
 }
 
-bool ChannelServer::enforce_match_access(TimePoint now, PeerIndex peer,
-                                         const std::string& stream_name) {
-  Peer& viewer = channels_[peer].peer;
-  // The role answers such a request itself, on the open channel.
-  if (config_.report_denial && viewer.stream_access.stream_ids &&
-      !viewer.stream_access.allows_stream(derive_stream_id(stream_name))) {
-    config_.report_denial(now, viewer.address, {DenialCause::not_entitled, viewer.id});
-  }
-  if (!config_.find_match_start_time) return true;
-  const std::optional<Duration> start_time = config_.find_match_start_time(stream_name);
-  if (!start_time) return true;
-  if (viewer.token_validity_time < *start_time) {
-    lease_refusals_[viewer.id] = {*start_time, now + cookie_lifetime};
-    close_channel(now, peer);
-    return false;
-  }
-  // The viewer's leases must prove the same to other edges, whatever the error of rounding.
-  const TimePoint local_start_time = now + (*start_time - config_.get_wall_time(now)) + 1s;
-  viewer.access_expiry = std::max(viewer.access_expiry, local_start_time + lease_access_duration);
-  return true;
+void ChannelServer::request_token(TimePoint now, PeerIndex peer) {
+  const Peer& viewer = channels_[peer].peer;
+  if (viewer.match) lease_refusals_[viewer.id] = {*viewer.match, now + cookie_lifetime};
+  close_channel(now, peer);
 }
 
 void ChannelServer::enforce_access(TimePoint now, PeerIndex peer) {
@@ -392,8 +376,7 @@ Authentication ChannelServer::authenticate_client(TimePoint now, PeerRole role,
   if (principal == nullptr) return authentication;
   if (is_revoked(role, principal->id)) return Denial{DenialCause::revoked_account, principal->id};
   if (const auto refusal = lease_refusals_.find(principal->id);
-      credential.kind == CredentialKind::lease && refusal != lease_refusals_.end() &&
-      principal->token_validity_time < refusal->second.match_start_time) {
+      refusal != lease_refusals_.end() && principal->match == refusal->second.match) {
     return Denial{DenialCause::invalid_lease};
   }
   return authentication;
@@ -420,15 +403,18 @@ void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential
   listener_.handle_open(now, peer);
 }
 
-// An invalid token ends no session. It only leaves access_expiry as it is.
+// An invalid token ends no session. It only leaves the principal as it is.
 void ChannelServer::renew_access(TimePoint now, Channel& channel, const Credential& credential) {
-  channel.credential_serial = credential.serial;
+  // The client repeats a credential that is not acknowledged.
   if (channel.peer.role == PeerRole::viewer && !renewal_limit_.try_consume_tokens(now, 1)) return;
+  channel.credential_serial = credential.serial;
   const Authentication authentication =
       authenticate_peer(config_, now, channel.peer.role, credential);
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal != nullptr && principal->id == channel.peer.id) {
+    const std::optional<MatchId> match = channel.peer.match;
     static_cast<Principal&>(channel.peer) = *principal;
+    if (match) channel.peer.match = match;
   } else {
     ++refused_renewal_count_;
   }

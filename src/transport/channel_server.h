@@ -67,11 +67,18 @@ class ChannelServer {
   void close_channel(TimePoint now, PeerIndex peer);
   // Closes the channel, and tells its client why. For an open one, ends_session(cause) must hold.
   void deny_channel(TimePoint now, PeerIndex peer, DenialCause cause);
-  // Returns false, and closes the viewer's channel, unless its token was still valid when the
-  // current match of `stream_name` started. The viewer's next channel then needs a token. A stream
-  // that the token does not list is only reported as a denial.
-  [[nodiscard]] bool enforce_match_access(TimePoint now, PeerIndex peer,
-                                          const std::string& stream_name);
+  // Applies authorize_viewer to the viewer of an open channel.
+  [[nodiscard]] MatchAccess authorize_peer(TimePoint now, PeerIndex peer, std::uint64_t stream_id,
+                                           ByteView lease = {}) {
+    return authorize_viewer(config_, now, channels_[peer].peer, stream_id, lease);
+  }
+  // Closes the viewer's channel. Its next one needs a token, or a lease of another match.
+  void request_token(TimePoint now, PeerIndex peer);
+  // Counts a refusal that the role answers itself, on the open channel.
+  void record_forbidden_stream(TimePoint now, PeerIndex peer) {
+    const Peer& viewer = channels_[peer].peer;
+    record_denial(now, viewer.address, {DenialCause::not_entitled, viewer.id});
+  }
   void set_revoked_viewers(std::set<std::uint64_t> ids) { revoked_viewer_ids_ = std::move(ids); }
   // Call about every second. It also closes the channels of revoked viewers and retired tokens.
   void close_idle_channels(TimePoint now);
@@ -176,9 +183,9 @@ class ChannelServer {
   TokenBucket renewal_limit_;
   std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
   std::set<std::uint64_t> revoked_viewer_ids_;
-  // By viewer id: the viewer's leases from before `match_start_time` open no channel.
+  // By viewer id: the viewer's leases for `match` open no channel.
   struct LeaseRefusal {
-    Duration match_start_time{};
+    MatchId match;
     TimePoint end_time;
   };
   std::unordered_map<std::uint64_t, LeaseRefusal> lease_refusals_;

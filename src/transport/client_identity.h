@@ -17,20 +17,21 @@ struct ClientIdentity {
 
   // Takes constant time unless the ring has changed.
   void follow_key_ring() const;
+  // Open channels present `new_token` with their next message, if it differs.
+  void replace_token(std::string new_token) const;
   // Returns the answer to the server.
   [[nodiscard]] KeyReport apply_key_update(const KeyUpdate& update) const;
 
   PeerRole role;
   mutable std::string token;                // May change at any time.
-  mutable std::uint32_t token_version = 0;  // Increases when a rotation replaces the token.
-  Bytes lease;  // If not empty, new channels present it first, in place of the token.
+  mutable std::uint32_t token_version = 0;  // Increases when the token is replaced.
+  Bytes lease;        // If not empty, new channels present it first, in place of the token.
+  Bytes queue_lease;  // Without `lease`, new channels present it if the token is refused.
   mutable TrustedKeys keys;
   Key128 nonce_key;
   mutable noise::KeyPairGenerator ephemeral_keys;
 
  private:
-  void replace_token(std::string new_token) const;
-
   std::shared_ptr<const KeyRing> ring_;
   mutable std::optional<std::uint32_t> ring_version_;
 };

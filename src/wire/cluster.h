@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -76,18 +77,23 @@ struct Denial {
   std::optional<std::uint64_t> viewer_id;  // Set if the client has proved its account.
 };
 
+// MatchId::serial by MatchId::stream_id. An absent stream has the serial 0.
+using MatchSerials = std::map<std::uint64_t, std::uint32_t>;
+
 struct ServerConfig : NodeConfig {
   // Shared by origins, edges and schedulers. Between two calls of the role, the driver may assign a
   // successor to the ring.
   std::shared_ptr<const KeyRing> keys = make_key_ring({});
+  // Between two calls of the role, the driver may raise the serials.
+  std::shared_ptr<MatchSerials> match_serials = std::make_shared<MatchSerials>();
   // The driver's present difference between the wall clock and the node's clock. It changes when
   // the wall clock is stepped, so do not store the result.
   std::function<Duration()> get_wall_clock_offset = [] { return Duration{}; };
   ViewerTokenVerifier verify_viewer_token;  // Empty: no viewer is accepted.
+  // Changes whenever the keys of verify_viewer_token do.
+  std::function<std::uint64_t()> get_login_key_version = [] { return std::uint64_t{0}; };
   // The remaining members are optional. This one does not verify `token`.
   std::function<TokenClaims(std::string_view token)> read_token_claims;
-  // Returns the wall time at which an operator started the current match of a stream.
-  std::function<std::optional<Duration>(const std::string& stream_name)> find_match_start_time;
   std::function<void(TimePoint now, const Address& source, const Denial& denial)> report_denial;
   std::function<void(std::uint64_t connection_id, const Key256& client_key,
                      const Key256& server_key)>
@@ -96,6 +102,10 @@ struct ServerConfig : NodeConfig {
   // The time since the Unix epoch.
   [[nodiscard]] Duration get_wall_time(TimePoint time) const {
     return time.time_since_epoch() + get_wall_clock_offset();
+  }
+  [[nodiscard]] MatchId get_current_match(std::uint64_t stream_id) const {
+    const auto entry = match_serials->find(stream_id);
+    return {stream_id, entry == match_serials->end() ? 0 : entry->second};
   }
 };
 

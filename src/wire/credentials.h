@@ -42,14 +42,26 @@ using Signature = std::array<std::uint8_t, 64>;
 [[nodiscard]] std::uint64_t derive_viewer_id(const Key256& cluster_secret,
                                              std::string_view subject);
 
-// What an edge gives an admitted viewer. Every edge and scheduler honours it. Both times are since
-// the Unix epoch.
+// One match of one stream.
+struct MatchId {
+  std::uint64_t stream_id = 0;  // From derive_stream_id. Zero: the first match of any stream.
+  std::uint32_t serial = 0;     // Increases when a match of the stream ends, and when one starts.
+
+  bool operator==(const MatchId&) const = default;
+  // True if the right to watch *this includes `match`. The server that names `match` may lag.
+  [[nodiscard]] bool covers_match(const MatchId& match) const {
+    return (stream_id == 0 || stream_id == match.stream_id) && serial >= match.serial;
+  }
+};
+
+// What an edge gives an admitted or queued viewer. Every edge and scheduler honours it. Both times
+// are since the Unix epoch, and are rounded by up to 1.05 s unless match.serial is zero.
 struct Lease {
   std::uint64_t viewer_id = 0;
-  Duration expiry{};            // Until then it proves admission.
-  Duration access_expiry{};     // Until then it opens a channel in place of the viewer's token.
-  TrackId track_id;             // The rendition that the viewer was admitted to.
-  std::uint64_t stream_id = 0;  // If not zero, such a channel serves only this stream.
+  Duration expiry{};         // Until then it proves admission. Zero for a queued viewer.
+  Duration access_expiry{};  // Until then it opens a channel in place of the viewer's token.
+  TrackId track_id;          // The rendition that the viewer was admitted to.
+  MatchId match;             // Such a channel serves only this match.
 };
 [[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, const Lease& lease);
 // Returns nullopt unless a server of the cluster issued `bytes`. Checks neither time.

@@ -81,6 +81,7 @@ struct PlayerUpdate {
   std::uint32_t switch_reason = 0;  // The SwitchReason of the current rendition.
   // The wire rate that the player's own line carries. Zero unless it limits the rendition.
   Bitrate downlink_rate;
+  Duration session_age{};  // With is_home: the time since the player's admission, if it has one.
 };
 
 struct EpochStart {
@@ -426,12 +427,18 @@ struct DelayProbe {
 struct StreamClaim {
   std::uint64_t viewer_id = 0;
   std::uint64_t player_id = 0;
+  // The times from the stream's start, and from the player's latest update, to the report.
+  std::uint32_t start_age_ms = 0;
+  std::uint32_t update_age_ms = 0;
+  bool may_be_older = false;  // The start is unknown, and start_age_ms is only a lower bound.
 };
 
 // Edge to scheduler: streams that are running. The reply lists those that must end.
 struct StreamReport {
   std::uint32_t max_stream_count = 0;  // Per viewer.
   std::vector<StreamClaim> claims;
+  // The time of sending on the scheduler's clock. An edge extrapolates it from the last reply.
+  std::optional<Duration> scheduler_time;
 };
 
 struct CreditEntry {

@@ -44,7 +44,8 @@ IdSet find_servers_with_other_controls(const std::vector<ServerReply>& replies, 
   for (const ServerReply& reply : replies) {
     if (!reply.status || reply.status->name.role != role) continue;
     Controls controls = reply.status->controls;
-    controls.match_start_times.clear();  // An earlier release has none.
+    controls.match_start_times.clear();  // An earlier release has neither of these two.
+    controls.match_serials.clear();
     groups[hash_shared_controls(std::move(controls))].insert(reply.status->name.id);
   }
   const auto largest =

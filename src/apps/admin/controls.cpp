@@ -382,6 +382,7 @@ void to_json(json& json, const Controls& controls) {
   if (!controls.ended_streams.empty()) json["ended_streams"] = controls.ended_streams;
   if (controls.is_fleet_idle) json["fleet_idle"] = true;
   if (!controls.preferred_encoders.empty()) json["encoders"] = controls.preferred_encoders;
+  if (!controls.match_serials.empty()) json["match_serials"] = controls.match_serials;
   for (const auto& [name, time] : controls.match_start_times) {
     json["match_start_times_us"][name] = static_cast<std::uint64_t>(time.count());
   }
@@ -407,6 +408,11 @@ void from_json(const json& json, Controls& controls) {
   const nlohmann::json start_times = json.value("match_start_times_us", nlohmann::json::object());
   for (const auto& [name, time] : start_times.items()) {
     controls.match_start_times[validate_stream_name(name)] = read_time(time);
+  }
+  const nlohmann::json serials = json.value("match_serials", nlohmann::json::object());
+  for (const auto& [name, serial] : serials.items()) {
+    controls.match_serials[validate_stream_name(name)] =
+        static_cast<std::uint32_t>(read_unsigned(serial));
   }
   controls.is_fleet_idle = json.value("fleet_idle", false);
   for (const auto& [name, encoder] : json.value("encoders", std::map<std::string, std::string>{})) {

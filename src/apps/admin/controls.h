@@ -36,6 +36,9 @@ struct Controls {
   std::set<std::string> revoked_operators;
   // By stream: the wall time at which start-match last followed end-match.
   std::map<std::string, Duration> match_start_times;
+  // By stream: MatchId::serial. It is odd after end-match and even after start-match, so a repeated
+  // control gives the same value, also on a server that missed the first one.
+  std::map<std::string, std::uint32_t> match_serials;
   bool operator==(const Controls&) const = default;
 };
 

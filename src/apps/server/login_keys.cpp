@@ -46,17 +46,18 @@ TokenVerdict LoginKeys::verify_token(std::string_view token, Duration wall_time)
 
 void LoginKeys::load_keys() {
   std::vector<tokens::VerificationKey> keys;
+  std::vector texts{response_};
   if (!response_.empty()) keys = tokens::parse_key_set(response_, /*is_public=*/true);
   for (const std::string_view name : {"jwks_file", "key_file", "previous_key_file"}) {
     const std::optional<std::filesystem::path> path = table_.find_path(name);
     if (!path) continue;
     try {
       if (name == "jwks_file") {
-        keys = tokens::parse_key_set(posix::read_text_file(*path, tokens::max_key_set_size),
-                                     /*is_public=*/false);
+        texts.push_back(posix::read_text_file(*path, tokens::max_key_set_size));
+        keys = tokens::parse_key_set(texts.back(), /*is_public=*/false);
       } else {
-        keys.push_back(
-            tokens::parse_verification_key(posix::read_secret_file(*path), policy_.algorithm));
+        texts.push_back(posix::read_secret_file(*path));
+        keys.push_back(tokens::parse_verification_key(texts.back(), policy_.algorithm));
       }
     } catch (const std::exception& error) {
       table_.reject_value(name, error.what());
@@ -65,6 +66,7 @@ void LoginKeys::load_keys() {
   ViewerTokenVerifier verifier = tokens::create_viewer_token_verifier(policy_, std::move(keys));
   const std::lock_guard lock{mutex_};
   verifier_.swap(verifier);
+  if (std::exchange(key_texts_, texts) != texts) ++version_;
 }
 
 std::jthread LoginKeys::watch_keys(const std::filesystem::path& state_directory,

@@ -16,7 +16,8 @@ class LoginKeys {
   // Reads the table [viewer_tokens] and its files, but makes no request. Throws ConfigError.
   explicit LoginKeys(const config_file::ConfigTable& table);
 
-  // Thread-safe.
+  // These two are thread-safe. The version changes after the keys do.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] TokenVerdict verify_token(std::string_view token, Duration wall_time);
   // Follows the files and the URL on the returned thread. The URL's last valid response is stored
   // in `state_directory`, for a start during an outage of the login service. Call it before `loop`
@@ -38,6 +39,8 @@ class LoginKeys {
   TimePoint retry_time_ = infinite_past;  // The end of the latest Retry-After.
   std::string url_error_;
   std::string logged_error_;
+  std::vector<std::string> key_texts_;  // The sources of verifier_.
+  std::atomic<std::uint64_t> version_ = 0;
   std::atomic<bool> has_unknown_key_ = false;
   std::atomic<bool> is_failing_ = false;
   std::mutex mutex_;  // Guards verifier_.

@@ -113,6 +113,7 @@ std::shared_ptr<LoginKeys> read_login_keys(const config_file::ConfigTable& table
                                            ServerConfig& config) {
   auto keys = std::make_shared<LoginKeys>(table.get_table("viewer_tokens"));
   config.verify_viewer_token = std::bind_front(&LoginKeys::verify_token, keys);
+  config.get_login_key_version = std::bind_front(&LoginKeys::get_version, keys);
   config.read_token_claims = tokens::read_token_claims;
   return keys;
 }

@@ -18,6 +18,7 @@
 #include "drivers/storage/file_storage.h"
 #include "drivers/webrtc/endpoint.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::server {
 namespace {
@@ -86,13 +87,18 @@ class ServerHost {
     return *endpoint_;
   }
 
-  // For the loop's thread, while the role runs.
-  [[nodiscard]] const admin::Controls& get_controls() const { return replica_->get_controls(); }
-
   void run_role(Node& role, const ServerConfig& config, std::vector<Address> other_origins,
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", admin::format_server_name(name_),
                  format_address(loop_.get_local_address()));
+    target.apply_controls = [&serials = *config.match_serials,
+                             apply_others =
+                                 target.apply_controls](const admin::Controls& controls) {
+      apply_others(controls);
+      for (const auto& [stream_name, serial] : controls.match_serials) {
+        serials[derive_stream_id(stream_name)] = serial;
+      }
+    };
     admin::ControlReplica replica{{.server = config,
                                    .name = name_,
                                    .origins = std::move(other_origins),
@@ -100,7 +106,7 @@ class ServerHost {
                                    .apply_controls = target.apply_controls},
                                   role,
                                   loop_};
-    replica_ = admin_config.replica = &replica;
+    admin_config.replica = &replica;
     std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {
       admin_config.listen_address = *options_.admin_address;
@@ -120,7 +126,6 @@ class ServerHost {
   posix::EventLoop loop_;
   KeyWatcher key_watcher_;
   std::unique_ptr<NodeProxy> endpoint_;
-  const admin::ControlReplica* replica_ = nullptr;
 };
 
 void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
@@ -249,11 +254,6 @@ void run_edge(EdgeFile file) {
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
-  file.config.find_match_start_time = [&host](const std::string& stream_name) {
-    const auto& times = host.get_controls().match_start_times;
-    const Duration* time = find_value(times, stream_name);
-    return time != nullptr ? std::optional{*time} : std::nullopt;
-  };
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());

@@ -1,8 +1,10 @@
 #include "roles/player/match_follower.h"
 
+#include <map>
 #include <utility>
 
 #include "wire/credentials.h"
+#include "wire/jwt_encoding.h"
 
 namespace fogrelay::player {
 namespace {
@@ -20,6 +22,7 @@ class MatchFollower final : public Player, PlayerOutput {
       : config_(std::move(config)),
         output_(output),
         create_session_(std::move(create_session)),
+        account_(hash_token_subject(config_.token)),
         session_(create_session_(config_, *this, now)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -27,6 +30,11 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
   void handle_timeout(TimePoint now) override {
+    if (std::exchange(has_new_account_, false)) {
+      if (!restart_time_) end_session(now);
+      restart_time_ = now;
+      follows_other_match_ |= has_played_;
+    }
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) session_ = create_session_(config_, *this, now);
     session_->handle_timeout(now);
@@ -37,16 +45,14 @@ class MatchFollower final : public Player, PlayerOutput {
     }
     if (!std::exchange(is_session_obsolete_, false)) return;
     denial_time_ = now + denial_delay;
-    session_->shut_down(now);
-    Random random{derive_key(config_.random_seed, "next session")};
-    config_.random_seed = random.generate_key<Key256>();
-    restart_time_ = now + scale_duration(max_restart_delay, random.generate_fraction());
+    end_session(now);
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
     if (!restart_time_) session_->handle_resume(now, pause_duration);
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
+    if (has_new_account_) return TimePoint{};
     return restart_time_ ? *restart_time_ : session_->get_next_timeout();
   }
   [[nodiscard]] bool can_defer_input() const override {
@@ -60,7 +66,12 @@ class MatchFollower final : public Player, PlayerOutput {
 
   void set_token(std::string token) override {
     config_.token = token;
-    session_->set_token(std::move(token));
+    // The admission, the limit and the revocation of a session are those of its account.
+    if (const auto account = hash_token_subject(token); account && account != account_) {
+      account_ = config_.ranking_key = account;
+      has_new_account_ = true;
+    }
+    if (!has_new_account_) session_->set_token(std::move(token));
   }
   void set_max_rate(Bitrate max_rate) override {
     config_.max_rate = max_rate;
@@ -69,16 +80,40 @@ class MatchFollower final : public Player, PlayerOutput {
   [[nodiscard]] const Catalog& get_catalog() const override { return session_->get_catalog(); }
 
  private:
+  void end_session(TimePoint now) {
+    session_->shut_down(now);
+    resume_sequences_ = played_sequences_;
+    Random random{derive_key(config_.random_seed, "next session")};
+    config_.random_seed = random.generate_key<Key256>();
+    restart_time_ = now + scale_duration(max_restart_delay, random.generate_fraction());
+  }
+
+  // A new session may start at a keyframe that the previous one has played.
+  [[nodiscard]] bool is_repeated(SequenceNumber sequence) const {
+    const auto entry = resume_sequences_.find(track_id_);
+    return entry != resume_sequences_.end() && sequence <= entry->second &&
+           sequence.get_epoch() == entry->second.get_epoch();
+  }
+
   void play_chunk(const PlayedChunk& chunk) override {
+    track_id_ = chunk.track_id;
+    seeks_keyframe_ =
+        is_repeated(chunk.sequence) || (seeks_keyframe_ && !chunk.random_access_offset);
+    if (seeks_keyframe_) return;
+    resume_sequences_.clear();
+    played_sequences_[track_id_] = chunk.sequence;
     PlayedChunk marked_chunk = chunk;
     marked_chunk.is_discontinuity |= std::exchange(follows_other_match_, false);
     has_played_ = true;
     output_.play_chunk(marked_chunk);
   }
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
+    if (is_repeated(sequence)) return;
+    played_sequences_[track_id_] = sequence;
     output_.report_skip(sequence, reason);
   }
   void report_rendition(const RenditionChange& change) override {
+    track_id_ = change.track_id;
     output_.report_rendition(change);
   }
 
@@ -102,6 +137,12 @@ class MatchFollower final : public Player, PlayerOutput {
   PlayerConfig config_;
   PlayerOutput& output_;
   SessionFactory create_session_;
+  std::optional<std::uint64_t> account_;  // From hash_token_subject.
+  bool has_new_account_ = false;
+  TrackId track_id_;                                    // Of the latest chunks and skips.
+  std::map<TrackId, SequenceNumber> played_sequences_;  // The latest played or skipped.
+  std::map<TrackId, SequenceNumber> resume_sequences_;  // Their values at the end of a session.
+  bool seeks_keyframe_ = false;
   bool has_played_ = false;
   bool has_ended_ = false;  // As last reported.
   bool is_session_obsolete_ = false;

@@ -179,7 +179,12 @@ class PlayerImpl final : public Player {
 
   [[nodiscard]] bool is_ready() const override { return timeline_.get_counters().played_count > 0; }
 
-  void set_token(std::string token) override { identity_.token = std::move(token); }
+  void set_token(std::string token) override {
+    if (token == identity_.token) return;
+    identity_.replace_token(std::move(token));
+    if (lease_.is_active()) return;
+    for (EdgeConnection& edge : edges_) edge.next_request_time = tick_time_;
+  }
   void set_max_rate(Bitrate max_rate) override { config_.max_rate = max_rate; }
   [[nodiscard]] const Catalog& get_catalog() const override { return client_.get_catalog(); }
 
@@ -205,7 +210,8 @@ class PlayerImpl final : public Player {
                    fog_.get_failure_count());
     sink.add_count("player_fog_stripes", "Live fog stripes.", fog_.get_supply().live.count());
     sink.add_count("player_access_denied", "1 while edges refuse the viewer token.",
-                   denial_cause_.has_value());
+                   denial_cause_.has_value() ||
+                       (stream_error_ == StreamError::forbidden && !lease_.is_active()));
     sink.add_count("player_starved", "1 while edges refuse stripes that the player lacks.",
                    is_starved_);
   }
@@ -285,7 +291,7 @@ class PlayerImpl final : public Player {
       edge.match_end_time = now;
       has_end_report_ = true;
     } else if (!lease_.is_active()) {
-      report_stream_error(status.stream_error);
+      report_stream_error(status);
     } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
       link_.add_rtt_sample(now, edge.site.id,
                            now - edge.get_departure_time(TimePoint{status.echoed_send_time}),
@@ -293,8 +299,13 @@ class PlayerImpl final : public Player {
     }
   }
 
-  void report_stream_error(StreamError error) {
-    if (error == StreamError::none || std::exchange(stream_error_, error) == error) return;
+  void report_stream_error(const EdgeStatus& status) {
+    const StreamError error = status.stream_error;
+    // An unavailable edge may not have checked the stream.
+    if (error == StreamError::none && status.is_unavailable) return;
+    if (std::exchange(stream_error_, error) == error) return;
+    if (error == StreamError::none) return;
+    lease_.forget_reported_wait();
     if (error == StreamError::forbidden) {
       return output_.report_notice(PlayerNotice::access_denied,
                                    "the viewer token does not list this stream");
@@ -424,8 +435,10 @@ class PlayerImpl final : public Player {
 
   // Fog nodes and the keys already received would sustain the stream, so the player ends it itself.
   [[nodiscard]] bool stop_if_denied(TimePoint now) {
-    const auto edge = std::ranges::find_if(edges_, [](const EdgeConnection& candidate) {
-      return candidate.is_denied() && ends_session(candidate.get_denial_cause());
+    // A refused handshake from before the admission is outdated, because an edge has accepted one.
+    const auto edge = std::ranges::find_if(edges_, [&](const EdgeConnection& candidate) {
+      return candidate.is_denied() && ends_session(candidate.get_denial_cause()) &&
+             candidate.get_denial_time() > lease_.get_admission_time();
     });
     if (edge == edges_.end() || !lease_.is_active()) return false;
     denial_cause_ = edge->get_denial_cause();
@@ -452,6 +465,7 @@ class PlayerImpl final : public Player {
       if (edge.is_denied() && !cause) cause = edge.get_denial_cause();
     }
     if (!cause || std::exchange(denial_cause_, cause) == cause) return;
+    lease_.forget_reported_wait();
     output_.report_notice(
         PlayerNotice::access_denied,
         fmt::format("an edge refused the viewer token: {}", get_denial_cause_name(*cause)));

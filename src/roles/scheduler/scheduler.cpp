@@ -327,7 +327,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   void handle_request(TimePoint now, PeerIndex peer, const AssignmentRequest& request) {
     const Peer& player = server_.get_peer(peer);
     if (request.held_node_ids.size() + request.excluded_node_ids.size() > max_listed_node_count ||
-        !config_.keys->verify_lease(player.id, request.lease, config_.get_wall_time(now))) {
+        !is_admitted_to_current_match(config_, now, player.id, request.lease)) {
       return;
     }
     const Location listed = config_.prefix_table->find_location(player.address);

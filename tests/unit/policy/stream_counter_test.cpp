@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "policy/stream_evidence.h"
 
 namespace fogrelay::inline policy {
 namespace {

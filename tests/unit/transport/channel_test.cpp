@@ -75,9 +75,10 @@ class ChannelTest : public testing::Test, public ChannelListener, public MetricS
   // The lease that an edge would give the client of the first channel.
   [[nodiscard]] Bytes issue_current_lease() const {
     const Peer& peer = server->get_peer(0);
-    return issue_lease(
-        config.keys->get_secret(),
-        {.viewer_id = peer.id, .access_expiry = config.get_wall_time(peer.access_expiry)});
+    return issue_lease(config.keys->get_secret(),
+                       {.viewer_id = peer.id,
+                        .access_expiry = config.get_wall_time(peer.access_expiry),
+                        .match = peer.match.value_or(MatchId{})});
   }
 
   TimePoint now{100s};
@@ -377,32 +378,46 @@ TEST_F(ChannelTest, OnlyADenialWithItsMacEndsASession) {
   EXPECT_FALSE(ends_session(client->get_denial_cause()));
 }
 
-TEST_F(ChannelTest, MatchNeedsATokenThatWasValidAtItsStart) {
-  Duration start_time = 150s;
+TEST_F(ChannelTest, EachMatchNeedsAValidToken) {
+  const std::uint64_t stream_id = derive_stream_id("next");
   config.read_token_claims = [](std::string_view) { return TokenClaims{"viewer", 200s}; };
-  config.find_match_start_time = [&](const std::string& name) {
-    return name == "next" ? std::optional{start_time} : std::nullopt;
-  };
   create_client(PeerRole::viewer, valid_token);
   exchange_message("first");
-  EXPECT_TRUE(server->enforce_match_access(now, 0, "next"));
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
 
   // The lease outlasts the token for that match, also at another server.
   identity->lease = issue_current_lease();
   valid_token = "another";
   now = TimePoint{300s};
+  EXPECT_EQ(server->authorize_peer(now, 0, derive_stream_id("other")), MatchAccess::needs_token);
   restart_server();
   client->discard_channel();
   exchange_message("second");
-  EXPECT_TRUE(server->enforce_match_access(now, 0, "next"));
+  (*config.match_serials)[derive_stream_id("other")] = 2;
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
 
-  start_time = 250s;
-  EXPECT_TRUE(server->enforce_match_access(now, 0, "other"));
-  EXPECT_FALSE(server->enforce_match_access(now, 0, "next"));
+  (*config.match_serials)[stream_id] = 2;
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::needs_token);
+  server->request_token(now, 0);
   for (int attempt = 0; attempt < 3; ++attempt) exchange_message("refused");
   EXPECT_THAT(requests, ElementsAre("first", "second"));
   ASSERT_TRUE(client->is_denied());
   EXPECT_EQ(client->get_denial_cause(), DenialCause::expired);
+}
+
+TEST_F(ChannelTest, TokenOfEarlierLoginKeysJoinsNoMatchAndEndsNone) {
+  const std::uint64_t stream_id = derive_stream_id("next");
+  create_client(PeerRole::viewer, valid_token);
+  exchange_message("first");
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
+  config.get_login_key_version = [] { return 1; };
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
+  (*config.match_serials)[stream_id] = 2;
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::needs_token);
+
+  identity->replace_token(valid_token = "signed with the new key");
+  exchange_message("second");
+  EXPECT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
 }
 
 TEST_F(ChannelTest, DeniesAClientWithAnotherServerKey) {

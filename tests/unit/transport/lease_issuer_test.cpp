@@ -48,19 +48,32 @@ TEST_F(LeaseIssuerTest, LeaseFromAClockFarAheadGivesNoLastingAccess) {
   EXPECT_FALSE(can_open_channel(lease));
 }
 
-TEST_F(LeaseIssuerTest, LeaseOfARestrictedViewerOpensChannelsOnlyForItsStream) {
-  const LeaseScope scope{{3}, derive_stream_id("final")};
-  const auto get_lease_access = [&] {
-    const Bytes lease = issuer.refresh_lease(config, now, viewer, true, scope);
-    EXPECT_EQ(config.keys->open_lease(lease).value_or(Lease{}).track_id, scope.track_id);
-    return std::get<Principal>(authenticate_peer(config, now, PeerRole::viewer,
-                                                 {.kind = CredentialKind::lease, .bytes = lease}))
-        .stream_access;
-  };
-  EXPECT_TRUE(get_lease_access().allows_stream(derive_stream_id("derby")));
-  viewer.stream_access.stream_ids = std::vector{scope.stream_id};
-  EXPECT_TRUE(get_lease_access().allows_stream(scope.stream_id));
-  EXPECT_FALSE(get_lease_access().allows_stream(derive_stream_id("derby")));
+TEST_F(LeaseIssuerTest, LeaseOpensChannelsOnlyForItsMatch) {
+  const std::uint64_t stream_id = derive_stream_id("final");
+  for (const std::uint32_t serial : {0, 2, 500'000}) {
+    (*config.match_serials)[stream_id] = serial;
+    ASSERT_EQ(authorize_viewer(config, now, viewer, stream_id), MatchAccess::granted);
+    const Bytes lease = issuer.refresh_lease(config, now, viewer, false, TrackId{3});
+    EXPECT_EQ(lease.size(), 82);
+    EXPECT_EQ(config.keys->open_lease(lease).value_or(Lease{}).track_id, TrackId{3});
+    auto holder = std::get<Principal>(authenticate_peer(
+        config, now, PeerRole::viewer, {.kind = CredentialKind::lease, .bytes = lease}));
+    EXPECT_EQ(authorize_viewer(config, now, holder, stream_id), MatchAccess::granted);
+    EXPECT_EQ(authorize_viewer(config, now, holder, derive_stream_id("derby")),
+              MatchAccess::needs_token);
+    ++(*config.match_serials)[stream_id];
+    EXPECT_EQ(authorize_viewer(config, now, holder, stream_id, lease), MatchAccess::needs_token);
+  }
+}
+
+TEST_F(LeaseIssuerTest, QueueLeaseProvesNoAdmission) {
+  viewer.token_expiry = config.get_wall_time(now) + 1min;
+  EXPECT_TRUE(issue_queue_lease(config, now, viewer).empty());
+  ASSERT_EQ(authorize_viewer(config, now, viewer, derive_stream_id("final")), MatchAccess::granted);
+  const Bytes lease = issue_queue_lease(config, now, viewer);
+  now += 1h;
+  EXPECT_TRUE(can_open_channel(lease));
+  EXPECT_FALSE(config.keys->verify_lease(viewer.id, lease, config.get_wall_time(now)));
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_queued_elsewhere, site_list, is_optional, admission_sequence,
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
-                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate))
+                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -114,8 +114,9 @@ BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
 BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
-BOOST_DESCRIBE_STRUCT(StreamClaim, (), (viewer_id, player_id))
-BOOST_DESCRIBE_STRUCT(StreamReport, (), (max_stream_count, claims))
+BOOST_DESCRIBE_STRUCT(StreamClaim, (),
+                      (viewer_id, player_id, start_age_ms, update_age_ms, may_be_older))
+BOOST_DESCRIBE_STRUCT(StreamReport, (), (max_stream_count, claims, scheduler_time))
 BOOST_DESCRIBE_STRUCT(KeyCertificate, (), (origin_public_key, server_public_key, signature))
 BOOST_DESCRIBE_STRUCT(KeyUpdate, (),
                       (version, base_generation, base_public_key, certificates, active_generation,

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "policy/stream_counter.h"
 #include "roles/edge/players/repair_service.h"
 #include "roles/edge/stream/track_status.h"
 
@@ -51,24 +50,77 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       if (!catalog.streams.empty()) error = StreamError::unknown;
     }
   }
+  std::optional<StreamError> refusal = error;
   if (has_match_ended(update)) {
     queue_.remove_player(peer);
-    error = StreamError::ended;
-  } else if (track != nullptr) {
-    if (!update.is_leaving && track->stream != nullptr &&
-        !context_.server.enforce_match_access(now, peer, track->stream->name)) {
-      return nullptr;
+    refusal = StreamError::ended;
+  } else if (track != nullptr && update.is_leaving) {
+    return track;
+  } else if (const CatalogStream* successor = find_successor_stream(update)) {
+    const std::uint64_t stream_id = derive_stream_id(successor->name);
+    const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
+    if (access == MatchAccess::granted) {
+      switcher_.offer_live_track(now, peer, update, stream_id);
+      if (const EdgeTrack* known = sessions_.find_track(now, peer, update.track_id, {}))
+        return known;
+    } else {
+      refusal = refuse_update(now, peer, update, stream_id, access);
     }
-    if (update.is_leaving || sessions_.find_track(peer, track->id) != nullptr) return track;
-    if (track->stream != nullptr) error = StreamError::forbidden;
+  } else if (track != nullptr) {
+    const MatchAccess access = sessions_.authorize_track(now, peer, *track, update.lease);
+    if (access == MatchAccess::granted) return track;
+    if (track->stream != nullptr)
+      refusal = refuse_update(now, peer, update, track->stream->id, access);
   }
+  if (!refusal) return nullptr;
   context_.send_message(peer, EdgeStatus{.echoed_send_time = update.send_time,
                                          .retry_after = waiting_retry_interval,
                                          .is_unavailable = true,
                                          .track_id = update.track_id,
                                          .catalog = catalog_.get_update(update.catalog_version),
-                                         .stream_error = error});
+                                         .stream_error = *refusal});
   return nullptr;
+}
+
+const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& update) const {
+  const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+  const Catalog& catalog = catalog_.get_catalog();
+  return (track == nullptr || track->stream == nullptr) && update.is_home &&
+                 !is_first_join(update) && catalog.version >= update.catalog_version
+             ? find_stream(catalog, update.stream_name)
+             : nullptr;
+}
+
+std::optional<StreamError> PlayerService::refuse_update(TimePoint now, PeerIndex peer,
+                                                        const PlayerUpdate& update,
+                                                        std::uint64_t stream_id,
+                                                        MatchAccess access) {
+  queue_.remove_player(peer);
+  if (is_first_join(update)) {
+    if (access == MatchAccess::needs_token) {
+      // The next handshake verifies the player's present token, and names the cause of a denial.
+      context_.server.request_token(now, peer);
+      return std::nullopt;
+    }
+  } else {
+    const std::optional<MatchId>& match = context_.server.get_peer(peer).match;
+    const EdgeTrack* own_track = sessions_.get_session(peer).track;
+    const bool is_own_track = own_track != nullptr && own_track->id == update.track_id;
+    if (is_own_track) sessions_.end_session(now, peer);
+    // The player has missed the end of its match, or its track now carries another stream. Fog
+    // nodes would sustain it, so it must end its session and join again.
+    if (is_own_track || !match || match->stream_id == stream_id ||
+        context_.tracks.find_live_stream(match->stream_id) == nullptr) {
+      return StreamError::ended;
+    }
+  }
+  context_.server.record_forbidden_stream(now, peer);
+  return StreamError::forbidden;
+}
+
+bool PlayerService::has_access(TimePoint now, PeerIndex peer) {
+  return sessions_.authorize_track(now, peer, *sessions_.get_session(peer).track) ==
+         MatchAccess::granted;
 }
 
 bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
@@ -86,12 +138,6 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       context_.tracks.get_tracks().size() <= max_track_count &&
       sessions_.is_lease_valid(now, peer, update.lease)) {
     context_.tracks.add_track(update.track_id);
-  }
-  const EdgeTrack* named_track = context_.tracks.find_track(update.track_id);
-  if ((named_track == nullptr || named_track->stream == nullptr) && update.is_home &&
-      catalog_.get_catalog().version >= update.catalog_version) {
-    if (const CatalogStream* stream = find_stream(catalog_.get_catalog(), update.stream_name))
-      switcher_.offer_live_track(now, peer, update, derive_stream_id(stream->name));
   }
   const EdgeTrack* track = resolve_track(now, peer, update);
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
@@ -182,10 +228,12 @@ void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
 
 void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   playback_.add_update(now, peer, update);
-  if (EdgeSession& session = sessions_.get_session(peer);
-      context_.config.max_stream_count > 0 && now - session.claim_time >= stream_claim_interval) {
-    session.claim_time = now;
-    stream_claims_.push_back({session.key->viewer_id, session.key->player_id});
+  // An update that has waited in the socket does not show that its player still runs.
+  if (context_.config.max_stream_count == 0 || now < context_.stale_input_end_time) return;
+  EdgeSession& session = sessions_.get_session(peer);
+  if (const auto stream = session.stream_evidence.add_update(now, session.key->viewer_id, update,
+                                                             session.admission_time)) {
+    stream_claims_.push_back(*stream);
   }
 }
 
@@ -226,8 +274,7 @@ void PlayerService::run_tick(TimePoint now) {
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
     if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;
-        stream != nullptr && (ended_streams_.contains(stream->name) ||
-                              !context_.server.enforce_match_access(now, *peer, stream->name))) {
+        (stream != nullptr && ended_streams_.contains(stream->name)) || !has_access(now, *peer)) {
       queue_.remove_player(*peer);
       continue;
     }
@@ -239,6 +286,9 @@ void PlayerService::run_tick(TimePoint now) {
 
 void PlayerService::run_maintenance(TimePoint now) {
   sessions_.remove_expired(now);
+  for (const PeerIndex peer : sessions_.list_direct_peers()) {
+    if (!has_access(now, peer)) sessions_.release_direct_stripes(now, peer);
+  }
   allocator_.shed_load(now);
   renditions_.plan_switches(now, queue_.get_waiting_count());
   silent_count_ = sessions_.count_silent_players(now);
@@ -307,6 +357,7 @@ bool PlayerService::reserve_catch_up(TimePoint now, const EdgeTrack& track, Sequ
 
 void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   if (announced_peers_.contains(peer) && is_admission_stale(now, peer)) return;
+  if (!has_access(now, peer)) return;
   EdgeStatus status = sessions_.make_status(now, peer);
   const EdgeSession& session = sessions_.get_session(peer);
   // A repeated first join confirms the admission, although no status may have reached the player.

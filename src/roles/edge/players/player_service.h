@@ -27,7 +27,7 @@ class PlayerService {
   void run_tick(TimePoint now);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
-  [[nodiscard]] std::vector<StreamClaim> take_stream_claims() {
+  [[nodiscard]] std::vector<RunningStream> take_stream_claims() {
     return std::exchange(stream_claims_, {});
   }
   void end_excess_stream(TimePoint now, const StreamClaim& claim);
@@ -53,6 +53,15 @@ class PlayerService {
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
                                                const PlayerUpdate& update);
+  // The stream that `update` names, if its track has left the catalog. Otherwise nullptr.
+  [[nodiscard]] const CatalogStream* find_successor_stream(const PlayerUpdate& update) const;
+  // Answers an update for which `access` is not granted. Returns the error to send, or nullopt if
+  // it has closed the channel.
+  [[nodiscard]] std::optional<StreamError> refuse_update(TimePoint now, PeerIndex peer,
+                                                         const PlayerUpdate& update,
+                                                         std::uint64_t stream_id,
+                                                         MatchAccess access);
+  [[nodiscard]] bool has_access(TimePoint now, PeerIndex peer);  // To the session's track.
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
   void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
@@ -73,7 +82,7 @@ class PlayerService {
   RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
   JoinQueue queue_{context_, sessions_, join_classes_, renditions_};
   std::deque<std::pair<TimePoint, PacedStripes>> paced_stripes_;  // With their due times.
-  std::vector<StreamClaim> stream_claims_;
+  std::vector<RunningStream> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.

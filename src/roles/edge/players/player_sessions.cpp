@@ -41,13 +41,24 @@ EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
   return sessions_[peer];
 }
 
-EdgeTrack* PlayerSessions::find_track(PeerIndex peer, TrackId id) {
+MatchAccess PlayerSessions::authorize_track(TimePoint now, PeerIndex peer, const EdgeTrack& track,
+                                            ByteView lease) {
+  // The catalog omits a stopped rendition, so a restarted edge may not know its stream.
+  const EdgeStream* stream = track.stream;
+  if (stream == nullptr && context_.tracks.get_stream_count() == 1)
+    stream = context_.tracks.get_largest_track().stream;
+  const MatchAccess access =
+      context_.server.authorize_peer(now, peer, stream != nullptr ? stream->id : 0, lease);
+  // An edge without a catalog must adopt leases. While it has no chunk, it can disclose nothing.
+  return track.stream == nullptr && track.store.get_chunks().empty() ? MatchAccess::granted
+                                                                     : access;
+}
+
+EdgeTrack* PlayerSessions::find_track(TimePoint now, PeerIndex peer, TrackId id, ByteView lease) {
   EdgeTrack* track = context_.tracks.find_track(id);
-  if (track == nullptr) return nullptr;
-  const EdgeSession& session = get_session(peer);
-  if (session.has_lease() && session.track->stream == track->stream) return track;
-  const std::uint64_t stream_id = track->stream != nullptr ? track->stream->id : 0;
-  return context_.server.get_peer(peer).stream_access.allows_stream(stream_id) ? track : nullptr;
+  return track != nullptr && authorize_track(now, peer, *track, lease) == MatchAccess::granted
+             ? track
+             : nullptr;
 }
 
 bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
@@ -168,7 +179,6 @@ bool PlayerSessions::was_admitted(TimePoint now, PeerIndex peer, ByteView lease)
 void PlayerSessions::read_admitted_track(PeerIndex peer, ByteView lease) {
   const std::optional<Lease> content = context_.config.keys->open_lease(lease);
   get_session(peer).admitted_track_id = content ? std::optional{content->track_id} : std::nullopt;
-  get_session(peer).leased_stream_id = content ? content->stream_id : 0;
 }
 
 bool PlayerSessions::adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track,
@@ -302,6 +312,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   }
   if (!session.has_lease()) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);
+    status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
     const EdgeStream* stream = session.track->stream;
     status.overflow_url = create_overflow_url(
         context_.overflow_url,
@@ -323,11 +334,9 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);
   if (session.next_track != nullptr) status.next_track_id = session.next_track->id;
   if (session.is_home) {
-    const EdgeStream* stream = session.track->stream;
     status.lease = session.lease_issuer.refresh_lease(
         context_.config, now, context_.server.get_peer(peer),
-        session.needs_start || !session.is_streaming(),
-        {*status.admitted_track_id, stream != nullptr ? stream->id : session.leased_stream_id});
+        session.needs_start || !session.is_streaming(), *status.admitted_track_id);
   }
   return status;
 }

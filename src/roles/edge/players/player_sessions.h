@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "policy/join_room.h"
+#include "policy/stream_evidence.h"
 #include "roles/edge/edge_context.h"
 #include "roles/edge/players/join_classes.h"
 #include "transport/lease_issuer.h"
@@ -50,7 +51,6 @@ struct Debt {
 struct EdgeSession {
   std::optional<PlayerKey> key;            // From the first PlayerUpdate.
   const EdgeTrack* track = nullptr;        // Set with `key` or a lease.
-  std::uint64_t leased_stream_id = 0;      // From the lease that the player has presented.
   const EdgeTrack* next_track = nullptr;   // Set while a switch is pending.
   std::optional<TimePoint> limit_time;     // Since when max_rate has excluded `track`.
   TimePoint switch_time;                   // When `track` was selected.
@@ -90,7 +90,7 @@ struct EdgeSession {
   std::optional<Debt> debt;
   Reservation supply;       // On `track`.
   Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
-  TimePoint claim_time = infinite_past;  // Of the last StreamClaim.
+  StreamEvidence stream_evidence;
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }
@@ -122,9 +122,12 @@ class PlayerSessions {
   }
 
   [[nodiscard]] EdgeSession& get_session(PeerIndex peer);
-  // Returns nullptr if the edge does not carry the track, or the viewer may not watch it. A renewed
-  // token that no longer lists the stream of an admitted player does not end its session.
-  [[nodiscard]] EdgeTrack* find_track(PeerIndex peer, TrackId id);
+  // Applies authorize_viewer to the stream of `track`. Call it before a key, a stripe or a lease of
+  // `track` goes to `peer`.
+  [[nodiscard]] MatchAccess authorize_track(TimePoint now, PeerIndex peer, const EdgeTrack& track,
+                                            ByteView lease = {});
+  // Returns nullptr if the edge does not carry the track, or the viewer may not watch it.
+  [[nodiscard]] EdgeTrack* find_track(TimePoint now, PeerIndex peer, TrackId id, ByteView lease);
   // Moves the session of the sender of `update` to `peer`, from the held ones or from another
   // channel, which it closes. Returns false, with no effect, if a later update has arrived.
   // The edge must carry update.track_id, which becomes the track of a new session.
@@ -144,7 +147,7 @@ class PlayerSessions {
   [[nodiscard]] bool is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const;
   // True if `lease` proves a recent admission, even if it has expired.
   [[nodiscard]] bool was_admitted(TimePoint now, PeerIndex peer, ByteView lease) const;
-  // Takes the admitted rendition and its stream from `lease`, even if that has expired.
+  // Takes the admitted rendition from `lease`, even if that has expired.
   void read_admitted_track(PeerIndex peer, ByteView lease);
   // Adopts a lease from any edge. Returns true if the session now has one.
   bool adopt_lease(TimePoint now, PeerIndex peer, const EdgeTrack& track, ByteView lease);

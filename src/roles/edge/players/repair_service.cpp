@@ -38,7 +38,7 @@ bool try_reserve_repair(EdgeContext& context, EdgeSession& session, TimePoint no
 
 void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
                            PeerIndex peer, const RepairRequest& request) {
-  EdgeTrack* track = sessions.find_track(peer, request.track_id);
+  EdgeTrack* track = sessions.find_track(now, peer, request.track_id, request.lease);
   if (track == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
       request.requests.size() > max_request_count) {
     return;
@@ -82,7 +82,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
 
 void handle_audit_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
                           PeerIndex peer, const AuditRequest& request) {
-  EdgeTrack* track = sessions.find_track(peer, request.track_id);
+  EdgeTrack* track = sessions.find_track(now, peer, request.track_id, request.lease);
   StoredChunk* chunk = track == nullptr ? nullptr : track->store.find_chunk(request.sequence);
   if (chunk == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
       request.hashes.size() != request.stripe_indices.size() ||

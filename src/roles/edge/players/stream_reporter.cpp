@@ -6,7 +6,9 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration max_batch_delay = 1s;
-constexpr std::size_t max_batch_size = 44;  // A claim has up to 24 bytes.
+constexpr std::size_t max_batch_size = 27;  // A claim has up to 38 bytes.
+constexpr Duration reply_timeout = 1s;
+constexpr std::size_t max_scheduler_count = 8;  // That get one claim.
 
 }  // namespace
 
@@ -31,18 +33,24 @@ bool StreamReporter::handle_datagram(TimePoint now, const Address& source, ByteV
   if (scheduler == nullptr) return false;
   const Reception reception = scheduler->receive_datagram(now, datagram);
   if (const auto* reply = reception.find_message<StreamReport>()) {
+    if (reply->scheduler_time)
+      scheduler->clock_offset = *reply->scheduler_time - now.time_since_epoch();
     for (const StreamClaim& claim : reply->claims) handle_excess_(now, claim);
   }
   return true;
 }
 
-void StreamReporter::send_claims(TimePoint now, const std::vector<StreamClaim>& claims) {
+void StreamReporter::send_claims(TimePoint now, const std::vector<RunningStream>& claims) {
   if (max_stream_count_ == 0) return;
-  for (const StreamClaim& claim : claims) {
-    SchedulerConnection& scheduler = schedulers_[claim.viewer_id % schedulers_.size()];
-    if (scheduler.claims.empty()) scheduler.due_time = now + max_batch_delay;
-    scheduler.claims.push_back(claim);
-    if (scheduler.claims.size() == max_batch_size) send_batch(now, scheduler);
+  const std::size_t count = schedulers_.size();
+  for (const RunningStream& claim : claims) {
+    for (std::size_t step = 0; step < std::min(count, max_scheduler_count); ++step) {
+      SchedulerConnection& scheduler = schedulers_[(claim.viewer_id % count + step) % count];
+      if (scheduler.claims.empty()) scheduler.due_time = now + max_batch_delay;
+      scheduler.claims.push_back(claim);
+      if (scheduler.claims.size() == max_batch_size) send_batch(now, scheduler);
+      if (!scheduler.is_awaiting_response() || scheduler.get_silence(now) < reply_timeout) break;
+    }
   }
   for (SchedulerConnection& scheduler : schedulers_) {
     if (!scheduler.claims.empty() && now >= scheduler.due_time) send_batch(now, scheduler);
@@ -51,7 +59,12 @@ void StreamReporter::send_claims(TimePoint now, const std::vector<StreamClaim>& 
 
 void StreamReporter::send_batch(TimePoint now, SchedulerConnection& scheduler) {
   schedulers_.update_address(now, scheduler);
-  scheduler.send_request(now, StreamReport{max_stream_count_, std::exchange(scheduler.claims, {})});
+  StreamReport report{.max_stream_count = max_stream_count_,
+                      .scheduler_time = now.time_since_epoch() + scheduler.clock_offset};
+  for (const RunningStream& stream : std::exchange(scheduler.claims, {})) {
+    report.claims.push_back(stream.make_claim(now));
+  }
+  scheduler.send_request(now, report);
 }
 
 }  // namespace fogrelay::edge

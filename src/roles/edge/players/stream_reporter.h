@@ -1,6 +1,8 @@
-// Sends the claim of each running stream to the one scheduler that counts its account.
+// Sends the claim of each running stream to the scheduler that counts its account, and to that
+// scheduler's successors while it does not answer.
 #pragma once
 
+#include "policy/stream_evidence.h"
 #include "transport/peer_set.h"
 
 namespace fogrelay::edge {
@@ -17,12 +19,13 @@ class StreamReporter {
   // Returns false if the datagram is not from a scheduler.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   // Queues `claims`, and sends the batches that are due. Call many times per second.
-  void send_claims(TimePoint now, const std::vector<StreamClaim>& claims);
+  void send_claims(TimePoint now, const std::vector<RunningStream>& claims);
 
  private:
   struct SchedulerConnection : PeerConnection {
-    std::vector<StreamClaim> claims;
+    std::vector<RunningStream> claims;
     TimePoint due_time;
+    Duration clock_offset{};  // The scheduler's clock is at least this far ahead.
   };
   void send_batch(TimePoint now, SchedulerConnection& scheduler);
 

@@ -163,6 +163,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if ((lease_.has_ended() || !status.is_admitted) && status.stream_error == StreamError::none)
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
+    if (!status.lease.empty()) lease_.accept_queue_lease(status.lease);
     // The status may have waited in the socket of a suspended player.
     edge.next_request_time = edge.refusal_end_time = now -
                                                      std::max(0us, rtt - edge.get_retry_timeout()) +
@@ -438,6 +439,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.corrupt_count =
         static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
     update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
+    if (lease_.is_active()) update.session_age = now - lease_.get_admission_time();
     update.max_delay = timeline_.get_assembler().take_max_delay();
   }
   // An edge that has restarted must grant again what the player relies on.

@@ -20,7 +20,10 @@ class PlayerLease {
  public:
   // `identity` holds the lease, and presents it on new channels. The references must outlive *this.
   PlayerLease(const Settings& settings, ClientIdentity& identity, PlayerOutput& output)
-      : hold_duration_(get_hold_duration(settings)), bytes_(identity.lease), output_(output) {}
+      : hold_duration_(get_hold_duration(settings)),
+        bytes_(identity.lease),
+        queue_bytes_(identity.queue_lease),
+        output_(output) {}
 
   // `bytes` is a new or extended lease.
   void accept_lease(TimePoint now, const Bytes& bytes) {
@@ -30,6 +33,10 @@ class PlayerLease {
     reported_overflow_url_.reset();
     output_.report_notice(PlayerNotice::admitted, {});
   }
+  // `bytes` lets a waiting player reconnect after its token has expired.
+  void accept_queue_lease(const Bytes& bytes) { queue_bytes_ = bytes; }
+  // Call when another notice has replaced `waiting`, so that report_wait gives it again.
+  void forget_reported_wait() { reported_overflow_url_.reset(); }
   // Tells the viewer, once for each join and each new URL, that the player waits for admission.
   // Edges can disagree, so a URL stays in force for as long as one of them repeats it.
   void report_wait(std::string_view overflow_url) {
@@ -61,6 +68,7 @@ class PlayerLease {
  private:
   Duration hold_duration_;
   Bytes& bytes_;
+  Bytes& queue_bytes_;
   PlayerOutput& output_;
   LeaseState state_ = LeaseState::none;
   std::optional<std::string> reported_overflow_url_;  // Unset until the wait is reported.
