@@ -1,7 +1,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-add_library(libfogrelay SHARED fogrelay.cpp)
+add_library(libfogrelay SHARED fogrelay.cpp name_lookups.cpp)
 set_target_properties(libfogrelay PROPERTIES
   OUTPUT_NAME fogrelay
   EXPORT_NAME fogrelay
@@ -12,7 +12,7 @@ set_target_properties(libfogrelay PROPERTIES
 target_include_directories(libfogrelay PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                               $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_definitions(libfogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
-target_link_libraries(libfogrelay PRIVATE fogrelay_containers fogrelay_player_host)
+target_link_libraries(libfogrelay PRIVATE fogrelay_containers fogrelay_player_host cares)
 target_link_options(libfogrelay PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <netdb.h>
 
-#include <future>
 #include <map>
 #include <thread>
 
@@ -18,19 +17,14 @@ constexpr Duration refresh_interval = 30s;
 constexpr Duration retry_interval = 2s;
 constexpr Duration warning_interval = 1min;
 
-struct Lookup {
-  std::vector<Address> addresses;
-  std::string error;
-};
-
-Lookup look_up_name(const HostPort& name) {
+NameLookup look_up_name(const HostPort& name) {
   const addrinfo hints{.ai_family = AF_UNSPEC, .ai_socktype = SOCK_DGRAM};
   addrinfo* first_entry = nullptr;
   if (const int error = getaddrinfo(name.host.c_str(), nullptr, &hints, &first_entry); error != 0) {
     return {.error = gai_strerror(error)};
   }
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> entries{first_entry, freeaddrinfo};
-  Lookup lookup;
+  NameLookup lookup;
   for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     lookup.addresses.push_back(from_socket_address(*entry->ai_addr, Transport::udp));
     lookup.addresses.back().port = name.port;
@@ -49,7 +43,8 @@ class CacheEntry {
     }
   }
 
-  std::vector<Address> find_routed_addresses(TimePoint now, const Address& bind_address) {
+  std::vector<Address> find_routed_addresses(TimePoint now, const Address& bind_address,
+                                             const LookupStarter& start_lookup) {
     if (lookup_.valid() && lookup_.wait_for(0s) == std::future_status::ready) finish_lookup(now);
     std::vector<Address> routed = addresses_;
     std::erase_if(routed, [&](const Address& address) {
@@ -62,10 +57,7 @@ class CacheEntry {
     }
     if (!lookup_.valid() &&
         now - lookup_time_ > (routed.empty() ? retry_interval : refresh_interval)) {
-      // getaddrinfo cannot be cancelled, and a node must not wait for it at its exit.
-      std::packaged_task task{look_up_name};
-      lookup_ = task.get_future();
-      std::thread{std::move(task), *name_}.detach();
+      lookup_ = start_lookup(*name_);
     }
     return routed;
   }
@@ -73,7 +65,7 @@ class CacheEntry {
  private:
   void finish_lookup(TimePoint now) {
     lookup_time_ = now;
-    Lookup lookup = lookup_.get();
+    NameLookup lookup = lookup_.get();
     if (lookup.addresses.empty()) return report_failure(now, lookup.error);
     addresses_ = std::move(lookup.addresses);
   }
@@ -87,23 +79,32 @@ class CacheEntry {
   std::string text_;
   std::optional<HostPort> name_;
   std::vector<Address> addresses_;
-  std::future<Lookup> lookup_;
+  std::future<NameLookup> lookup_;
   TimePoint lookup_time_ = infinite_past;
   TimePoint warning_time_ = infinite_past;
 };
 
 }  // namespace
 
-AddressResolver create_address_resolver(const Address& bind_address) {
-  return [bind_address, cache = std::make_shared<std::map<std::string, CacheEntry>>()](
-             const std::string& host_port) {
+// getaddrinfo cannot be cancelled, and a node must not wait for it at its exit.
+std::future<NameLookup> start_lookup_thread(const HostPort& name) {
+  std::packaged_task task{look_up_name};
+  std::future<NameLookup> result = task.get_future();
+  std::thread{std::move(task), name}.detach();
+  return result;
+}
+
+AddressResolver create_address_resolver(const Address& bind_address, LookupStarter start_lookup) {
+  return [bind_address, start_lookup = std::move(start_lookup),
+          cache =
+              std::make_shared<std::map<std::string, CacheEntry>>()](const std::string& host_port) {
     CacheEntry& entry = cache->try_emplace(host_port, host_port).first->second;
-    return entry.find_routed_addresses(get_monotonic_time(), bind_address);
+    return entry.find_routed_addresses(get_monotonic_time(), bind_address, start_lookup);
   };
 }
 
 std::vector<Address> look_up_addresses(const std::string& host_port) {
-  Lookup lookup = look_up_name(parse_host_port(host_port).value());
+  NameLookup lookup = look_up_name(parse_host_port(host_port).value());
   if (!lookup.error.empty()) {
     log_warning(fmt::format("cannot resolve {}: {}", host_port, lookup.error));
   }
