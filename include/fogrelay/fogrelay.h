@@ -16,11 +16,13 @@ typedef struct fogrelay_player fogrelay_player;
  * processing, so it must not block. Its pointers are valid only during the call. */
 typedef struct fogrelay_callbacks {
   void* user_data;
-  /* The next whole 188-byte packets. The first call starts with the tables and a keyframe. */
+  /* The next whole 188-byte packets. Each match starts with the tables and a keyframe, and ends
+   * with a whole video frame. */
   void (*handle_data)(void* user_data, const uint8_t* data, size_t size);
   /* A chunk is lost. `reason` is "deadline", "refused" or "corrupt". */
   void (*handle_skip)(void* user_data, uint64_t sequence, const char* reason);
-  /* The next data does not continue the previous data: the encoder restarted or lost input. */
+  /* The next data does not continue the previous data: the encoder restarted, its timestamps step,
+   * the next match starts, or data is lost that handle_skip has not reported. */
   void (*handle_discontinuity)(void* user_data);
   /* `name` is "waiting", "admitted", "access_denied", "tcp_fallback", "downlink_too_slow",
    * "starved", "restored", "servers_unreachable", "servers_reachable", "gap", "unknown_stream" or

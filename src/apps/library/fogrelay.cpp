@@ -3,17 +3,24 @@
 #include <atomic>
 #include <mutex>
 
+#include "apps/library/name_lookups.h"
 #include "apps/player_host/player_session.h"
 #include "base/stream/notice_text.h"
-#include "base/stream/stream_cursor.h"
-#include "media/containers/splice/rendition_splicer.h"
+#include "media/containers/splice/decoder_feed.h"
 
 namespace fogrelay::library {
+
+constexpr Duration poll_interval = 20ms;
 
 class LibraryPlayer : public PlayerOutput {
  public:
   LibraryPlayer(const config_file::ConfigTable& config, const fogrelay_callbacks& callbacks)
-      : callbacks_(callbacks), session_(player_host::read_player_config(config), *this) {}
+      : callbacks_(callbacks), session_(read_config(config), *this) {
+    session_.get_loop().add_periodic_task(poll_interval, [this](TimePoint now) {
+      lookups_.poll_lookups();
+      feed_.handle_timeout(now);
+    });
+  }
 
   void run_player() {
     if (has_run_.exchange(true)) {
@@ -38,6 +45,13 @@ class LibraryPlayer : public PlayerOutput {
   }
 
  private:
+  player_host::PlayerFile read_config(const config_file::ConfigTable& config) {
+    player_host::PlayerFile file = player_host::read_player_config(config);
+    file.config.resolve_address = posix::create_address_resolver(
+        file.bind_address, std::bind_front(&NameLookups::start_lookup, &lookups_));
+    return file;
+  }
+
   void play_chunk(const PlayedChunk& chunk) override {
     {
       const std::scoped_lock lock(statistics_mutex_);
@@ -46,16 +60,7 @@ class LibraryPlayer : public PlayerOutput {
       statistics_.edge_bytes += chunk.edge_bytes;
       statistics_.delay_microseconds = chunk.delay.count();
     }
-    splicer_.add_chunk(chunk);
-  }
-
-  void output_chunk(const PlayedChunk& chunk) {
-    if (chunk.is_discontinuity && !cursor_.is_waiting()) {
-      invoke_callback(callbacks_.handle_discontinuity);
-    }
-    if (const ByteView bytes = cursor_.select_bytes(chunk); !bytes.empty()) {
-      invoke_callback(callbacks_.handle_data, bytes.data(), bytes.size());
-    }
+    feed_.add_chunk(posix::get_monotonic_time(), chunk);
   }
 
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
@@ -63,24 +68,21 @@ class LibraryPlayer : public PlayerOutput {
       const std::scoped_lock lock(statistics_mutex_);
       ++statistics_.skipped_chunk_count;
     }
-    splicer_.handle_skip(sequence);
-    cursor_.handle_skip();
+    feed_.handle_skip(sequence);
     invoke_callback(callbacks_.handle_skip, sequence.value,
                     std::string(get_skip_reason_name(reason)).c_str());
   }
 
   void report_notice(PlayerNotice notice, std::string_view detail) override {
-    if (notice == PlayerNotice::gap) splicer_.handle_gap();
-    if (notice == PlayerNotice::ended) {
-      splicer_.end_stream();
-      cursor_.handle_skip();
-    }
+    if (notice == PlayerNotice::gap) feed_.handle_gap();
+    if (notice == PlayerNotice::ended) feed_.end_stream();
     const std::string message = describe_notice(notice, detail);
     invoke_callback(callbacks_.handle_notice, std::string(get_notice_name(notice)).c_str(),
                     message.c_str(), std::string(detail).c_str());
   }
 
   void report_rendition(const RenditionChange& change) override {
+    feed_.start_rendition(change.track_id);
     invoke_callback(handle_rendition_,
                     static_cast<std::uint32_t>(change.bitrate.bits_per_second / 1000),
                     std::string(get_switch_reason_name(change.reason)).c_str());
@@ -95,8 +97,13 @@ class LibraryPlayer : public PlayerOutput {
 
   fogrelay_callbacks callbacks_;
   fogrelay_rendition_callback handle_rendition_ = nullptr;
-  containers::RenditionSplicer splicer_{[this](const PlayedChunk& chunk) { output_chunk(chunk); }};
-  StreamCursor cursor_;
+  containers::DecoderFeed feed_{
+      {.handle_data =
+           [this](ByteView bytes) {
+             invoke_callback(callbacks_.handle_data, bytes.data(), bytes.size());
+           },
+       .handle_discontinuity = [this] { invoke_callback(callbacks_.handle_discontinuity); }}};
+  NameLookups lookups_;
   mutable std::mutex statistics_mutex_;
   fogrelay_statistics statistics_{};
   std::atomic<bool> has_run_ = false;

@@ -39,7 +39,7 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
 
 // A sequence number is text, because a JavaScript number has only 53 bits.
 void PageOutput::play_chunk(const PlayedChunk& chunk) {
-  messages_.handle_chunk(now_);
+  messages_.handle_chunk(now_, chunk);
   post_event("play", {{"sequence", std::to_string(chunk.sequence.value)},
                       {"size", chunk.payload.size()},
                       {"delayMs", to_milliseconds(chunk.delay)},
@@ -66,6 +66,10 @@ void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   if (notice == PlayerNotice::gap) {
     splicer_.handle_gap();
     return post_event("gap", {{"sequence", detail}});
+  }
+  if (notice == PlayerNotice::ended) {
+    splicer_.end_stream();
+    follows_skip_ = true;
   }
   post_event("notice", {{"name", get_notice_name(notice)},
                         {"detail", detail},

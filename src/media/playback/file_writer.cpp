@@ -1,12 +1,12 @@
 #include "media/playback/file_writer.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
-#include <utility>
 
 #include "drivers/posix/file_descriptor.h"
 
@@ -44,9 +44,7 @@ struct FileWriter::State {
       if (!block) {
         break;
       }
-      const std::size_t removed_size = block->empty() ? std::exchange(tail_size, 0) : 0;
       lock.unlock();
-      if (removed_size > 0) truncate_file(removed_size);
       write_block(*block);
       lock.lock();
     }
@@ -59,15 +57,13 @@ struct FileWriter::State {
       const ssize_t size = write(descriptor.get_value(), bytes.data(), bytes.size());
       if (size >= 0) {
         bytes = bytes.subspan(static_cast<std::size_t>(size));
+      } else if (errno == EAGAIN) {  // The parent process has set O_NONBLOCK.
+        pollfd event{.fd = descriptor.get_value(), .events = POLLOUT};
+        poll(&event, 1, /*timeout=*/-1);
       } else if (errno != EINTR) {
         error_number = errno;
       }
     }
-  }
-
-  void truncate_file(std::size_t removed_size) {
-    const off_t size = lseek(descriptor.get_value(), -static_cast<off_t>(removed_size), SEEK_CUR);
-    if (size < 0 || ftruncate(descriptor.get_value(), size) != 0) error_number = errno;
   }
 
   std::string name;
@@ -76,7 +72,6 @@ struct FileWriter::State {
   std::mutex mutex;
   std::condition_variable condition;
   http::OutputQueue queue;
-  std::size_t tail_size = 0;  // To remove at the next empty block.
   bool is_finishing = false;
   bool is_finished = false;
 };
@@ -94,14 +89,6 @@ bool FileWriter::write_bytes(ByteView bytes) {
   return state_->queue.push(http::OutputQueue::Clock::now(), std::move(block));
 }
 
-void FileWriter::remove_tail(std::size_t size) {
-  if (!is_regular_file(state_->descriptor)) return;
-  const std::scoped_lock lock(state_->mutex);
-  state_->condition.notify_all();
-  if (state_->queue.push(http::OutputQueue::Clock::now(), http::copy_to_shared_bytes({})))
-    state_->tail_size = size;
-}
-
 void FileWriter::finish_writing() {
   if (!thread_.joinable()) {
     return;
@@ -116,7 +103,10 @@ void FileWriter::finish_writing() {
   can_join ? thread_.join() : thread_.detach();
 }
 
-bool FileWriter::is_closed() const { return state_->error_number == EPIPE; }
+bool FileWriter::is_closed() const {
+  pollfd event{.fd = state_->descriptor.get_value()};  // Only POLLERR and POLLHUP are reported.
+  return state_->error_number == EPIPE || poll(&event, 1, /*timeout=*/0) > 0;
+}
 
 void FileWriter::check_error() const {
   if (state_->error_number != 0 && !is_closed()) {

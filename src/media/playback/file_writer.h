@@ -20,11 +20,9 @@ class FileWriter {
 
   // Returns false if the reader is too slow: `bytes` and all queued data were then discarded.
   [[nodiscard]] bool write_bytes(ByteView bytes);
-  // Removes the last `size` bytes that write_bytes has accepted. No effect on a pipe.
-  void remove_tail(std::size_t size);
   // Writes the queued data and ends the thread. Abandons a pipe whose reader is stalled.
   void finish_writing();
-  // The reader of the pipe has exited.
+  // The reader of the pipe has exited, whether or not anything was written since.
   [[nodiscard]] bool is_closed() const;
   // Throws std::system_error, naming the path, if a write failed for another reason.
   void check_error() const;

@@ -13,7 +13,12 @@ namespace {
 constexpr Duration max_stream_pipe_delay = 3s;
 constexpr Duration max_events_pipe_delay = 1h;
 constexpr Duration end_timeout = 600ms;
-constexpr Duration max_frame_duration = 2s;  // After it, the encoder has stopped with that frame.
+
+// A parser of doubles rounds the whole number, but reads its two halves exactly.
+std::string format_sequence_fields(SequenceNumber sequence) {
+  return fmt::format(R"("sequence": {}, "epoch": {}, "index": {})", sequence.value,
+                     sequence.get_epoch(), sequence.get_index());
+}
 
 }  // namespace
 
@@ -38,14 +43,14 @@ void PlayOutput::play_chunk(const PlayedChunk& chunk) {
   if (has_ended_) {
     return;
   }
-  messages_.handle_chunk(posix::get_monotonic_time());
+  messages_.handle_chunk(posix::get_monotonic_time(), chunk);
   splicer_.add_chunk(chunk);
   if (server_) {
     server_->count_chunk(chunk);
   }
-  write_event(fmt::format(R"({{"event": "play", "sequence": {}, "size": {}, "delay_ms": {:.1f}, )"
+  write_event(fmt::format(R"({{"event": "play", {}, "size": {}, "delay_ms": {:.1f}, )"
                           R"("fog_bytes": {}, "edge_bytes": {}}})",
-                          chunk.sequence.value, chunk.payload.size(),
+                          format_sequence_fields(chunk.sequence), chunk.payload.size(),
                           to_seconds(chunk.delay) * 1000, chunk.fog_bytes, chunk.edge_bytes));
 }
 
@@ -59,15 +64,16 @@ void PlayOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
   if (server_) {
     server_->report_skip(sequence);
   }
-  write_event(fmt::format(R"({{"event": "skip", "sequence": {}, "reason": "{}"}})", sequence.value,
-                          get_skip_reason_name(reason)));
+  write_event(fmt::format(R"({{"event": "skip", {}, "reason": "{}"}})",
+                          format_sequence_fields(sequence), get_skip_reason_name(reason)));
 }
 
 void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(posix::get_monotonic_time(), notice, detail);
   if (notice == PlayerNotice::gap && !has_ended_) {
     splicer_.handle_gap();
-    write_event(fmt::format(R"({{"event": "gap", "sequence": {}}})", detail));
+    write_event(fmt::format(R"({{"event": "gap", {}}})",
+                            format_sequence_fields({std::stoull(std::string(detail))})));
   } else if (notice == PlayerNotice::ended && !has_ended_) {
     end_match();
     write_event(R"({"event": "ended"})");
@@ -87,12 +93,14 @@ void PlayOutput::report_rendition(const RenditionChange& change) {
 }
 
 void PlayOutput::request_end(TimePoint now) {
+  if (!has_ended_) write_stream_bytes(cursor_.stop_holding());
   has_ended_ = has_ended_ || !stream_writer_ || cursor_.is_waiting();
   end_deadline_ = end_deadline_.value_or(now + end_timeout);
 }
 
 bool PlayOutput::poll_outputs(TimePoint now) {
   messages_.handle_timeout(now);
+  write_stream_bytes(cursor_.handle_timeout(now));
   if (server_) {
     server_->set_messages(now, messages_);
     server_->expire_requests();
@@ -113,6 +121,7 @@ bool PlayOutput::poll_outputs(TimePoint now) {
 }
 
 void PlayOutput::finish_output() {
+  if (!has_ended_) write_stream_bytes(cursor_.stop_holding());
   splicer_.flush_packets();
   for (auto* writer : {&stream_writer_, &events_writer_}) {
     if (*writer) {
@@ -133,38 +142,28 @@ void PlayOutput::write_stream(const PlayedChunk& chunk) {
   if (!stream_writer_ || has_ended_) {
     return;
   }
-  ByteView bytes = cursor_.select_bytes(chunk);
+  ByteView bytes = cursor_.select_bytes(posix::get_monotonic_time(), chunk);
   if (const auto end_offset =
           end_deadline_ ? containers::find_video_frame_start(bytes) : std::nullopt) {
     bytes = bytes.first(*end_offset);
     has_ended_ = true;
   }
-  track_last_frame(bytes);
+  write_stream_bytes(bytes);
+}
+
+void PlayOutput::write_stream_bytes(ByteView bytes) {
   if (!bytes.empty() && !stream_writer_->write_bytes(bytes)) {
-    last_frame_time_ = infinite_past;
     spdlog::warn("the output is too slow; it continues at the next keyframe");
     cursor_.restart_at_random_access();
   }
 }
 
-void PlayOutput::track_last_frame(ByteView bytes) {
-  last_frame_size_ += bytes.size();
-  while (const auto offset = containers::find_video_frame_start(bytes)) {
-    last_frame_size_ = bytes.size() - *offset;
-    last_frame_time_ = posix::get_monotonic_time();
-    bytes = bytes.subspan(*offset + containers::ts_packet_size);
-  }
-}
-
 void PlayOutput::end_match() {
   splicer_.end_stream();
-  // With one rendition, the splicer has not held the frame in progress.
-  if (stream_writer_ && !splicer_.is_splicing() &&
-      posix::get_monotonic_time() - std::exchange(last_frame_time_, infinite_past) <
-          max_frame_duration) {
-    stream_writer_->remove_tail(last_frame_size_);
+  cursor_.restart_at_random_access();
+  if (server_) {
+    server_->end_match();
   }
-  cursor_.handle_skip();
 }
 
 void PlayOutput::write_event(const std::string& line) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "media/containers/splice/rendition_splicer.h"
+#include "media/containers/splice/whole_frame_cursor.h"
 #include "media/playback/file_writer.h"
 #include "media/playback/playback_server.h"
 #include "media/playback/viewer_messages.h"
@@ -42,8 +43,8 @@ class PlayOutput final : public PlayerOutput {
  private:
   void output_chunk(const PlayedChunk& chunk);
   void write_stream(const PlayedChunk& chunk);
-  void track_last_frame(ByteView bytes);
-  // Ends the outputs with a whole frame, as far as that is still possible.
+  void write_stream_bytes(ByteView bytes);
+  // Ends the outputs with a whole frame. They continue at a keyframe.
   void end_match();
   void write_event(const std::string& line);
 
@@ -51,9 +52,7 @@ class PlayOutput final : public PlayerOutput {
   std::optional<FileWriter> stream_writer_;
   std::optional<FileWriter> events_writer_;
   containers::RenditionSplicer splicer_{[this](const PlayedChunk& chunk) { output_chunk(chunk); }};
-  StreamCursor cursor_;
-  std::size_t last_frame_size_ = 0;  // Of what has been written since the last video frame started.
-  TimePoint last_frame_time_ = infinite_past;
+  containers::WholeFrameCursor cursor_;
   std::optional<TimePoint> end_deadline_;
   bool has_ended_ = false;
   bool exits_on_denial_;

@@ -52,6 +52,11 @@ void PlaybackServer::report_skip(SequenceNumber sequence) {
   server_.post([this] { ++status_.skipped_count; });
 }
 
+void PlaybackServer::end_match() {
+  follows_skip_ = true;
+  server_.post([this] { broadcaster_.end_match(); });
+}
+
 void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages) {
   server_.post([this, message = messages.get_last_message(),
                 interruption = messages.get_interruption(),
@@ -66,6 +71,7 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
 
 void PlaybackServer::expire_requests() {
   server_.post([this] {
+    broadcaster_.handle_timeout(posix::get_monotonic_time());
     frame_source_.handle_timeout(posix::get_monotonic_time());
     hls_service_.answer_blocked_requests(posix::get_monotonic_time());
   });

@@ -19,6 +19,7 @@ class PlaybackServer {
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
   void count_chunk(const PlayedChunk& chunk);  // From the player.
   void report_skip(SequenceNumber sequence);
+  void end_match();
   void set_messages(TimePoint now, const ViewerMessages& messages);
   // Call it several times a second, so that blocked HLS requests time out.
   void expire_requests();

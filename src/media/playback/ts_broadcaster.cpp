@@ -15,7 +15,7 @@ void TsBroadcaster::add_reader(TimePoint now, http::HttpResponder& responder, bo
                       .ends_at_gap = ends_at_gap});
   expire_recent_chunks(now);
   for (const auto& chunk : recent_chunks_) {
-    send_chunk(readers_.back(), *chunk);
+    send_chunk(now, readers_.back(), *chunk);
   }
   std::erase_if(readers_, [](const Reader& reader) { return !reader.stream->is_open(); });
 }
@@ -31,20 +31,40 @@ void TsBroadcaster::add_chunk(TimePoint now, const std::shared_ptr<const OwnedCh
 
   std::erase_if(readers_, [](const Reader& reader) { return !reader.stream->is_open(); });
   for (Reader& reader : readers_) {
-    send_chunk(reader, *chunk);
+    send_chunk(now, reader, *chunk);
   }
 }
 
-void TsBroadcaster::send_chunk(Reader& reader, const OwnedChunk& chunk) {
+void TsBroadcaster::end_match() {
+  recent_chunks_.clear();
+  random_access_time_ = infinite_past;
+  for (Reader& reader : readers_) {
+    if (reader.ends_at_gap && !reader.cursor.is_waiting()) reader.stream->finish();
+    reader.cursor.restart_at_random_access();
+  }
+}
+
+void TsBroadcaster::handle_timeout(TimePoint now) {
+  std::erase_if(readers_, [](const Reader& reader) { return !reader.stream->is_open(); });
+  for (Reader& reader : readers_) {
+    send_bytes(reader, http::copy_to_shared_bytes(reader.cursor.handle_timeout(now)));
+  }
+}
+
+void TsBroadcaster::send_chunk(TimePoint now, Reader& reader, const OwnedChunk& chunk) {
   if (reader.ends_at_gap && chunk.follows_gap() && !reader.cursor.is_waiting()) {
+    reader.cursor.restart_at_random_access();
     reader.stream->finish();
     return;
   }
   if (chunk.follows_skip()) {
     reader.cursor.handle_skip();
   }
-  const ByteView bytes = reader.cursor.select_bytes(chunk.get_view());
-  if (!bytes.empty() && !reader.stream->write(chunk.share_bytes(bytes))) {
+  send_bytes(reader, chunk.share_bytes(reader.cursor.select_bytes(now, chunk.get_view())));
+}
+
+void TsBroadcaster::send_bytes(Reader& reader, const http::SharedBytes& bytes) {
+  if (!bytes->empty() && !reader.stream->write(bytes)) {
     spdlog::warn("an HTTP reader is too slow; it continues at the next keyframe");
     reader.cursor.restart_at_random_access();
     if (reader.ends_at_gap) {

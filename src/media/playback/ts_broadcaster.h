@@ -1,8 +1,8 @@
 // Sends the transport stream to any number of HTTP readers.
 #pragma once
 
-#include "base/stream/stream_cursor.h"
 #include "drivers/http/http_server.h"
+#include "media/containers/splice/whole_frame_cursor.h"
 #include "media/playback/owned_chunk.h"
 
 namespace fogrelay::playback {
@@ -15,14 +15,18 @@ class TsBroadcaster {
   // behind. Browsers need that: their decoders must be restarted at such a point.
   void add_reader(TimePoint now, http::HttpResponder& responder, bool ends_at_gap);
   void add_chunk(TimePoint now, const std::shared_ptr<const OwnedChunk>& chunk);
+  // Each response ends with a whole frame, and continues at a keyframe.
+  void end_match();
+  void handle_timeout(TimePoint now);  // Call it several times a second.
 
  private:
   struct Reader {
     std::shared_ptr<http::HttpStream> stream;
     bool ends_at_gap;
-    StreamCursor cursor;
+    containers::WholeFrameCursor cursor;
   };
-  static void send_chunk(Reader& reader, const OwnedChunk& chunk);
+  static void send_chunk(TimePoint now, Reader& reader, const OwnedChunk& chunk);
+  static void send_bytes(Reader& reader, const http::SharedBytes& bytes);
   void expire_recent_chunks(TimePoint now);
 
   std::vector<Reader> readers_;

@@ -25,15 +25,33 @@ ViewerMessages::ViewerMessages(std::span<const std::string> edge_names,
                            edge_names.size() > names.size() ? " and others" : "");
 }
 
-void ViewerMessages::handle_chunk(TimePoint now) {
+void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
+  const bool is_video_missing = lacks_video(chunk);
   // Some chunks still play while the player is starved.
-  std::erase_if(interruptions_, [](const auto& entry) { return entry.first != Cause::starved; });
+  std::erase_if(interruptions_, [&](const auto& entry) {
+    return entry.first != Cause::starved && (entry.first != Cause::silence || !is_video_missing);
+  });
   denial_deadline_ = infinite_future;
+  if (is_video_missing) return;
   silence_deadline_ = now + silence_timeout;
   if (std::exchange(is_stopped_, false)) {
     last_message_ = "Playing.";
     spdlog::info("{}", last_message_);
   }
+}
+
+bool ViewerMessages::lacks_video(const PlayedChunk& chunk) {
+  const containers::Program& program = tracker_.get_program();
+  bool has_video = false;
+  for (const ByteView packets : {chunk.preamble, chunk.payload}) {
+    containers::for_each_packet(packets, [&](ByteView bytes) {
+      const containers::TsPacket packet = containers::parse_ts_packet(bytes);
+      tracker_.handle_packet(packet);
+      has_video |= program.video && program.has_primary_payload(packet);
+    });
+  }
+  has_video_arrived_ = program.video && (has_video_arrived_ || has_video);
+  return has_video_arrived_ && !has_video;
 }
 
 void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail) {

@@ -1,9 +1,10 @@
-// Decides what a viewer is told, from the player's notices and from the absence of chunks.
+// Decides what a viewer is told, from the player's notices and from the absence of video.
 #pragma once
 
 #include <map>
 
 #include "base/stream/player_output.h"
+#include "media/containers/ts/program_tracker.h"
 
 namespace fogrelay::playback {
 
@@ -16,7 +17,7 @@ class ViewerMessages {
                               "Get a new viewer token for this stream from its provider. Put it in "
                               "the token file, or restart fogrelay play with it.");
 
-  void handle_chunk(TimePoint now);
+  void handle_chunk(TimePoint now, const PlayedChunk& chunk = {});
   void handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
   void handle_timeout(TimePoint now);  // Call it several times a second.
 
@@ -35,6 +36,11 @@ class ViewerMessages {
   // In order of precedence.
   enum class Cause : std::uint8_t { denied, ended, unreachable, waiting, starved, slow, silence };
 
+  // True if the program's video has arrived before, and `chunk` has none of it.
+  [[nodiscard]] bool lacks_video(const PlayedChunk& chunk);
+
+  containers::ProgramTracker tracker_;
+  bool has_video_arrived_ = false;
   std::string_view denial_advice_;
   std::string edge_list_;
   std::string last_message_ = "Connecting.";

@@ -8,14 +8,14 @@
 namespace fogrelay::containers {
 namespace {
 
-// A stream that stops within a frame must not delay the others for longer.
-constexpr std::size_t max_idle_chunk_count = 8;
 constexpr std::size_t max_queued_packet_count = (2 << 20) / ts_packet_size;
 
 }  // namespace
 
 void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
   const bool is_switch = last_chunk_ && last_chunk_->track_id != chunk.track_id;
+  const bool follows_loss = follows_gap_ && last_chunk_ &&
+                            (is_switch || chunk.sequence != last_chunk_->sequence.get_next());
   if (is_switch) {
     end_input(/*ends_at_keyframe=*/!follows_gap_);
   } else if (!is_splicing_) {
@@ -23,19 +23,24 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
     Bytes ignored_output;
     for_each_packet(chunk.preamble,
                     [&](ByteView packet) { remapper_.remap_packet(packet, ignored_output); });
-  } else if (chunk.is_discontinuity) {
+  } else if (chunk.is_discontinuity || follows_loss) {
     end_input(/*ends_at_keyframe=*/false);
   }
   if (chunk.is_discontinuity) streams_.clear();  // Their timestamps may be in another time base.
   follows_gap_ = false;
   is_splicing_ = is_splicing_ || is_switch || chunk.can_switch;
-  last_chunk_ = {.sequence = chunk.sequence, .delay = chunk.delay, .track_id = chunk.track_id};
+  last_chunk_ = {.sequence = chunk.sequence,
+                 .delay = chunk.delay,
+                 .track_id = chunk.track_id,
+                 .can_switch = true};
   if (!is_splicing_) {
     has_released_partial_frame_ = true;
-    return handle_chunk_(chunk);
+    PlayedChunk marked_chunk = chunk;
+    marked_chunk.is_discontinuity |= follows_loss;
+    return handle_chunk_(marked_chunk);
   }
 
-  is_discontinuity_ = is_discontinuity_ || chunk.is_discontinuity;
+  is_discontinuity_ = is_discontinuity_ || chunk.is_discontinuity || follows_loss;
   queue_chunk(chunk);
   for (auto& [pid, stream] : streams_) {
     if (++stream.idle_chunk_count > max_idle_chunk_count ||
@@ -49,7 +54,14 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
 
 void RenditionSplicer::handle_skip(SequenceNumber sequence) {
   // A chunk of an ended epoch can be reported after later chunks have played.
-  if (is_splicing_ && sequence > last_chunk_->sequence) end_input(/*ends_at_keyframe=*/false);
+  if (!last_chunk_ || sequence <= last_chunk_->sequence) return;
+  follows_gap_ = false;
+  if (is_splicing_) end_input(/*ends_at_keyframe=*/false);
+}
+
+void RenditionSplicer::start_rendition(TrackId track_id) {
+  if (is_splicing_)
+    end_input(/*ends_at_keyframe=*/!follows_gap_ && last_chunk_->track_id != track_id);
 }
 
 void RenditionSplicer::flush_packets() {

@@ -19,7 +19,8 @@ namespace fogrelay::containers {
 class RenditionSplicer {
  public:
   // The sequence, the delay and the track of an output chunk are those of the latest input chunk.
-  // Its fog_bytes and edge_bytes are not meaningful.
+  // Its fog_bytes and edge_bytes are not meaningful. can_switch is set unless it has passed
+  // through.
   using ChunkHandler = std::function<void(const PlayedChunk& chunk)>;
 
   explicit RenditionSplicer(ChunkHandler handle_chunk) : handle_chunk_(std::move(handle_chunk)) {}
@@ -27,8 +28,11 @@ class RenditionSplicer {
   void add_chunk(const PlayedChunk& chunk);
   // Call it before telling the consumer of the skip, because it can output earlier packets.
   void handle_skip(SequenceNumber sequence);
-  // For PlayerNotice::gap, with which a rendition that has stopped ends.
+  // For PlayerNotice::gap, with which a rendition that has stopped ends. Unless a skip follows, the
+  // next output after the gap is a discontinuity.
   void handle_gap() { follows_gap_ = true; }
+  // Optional, for PlayerOutput::report_rendition: outputs the rest of the previous rendition now.
+  void start_rendition(TrackId track_id);
   // Outputs the held packets.
   void flush_packets();
   // Outputs the held packets up to the last whole frame. The next chunk starts another stream.

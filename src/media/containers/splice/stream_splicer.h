@@ -5,6 +5,9 @@
 
 namespace fogrelay::containers {
 
+// A stream that stops within a frame must not delay the others for longer.
+inline constexpr std::size_t max_idle_chunk_count = 8;
+
 struct QueuedPacket {
   enum class State : std::uint8_t { released, held, dropped };
 

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "drivers/posix/file_descriptor.h"
 #include "unit/media/containers/ts_builder.h"
@@ -36,6 +37,58 @@ TEST(PlayOutputTest, EndOfAMatchLeavesNoTruncatedFrameInARecording) {
     output.report_notice(PlayerNotice::ended, {});
     output.finish_output();
     EXPECT_EQ(std::filesystem::file_size(path), tables.size() + keyframe.size()) << has_ladder;
+  }
+}
+
+// Returns what a PlayOutput writes into a pipe, whose path it gets in the member `path`.
+Bytes record_pipe(std::string PlayOutputOptions::*path,
+                  const std::function<void(PlayOutput&)>& play_chunks) {
+  std::array<int, 2> descriptors{};
+  posix::check_system_call(pipe(descriptors.data()), "pipe");
+  const posix::FileDescriptor read_end(descriptors[0]);
+  const posix::FileDescriptor write_end(descriptors[1]);
+  PlayOutputOptions options;
+  options.*path = "/proc/self/fd/" + std::to_string(write_end.get_value());
+  PlayOutput output(options);
+  play_chunks(output);
+  output.finish_output();
+  Bytes bytes(65536);
+  bytes.resize(read(read_end.get_value(), bytes.data(), bytes.size()));
+  return bytes;
+}
+
+TEST(PlayOutputTest, EachMatchInAPipeStartsAtAKeyframeAndEndsOnAWholeFrame) {
+  containers::TsBuilder builder;
+  const Bytes tables = builder.build_tables();
+  const Bytes keyframe = builder.build_video(0, containers::h264_keyframe);
+  const Bytes frame = builder.build_video(3000, containers::h264_predicted_slice);
+  const Bytes bytes = record_pipe(&PlayOutputOptions::stream_path, [&](PlayOutput& output) {
+    for (const std::uint64_t sequence : {1, 100}) {
+      output.play_chunk({.sequence = {sequence},
+                         .payload = containers::join_bytes({frame, keyframe, frame}),
+                         .random_access_offset = frame.size(),
+                         .preamble = tables});
+      output.report_notice(PlayerNotice::ended, {});
+    }
+  });
+  EXPECT_EQ(bytes, containers::join_bytes({tables, keyframe, tables, keyframe}));
+}
+
+TEST(PlayOutputTest, EventsHaveTheSequenceNumberInPartsThatADoubleHolds) {
+  constexpr auto sequence = SequenceNumber::from_parts(1'800'000'000, 7);
+  const Bytes bytes = record_pipe(&PlayOutputOptions::events_path, [&](PlayOutput& output) {
+    output.play_chunk({.sequence = sequence});
+    output.report_notice(PlayerNotice::gap, std::to_string(sequence.value));
+    output.report_skip(sequence, SkipReason::deadline);
+  });
+  std::istringstream lines{std::string(to_string_view(bytes))};
+  for (const char* name : {"play", "gap", "skip"}) {
+    nlohmann::json event;
+    lines >> event;
+    EXPECT_EQ(event["event"], name);
+    EXPECT_EQ(event["sequence"].get<std::uint64_t>(), sequence.value);
+    EXPECT_EQ(event["epoch"], 1'800'000'000);
+    EXPECT_EQ(event["index"], 7);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "unit/media/containers/ts_builder.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -48,6 +50,27 @@ TEST(ViewerMessagesTest, EarlierSlowDownlinkDoesNotExplainLaterSilence) {
   messages.handle_chunk(TimePoint{1s});
   messages.handle_timeout(TimePoint{4s});
   EXPECT_THAT(messages.get_interruption(), HasSubstr("interrupted at its source"));
+}
+
+TEST(ViewerMessagesTest, VideoThatStopsIsExplainedWhileTheAudioContinues) {
+  containers::TsBuilder builder;
+  ViewerMessages messages({});
+  TimePoint now;
+  const auto play_audio = [&] {
+    for (const TimePoint end_time = now + 4s; now < end_time; now += 100ms) {
+      messages.handle_timeout(now);
+      messages.handle_chunk(
+          now, {.payload = builder.build_audio(0), .preamble = builder.build_tables()});
+    }
+  };
+  play_audio();
+  EXPECT_EQ(messages.get_interruption(), "") << "a program that never had video";
+  for (int index = 0; index < 2; ++index) {
+    messages.handle_chunk(now, {.payload = builder.build_video(0, containers::h264_keyframe)});
+    EXPECT_EQ(messages.get_interruption(), "");
+    play_audio();
+    EXPECT_THAT(messages.get_interruption(), HasSubstr("interrupted at its source"));
+  }
 }
 
 }  // namespace

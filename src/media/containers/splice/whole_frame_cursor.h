@@ -1,0 +1,37 @@
+// Selects the bytes for one reader of MPEG-TS, so that its stream can end on a whole video frame.
+#pragma once
+
+#include "base/stream/stream_cursor.h"
+
+namespace fogrelay::containers {
+
+// A StreamCursor that holds everything from the start of the latest video PES packet, until the
+// next one starts or the video has stopped. It holds nothing of a ladder, for which
+// RenditionSplicer has done that. Each result is valid until the next call.
+class WholeFrameCursor {
+ public:
+  // After this long, the encoder has stopped with the held frame.
+  static constexpr Duration max_hold_duration = 2s;
+
+  [[nodiscard]] ByteView select_bytes(TimePoint now, const PlayedChunk& chunk);
+  // Returns the held bytes once they are overdue. Call it several times a second.
+  [[nodiscard]] ByteView handle_timeout(TimePoint now);
+  [[nodiscard]] ByteView take_held_bytes();
+  // Like take_held_bytes, and no further bytes are held.
+  [[nodiscard]] ByteView stop_holding();
+  void handle_skip() { cursor_.handle_skip(); }
+  // Discards the held bytes, and selects nothing until the next random access point.
+  void restart_at_random_access();
+  [[nodiscard]] bool is_waiting() const { return cursor_.is_waiting(); }
+
+ private:
+  StreamCursor cursor_;
+  Bytes held_bytes_;
+  Bytes released_bytes_;
+  std::optional<std::uint16_t> video_pid_;
+  TimePoint release_time_ = infinite_future;
+  std::size_t idle_chunk_count_ = 0;  // Since the last video packet.
+  bool can_hold_ = true;
+};
+
+}  // namespace fogrelay::containers

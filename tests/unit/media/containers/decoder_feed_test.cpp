@@ -1,0 +1,119 @@
+#include "media/containers/splice/decoder_feed.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/media/containers/ts_builder.h"
+
+namespace fogrelay::containers {
+namespace {
+
+constexpr std::int64_t frame_duration = 3600;
+
+// `calls` has the index of each delivered frame, and a word for each other callback.
+class DecoderFeedTest : public testing::Test {
+ protected:
+  void add_frames(std::initializer_list<std::int64_t> indices, bool starts_with_keyframe = false) {
+    for (const std::int64_t index : indices) {
+      const bool is_keyframe = std::exchange(starts_with_keyframe, false);
+      const Bytes preamble = is_keyframe ? builder.build_tables() : Bytes{};
+      const Bytes payload = builder.build_video(index * frame_duration,
+                                                is_keyframe ? h264_keyframe : h264_predicted_slice);
+      sequence = sequence.get_next();
+      feed.add_chunk({}, {.sequence = sequence,
+                          .payload = payload,
+                          .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt,
+                          .preamble = preamble,
+                          .is_discontinuity = std::exchange(is_discontinuity, false),
+                          .track_id = track_id,
+                          .can_switch = can_switch});
+    }
+  }
+  void start_rendition(std::uint16_t id) {
+    feed.start_rendition(track_id = {id});
+    calls += "rendition ";
+  }
+  void record_frames(ByteView packets) {
+    for_each_packet(packets, [this](ByteView packet) {
+      if (const auto dts = read_dts(parse_ts_packet(packet))) {
+        calls += std::to_string(*dts / frame_duration) + " ";
+      }
+    });
+  }
+
+  TsBuilder builder;
+  SequenceNumber sequence;
+  TrackId track_id;
+  bool can_switch = false;
+  bool is_discontinuity = false;
+  std::string calls;
+  DecoderFeed feed{{.handle_data = [this](ByteView packets) { record_frames(packets); },
+                    .handle_discontinuity = [this] { calls += "discontinuity "; }}};
+};
+
+TEST_F(DecoderFeedTest, RenditionCallbackSeparatesTheRenditionsAndAStoppedOneIsALoss) {
+  can_switch = true;
+  start_rendition(0);
+  add_frames({0, 1, 2}, true);
+  start_rendition(1);
+  add_frames({3, 4, 5}, true);
+  feed.handle_gap();
+  start_rendition(0);
+  add_frames({25, 26}, true);
+  EXPECT_EQ(calls, "rendition 0 1 2 rendition 3 4 rendition discontinuity 25 ");
+}
+
+TEST_F(DecoderFeedTest, AGapIsADiscontinuityUnlessASkipReportsIt) {
+  add_frames({0, 1}, true);
+  feed.handle_gap();
+  sequence = sequence.get_next();
+  add_frames({3, 4});
+  feed.handle_gap();
+  feed.handle_skip(sequence = sequence.get_next());
+  calls += "skip ";
+  add_frames({6, 7});
+  EXPECT_EQ(calls, "0 1 discontinuity 3 4 skip 6 ");
+}
+
+TEST_F(DecoderFeedTest, ReportsATimestampStepOnceBeforeItsFirstFrameAndNoSingleWrongTimestamp) {
+  add_frames({0, 1, 5000, 3, 1000, 1001, 1002}, true);
+  is_discontinuity = true;  // The origin's mark of that step.
+  add_frames({1003, 1004}, true);
+  is_discontinuity = true;
+  add_frames({1005, 1006}, true);
+  EXPECT_EQ(calls, "0 1 5000 3 discontinuity 1000 1001 1002 1003 1004 discontinuity 1005 ");
+}
+
+TEST_F(DecoderFeedTest, AMatchEndsBeforeTheFrameInProgressAndTheNextStartsAtAKeyframe) {
+  add_frames({0, 1, 2}, true);
+  feed.end_stream();
+  calls += "ended ";
+  is_discontinuity = true;
+  add_frames({8, 9});
+  add_frames({10, 11}, true);
+  EXPECT_EQ(calls, "0 1 ended discontinuity 10 ");
+}
+
+TEST_F(DecoderFeedTest, DeliversTheLastFramesOfAnEncoderThatHasStopped) {
+  add_frames({0, 1000}, true);
+  for (const int count : {1, 2}) {
+    feed.handle_timeout(TimePoint{count * WholeFrameCursor::max_hold_duration});
+  }
+  EXPECT_EQ(calls, "0 discontinuity 1000 ");
+}
+
+TEST(WholeFrameCursorTest, VideoThatStopsDoesNotHoldTheAudio) {
+  TsBuilder builder;
+  WholeFrameCursor cursor;
+  Bytes input;
+  Bytes output;
+  for (std::int64_t index = 0; index < 12; ++index) {
+    const Bytes payload =
+        index == 0 ? builder.build_video(0, h264_keyframe) : builder.build_audio(index);
+    append_bytes(input, payload);
+    append_bytes(output, cursor.select_bytes({}, {.payload = payload, .random_access_offset = 0}));
+  }
+  EXPECT_EQ(output, input);
+}
+
+}  // namespace
+}  // namespace fogrelay::containers
