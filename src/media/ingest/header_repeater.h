@@ -7,7 +7,7 @@
 namespace fogrelay::ingest {
 
 // Reads all packets of one sender's program in order, whether they are relayed or discarded. The
-// headers are repeated in the stream itself, so that viewers who are already playing get them too.
+// headers are repeated in the stream itself, where every later stage reads them as usual.
 class HeaderRepeater {
  public:
   void read_discarded_packets(ByteView packets);

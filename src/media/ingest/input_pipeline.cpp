@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::size_t max_sender_count = 8;
 // A dead sender's last packets can arrive after its successor's first ones, for example from the
-// SRT receive buffer. A standby sender's packets are kept for that long.
+// SRT receive buffer. A new sender's packets are kept for that long. Those of a running backup are
+// not, because they would repeat what has been relayed.
 constexpr Duration max_sender_overlap = 500ms;
 // While the active sender is silent, they are kept for this long.
 constexpr Duration max_standby_delay = 2s;
@@ -176,8 +177,9 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
   }
   if (&named_sender != active_sender_) {
     record_standby_resumption(now, sender);
+    const Duration overlap = sender.has_earlier_packets() ? 0s : max_sender_overlap;
     const bool has_discarded = sender.discard_packets_before(
-        std::max(last_active_time_ - max_sender_overlap, now - max_standby_delay));
+        std::max(last_active_time_ - overlap, now - max_standby_delay));
     if (can_take_over(now, sender)) {
       if (active_sender_ != nullptr) {
         spdlog::warn("input from {} is replaced, because it sends no {}", active_sender_->first,
@@ -276,6 +278,7 @@ void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
   last_random_access_time_ = now;
   if (aac_inserter_) aac_inserter_.emplace();
   scanner_.mark_discontinuity();
+  is_waiting_for_keyframe_ = sender.has_earlier_packets();
 }
 
 void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
@@ -308,6 +311,7 @@ void InputPipeline::deliver_input(InputData input) {
           input.has_video || program.has_primary_payload(containers::parse_ts_packet(packet));
     });
   }
+  const Bytes changed_bytes = is_waiting_for_keyframe_ ? start_video_at_keyframe(input) : Bytes{};
   byte_count_ += input.bytes.size();
   discontinuity_count_ += input.is_discontinuity ? 1 : 0;
   if (input.is_random_access) {
@@ -319,6 +323,32 @@ void InputPipeline::deliver_input(InputData input) {
     }
   }
   handle_input_(input);
+}
+
+// The frames before the keyframe refer to pictures that no viewer has, so null packets replace
+// them. They still count as video, because the sender is healthy.
+Bytes InputPipeline::start_video_at_keyframe(InputData& input) {
+  const auto& video = scanner_.get_tracker().get_program().video;
+  if (!video) return {};
+  Bytes bytes;
+  if (input.is_random_access) {
+    is_waiting_for_keyframe_ = false;
+    // Viewers who are playing have the tables, but need the rest of the preamble too.
+    const std::size_t table_size =
+        containers::find_video_frame_start(input.preamble).value_or(input.preamble.size());
+    append_bytes(bytes, input.preamble.subspan(table_size));
+    input.preamble = input.preamble.first(table_size);
+    append_bytes(bytes, input.bytes);
+  } else {
+    const Bytes null_payload(containers::ts_packet_size - 4, 0xff);
+    containers::for_each_packet(input.bytes, [&](ByteView packet) {
+      if (containers::parse_ts_packet(packet).pid != video->pid) return append_bytes(bytes, packet);
+      append_bytes(bytes, Bytes{containers::ts_sync_byte, 0x1f, 0xff, 0x10});
+      append_bytes(bytes, null_payload);
+    });
+  }
+  input.bytes = bytes;
+  return bytes;
 }
 
 bool InputPipeline::can_log_problem(TimePoint now) {

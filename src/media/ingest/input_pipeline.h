@@ -69,6 +69,8 @@ class InputPipeline {
   void activate_sender(TimePoint now, NamedSender& named_sender);
   void scan_packets(TimePoint now, ByteView packets);
   void deliver_input(InputData input);
+  // The result is the storage of `input.bytes`, if they change.
+  [[nodiscard]] Bytes start_video_at_keyframe(InputData& input);
   [[nodiscard]] bool can_log_problem(TimePoint now);
 
   mutable std::mutex mutex_;
@@ -88,7 +90,8 @@ class InputPipeline {
   TimePoint last_active_time_ = infinite_past;
   TimePoint last_random_access_time_ = infinite_past;
   TimePoint next_log_time_ = infinite_past;
-  bool expects_video_ = false;  // Any program so far had video.
+  bool is_waiting_for_keyframe_ = false;  // The active sender took over inside a GOP.
+  bool expects_video_ = false;            // Any program so far had video.
   std::string logged_limits_;
   std::uint64_t byte_count_ = 0;
   std::uint64_t random_access_count_ = 0;

@@ -73,6 +73,7 @@ Bytes InputSender::take_queued_packets() {
   }
   queue_.clear();
   queued_size_ = 0;
+  has_earlier_packets_ = true;
   return header_repeater_.insert_headers(packets);
 }
 
@@ -114,6 +115,7 @@ bool InputSender::is_bare_transport_stream(ByteView datagram) const {
 }
 
 void InputSender::discard_first_packets() {
+  has_earlier_packets_ = true;
   header_repeater_.read_discarded_packets(queue_.front().packets);
   queued_size_ -= queue_.front().packets.size();
   queue_.pop_front();

@@ -35,6 +35,8 @@ class InputSender {
 
   // See ProgramFilter::set_preferred_number.
   void set_preferred_program(std::optional<std::uint16_t> program_number);
+  // True if the queue does not start with the sender's first packet.
+  [[nodiscard]] bool has_earlier_packets() const { return has_earlier_packets_; }
   // The sender becomes the active one: see HeaderRepeater.
   void repeat_headers() { header_repeater_.request_repetition(); }
   [[nodiscard]] Bytes take_queued_packets();
@@ -81,6 +83,7 @@ class InputSender {
   SenderActivity activity_;
   std::deque<QueuedPackets> queue_;
   std::size_t queued_size_ = 0;
+  bool has_earlier_packets_ = false;
   Bytes first_bytes_;  // For describe_invalid_input.
   std::uint64_t reported_invalid_size_ = 0;
   std::uint64_t size_since_last_packet_ = 0;

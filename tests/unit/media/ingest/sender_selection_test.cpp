@@ -1,6 +1,7 @@
 // What several senders of one input relay: which sender, which program, and with which headers.
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <set>
 
 #include "media/ingest/input_pipeline.h"
@@ -178,7 +179,7 @@ TEST_F(SenderSelectionTest, ABackupThatSentItsHeadersOnceTakesOverWithThem) {
   output = {};
   run_for(1s, send_backup_frame);
 
-  // A viewer who is playing gets no preamble, and one who joins gets only the preamble.
+  // A viewer who is playing gets no preamble, and one who joins later gets only the preamble.
   for (const Bytes& bytes : {output.bytes, output.preambles.at(5)}) {
     containers::ProgramTracker tracker;
     containers::for_each_packet(bytes, [&](ByteView packet) {
@@ -187,6 +188,34 @@ TEST_F(SenderSelectionTest, ABackupThatSentItsHeadersOnceTakesOverWithThem) {
     EXPECT_EQ(tracker.get_program().video.value().pid, backup.video_pid);
     EXPECT_THAT(to_string_view(bytes), HasSubstr(to_string_view(backup_parameter_sets)));
   }
+}
+
+TEST_F(SenderSelectionTest, ABackupTakesOverWithoutRepeatedAudioOrUndecodableFrames) {
+  backup = primary;
+  std::int64_t frame_index = 0;
+  const auto send_frame = [&](const std::string& name, TsBuilder& builder) {
+    const Bytes& units =
+        frame_index % 50 == 0 ? containers::h264_keyframe : containers::h264_predicted_slice;
+    pipeline.add_bytes(
+        now += 1us, name,
+        join_bytes({builder.build_tables(), builder.build_video(frame_index, units),
+                    builder.build_audio(frame_index), containers::build_null_packets(5)}));
+  };
+  run_for(4400ms, [&] {
+    if (frame_index > 0) send_frame("backup", backup);
+    if (frame_index < 75) send_frame("primary", primary);
+    ++frame_index;
+  });
+  std::map<std::uint16_t, std::vector<std::int64_t>> timestamps;
+  containers::for_each_packet(output.bytes, [&](ByteView bytes) {
+    const containers::TsPacket packet = containers::parse_ts_packet(bytes);
+    if (const auto dts = containers::read_dts(packet)) timestamps[packet.pid].push_back(*dts);
+  });
+  std::vector<std::int64_t> expected_timestamps(frame_index);
+  std::iota(expected_timestamps.begin(), expected_timestamps.end(), 0);
+  EXPECT_EQ(timestamps[primary.audio_pid], expected_timestamps);
+  std::erase_if(expected_timestamps, [](std::int64_t index) { return index >= 75 && index < 100; });
+  EXPECT_EQ(timestamps[primary.video_pid], expected_timestamps);
 }
 
 TEST(UnalignedDatagramTest, ParityAndTimestampsThatResembleRtpOrRtcpLoseNoPacket) {
