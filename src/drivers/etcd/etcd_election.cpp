@@ -38,37 +38,50 @@ std::string decode_base64(const std::string& text) {
   return {result.begin(), result.begin() + static_cast<std::ptrdiff_t>(size)};
 }
 
-// The key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
+// A key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
 // has won.
 struct EpochRegister {
-  std::string value;
+  std::string value;  // Of the key with the newest epoch.
   std::uint32_t epoch = 0;
-  std::string revision = "0";  // The gateway writes 64-bit integers as strings.
+  Json comparisons = Json::array();  // They hold until one of the keys changes.
 };
 
-EpochRegister read_register(const EtcdMember& member, const std::string& key) {
-  const Json response = post_json(member, "/v3/kv/range", {{"key", encode_base64(key)}});
+EpochRegister read_register(const EtcdMember& member, const std::vector<std::string>& keys) {
+  Json reads;
+  for (const std::string& key : keys) {
+    reads.push_back({{"request_range", {{"key", encode_base64(key)}}}});
+  }
+  const Json response = post_json(member, "/v3/kv/txn", {{"success", reads}});
   if (!response.contains("header")) throw std::runtime_error{"the response is not from etcd"};
-  if (!response.contains("kvs")) return {};
-  const Json& entry = response.at("kvs").at(0);
-  EpochRegister result{.value = decode_base64(entry.value("value", "")),
-                       .revision = entry.at("mod_revision").get<std::string>()};
-  const std::string& value = result.value;
-  if (std::from_chars(value.data(), value.data() + value.size(), result.epoch).ec != std::errc{}) {
-    throw std::runtime_error{
-        fmt::format("key {} holds \"{}\": expected an epoch", key, make_printable(value))};
+  EpochRegister result;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    const Json& range = response.at("responses").at(index).at("response_range");
+    const Json* entry = range.contains("kvs") ? &range.at("kvs").at(0) : nullptr;
+    // The gateway writes 64-bit integers as strings.
+    result.comparisons.push_back({{"key", encode_base64(keys[index])},
+                                  {"target", "MOD"},
+                                  {"result", "EQUAL"},
+                                  {"mod_revision", entry ? entry->at("mod_revision") : Json("0")}});
+    if (entry == nullptr) continue;
+    const std::string value = decode_base64(entry->value("value", ""));
+    std::uint32_t epoch = 0;
+    if (std::from_chars(value.data(), value.data() + value.size(), epoch).ec != std::errc{}) {
+      throw std::runtime_error{fmt::format("key {} holds \"{}\": expected an epoch", keys[index],
+                                           make_printable(value))};
+    }
+    if (epoch > result.epoch) std::tie(result.epoch, result.value) = std::tie(epoch, value);
   }
   return result;
 }
 
-bool replace_register(const EtcdMember& member, const std::string& key, const std::string& revision,
-                      const std::string& value) {
-  const Json comparison{{"key", encode_base64(key)},
-                        {"target", "MOD"},
-                        {"result", "EQUAL"},
-                        {"mod_revision", revision}};
-  const Json put{{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
-  const Json transaction{{"compare", Json::array({comparison})}, {"success", Json::array({put})}};
+bool replace_register(const EtcdMember& member, const std::vector<std::string>& keys,
+                      const EpochRegister& stored, const std::string& value) {
+  Json puts;
+  for (const std::string& key : keys) {
+    puts.push_back(
+        {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}});
+  }
+  const Json transaction{{"compare", stored.comparisons}, {"success", puts}};
   return post_json(member, "/v3/kv/txn", transaction).value("succeeded", false);
 }
 
@@ -99,15 +112,17 @@ class EtcdElection final : public Election {
     const std::string value = fmt::format("{} {:016x}", campaign.proposed_epoch,
                                           Random{generate_system_seed()}.generate_integer());
     const SteadyClock::time_point deadline = SteadyClock::now() + options_.request_timeout;
+    std::vector<std::string> keys = options_.alias_keys;
+    keys.push_back(options_.key);
     std::string error = "etcd: the campaign timed out";
     while (SteadyClock::now() < deadline && !stop_token.stop_requested()) {
       const EtcdMember member{options_.endpoints[endpoint_index_], options_.tls_context.get()};
       try {
-        const EpochRegister stored = read_register(member, options_.key);
+        const EpochRegister stored = read_register(member, keys);
         if (!campaign.can_replace(stored.epoch)) {
           return {.is_elected = stored.value == value, .epoch = stored.epoch};
         }
-        if (replace_register(member, options_.key, stored.revision, value)) {
+        if (replace_register(member, keys, stored, value)) {
           return {.is_elected = true, .epoch = campaign.proposed_epoch};
         }
       } catch (const std::exception& failure) {
