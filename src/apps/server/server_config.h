@@ -1,6 +1,8 @@
 // Reads the servers' configuration files. docs/configuration.md lists their keys.
 #pragma once
 
+#include <set>
+
 #include "apps/packager/packager.h"
 #include "apps/server/key_watcher.h"
 #include "apps/server/login_keys.h"
@@ -29,6 +31,7 @@ struct OriginFile {
   KeySource keys;
   ServerHostOptions host;
   std::vector<ingest::IngestOptions> inputs;  // In the order of config.tracks.
+  std::set<std::size_t> implicit_id_indices;  // Of the tracks without a track_id.
   etcd::EtcdOptions etcd;                     // Without endpoints for a lone origin.
 };
 

@@ -11,6 +11,7 @@
 #include "apps/server/fleet_records.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/session_service.h"
+#include "apps/server/track_ids.h"
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/service.h"
@@ -210,6 +211,7 @@ void run_origin(OriginFile file) {
   ServerHost host{
       file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
   posix::EventLoop& loop = host.get_loop();
+  restore_track_ids(file);
   origin::Origin* running_origin = nullptr;
   const auto notify_completion = [&loop, &running_origin] {
     loop.post([&running_origin](TimePoint now) { running_origin->handle_timeout(now); });

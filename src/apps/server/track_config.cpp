@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "apps/server/track_ids.h"
 #include "base/address_scope.h"
 #include "media/ingest/source_url.h"
 #include "wire/catalog.h"
@@ -12,7 +13,6 @@ namespace {
 using config_file::ConfigTable;
 
 // Stripe packets tell tracks apart by one byte.
-constexpr std::int64_t max_track_id = 255;
 
 StreamContract read_contract(const ConfigTable& table) {
   const double mean_kbps = table.get_number("mean_rate_kbps", 50, 1e6);
@@ -99,8 +99,9 @@ void read_tracks(const ConfigTable& table, OriginFile& file) {
       find_name(table, "stream").value_or(origin::TrackConfig{}.stream_name);
   for (const ConfigTable& entry : entries) {
     const StreamContract contract = read_contract(entry);
-    const std::int64_t id =
-        entry.find_integer("track_id", 0, max_track_id).value_or(std::ssize(file.inputs));
+    const std::optional<std::int64_t> explicit_id = entry.find_integer("track_id", 0, max_track_id);
+    if (!explicit_id) file.implicit_id_indices.insert(file.inputs.size());
+    const std::int64_t id = explicit_id.value_or(std::ssize(file.inputs));
     file.config.tracks.push_back(
         {.id = {static_cast<std::uint16_t>(id)},
          .contract = contract,

@@ -1,0 +1,58 @@
+"""A track keeps its id when [[tracks]] are removed or reordered."""
+
+import re
+
+from operator_commands import find_free_port
+from processes import FOGRELAY, run_fogrelay, stop_process, wait_until
+from test_configuration import SERVER, write_config
+
+
+def format_origin(renditions, origin_count):
+    """Each of `renditions` is a name, or a name and a track_id."""
+    first_port = find_free_port(origin_count + 1)
+    origins = [f"127.0.0.1:{first_port + 1 + index}" for index in range(origin_count)]
+    text = f'{SERVER}signing_seed_file = "keys/signing_seed"\norigins = {origins}\n'
+    if origin_count > 1:
+        text += f'origin_index = 0\netcd_endpoints = ["127.0.0.1:{first_port}"]\n'
+    for name, _, track_id in (rendition.partition("=") for rendition in renditions):
+        text += f'[[tracks]]\nrendition = "{name}"\nmean_rate_kbps = 1000\n'
+        text += f'input = "udp://127.0.0.1:{find_free_port()}"\n'
+        text += f"track_id = {track_id}\n" if track_id else ""
+    return text
+
+
+def read_track_ids(pool, config_path, renditions, origin_count=1):
+    """Runs an origin with `renditions`, and returns their ids in the same order."""
+    config_path.write_text(format_origin(renditions, origin_count))
+    process = pool.start_process("origin", [FOGRELAY, "origin", "--config", config_path])
+
+    def find_listing():
+        assert process.poll() is None, process.log_path.read_text()
+        arguments = ["--origin-index", 0, "--track-id", 99, "--allow-incomplete", "--output", "-"]
+        result = run_fogrelay("fetch", "--config", config_path, *arguments, check=False)
+        return re.search(r"only ([\d, ]+)", result.stderr)
+
+    listing = wait_until(find_listing, "the origin's list of tracks")
+    stop_process(process)
+    return [int(text) for text in listing[1].split(",")]
+
+
+def test_lone_origin_keeps_the_id_of_each_name(pool, tmp_path):
+    config_path = write_config(tmp_path, "origin", "")
+    for renditions, expected_ids in [
+        (["high", "middle", "low"], [0, 1, 2]),
+        (["low", "high", "middle"], [2, 0, 1]),
+        (["low", "renamed", "middle"], [2, 0, 1]),
+        (["middle"], [1]),
+        (["middle", "new", "low"], [1, 3, 2]),
+    ]:
+        assert read_track_ids(pool, config_path, renditions) == expected_ids, renditions
+
+
+def test_one_of_three_origins_refuses_to_start_until_moved_tracks_have_ids(pool, tmp_path):
+    config_path = write_config(tmp_path, "origin", "")
+    assert read_track_ids(pool, config_path, ["high", "low"], 3) == [0, 1]
+    config_path.write_text(format_origin(["low"], 3))
+    result = run_fogrelay("origin", "--config", config_path, check=False)
+    assert result.returncode == 1 and "track_id = 1 for main/low" in result.stderr
+    assert read_track_ids(pool, config_path, ["low=1"], 3) == [1]
