@@ -17,10 +17,10 @@ constexpr Duration rate_time_constant = 4s;
 // bursts, such as whole HLS segments, and each burst would be discarded.
 constexpr Duration min_continuous_duration = 500ms;
 constexpr Duration max_frame_interval = 200ms;
-// A new process has not measured the input, which may exceed its declared rate. It assumes this
-// multiple, at which the duration below covers a stall of 40 s.
+// A new process has not measured the input, which may exceed its declared rate. Only input
+// above this multiple of that rate counts as the end of a stall.
 constexpr double unobserved_rate_ratio = 4;
-constexpr Duration max_unobserved_stall_duration = 10s;
+constexpr Duration max_unobserved_stall_duration = 40s;
 // A recovery lasts while the input gains on this multiple of its normal rate.
 constexpr double slow_catch_up_ratio = 1.1;
 constexpr Duration slow_catch_up_timeout = 2500ms;
@@ -75,8 +75,8 @@ void InputShaper::resume_stream(TimePoint now) {
   if (input_time_ == infinite_past) unobserved_stall_time_ = now - max_unobserved_stall_duration;
 }
 
-void InputShaper::handle_pause(Duration pause_duration) {
-  is_input_stale_ |= pause_duration > get_backlog_budget(settings_);
+void InputShaper::handle_pause(TimePoint now, Duration pause_duration) {
+  if (pause_duration > get_backlog_budget(settings_)) pause_end_time_ = now;
 }
 
 void InputShaper::handle_timeout(TimePoint now) {
@@ -144,10 +144,12 @@ void InputShaper::detect_stall(TimePoint now, const InputData& input) {
     if (input_time_ - resume_time_ >= min_continuous_duration && !input.is_discontinuity) {
       const bool is_above_rate = recent_rate_ > planning_rate_ * slow_catch_up_ratio;
       start_recovery(now, input_time_, is_above_rate ? recent_rate_ : planning_rate_);
-      recovery_->is_discarding = is_input_stale_;
+      recovery_->is_discarding = now - pause_end_time_ <= max_frame_interval;
     }
-    if (const auto stall_time = std::exchange(unobserved_stall_time_, std::nullopt))
-      start_recovery(now, *stall_time, planning_rate_ * unobserved_rate_ratio);
+    if (const auto stall_time = std::exchange(unobserved_stall_time_, std::nullopt)) {
+      const CatchUpDetector detector{unobserved_rate_ratio, now};
+      recovery_ = Recovery{*stall_time, planning_rate_, detector, detector, max_frame_interval};
+    }
     resume_time_ = now;
   }
   if (silence > max_frame_interval) {
@@ -156,7 +158,6 @@ void InputShaper::detect_stall(TimePoint now, const InputData& input) {
     }
     gap_end_time_ = now;
   }
-  is_input_stale_ = false;
   input_time_ = now;
   if (recovery_) return;
   const double time_constant = to_seconds(rate_time_constant);
@@ -165,7 +166,11 @@ void InputShaper::detect_stall(TimePoint now, const InputData& input) {
 }
 
 void InputShaper::start_recovery(TimePoint now, TimePoint stall_time, double rate) {
-  recovery_ = Recovery{stall_time, rate, {slow_catch_up_ratio, now}, {fast_catch_up_ratio, now}};
+  recovery_ = Recovery{stall_time,
+                       rate,
+                       {slow_catch_up_ratio, now},
+                       {fast_catch_up_ratio, now},
+                       slow_catch_up_timeout};
 }
 
 void InputShaper::update_recovery(TimePoint now, const InputData& input) {
@@ -180,7 +185,7 @@ void InputShaper::update_recovery(TimePoint now, const InputData& input) {
                             get_rate() * to_seconds(get_max_backlog(settings_));
   }
   if (!recovery.is_discarding && (recovery.get_lag(now) <= 0us ||
-                                  now - recovery.slow_catch_up.gain_time > slow_catch_up_timeout)) {
+                                  now - recovery.slow_catch_up.gain_time > recovery.gain_timeout)) {
     return recovery_.reset();
   }
   recovery.received_duration +=

@@ -30,8 +30,9 @@ class InputShaper {
   // Call before add_input if the stream has been published. The first input of this process may
   // then end a stall that began before the process did.
   void resume_stream(TimePoint now);
-  // The process did not run, so the next input may have waited in a socket for `pause_duration`.
-  void handle_pause(Duration pause_duration);
+  // The process did not run, so input that follows at once may have waited in a socket for
+  // `pause_duration`.
+  void handle_pause(TimePoint now, Duration pause_duration);
   void handle_timeout(TimePoint now);
   // Forgets the backlog, and the input that is not yet released.
   void clear_backlog();
@@ -64,6 +65,7 @@ class InputShaper {
     double rate = 0;       // The stream's normal rate, in bytes per second.
     CatchUpDetector slow_catch_up;
     CatchUpDetector fast_catch_up;
+    Duration gain_timeout{};  // The recovery ends once slow_catch_up has not gained for this long.
     bool is_discarding = false;
     Duration received_duration{};  // Of the input since the stall, at `rate`.
     // Estimates how much of the stream the sender still holds back.
@@ -105,7 +107,7 @@ class InputShaper {
   TimePoint gap_end_time_ = infinite_past;  // The same for any silence beyond a frame interval.
   Duration stall_backlog_{};  // How much of the backlog a stall within the budget may have caused.
   double recent_rate_ = 0;    // An exponential average, as of input_time_.
-  bool is_input_stale_ = false;
+  TimePoint pause_end_time_ = infinite_past;  // Of a pause beyond the budget.
   std::optional<TimePoint> unobserved_stall_time_;
   bool has_discarded_ = false;  // Since the last input that was queued.
   std::optional<Recovery> recovery_;

@@ -48,7 +48,7 @@ void TrackInput::discard_input(TimePoint now, const InputData& input) {
 
 void TrackInput::handle_pause(TimePoint now, Duration pause_duration) {
   monitor_.handle_stall(now);
-  shaper_.handle_pause(pause_duration);
+  shaper_.handle_pause(now, pause_duration);
 }
 
 CatalogTrack TrackInput::get_catalog_entry() const {

@@ -146,6 +146,24 @@ TEST_P(InputShaperTest, StallThatBeganBeforeARestartIsDiscarded) {
   EXPECT_LT(max_link_backlog, 0.25);
 }
 
+TEST_P(InputShaperTest, StallOfThreeSecondsThatBeganBeforeARestartIsDiscarded) {
+  run_encoder(3s, 0);
+  shaper.resume_stream(now);
+  run_encoder(5s);
+  EXPECT_EQ(discontinuity_count, 1);
+  EXPECT_LT(max_link_backlog, 0.25);
+}
+
+TEST_P(InputShaperTest, LiveInputLongAfterAPauseIsNotDiscarded) {
+  run_encoder(3s);
+  run_encoder(2s, 0);
+  shaper.handle_pause(now, 1500ms);
+  run_encoder(3500ms, 0);
+  frame_time = now;
+  run_encoder(3s);
+  EXPECT_EQ(shaper.get_discarded_size(), 0U);
+}
+
 TEST_P(InputShaperTest, LiveInputAfterARestartIsNotDiscarded) {
   shaper.resume_stream(now);
   run_encoder(5s);
@@ -179,7 +197,7 @@ TEST_P(InputShaperTest, InputThatWaitedThroughALongPauseIsNotReleased) {
   run_encoder(3s);
   const std::uint64_t offset = released_offset;
   run_encoder(5500ms, 0);
-  shaper.handle_pause(5500ms);
+  shaper.handle_pause(now, 5500ms);
   for (int index = 0; index < 15; ++index) send_frame();  // The socket dropped the rest.
   EXPECT_EQ(released_offset, offset);
   frame_time = now;
