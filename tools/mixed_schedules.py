@@ -166,6 +166,29 @@ def generate_origin_restarts(generator: random.Random) -> list[Table]:
     return generate_repeated_outages(generator, variants)
 
 
+def generate_stale_edge_restart(generator: random.Random, site_count: int) -> list[Table]:
+    """All origins restart, and the only edge that remembers the stream is behind."""
+    at_s = draw_number(generator, 6, 12)
+    duration_s = generator.choice([0.5, 3, 8])
+    cut: Table = {"kind": "partition", "role": "edge", "from_role": "origin", "site": 0}
+    restart: Table = {"kind": "kill", "at_s": at_s + duration_s, "duration_s": 2, "fraction": 1}
+    return [
+        cut | {"at_s": at_s, "duration_s": duration_s + 1, "fraction": 1},
+        restart | {"role": "origin"},
+        *(restart | {"role": "edge", "site": site} for site in range(1, site_count)),
+    ]
+
+
+def add_origin_faults(seed: int, origins: Table, site_count: int, events: list[Table]) -> None:
+    """Draws from a generator of its own, so that the seed's other values stay the same."""
+    generator = random.Random(f"origin-{seed}")
+    if origins["count"] == 3 and generator.random() < 0.3:
+        origins["failover_delay_ms"] = generator.choice([1000, 2500])
+    if generator.random() < 0.1:
+        events += generate_stale_edge_restart(generator, site_count)
+        events.sort(key=lambda event: float(event["at_s"]))
+
+
 def generate_events(generator: random.Random, severe: bool) -> list[Table]:
     events: list[Table] = []
     if severe:
@@ -238,6 +261,8 @@ def generate_scenario(seed: int) -> Table:
         widen_scenario(generator, edges, player_groups)
     if is_full:
         edges["total_mbps"] = bitrate_mbps * max(15, 3 * edges["site_count"])
+    if severe:
+        add_origin_faults(seed, origins, edges["site_count"], events)
     return {
         "name": f"random-{seed}",
         "seed": seed,

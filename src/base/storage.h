@@ -16,6 +16,7 @@ using SegmentId = std::uint64_t;
 struct Segment {
   SegmentId id = 0;
   Bytes contents;
+  std::string error;  // The first I/O error, if any. Bytes that could not be read are zero.
 };
 
 struct WriteResult {
@@ -29,7 +30,7 @@ class Storage {
  public:
   virtual ~Storage() = default;
   // Returns all segments in id order; their contents are durable. Blocks, and is called once,
-  // before any write. Throws std::system_error if the storage is unreadable.
+  // before any write. Throws std::system_error for any failure but an I/O error in a segment.
   [[nodiscard]] virtual std::vector<Segment> read_segments() = 0;
   // Starts to append `bytes` to the segment, creating it if necessary, and to sync it. The result
   // of the previous call must have been polled.

@@ -12,7 +12,9 @@ namespace {
 constexpr Duration reordering_timeout = 2ms;
 constexpr Duration min_retry_interval = 8ms;
 constexpr Duration max_retry_interval = 200ms;
-constexpr Duration max_round_trip_time = 300ms;
+// Assumed until a link has a sample.
+constexpr Duration initial_round_trip_time = 300ms;
+constexpr Duration max_round_trip_time = 2s;
 constexpr std::uint32_t attempts_per_link = 2;
 constexpr Duration pushed_chunk_lifetime = 3s;
 constexpr std::size_t max_download_count = 1024;
@@ -147,11 +149,12 @@ void OriginClient::handle_status(TimePoint now, std::size_t link_index, OriginSt
     link.answered_time = std::max(link.answered_time, send_time);
     uncertainty = (now - send_time) / 2;
     // The poll may have waited for a handshake. A longer estimate would expire chunks early.
-    transit_time = std::min(uncertainty, link.round_trip_time.value_or(max_round_trip_time) / 2);
+    transit_time =
+        std::min(uncertainty, link.round_trip_time.value_or(initial_round_trip_time) / 2);
     // Falls at once and rises slowly, so that a pause or a handshake does not delay repairs.
     const Duration sample = std::min(now - send_time, max_round_trip_time);
     link.round_trip_time =
-        std::min(sample, (link.round_trip_time.value_or(sample) * 7 + sample) / 8);
+        std::min(sample, (link.round_trip_time.value_or(initial_round_trip_time) * 7 + sample) / 8);
   }
   for (ClockReading reading : status.clocks) {
     reading.uncertainty += uncertainty;

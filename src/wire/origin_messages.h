@@ -16,6 +16,7 @@ namespace fogrelay::inline wire {
 inline constexpr std::size_t max_status_range_count = 48;
 inline constexpr std::size_t max_status_track_count = 32;
 inline constexpr std::size_t max_status_clock_count = 4;
+inline constexpr std::size_t max_epoch_start_count = 8;
 
 enum class OriginClientKind : std::uint8_t {
   edge,    // Receives each chunk once it is published.
@@ -61,6 +62,12 @@ enum class OriginRole : std::uint8_t {
   leader,
 };
 
+// The newest chunk that may have reached an edge.
+struct ChainEnd {
+  SequenceNumber sequence;
+  Duration age{};  // It follows every chunk that was published this long before the status.
+};
+
 // The state of the origin, and of one track: its sequence numbers are those of `track_id`.
 struct OriginStatus {
   Duration origin_time{};                    // On the origin's clock; orders its statuses.
@@ -89,6 +96,15 @@ struct OriginStatus {
   std::vector<TrackId> track_ids;              // All that the origin logs. Not sent to edges.
   std::optional<TimelineStatus> timeline;      // For a poll with a timeline_cursor.
   std::optional<std::uint16_t> input_program;  // See Origin::set_input_program.
+  // How long the answers of both other origins have been overdue.
+  Duration isolation_duration{};
+  SequenceNumber retained_sequence;   // Earlier chunks have expired.
+  std::optional<ChainEnd> chain_end;  // From a leader, and from any origin to a reader.
+  // Of the newest published epochs, in order. For an edge, only those whose first chunk is gone.
+  std::vector<EpochStart> epoch_starts;
+  // The origin started with an empty disk, and the third origin may have published chunks that it
+  // has not copied.
+  bool has_unverified_log = false;
 };
 
 // Client to origin: asks for data stripes of one chunk.

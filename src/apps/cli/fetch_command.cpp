@@ -105,6 +105,8 @@ int run_fetch(const FetchOptions& options) {
   }
   write_output(options.output_path, stream);
   write_output(options.manifest_path, manifest);
+  if (!copy.warning.empty())
+    fmt::print(stderr, "the origin's log is incomplete: {}\n", copy.warning);
   fmt::print(stderr, "fetched {} chunks, {} bytes\n", copy.sealed_chunks.size(), stream.size());
   return 0;
 }
@@ -129,7 +131,7 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
                    "The track, as `fogrelay status` lists it")
       ->capture_default_str();
   command->add_flag("--allow-incomplete", options->accepts_incomplete_log,
-                    "Read an origin that has not caught up, such as the only survivor of three");
+                    "Read a log with missing chunks, or the only survivor of three origins");
   command->add_flag("--include-abandoned", options->includes_abandoned_chunks,
                     "Also copy chunks that a failing origin stored but never published");
   command->callback([options, &exit_code] { exit_code = run_fetch(*options); });

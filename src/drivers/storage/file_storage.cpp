@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view segment_extension = ".chunks";
+constexpr std::size_t block_size = 4096;
 
 // Each method throws std::system_error, naming the operation and the path.
 class File {
@@ -46,16 +47,15 @@ class File {
     }
   }
 
-  [[nodiscard]] Bytes read_all() const {
-    Bytes contents(fs::file_size(path_));
-    std::size_t offset = 0;
-    while (offset < contents.size()) {
-      const std::size_t read_size =
-          check_result(::read(descriptor_, &contents[offset], contents.size() - offset), "read");
-      if (read_size == 0) contents.resize(offset);
+  // Fills `bytes` from `offset` on, as far as the file reaches.
+  void read_at(std::size_t offset, MutableByteView bytes) const {
+    while (!bytes.empty()) {
+      const std::size_t read_size = check_result(
+          ::pread(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)), "read");
+      if (read_size == 0) return;
+      bytes = bytes.subspan(read_size);
       offset += read_size;
     }
-    return contents;
   }
 
  private:
@@ -109,6 +109,33 @@ fs::path create_durable_directory(const fs::path& directory) {
   return absolute_path;
 }
 
+// Reads block by block, so that a bad sector loses only its own bytes.
+Segment read_segment(SegmentId id, const fs::path& path) {
+  Segment segment{id};
+  const auto tolerate_damage = [&](const auto& operation) {
+    try {
+      operation();
+    } catch (const std::system_error& error) {
+      // File systems report a failed checksum as EBADMSG, and corrupt metadata as EUCLEAN.
+      const int code = error.code().value();
+      if (code != EIO && code != EBADMSG && code != EUCLEAN) throw;
+      if (segment.error.empty()) segment.error = error.what();
+    }
+  };
+  tolerate_damage([&] {
+    const File file{path, O_RDONLY};
+    // After a process crash, the page cache can hold bytes that were never synced.
+    tolerate_damage([&] { file.sync_data(); });
+    segment.contents.resize(fs::file_size(path));
+    for (std::size_t offset = 0; offset < segment.contents.size(); offset += block_size) {
+      const std::size_t size = std::min(block_size, segment.contents.size() - offset);
+      tolerate_damage(
+          [&] { file.read_at(offset, MutableByteView{segment.contents}.subspan(offset, size)); });
+    }
+  });
+  return segment;
+}
+
 class FileStorage final : public Storage {
  public:
   FileStorage(const fs::path& directory, std::function<void()> notify_completion)
@@ -125,10 +152,7 @@ class FileStorage final : public Storage {
       SegmentId id = 0;
       std::from_chars(name.data(), name.data() + name.size(), id);
       if (entry.path() != get_segment_path(id)) continue;
-      // After a process crash, the page cache can hold bytes that were never synced.
-      const File file{entry.path(), O_RDONLY};
-      file.sync_data();
-      segments.push_back({id, file.read_all()});
+      segments.push_back(read_segment(id, entry.path()));
     }
     directory_.sync_all();
     std::ranges::sort(segments, {}, &Segment::id);

@@ -26,6 +26,8 @@ ChunkLog::ChunkLog(const OriginConfig& config, Storage& storage, TimePoint now)
     recover_segment(now, segment);
     segment.contents = Bytes{};
   }
+  // A catch-up can have stored a chunk after the record of its expiry.
+  for (auto& [track_id, track] : tracks_) track.remove_chunks_before({});
   for (auto& [track_id, track] : tracks_) track.estimate_arrival_times();
   remove_expired_chunks(now);
 }
@@ -34,6 +36,10 @@ void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
   // A start always opens a new segment, so nothing is ever appended after a torn write.
   segment_id_ = segment.id + 1;
   const ParsedSegment parsed = parse_segment(segment.contents);
+  if (!segment.error.empty()) {
+    write_log(config_, OriginLogLevel::warning, "log segment {}: {}", segment.id, segment.error);
+    unreadable_segment_ids_.insert(segment.id);
+  }
   if (parsed.damaged_size > 0) {
     write_log(config_, OriginLogLevel::warning,
               "log segment {}: skipped {} torn or damaged bytes and recovered {} chunks",
@@ -55,12 +61,17 @@ void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
         .add_chunk(now, {header, wall_time, {sealed_chunk.begin(), sealed_chunk.end()}});
     record_durable_chunk(segment.id, {header.track_id, header.sequence});
   }
+  for (const PublicationRecord& record : parsed.publications) {
+    TrackLog& track = open_track(record.track_id);
+    track.observe_publication(record.published_sequence);
+    track.remove_chunks_before(record.retained_sequence);
+    for (const EpochStart& start : record.epoch_starts) track.observe_epoch_start(start);
+  }
 }
 
 void ChunkLog::record_durable_chunk(SegmentId segment_id, ChunkId chunk_id) {
   tracks_.at(chunk_id.track_id).set_write_result(chunk_id.sequence, true);
-  SequenceNumber& newest_sequence = segments_[segment_id][chunk_id.track_id];
-  newest_sequence = std::max(newest_sequence, chunk_id.sequence);
+  segments_[segment_id][chunk_id.track_id] += chunk_id.sequence.value;
 }
 
 std::set<TrackId> ChunkLog::process_writes(TimePoint now) {
@@ -89,10 +100,18 @@ bool ChunkLog::has_unwritten_chunks() const {
                              [](const auto& entry) { return entry.second.has_unwritten_chunks(); });
 }
 
+void ChunkLog::start_segment() {
+  ++segment_id_;
+  segment_size_ = 0;
+  listed_track_ids_.clear();
+}
+
 void ChunkLog::start_write(TimePoint now) {
+  if (segment_size_ >= max_segment_size) start_segment();
   // A failing disk is probed with one chunk.
   const std::size_t size_limit = has_failed_ ? 1 : max_write_size;
   Bytes records;
+  std::set<TrackId> track_ids;
   // The newest of each track first, so that live chunks overtake a catch-up.
   while (records.size() < size_limit && has_unwritten_chunks()) {
     for (auto& [track_id, track] : tracks_) {
@@ -100,12 +119,18 @@ void ChunkLog::start_write(TimePoint now) {
       if (const LoggedChunk* chunk = track.take_unwritten_chunk()) {
         append_log_record(records, chunk->wall_time, chunk->sealed_chunk);
         writing_chunk_ids_.push_back({track_id, chunk->header.sequence});
+        track_ids.insert(track_id);
       }
     }
   }
-  if (segment_size_ >= max_segment_size) {
-    ++segment_id_;
-    segment_size_ = 0;
+  for (const TrackId track_id : track_ids) {
+    const TrackLog& track = tracks_.at(track_id);
+    // Later records of a segment repeat only the newest start.
+    const std::size_t start_count =
+        listed_track_ids_.insert(track_id).second ? max_epoch_start_count : 1;
+    append_publication_record(
+        records, {track_id, track.get_published_sequence(), track.get_retained_sequence(),
+                  track.list_epoch_starts(start_count)});
   }
   segment_size_ += records.size();
   write_start_time_ = now;
@@ -130,8 +155,7 @@ void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
     return;
   }
   // After a failed sync, a later sync of the same file can succeed without the lost pages.
-  ++segment_id_;
-  segment_size_ = 0;
+  start_segment();
   ++error_count_;
   remove_expired_segments();
   if (result.is_out_of_space && reclaim_segment(now)) {
@@ -154,23 +178,26 @@ bool ChunkLog::reclaim_segment(TimePoint now) {
       now - guaranteed_retention - config_.cluster->settings.playout_deadline - retention_margin;
   const auto segment = std::ranges::find_if(segments_, [&](const auto& candidate) {
     return std::ranges::all_of(candidate.second, [&](const auto& entry) {
-      return tracks_.at(entry.first).can_remove_chunks(entry.second, max_arrival_time);
+      return tracks_.at(entry.first)
+          .can_remove_chunks({boost::icl::last(entry.second)}, max_arrival_time);
     });
   });
   if (segment == segments_.end()) return false;
   write_log(config_, OriginLogLevel::warning,
             "the disk is full: removed a log segment that is older than {} s",
             to_seconds(guaranteed_retention));
-  for (const auto& [track_id, newest_sequence] : segment->second) {
-    tracks_.at(track_id).remove_chunks_before(newest_sequence.get_next());
+  for (const auto& [track_id, sequences] : segment->second) {
+    tracks_.at(track_id).remove_chunks_before({boost::icl::last(sequences) + 1});
   }
+  unreadable_segment_ids_.erase(segment->first);
   remove_expired_segments();
   return true;
 }
 
 void ChunkLog::remove_expired_chunks(TimePoint now) {
   for (auto& [track_id, track] : tracks_) {
-    track.remove_expired_chunks(config_.cluster->settings.max_chunk_duration);
+    track.remove_expired_chunks(config_.cluster->settings);
+    track.remove_abandoned_chunks(config_.cluster->settings, now - log_retention);
     if (is_configured(track_id) || track.get_chunks().empty()) continue;
     const LoggedChunk& newest_chunk = track.get_chunks().rbegin()->second;
     if (now - newest_chunk.arrival_time >= log_retention) {
@@ -182,11 +209,16 @@ void ChunkLog::remove_expired_chunks(TimePoint now) {
 
 void ChunkLog::remove_expired_segments() {
   const auto has_expired = [this](const auto& entry) {
-    return tracks_.at(entry.first).has_expired(entry.second);
+    return tracks_.at(entry.first).has_removed(entry.second);
   };
   std::erase_if(segments_, [&](const auto& segment) {
-    const bool is_expired =
-        segment.first != segment_id_ && std::ranges::all_of(segment.second, has_expired);
+    const bool is_expired = segment.first != segment_id_ &&
+                            !unreadable_segment_ids_.contains(segment.first) &&
+                            std::ranges::all_of(segment.second, has_expired);
+    if (is_expired && !segment.second.empty()) {
+      unreadable_segment_ids_.erase(unreadable_segment_ids_.begin(),
+                                    unreadable_segment_ids_.lower_bound(segment.first));
+    }
     if (is_expired) storage_.remove_segment(segment.first);
     return is_expired;
   });

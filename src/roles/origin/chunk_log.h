@@ -34,12 +34,13 @@ class ChunkLog {
   void collect_metrics(TimePoint now, MetricSink& sink) const;
 
  private:
-  using NewestSequences = std::map<TrackId, SequenceNumber>;
+  using SegmentContents = std::map<TrackId, SequenceSet>;
 
   void recover_segment(TimePoint now, const Segment& segment);
   void record_durable_chunk(SegmentId segment_id, ChunkId chunk_id);
   [[nodiscard]] bool is_configured(TrackId track_id) const;
   [[nodiscard]] bool has_unwritten_chunks() const;
+  void start_segment();
   void start_write(TimePoint now);
   void finish_write(TimePoint now, const WriteResult& result);
   // Removes an old segment if guaranteed_retention allows it, and returns true if it did.
@@ -50,7 +51,10 @@ class ChunkLog {
   Storage& storage_;
   std::map<TrackId, TrackLog> tracks_;
   std::vector<ChunkId> writing_chunk_ids_;
-  std::map<SegmentId, NewestSequences> segments_;
+  std::map<SegmentId, SegmentContents> segments_;
+  // A read error may be transient, so these stay until a later segment expires.
+  std::set<SegmentId> unreadable_segment_ids_;
+  std::set<TrackId> listed_track_ids_;  // The current segment has their epoch starts.
   SegmentId segment_id_ = 1;
   std::size_t segment_size_ = 0;
   TimePoint write_start_time_;

@@ -8,6 +8,17 @@ namespace {
 
 constexpr Duration subscription_timeout = 3s;
 
+// The newest ranges acknowledge the live chunks, so every page starts with them.
+std::vector<SequenceRange> list_ranges_for_origin(const SequenceSet& set, SequenceNumber cursor) {
+  std::vector<SequenceRange> ranges = to_newest_ranges(set, {});
+  if (!cursor.is_set() || ranges.size() < max_status_range_count) return ranges;
+  ranges.resize(max_status_range_count / 2);
+  std::ranges::copy(to_newest_ranges(set, std::min(cursor, ranges.back().first)),
+                    std::back_inserter(ranges));
+  ranges.resize(std::min(ranges.size(), max_status_range_count));
+  return ranges;
+}
+
 }  // namespace
 
 ChunkServer::ChunkServer(const OriginConfig& config, Network& network, Random& random,
@@ -109,17 +120,27 @@ void ChunkServer::send_catalog(PeerIndex peer, const OriginPoll& poll) {
 
 void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& poll,
                               bool is_reply) {
-  OriginStatus status = owner_.get_status(now, poll.track_id);
+  OriginStatus status = poll.kind == OriginClientKind::reader
+                            ? owner_.get_reader_status(now, poll.track_id)
+                            : owner_.get_status(now, poll.track_id);
   if (is_reply) status.echoed_send_time = poll.send_time;
   if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
   if (poll.kind == OriginClientKind::origin) {
-    status.stored_ranges = to_newest_ranges(log.get_durable_set(), {});
+    status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);
   } else if (poll.kind == OriginClientKind::reader) {
     // A published chunk is durable on two origins, even while this one's disk is full.
     status.stored_ranges =
         to_newest_ranges(log.get_durable_set() + log.get_published_set(), poll.range_cursor);
+  }
+  // A start takes less of the message than two ranges.
+  status.epoch_starts = log.list_epoch_starts(
+      std::min(max_epoch_start_count, (max_status_range_count - status.stored_ranges.size()) / 2));
+  if (poll.kind == OriginClientKind::edge) {  // An edge fetches the first chunks that still exist.
+    std::erase_if(status.epoch_starts, [&](const EpochStart& start) {
+      return log.find_chunk(SequenceNumber::from_parts(start.epoch, 0)) != nullptr;
+    });
   }
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }

@@ -13,6 +13,8 @@ class ChunkServerOwner {
   virtual void handle_edge_poll(TimePoint now, const OriginPoll& poll) = 0;
   // Without the fields that depend on the client: the echo, the stored ranges and the track ids.
   [[nodiscard]] virtual OriginStatus get_status(TimePoint now, TrackId track_id) const = 0;
+  // Like get_status, but is_current and chain_end tell whether and up to where the log is complete.
+  [[nodiscard]] virtual OriginStatus get_reader_status(TimePoint now, TrackId track_id) const = 0;
   [[nodiscard]] virtual TimelineStatus get_timeline(TimePoint now, TrackId track_id) const = 0;
 };
 

@@ -16,11 +16,26 @@ constexpr Duration campaign_stagger = 200ms;
 // A leader is replaced once a standby has had the input of more tracks for this long.
 constexpr Duration preemption_delay = 500ms;
 constexpr Duration candidacy_timeout = 1s;
+// A leader without input has no chunk whose commit could time out.
+constexpr Duration isolation_timeout = 1s;
 constexpr Duration failure_memory = 3s;
 // After a start, how long a lone origin listens for edges, which report the newest chunk.
 constexpr Duration edge_report_timeout = 400ms;
-// After a start, how long a replica waits for the third origin.
+// After a start, how long a replica waits for the third origin, if the election has answered.
 constexpr Duration third_origin_timeout = 1s;
+
+// An origin that has not recovered its fence acknowledges nothing.
+bool can_acknowledge(const OriginLink& peer) {
+  return peer.status.role != OriginRole::recovering || peer.status.epoch != 0;
+}
+
+Duration get_longest_round_trip(const std::vector<OriginLink>& peers) {
+  Duration round_trip_time{};
+  for (const OriginLink& peer : peers) {
+    round_trip_time = std::max(round_trip_time, peer.round_trip_time.value_or(0us));
+  }
+  return round_trip_time;
+}
 
 }  // namespace
 
@@ -28,10 +43,12 @@ Leadership::Leadership(const OriginConfig& config, Election& election,
                        const std::vector<OriginLink>& peers, TimePoint now)
     : config_{config}, election_{election}, peers_{peers}, start_time_{now} {
   // A disk may be stale, so the newest epoch is never taken from the log alone.
-  if (!peers_.empty()) {
-    is_campaigning_ = true;
-    election_.start_campaign(now, {});
-  }
+  if (!peers_.empty()) read_election(now);
+}
+
+void Leadership::read_election(TimePoint now) {
+  is_campaigning_ = true;
+  election_.start_campaign(now, {});
 }
 
 void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
@@ -61,6 +78,7 @@ void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
 
 void Leadership::handle_stall(TimePoint now) {
   if (leader_link_index_) leader_contact_time_ = now;
+  stall_end_time_ = now;
   campaign_cause_time_.reset();
 }
 
@@ -70,8 +88,13 @@ void Leadership::update_role(TimePoint now, const LocalHealth& health) {
     handle_campaign_result(now, *result);
   }
   if (role_ == OriginRole::recovering) update_recovery(now);
-  if (role_ == OriginRole::candidate && now - candidacy_time_ > candidacy_timeout) {
+  if (role_ == OriginRole::candidate &&
+      now - candidacy_time_ > candidacy_timeout + 2 * get_longest_round_trip(peers_)) {
     resign_epoch(now, "no other origin accepted it in time");
+  }
+  if (role_ == OriginRole::leader &&
+      std::min(get_isolation_duration(now), now - stall_end_time_) > isolation_timeout) {
+    resign_epoch(now, "no other origin answers");
   }
   if (role_ == OriginRole::standby && !is_campaigning_) consider_campaign(now);
 }
@@ -103,8 +126,8 @@ OriginStatus Leadership::get_status(TimePoint now) const {
           .input_count = health_.input_count,
           .is_storage_healthy = health_.is_storage_healthy,
           .has_failed_recently = now - failure_time_ < failure_memory,
-          .is_current = role_ != OriginRole::recovering && health_.has_caught_up &&
-                        (peers_.empty() || count_responsive_peers(now) > 0)};
+          .is_current = role_ != OriginRole::recovering && health_.has_caught_up && has_quorum(now),
+          .isolation_duration = get_isolation_duration(now)};
 }
 
 bool Leadership::has_leader(TimePoint now) const {
@@ -122,13 +145,51 @@ std::size_t Leadership::count_responsive_peers(TimePoint now) const {
       peers_, [&](const OriginLink& peer) { return peer.is_responsive(now); }));
 }
 
+bool Leadership::has_quorum(TimePoint now) const {
+  return peers_.empty() || std::ranges::any_of(peers_, [&](const OriginLink& peer) {
+           return peer.is_responsive(now) && can_acknowledge(peer);
+         });
+}
+
+// The others may have heard this origin last one poll interval before it heard them, and a caller's
+// `now` may be one interval old.
+bool Leadership::is_active(TimePoint now) const {
+  return role_ == OriginRole::leader &&
+         get_isolation_duration(now) < leader_timeout - 3 * peer_poll_interval;
+}
+
+TimePoint Leadership::get_quorum_time(TimePoint now) const {
+  TimePoint quorum_time = peers_.empty() ? now : start_time_;
+  for (const OriginLink& peer : peers_) {
+    if (can_acknowledge(peer)) quorum_time = std::max(quorum_time, peer.answered_time);
+  }
+  return quorum_time;
+}
+
+Duration Leadership::get_isolation_duration(TimePoint now) const {
+  return std::max(0us,
+                  now - get_quorum_time(now) - peer_poll_interval - get_longest_round_trip(peers_));
+}
+
+// The fence needs the election or both other origins. A single one may be a deposed leader.
 void Leadership::update_recovery(TimePoint now) {
   const std::size_t responsive_count = count_responsive_peers(now);
+  // An election that has lost its register does not know whether a peer's epoch is the newest.
+  if (has_empty_register_ && responsive_count > 0 && now - start_time_ >= third_origin_timeout) {
+    has_recovered_fence_ |= std::ranges::none_of(peers_, [&](const OriginLink& peer) {
+      return peer.is_responsive(now) && peer.status.role >= OriginRole::candidate;
+    });
+  }
   const bool has_heard_enough =
-      peers_.empty() ? now - start_time_ >= edge_report_timeout
-                     : responsive_count == peers_.size() ||
-                           (responsive_count > 0 && now - start_time_ >= third_origin_timeout);
+      peers_.empty()
+          ? now - start_time_ >= edge_report_timeout
+          : responsive_count == peers_.size() || (has_recovered_fence_ && responsive_count > 0 &&
+                                                  now - start_time_ >= third_origin_timeout);
   has_recovered_fence_ |= has_heard_enough;
+  if (!has_recovered_fence_ && !peers_.empty() && !is_campaigning_ && !has_empty_register_ &&
+      now - failure_time_ >= campaign_stagger) {
+    read_election(now);
+  }
   if (!has_heard_enough || !health_.has_caught_up) return;
   role_ = OriginRole::standby;
   if (!peers_.empty()) {
@@ -203,7 +264,8 @@ void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& res
     return;
   }
   has_election_failed_ = false;
-  has_recovered_fence_ = true;
+  has_empty_register_ = result.epoch == 0;
+  has_recovered_fence_ |= !has_empty_register_;
   // Another origin can learn of this campaign's epoch from the election, and report it first.
   const bool is_elected = result.is_elected && result.epoch >= epoch_;
   observe_epoch(now, result.epoch);

@@ -9,6 +9,9 @@
 
 namespace fogrelay::origin {
 
+// Of the polls between origins.
+inline constexpr Duration peer_poll_interval = 50ms;
+
 struct LocalHealth {
   std::uint32_t input_count = 0;  // Tracks that have input.
   bool is_storage_healthy = false;
@@ -39,6 +42,12 @@ class Leadership {
   // True if this origin leads, and another one has the input of more tracks.
   [[nodiscard]] bool expects_takeover(TimePoint now) const;
   [[nodiscard]] std::size_t count_responsive_peers(TimePoint now) const;
+  // True if this origin is alone by configuration, or another one that can acknowledge answers it.
+  [[nodiscard]] bool has_quorum(TimePoint now) const;
+  // True if this origin leads, and the others cannot have timed it out yet.
+  [[nodiscard]] bool is_active(TimePoint now) const;
+  // When this origin sent the newest poll that its quorum has answered; `now` if it is alone.
+  [[nodiscard]] TimePoint get_quorum_time(TimePoint now) const;
   [[nodiscard]] TimePoint get_next_timeout() const;
   // Sets the fields that describe the role and the health.
   [[nodiscard]] OriginStatus get_status(TimePoint now) const;
@@ -46,6 +55,8 @@ class Leadership {
  private:
   [[nodiscard]] bool holds_epoch() const { return role_ >= OriginRole::candidate; }
   [[nodiscard]] bool has_leader(TimePoint now) const;
+  [[nodiscard]] Duration get_isolation_duration(TimePoint now) const;
+  void read_election(TimePoint now);
   void update_recovery(TimePoint now);
   // How long a cause to campaign must last before this origin does; nullopt if there is none.
   [[nodiscard]] std::optional<Duration> get_campaign_delay(TimePoint now) const;
@@ -61,11 +72,13 @@ class Leadership {
   OriginRole role_ = OriginRole::recovering;
   std::uint32_t epoch_ = 0;
   bool has_recovered_fence_ = false;
+  bool has_empty_register_ = false;
   bool is_campaigning_ = false;
   bool has_election_failed_ = false;
   std::optional<std::size_t> leader_link_index_;
   TimePoint leader_contact_time_ = infinite_past;
   TimePoint candidacy_time_;
+  TimePoint stall_end_time_ = infinite_past;
   TimePoint failure_time_ = infinite_past;
   std::optional<TimePoint> campaign_cause_time_;  // Since when get_campaign_delay has had a value.
 };

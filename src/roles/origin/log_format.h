@@ -2,11 +2,16 @@
 //
 // Layout, big-endian: "FRL" (3), version (1), size of the sealed chunk (4), wall time (8), the
 // sealed chunk, and a CRC-32C of all the bytes before it (4). Later versions must keep this frame.
+//
+// A publication record has the same frame, with "FRP" and a wall time of zero. In place of the
+// chunk, it holds the track (2), the published sequence (8), the retained sequence (8), and any
+// number of epoch starts: the epoch (4) and its predecessor (8). Earlier releases skip it.
 #pragma once
 
 #include <vector>
 
 #include "wire/coding/chunk.h"
+#include "wire/messages.h"
 
 namespace fogrelay::origin {
 
@@ -18,12 +23,22 @@ struct LogRecord {
   ByteView sealed_chunk;
 };
 
+// What the origin knew of a track when it started a write; see TrackLog.
+struct PublicationRecord {
+  TrackId track_id;
+  SequenceNumber published_sequence;
+  SequenceNumber retained_sequence;
+  std::vector<EpochStart> epoch_starts;
+};
+
 struct ParsedSegment {
   std::vector<LogRecord> records;  // They reference the segment.
-  std::size_t damaged_size = 0;    // Bytes outside any intact record.
+  std::vector<PublicationRecord> publications;
+  std::size_t damaged_size = 0;  // Bytes outside any intact record.
 };
 
 void append_log_record(Bytes& segment, Duration wall_time, ByteView sealed_chunk);
+void append_publication_record(Bytes& segment, const PublicationRecord& record);
 // Skips damaged bytes and continues at the next intact record. Throws std::runtime_error for an
 // intact record of an unknown version.
 [[nodiscard]] ParsedSegment parse_segment(ByteView segment);

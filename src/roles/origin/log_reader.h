@@ -15,14 +15,15 @@ struct LogReaderConfig : NodeConfig {
   std::shared_ptr<const KeyRing> keys;
   Address origin_address;
   TrackId track_id;
-  bool accepts_incomplete_log = false;     // Of an origin that has not caught up with the others.
-  bool includes_abandoned_chunks = false;  // Stored, but left out of the stream by a later epoch.
+  bool accepts_incomplete_log = false;     // With holes, or of an origin that has not caught up.
+  bool includes_abandoned_chunks = false;  // Stored, but never published.
   Duration idle_timeout = 5s;              // The reader fails after this long without progress.
 };
 
 struct LogCopy {
   std::map<SequenceNumber, Bytes> sealed_chunks;  // Verified.
-  std::string error;                              // Empty if the copy is complete.
+  std::string error;                              // Empty if the copy is complete or accepted.
+  std::string warning;                            // What an accepted incomplete copy lacks.
 };
 
 // Calls `handle_copy` once. `network` must outlive the result.

@@ -6,6 +6,7 @@
 #include "roles/origin/ladder_monitor.h"
 #include "roles/origin/leadership.h"
 #include "roles/origin/logging.h"
+#include "roles/origin/replication.h"
 #include "roles/origin/track_publisher.h"
 #include "roles/origin/wall_clock_election.h"
 #include "wire/credentials.h"
@@ -14,7 +15,7 @@
 namespace fogrelay::origin {
 namespace {
 
-constexpr Duration tick_interval = 50ms;
+constexpr Duration tick_interval = peer_poll_interval;
 constexpr Duration cleanup_interval = 1s;
 // A shorter pause of the process affects neither the input's measurement nor the election.
 constexpr Duration min_stall_duration = tick_interval + 100ms;
@@ -115,9 +116,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   // A lone origin that is not active cannot store, so it is of no use to edges.
   [[nodiscard]] bool is_ready() const override {
-    return is_replicated() ? leadership_.get_role() != OriginRole::recovering : is_active();
+    if (!is_replicated()) return is_active();
+    return leadership_.get_role() != OriginRole::recovering && leadership_.has_quorum(now_) &&
+           log_.is_healthy(now_);
   }
-  [[nodiscard]] bool is_active() const override { return term_.has_value(); }
+  [[nodiscard]] bool is_active() const override { return leadership_.is_active(now_); }
 
   void set_input_program(TrackId track_id, std::uint16_t program_number) override {
     input_programs_[track_id] = program_number;
@@ -139,6 +142,18 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     const TrackLog& log = log_.get_track(track_id);
     if (!log.is_durable(sequence)) return std::nullopt;
     return log.find_chunk(sequence)->sealed_chunk;
+  }
+
+  [[nodiscard]] std::optional<std::vector<SequenceNumber>> list_stream_chunks(
+      TrackId track_id) const override {
+    if (!get_reader_status(now_, track_id).is_current) return std::nullopt;
+    const Settings& settings = config_.cluster->settings;
+    const TrackLog& log = log_.get_track(track_id);
+    std::vector<SequenceNumber> sequences;
+    for (const ChainLink& link : log.trace_chain(settings, log.find_chain_end(settings))) {
+      if (link.chunk != nullptr) sequences.push_back(link.sequence);
+    }
+    return sequences;
   }
 
   void collect_metrics(MetricSink& sink) const override {
@@ -211,6 +226,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         ++chunk_count;
       }
     }
+    if (is_replicated() && chunk_count == 0) unverified_epoch_ = 0;
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);
   }
 
@@ -228,7 +244,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     }
     for (std::size_t index = 0; index < peers_.get_links().size(); ++index) {
       for (const auto& [track_id, log] : log_.get_tracks()) {
-        peers_.send_poll(now, index, {.kind = OriginClientKind::origin, .track_id = track_id});
+        peers_.send_poll(now, index,
+                         {.kind = OriginClientKind::origin,
+                          .range_cursor = pager_.get_cursor(index, track_id),
+                          .track_id = track_id});
       }
     }
     if (term_) announce_term(now);
@@ -286,12 +305,13 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   void update_role(TimePoint now) {
     LocalHealth health{.is_storage_healthy = log_.is_healthy(now),
-                       .has_caught_up = replicate_chunks(now, log_, peers_)};
+                       .has_caught_up = replicate_chunks(now, log_, pager_, peers_)};
     bool has_expired_chunk = false;
     for (auto& [track_id, publisher] : publishers_) {
       health.input_count += publisher.get_input().has_input(now) ? 1 : 0;
-      has_expired_chunk |= publisher.expire_chunks(now);
+      has_expired_chunk |= publisher.has_expired_chunk(now);
     }
+    if (unverified_epoch_) verify_log(now, health.has_caught_up);
     leadership_.update_role(now, health);
     if (leadership_.get_role() == OriginRole::leader && has_expired_chunk) {
       leadership_.resign_epoch(now, is_replicated()
@@ -301,6 +321,27 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (leadership_.get_role() != OriginRole::leader) end_term();
     if (leadership_.get_role() == OriginRole::candidate && has_fenced_earlier_epochs())
       start_term(now);
+  }
+
+  // An origin that has lost its disk votes with a single peer, so that the stream continues. The
+  // chunks that it shared only with the third origin are then unknown until that one answers.
+  void verify_log(TimePoint now, bool has_caught_up) {
+    const bool is_recovering = leadership_.get_role() == OriginRole::recovering;
+    if (is_recovering) unverified_epoch_ = leadership_.get_epoch();
+    const std::size_t peer_count = leadership_.count_responsive_peers(now);
+    if (!has_caught_up || peer_count == 0) return;
+    const bool follows_leader =
+        is_recovering && std::ranges::any_of(peers_.get_links(), [&](const OriginLink& peer) {
+          return peer.is_responsive(now) && peer.status.role == OriginRole::leader &&
+                 peer.status.epoch == leadership_.get_status(now).epoch;
+        });
+    const bool is_new_cluster =
+        !is_recovering && std::ranges::all_of(log_.get_tracks(), [](const auto& entry) {
+          return entry.second.get_chunks().empty();
+        });
+    if (peer_count == peers_.get_links().size() || follows_leader || is_new_cluster) {
+      unverified_epoch_.reset();
+    }
   }
 
   // True once one other origin refuses earlier epochs, and its unpublished chunks are copied.
@@ -319,13 +360,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   void start_term(TimePoint now) {
-    const InheritanceLimits limits{
-        .min_origin_time = now - config_.cluster->settings.playout_deadline * 5 / 8,
-        .ended_epochs = {ended_epoch_},
-        .is_lone_restart = !is_replicated() && ended_epoch_ == 0};
     term_ = Term{leadership_.get_epoch(), now - initial_stream_time};
     for (auto& [track_id, publisher] : publishers_) {
-      publisher.start_term(now, term_->epoch, term_->clock_zero_time, limits);
+      publisher.start_term(term_->epoch, term_->clock_zero_time);
     }
     leadership_.activate_epoch();
     announce_term(now);
@@ -357,6 +394,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     }
     leadership_.handle_peer_status(now, link_index, peers_.get_links()[link_index].status);
     observe_publication(now, status.track_id, status.published_sequence);
+    TrackLog& log = log_.open_track(status.track_id);
+    log.observe_epoch_end(status.ended_epoch);
+    for (const EpochStart& start : status.epoch_starts) log.observe_epoch_start(start);
+    pager_.handle_status(link_index, status, log);
     advance_state(now);
   }
 
@@ -377,6 +418,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   // Edges outlive an origin's disk, so they guard against a lost log and a clock that was set back.
   void handle_edge_poll(TimePoint now, const OriginPoll& poll) override {
     overload_.merge_ages(now, poll.overload);
+    // No edge has had this epoch from a lone origin yet, so an earlier process used it too.
+    if (!std::exchange(has_served_edge_, true) && !is_replicated() && term_ &&
+        std::max(poll.catalog_version, poll.latest_sequence).get_epoch() == term_->epoch) {
+      leadership_.resign_epoch(now, "an edge has its chunks from before a step of the clock");
+    }
     leadership_.observe_epoch(now, poll.catalog_version.get_epoch());
     if (poll.latest_sequence.is_set()) observe_key(now, poll.track_id, poll.key_id);
     observe_publication(now, poll.track_id, poll.latest_sequence);
@@ -391,13 +437,40 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     OriginStatus status = leadership_.get_status(now);
     status.origin_time = now.time_since_epoch();
     status.track_id = track_id;
-    status.published_sequence = log_.get_track(track_id).get_published_sequence();
+    const TrackLog& log = log_.get_track(track_id);
+    status.published_sequence = log.get_published_sequence();
+    status.retained_sequence = log.get_retained_sequence();
+    status.has_unverified_log =
+        unverified_epoch_ && log.get_retained_sequence().get_epoch() <= *unverified_epoch_;
     status.ended_epoch = ended_epoch_;
     if (const auto* number = find_value(input_programs_, track_id)) status.input_program = *number;
     status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
       status.sealed_sequence = publisher->get_sealed_sequence();
+      if (term_) {
+        status.chain_end = {publisher->get_chain_end(), now - leadership_.get_quorum_time(now)};
+      }
+    }
+    return status;
+  }
+
+  [[nodiscard]] OriginStatus get_reader_status(TimePoint now, TrackId track_id) const override {
+    OriginStatus status = get_status(now, track_id);
+    std::size_t verified_count = status.has_unverified_log ? 0 : 1;
+    for (const OriginLink& peer : peers_.get_links()) {
+      const OriginStatus* peer_status = peer.find_track_status(track_id);
+      if (peer_status == nullptr || !peer.is_responsive(now)) continue;
+      verified_count += peer_status->has_unverified_log ? 0 : 1;
+      if (peer_status->chain_end && peer_status->epoch == status.epoch) {
+        status.chain_end = {std::max(peer_status->chain_end->sequence, status.published_sequence),
+                            now - peer.answered_time + peer_status->chain_end->age};
+      }
+    }
+    status.is_current &= 2 * verified_count > config_.origins.size();
+    if (!status.chain_end) {
+      status.chain_end = {log_.get_track(track_id).find_chain_end(config_.cluster->settings),
+                          now - leadership_.get_quorum_time(now)};
     }
     return status;
   }
@@ -416,6 +489,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   ChunkLog log_;
   OriginClient peers_;
   ChunkServer server_;
+  RangePager pager_;
   WallClockElection wall_clock_election_;
   Leadership leadership_;
   OverloadHistory overload_;
@@ -428,6 +502,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::map<TrackId, std::uint16_t> input_programs_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;
+  // Published chunks up to this epoch may be unknown; see verify_log.
+  std::optional<std::uint32_t> unverified_epoch_;
+  bool has_served_edge_ = false;
   Generation catalog_generation_ = 0;
   std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;
   TimePoint now_;

@@ -55,12 +55,12 @@ class OriginObserver {
   // sealed but never published is due to nobody.
   virtual void handle_sealed_chunk(TimePoint now, const SealedChunk& chunk) = 0;
   // Called once the chunk is durable, before any edge receives it. After a failover, the new
-  // leader publishes its predecessor's last chunks, so a chunk can be reported twice, and by an
-  // origin that did not seal it.
+  // leader publishes its predecessor's last chunks, so a chunk can be reported twice, by an origin
+  // that did not seal it, and after its deadline.
   virtual void handle_published_chunk(TimePoint now, TrackId track_id, SequenceNumber sequence) = 0;
 };
 
-// is_ready(): the origin has caught up with the other origins, and answers edges.
+// is_ready(): the origin has caught up with the other origins, reaches one of them, and can store.
 // Every origin of a cluster receives the input. A driver only makes the calls of Node and
 // handle_input: the origin polls its storage and election itself.
 class Origin : public Node {
@@ -68,7 +68,7 @@ class Origin : public Node {
   // These two throw std::invalid_argument for a track that is not configured.
   virtual void handle_input(TimePoint now, TrackId track_id, InputData input) = 0;
   virtual void set_contract(TrackId track_id, const StreamContract& contract) = 0;
-  // True while this origin publishes its input. Input at other times is discarded; a lone origin
+  // True while this origin leads and reaches a quorum. A standby discards its input; a lone origin
   // becomes active within 1.5 s of its start.
   [[nodiscard]] virtual bool is_active() const = 0;
   // Tells the other origins which program of a multiplex the ingest has chosen for the track.
@@ -79,6 +79,10 @@ class Origin : public Node {
   // The sealed chunk, if it is durable in this origin's log. Valid until the next non-const call.
   [[nodiscard]] virtual std::optional<ByteView> find_stored_chunk(
       TrackId track_id, SequenceNumber sequence) const = 0;
+  // The stored chunks of the chain that a log reader follows, newest first, including those that
+  // are about to be published. Nullopt if a reader would be refused.
+  [[nodiscard]] virtual std::optional<std::vector<SequenceNumber>> list_stream_chunks(
+      TrackId track_id) const = 0;
   // `track_id` must be configured. collect_metrics covers all tracks together.
   virtual void collect_track_metrics(TrackId track_id, MetricSink& sink) const = 0;
 };

@@ -8,21 +8,6 @@ constexpr Duration download_lifetime = 1s;
 constexpr Duration push_arrival_delay = 3ms;
 // The stream keeps moving, so a replica that is current still lacks the chunks in flight.
 constexpr std::uint64_t max_in_flight_count = 2;
-constexpr std::size_t max_unsynced_count = 16;  // The chunks of one keyframe.
-
-// The chunks after `published_sequence` that lead up to `last`; empty if one of them is missing.
-std::vector<const LoggedChunk*> find_chain(const TrackLog& log, SequenceNumber published_sequence,
-                                           SequenceNumber last) {
-  std::vector<const LoggedChunk*> chain;
-  for (SequenceNumber sequence = last; sequence > published_sequence;) {
-    const LoggedChunk* chunk = log.find_chunk(sequence);
-    if (chunk == nullptr || chunk->header.predecessor >= sequence) return {};
-    chain.push_back(chunk);
-    sequence = chunk->header.predecessor;
-  }
-  std::ranges::reverse(chain);
-  return chain;
-}
 
 void request_chunks(TimePoint now, const SequenceSet& sequences, std::size_t link_index,
                     const OriginStatus& status, OriginClient& client) {
@@ -62,7 +47,36 @@ SequenceSet find_missing_chunks(const TrackLog& log, const OriginStatus& peer) {
   return sequences;
 }
 
-bool replicate_chunks(TimePoint now, const ChunkLog& log, OriginClient& client) {
+void RangePager::handle_status(std::size_t link_index, const OriginStatus& status,
+                               const TrackLog& log) {
+  Listing& listing = listings_[{link_index, status.track_id}];
+  const std::vector<SequenceRange>& ranges = status.stored_ranges;
+  // An origin of an earlier release, which sets no retained_sequence, ignores the cursor.
+  const bool is_last_page =
+      ranges.size() < max_status_range_count || !status.retained_sequence.is_set();
+  if (!ranges.empty() && (!is_last_page || listing.cursor.is_set())) {
+    const SequenceSet missing_set = find_missing_chunks(log, status);
+    if (!missing_set.empty() && boost::icl::first(missing_set) < ranges.front().first.value) {
+      listing.is_copied = false;
+      return;
+    }
+  }
+  listing.is_copied |= is_last_page;
+  listing.cursor = is_last_page ? SequenceNumber{} : ranges.back().first;
+}
+
+SequenceNumber RangePager::get_cursor(std::size_t link_index, TrackId track_id) const {
+  const auto entry = listings_.find({link_index, track_id});
+  return entry == listings_.end() ? SequenceNumber{} : entry->second.cursor;
+}
+
+bool RangePager::has_copied_all_pages(std::size_t link_index, TrackId track_id) const {
+  const auto entry = listings_.find({link_index, track_id});
+  return entry != listings_.end() && entry->second.is_copied;
+}
+
+bool replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
+                      OriginClient& client) {
   bool has_caught_up = true;
   // A standby is asked first, because the leader's send queue delays every viewer.
   for (const bool is_leader : {false, true}) {
@@ -72,46 +86,12 @@ bool replicate_chunks(TimePoint now, const ChunkLog& log, OriginClient& client) 
         continue;
       for (const auto& [track_id, track] : log.get_tracks()) {
         const OriginStatus* status = link.find_track_status(track_id);
-        has_caught_up &= status != nullptr && replicate_track(now, track, index, *status, client);
+        has_caught_up &= status != nullptr && replicate_track(now, track, index, *status, client) &&
+                         pager.has_copied_all_pages(index, track_id);
       }
     }
   }
   return has_caught_up;
-}
-
-Inheritance find_inheritance(const TrackLog& log, const EpochClocks& clocks,
-                             const InheritanceLimits& limits) {
-  const SequenceNumber published_sequence = log.get_published_sequence();
-  const auto& chunks = log.get_chunks();
-  if (!published_sequence.is_set()) {  // No running origin or edge has seen the stream.
-    return {.predecessor = chunks.empty() ? SequenceNumber{} : chunks.rbegin()->first};
-  }
-  const auto is_fresh = [&](const LoggedChunk& chunk) {
-    return clocks.find_origin_time(chunk.header).value_or(infinite_past) >= limits.min_origin_time;
-  };
-  for (auto entry = chunks.rbegin();
-       entry != chunks.rend() && entry->first > published_sequence && is_fresh(entry->second);
-       ++entry) {
-    if (limits.ended_epochs.contains(entry->first.get_epoch())) continue;
-    std::vector<const LoggedChunk*> chain = find_chain(log, published_sequence, entry->first);
-    if (!chain.empty() && is_fresh(*chain.front())) return {entry->first, std::move(chain)};
-  }
-  // A lone origin publishes what it stores. Edges that are further behind have missed chunks.
-  if (limits.is_lone_restart && !chunks.empty() &&
-      chunks.rbegin()->first.value > published_sequence.value + max_in_flight_count) {
-    // A crash can lose one of the last writes and keep later ones, which were never published.
-    SequenceNumber predecessor = chunks.rbegin()->first;
-    auto entry = chunks.rbegin();
-    for (std::size_t count = 0; count < max_unsynced_count && entry->first > published_sequence;
-         ++count) {
-      const SequenceNumber expected_sequence = entry->second.header.predecessor;
-      if (++entry == chunks.rend()) break;
-      if (entry->first < expected_sequence)
-        predecessor = std::max(entry->first, published_sequence);
-    }
-    return {.predecessor = predecessor};
-  }
-  return {.predecessor = published_sequence};
 }
 
 }  // namespace fogrelay::origin

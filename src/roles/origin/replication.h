@@ -1,4 +1,4 @@
-// What an origin must copy from the others, and what a new leader inherits from the old one.
+// What an origin must copy from the others.
 #pragma once
 
 #include "roles/origin/chunk_log.h"
@@ -9,26 +9,26 @@ namespace fogrelay::origin {
 // The chunks that `peer` has stored or is about to publish, and that `log` lacks.
 [[nodiscard]] SequenceSet find_missing_chunks(const TrackLog& log, const OriginStatus& peer);
 
+// Pages through the logs of other origins that have more ranges than one status lists.
+class RangePager {
+ public:
+  void handle_status(std::size_t link_index, const OriginStatus& status, const TrackLog& log);
+  // For OriginPoll::range_cursor.
+  [[nodiscard]] SequenceNumber get_cursor(std::size_t link_index, TrackId track_id) const;
+  // False while ranges that the latest status omits may be missing.
+  [[nodiscard]] bool has_copied_all_pages(std::size_t link_index, TrackId track_id) const;
+
+ private:
+  struct Listing {
+    SequenceNumber cursor;
+    bool is_copied = false;
+  };
+  std::map<std::pair<std::size_t, TrackId>, Listing> listings_;
+};
+
 // Starts downloads of the missing chunks, newest first, up to a window. Returns true if nothing
 // that the responsive origins have published is missing, apart from their newest few chunks.
-bool replicate_chunks(TimePoint now, const ChunkLog& log, OriginClient& client);
-
-struct Inheritance {
-  SequenceNumber predecessor;              // Of the new epoch's first chunk.
-  std::vector<const LoggedChunk*> chunks;  // To be published before it, oldest first.
-};
-
-struct InheritanceLimits {
-  TimePoint min_origin_time;  // An older chunk could no longer be played.
-  // Their leaders have stepped down and reported all that they published.
-  std::set<std::uint32_t> ended_epochs;
-  bool is_lone_restart = false;  // Only edges know the published sequence.
-};
-
-// The old leader may have published chunks after log.get_published_sequence(). Each of those is on
-// two origins, so `log` holds it once the caller has copied from one origin that accepted the new
-// epoch. The chain of those chunks is inherited, within `limits`.
-[[nodiscard]] Inheritance find_inheritance(const TrackLog& log, const EpochClocks& clocks,
-                                           const InheritanceLimits& limits);
+bool replicate_chunks(TimePoint now, const ChunkLog& log, const RangePager& pager,
+                      OriginClient& client);
 
 }  // namespace fogrelay::origin

@@ -5,6 +5,15 @@ namespace fogrelay::origin {
 void TrackLog::add_chunk(TimePoint now, LoggedChunk chunk) {
   chunk.arrival_time = now;
   const SequenceNumber sequence = chunk.header.sequence;
+  // A leader that did not know of an epoch's end can inherit its chunks, so they are needed again.
+  if (const SequenceNumber predecessor = chunk.header.predecessor;
+      boost::icl::contains(abandoned_set_, predecessor.value)) {
+    const SequenceNumber first = SequenceNumber::from_parts(predecessor.get_epoch(), 0);
+    const SequenceSet needed_set =
+        abandoned_set_ & SequenceInterval{first.value, predecessor.value + 1};
+    abandoned_set_ -= needed_set;
+    unneeded_set_ -= needed_set;
+  }
   chunks_.emplace(sequence, std::move(chunk));
   unneeded_set_ += sequence.value;
   unwritten_sequences_.insert(sequence);
@@ -16,7 +25,7 @@ const LoggedChunk* TrackLog::take_unwritten_chunk() {
 }
 
 void TrackLog::set_write_result(SequenceNumber sequence, bool is_durable) {
-  if (has_expired(sequence)) return;
+  if (!chunks_.contains(sequence)) return;
   if (is_durable) {
     unwritten_sequences_.erase(sequence);
     durable_set_ += sequence.value;
@@ -41,18 +50,37 @@ void TrackLog::estimate_arrival_times() {
   }
 }
 
-// Measuring stream time keeps the last 60 s of video through downtime and clock steps.
-void TrackLog::remove_expired_chunks(Duration max_chunk_interval) {
-  Duration retained_duration{};
-  const ChunkHeader* successor = nullptr;
-  for (auto entry = chunks_.rbegin(); entry != chunks_.rend(); ++entry) {
-    const ChunkHeader& header = entry->second.header;
-    if (successor != nullptr && successor->sequence == header.sequence.get_next()) {
-      retained_duration +=
-          std::min(successor->origin_time - header.origin_time, max_chunk_interval);
+// Measuring published stream time keeps the last 60 s of video through downtime, clock steps, and
+// epochs that commit nothing.
+void TrackLog::remove_expired_chunks(const Settings& settings) {
+  for (const auto& [sequence, chunk, depth] : trace_chain(settings, published_sequence_)) {
+    if (chunk == nullptr) continue;
+    // After a hole, the chain may continue in an epoch that published nothing.
+    if (sequence.get_index() == 0 && history_.get_last_sequences().contains(sequence.get_epoch())) {
+      history_.add_start({sequence.get_epoch(), chunk->header.predecessor});
     }
-    successor = &header;
-    if (retained_duration >= log_retention) return remove_chunks_before(header.sequence);
+    if (depth >= log_retention) return remove_chunks_before(sequence);
+  }
+}
+
+// Nothing expires while nothing is published, so the log would grow with each failed epoch.
+void TrackLog::remove_abandoned_chunks(const Settings& settings, TimePoint max_arrival_time) {
+  std::set<SequenceNumber> sequences;
+  for (auto entry = chunks_.upper_bound(published_sequence_); entry != chunks_.end(); ++entry) {
+    if (entry->second.arrival_time <= max_arrival_time &&
+        ended_epochs_.contains(entry->first.get_epoch())) {
+      sequences.insert(entry->first);
+    }
+  }
+  if (sequences.empty()) return;
+  for (const ChainLink& link : trace_chain(settings, find_chain_end(settings))) {
+    sequences.erase(link.sequence);
+  }
+  for (const SequenceNumber sequence : sequences) {
+    chunks_.erase(sequence);
+    unwritten_sequences_.erase(sequence);
+    durable_set_ -= sequence.value;
+    abandoned_set_ += sequence.value;
   }
 }
 
@@ -63,12 +91,89 @@ void TrackLog::remove_chunks_before(SequenceNumber sequence) {
                              unwritten_sequences_.lower_bound(retained_sequence_));
   unneeded_set_ += SequenceInterval{0, retained_sequence_.value};
   durable_set_ -= SequenceInterval{0, retained_sequence_.value};
+  abandoned_set_ -= SequenceInterval{0, retained_sequence_.value};
 }
 
 bool TrackLog::observe_publication(SequenceNumber sequence) {
+  history_.add_sequence(sequence);
   if (sequence <= published_sequence_) return false;
   published_sequence_ = sequence;
   return true;
+}
+
+void TrackLog::observe_epoch_end(std::uint32_t epoch) {
+  ended_epochs_.insert(epoch);
+  ended_epochs_.erase(ended_epochs_.begin(),
+                      ended_epochs_.lower_bound(published_sequence_.get_epoch()));
+}
+
+SequenceNumber TrackLog::find_newest_before(SequenceNumber sequence) const {
+  const auto entry = chunks_.lower_bound(sequence);
+  return entry == chunks_.begin() ? SequenceNumber{} : std::prev(entry)->first;
+}
+
+std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last) const {
+  std::vector<ChainLink> chain;
+  Duration depth{};
+  const ChunkHeader* successor = nullptr;
+  for (SequenceNumber sequence = last; !has_expired(sequence);) {
+    const LoggedChunk* chunk = find_chunk(sequence);
+    if (chunk != nullptr && successor != nullptr && successor->sequence == sequence.get_next()) {
+      depth += std::clamp(successor->origin_time - chunk->header.origin_time, 0us,
+                          settings.max_chunk_duration);
+    }
+    chain.push_back({sequence, chunk, depth});
+    if (chunk == nullptr || chunk->header.predecessor >= sequence) {
+      sequence = find_newest_before(sequence);
+      continue;
+    }
+    successor = &chunk->header;
+    // A leader whose voter had lost its disk can name too early a predecessor.
+    sequence = std::max(successor->predecessor, history_.find_last_before(sequence.get_epoch()));
+  }
+  return chain;
+}
+
+// Every chunk after the newest published one follows it, so any of them is a safe result. The
+// search only avoids those that cannot have been published.
+SequenceNumber TrackLog::find_chain_end(const Settings& settings) const {
+  SequenceNumber last = find_newest_before({UINT64_MAX});
+  while (last > published_sequence_) {
+    const LoggedChunk* chunk = find_chunk(last);
+    if (chunk == nullptr || chunk->header.predecessor >= last) {
+      last = find_newest_before(last);
+    } else if (ended_epochs_.contains(last.get_epoch())) {
+      last = chunk->header.predecessor;
+    } else {
+      // A crash can lose one of the last writes and keep later ones, which were never published.
+      const std::vector<ChainLink> chain = trace_chain(settings, last);
+      const auto hole = std::ranges::find(chain, nullptr, &ChainLink::chunk);
+      if (hole == chain.end() || is_certainly_published(settings, *hole) ||
+          (!published_sequence_.is_set() && hole + 1 == chain.end())) {
+        return last;
+      }
+      last = hole->sequence;
+    }
+  }
+  return published_sequence_;
+}
+
+// A leader resigns before it has sealed a playout deadline of input after an unpublished chunk.
+bool TrackLog::is_certainly_published(const Settings& settings, const ChainLink& link) const {
+  return link.sequence <= published_sequence_ || link.depth > settings.playout_deadline;
+}
+
+std::vector<EpochStart> TrackLog::list_epoch_starts(std::size_t max_count) const {
+  const auto& last_sequences = history_.get_last_sequences();
+  const std::uint32_t epoch =
+      last_sequences.size() <= max_count
+          ? 0
+          : std::next(last_sequences.rbegin(), static_cast<std::ptrdiff_t>(max_count))->first;
+  return history_.list_starts_after(epoch, max_count);
+}
+
+bool TrackLog::has_removed(const SequenceSet& sequences) const {
+  return (sequences - SequenceInterval{0, retained_sequence_.value} - abandoned_set_).empty();
 }
 
 bool TrackLog::is_durable(SequenceNumber sequence) const {
@@ -86,7 +191,8 @@ bool TrackLog::can_remove_chunks(SequenceNumber last, TimePoint max_arrival_time
 }
 
 SequenceSet TrackLog::get_published_set() const {
-  return unneeded_set_ & SequenceInterval{retained_sequence_.value, published_sequence_.value + 1};
+  return (unneeded_set_ - abandoned_set_) &
+         SequenceInterval{retained_sequence_.value, published_sequence_.value + 1};
 }
 
 }  // namespace fogrelay::origin

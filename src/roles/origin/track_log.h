@@ -1,15 +1,18 @@
 // The chunks of one track that an origin holds in memory, and which of them are durable.
 //
 // The log is a set. A sequence number names one immutable chunk, so chunks may be added in any
-// order, and nothing is ever truncated or overwritten.
+// order, and nothing is ever truncated or overwritten. The published stream is the chain of
+// predecessors that ends at the newest published chunk. Chunks outside it are abandoned.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "base/map_lookup.h"
+#include "base/settings.h"
 #include "roles/origin/sequence_set.h"
 #include "wire/coding/chunk.h"
+#include "wire/epoch_history.h"
 
 namespace fogrelay::origin {
 
@@ -23,6 +26,14 @@ struct LoggedChunk {
   TimePoint arrival_time;  // Set by TrackLog. Not before the chunk's origin time.
 };
 
+struct ChainLink {
+  SequenceNumber sequence;
+  const LoggedChunk* chunk = nullptr;  // Null for the newest chunk of a run that the log lacks.
+  // The stream time from this chunk to the chain's last one, without the gaps in which no input
+  // arrived. For a missing chunk, that of its successor.
+  Duration depth{};
+};
+
 class TrackLog {
  public:
   // The chunk is written by the next call of ChunkLog::process_writes.
@@ -32,10 +43,28 @@ class TrackLog {
   void set_write_result(SequenceNumber sequence, bool is_durable);
   // Derives the arrival times of recovered chunks from that of the newest one.
   void estimate_arrival_times();
-  void remove_expired_chunks(Duration max_chunk_interval);
+  void remove_expired_chunks(const Settings& settings);
+  // Removes the abandoned chunks after the published one that arrived by `max_arrival_time`.
+  void remove_abandoned_chunks(const Settings& settings, TimePoint max_arrival_time);
   void remove_chunks_before(SequenceNumber sequence);
-  // Returns false, with no effect, unless `sequence` is the newest so far.
+  // Returns true if `sequence` is the newest so far.
   bool observe_publication(SequenceNumber sequence);
+  // The leader of `epoch` has stepped down, and observe_publication has had its last chunk.
+  void observe_epoch_end(std::uint32_t epoch);
+  // The first chunk of start.epoch has been published.
+  void observe_epoch_start(const EpochStart& start) { history_.add_start(start); }
+
+  // The chain that ends at `last`, newest first, as far as it has not expired. After a missing
+  // chunk, it continues at the newest one before that.
+  [[nodiscard]] std::vector<ChainLink> trace_chain(const Settings& settings,
+                                                   SequenceNumber last) const;
+  // The newest chunk that may have been published. It follows every published chunk if this log
+  // has the chunks of a majority of the origins.
+  [[nodiscard]] SequenceNumber find_chain_end(const Settings& settings) const;
+  // For a link of the chain that ends at find_chain_end.
+  [[nodiscard]] bool is_certainly_published(const Settings& settings, const ChainLink& link) const;
+  // Those of the newest `max_count` published epochs, in order. They outlive their chunks.
+  [[nodiscard]] std::vector<EpochStart> list_epoch_starts(std::size_t max_count) const;
 
   [[nodiscard]] const LoggedChunk* find_chunk(SequenceNumber sequence) const {
     return find_value(chunks_, sequence);
@@ -46,9 +75,13 @@ class TrackLog {
   [[nodiscard]] bool has_expired(SequenceNumber sequence) const {
     return sequence < retained_sequence_;
   }
+  // True if each of `sequences` has expired, or has been removed as abandoned.
+  [[nodiscard]] bool has_removed(const SequenceSet& sequences) const;
+  // Earlier chunks have expired.
+  [[nodiscard]] SequenceNumber get_retained_sequence() const { return retained_sequence_; }
   // True if the chunks up to `last` arrived by `max_arrival_time`, and a later one is durable.
   [[nodiscard]] bool can_remove_chunks(SequenceNumber last, TimePoint max_arrival_time) const;
-  // The chunks that are held or have expired.
+  // The chunks that are held or have been removed.
   [[nodiscard]] const SequenceSet& get_unneeded_set() const { return unneeded_set_; }
   [[nodiscard]] const SequenceSet& get_durable_set() const { return durable_set_; }
   // The chunks up to the published one that are held, durable or not.
@@ -57,10 +90,15 @@ class TrackLog {
   [[nodiscard]] SequenceNumber get_published_sequence() const { return published_sequence_; }
 
  private:
+  [[nodiscard]] SequenceNumber find_newest_before(SequenceNumber sequence) const;
+
   std::map<SequenceNumber, LoggedChunk> chunks_;
   SequenceSet unneeded_set_;
   SequenceSet durable_set_;
-  SequenceNumber retained_sequence_{1};  // Earlier chunks have expired.
+  SequenceSet abandoned_set_;  // Removed before their expiry.
+  SequenceNumber retained_sequence_{1};
+  EpochHistory history_;  // Of published chunks.
+  std::set<std::uint32_t> ended_epochs_;
   SequenceNumber published_sequence_;
   std::set<SequenceNumber> unwritten_sequences_;
 };

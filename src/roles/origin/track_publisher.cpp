@@ -57,28 +57,25 @@ TimePoint TrackPublisher::get_chunker_timeout() const {
   return timeout <= input_.get_shaper().get_oldest_arrival_time() ? timeout : infinite_future;
 }
 
-void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time,
-                                InheritanceLimits limits) {
-  for (const OriginLink& peer : services_.peers.get_links()) {
-    if (const OriginStatus* status = peer.find_track_status(input_.get_track().id)) {
-      limits.ended_epochs.insert(status->ended_epoch);
-    }
-  }
-  const EpochClocks& clocks = services_.peers.get_clocks();
-  const Inheritance inheritance = find_inheritance(services_.log, clocks, limits);
+void TrackPublisher::start_term(std::uint32_t epoch, TimePoint clock_zero_time) {
+  const TrackLog& log = services_.log;
   // The previous leader may have published the input that this origin's shaper still holds.
   input_.get_shaper().clear_backlog();
   services_.timeline.start_term();
   term_.emplace(Term{.first_sequence = SequenceNumber::from_parts(epoch, 0),
                      .clock_zero_time = clock_zero_time,
-                     .predecessor = inheritance.predecessor,
+                     .predecessor = log.find_chain_end(settings_),
                      .chunker = {settings_, services_.config.payload_alignment, epoch,
                                  get_chunk_duration_limit(services_.config, input_.get_track())}});
-  for (const LoggedChunk* chunk : inheritance.chunks) {
-    const TimePoint origin_time = clocks.find_origin_time(chunk->header).value_or(now);
-    term_->queue.push_back(
-        {chunk->header.sequence, origin_time + settings_.playout_deadline * 7 / 8});
+  for (const ChainLink& link : log.trace_chain(settings_, term_->predecessor)) {
+    if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
+    term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
   }
+}
+
+void TrackPublisher::end_term() {
+  if (term_) services_.log.observe_epoch_end(term_->first_sequence.get_epoch());
+  term_.reset();
 }
 
 void TrackPublisher::store_draft(const ChunkDraft& draft) {
@@ -102,50 +99,69 @@ void TrackPublisher::store_draft(const ChunkDraft& draft) {
   services_.log.add_chunk(now_, std::move(chunk));
 }
 
-// Any two origins will do, so one slow or full disk delays nothing.
+// Any two origins will do, so one slow or full disk delays nothing. An inherited chunk can be so
+// old that an origin has removed it.
 bool TrackPublisher::is_durable_on_quorum(SequenceNumber sequence) const {
   const std::vector<OriginLink>& peers = services_.peers.get_links();
   const auto replica_count = std::ranges::count_if(peers, [&](const OriginLink& peer) {
     const OriginStatus* status = peer.find_track_status(input_.get_track().id);
     return status != nullptr && status->epoch == term_->first_sequence.get_epoch() &&
-           contains_sequence(status->stored_ranges, sequence);
+           (contains_sequence(status->stored_ranges, sequence) ||
+            (sequence < term_->first_sequence && sequence < status->retained_sequence));
   });
-  return replica_count + (services_.log.is_durable(sequence) ? 1 : 0) >= (peers.empty() ? 1 : 2);
+  const bool is_durable = services_.log.is_durable(sequence) ||
+                          (sequence < term_->first_sequence && services_.log.has_expired(sequence));
+  return replica_count + (is_durable ? 1 : 0) >= (peers.empty() ? 1 : 2);
+}
+
+bool TrackPublisher::is_playable(TimePoint now, const ChunkHeader& header) const {
+  return services_.peers.get_clocks().find_origin_time(header).value_or(infinite_past) >
+         now - settings_.playout_deadline * 7 / 8;
 }
 
 std::vector<const LoggedChunk*> TrackPublisher::publish_chunks(TimePoint now) {
-  // An inherited chunk waits for this epoch's first chunk. Until that is on two origins, a later
-  // leader could follow the unpublished chunks of an epoch in between, which omit it.
-  const auto is_committed = [this](SequenceNumber sequence) {
-    return is_durable_on_quorum(sequence) &&
-           (sequence >= term_->first_sequence || is_durable_on_quorum(term_->first_sequence));
-  };
   std::vector<const LoggedChunk*> chunks;
-  while (term_ && !term_->queue.empty() && is_committed(term_->queue.front().sequence)) {
-    const SequenceNumber sequence = term_->queue.front().sequence;
-    term_->queue.pop_front();
+  const auto is_committed = [this](SequenceNumber sequence) {
+    return is_durable_on_quorum(sequence);
+  };
+  const auto publish_chunk = [&](SequenceNumber sequence) {
     services_.log.observe_publication(sequence);
+    const LoggedChunk* chunk = services_.log.find_chunk(sequence);
+    if (chunk == nullptr) return;
     if (services_.observer != nullptr) {
       services_.observer->handle_published_chunk(now, input_.get_track().id, sequence);
     }
-    chunks.push_back(&services_.log.get_chunks().at(sequence));
+    // Players learn of a late inherited chunk from its successor, and log a skip.
+    if (sequence >= term_->first_sequence || is_playable(now, chunk->header)) {
+      chunks.push_back(chunk);
+    }
+  };
+  // The inherited chunks are committed together with this epoch's first chunk. Until all of them
+  // are on two origins, a later leader could follow an epoch in between, which omits them.
+  while (term_ && !term_->queue.empty() && is_committed(term_->queue.front().sequence) &&
+         std::ranges::all_of(term_->inherited_sequences, is_committed)) {
+    std::ranges::for_each(std::exchange(term_->inherited_sequences, {}), publish_chunk);
+    publish_chunk(term_->queue.front().sequence);
+    term_->queue.pop_front();
   }
   if (!chunks.empty()) services_.server.push_chunks(now, Audience::edges, chunks);
   return chunks;
 }
 
 void TrackPublisher::observe_publication(SequenceNumber sequence) {
-  if (term_) term_->predecessor = std::max(term_->predecessor, sequence);
+  if (!term_) return;
+  term_->predecessor = std::max(term_->predecessor, sequence);
+  std::erase_if(term_->inherited_sequences,
+                [&](SequenceNumber inherited_sequence) { return inherited_sequence <= sequence; });
 }
 
-bool TrackPublisher::expire_chunks(TimePoint now) {
-  if (!term_ || term_->queue.empty() || now < term_->queue.front().expiry_time) return false;
-  if (get_sealed_sequence().is_set()) return true;
-  // Without input, no chunk names the inherited ones yet. Ending the term would interrupt the
-  // other tracks.
-  term_->queue.clear();
-  term_->predecessor = services_.log.get_published_sequence();
-  return false;
+bool TrackPublisher::has_expired_chunk(TimePoint now) const {
+  return term_ && !term_->queue.empty() && now >= term_->queue.front().expiry_time;
+}
+
+SequenceNumber TrackPublisher::get_chain_end() const {
+  return term_ && !term_->inherited_sequences.empty() ? term_->inherited_sequences.back()
+                                                      : services_.log.get_published_sequence();
 }
 
 SequenceNumber TrackPublisher::get_sealed_sequence() const {

@@ -6,7 +6,6 @@
 
 #include "roles/origin/chunk_sealer.h"
 #include "roles/origin/chunk_server.h"
-#include "roles/origin/replication.h"
 #include "roles/origin/timeline_sequencer.h"
 #include "roles/origin/track_input.h"
 
@@ -30,19 +29,21 @@ class TrackPublisher {
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
-  // The stream clock of `epoch` is zero at `clock_zero_time`.
-  void start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time,
-                  InheritanceLimits limits);
-  void end_term() { term_.reset(); }
+  // The stream clock of `epoch` is zero at `clock_zero_time`. The term inherits every chunk that an
+  // earlier leader may have published. Each of those is on two origins, so the log holds it once
+  // the caller has copied from one origin that accepted `epoch`.
+  void start_term(std::uint32_t epoch, TimePoint clock_zero_time);
+  void end_term();
   // Sends the committed chunks to the edges, and returns them.
   std::vector<const LoggedChunk*> publish_chunks(TimePoint now);
   // Another origin has published `sequence`.
   void observe_publication(SequenceNumber sequence);
   void observe_key(TimePoint time, std::uint32_t key_id) { sealer_.observe_key(time, key_id); }
 
-  // Returns true if the term must end, because a chunk that it cannot omit was not committed in
-  // time.
-  [[nodiscard]] bool expire_chunks(TimePoint now);
+  // True if the term must end, because one of its chunks was not committed in time.
+  [[nodiscard]] bool has_expired_chunk(TimePoint now) const;
+  // The newest chunk that is published, or that this term has inherited.
+  [[nodiscard]] SequenceNumber get_chain_end() const;
   // This term's newest chunk. Not set if there is none.
   [[nodiscard]] SequenceNumber get_sealed_sequence() const;
   [[nodiscard]] TimelineSequencer& get_timeline() const { return services_.timeline; }
@@ -63,10 +64,12 @@ class TrackPublisher {
     SequenceNumber predecessor;  // Of the next chunk.
     Chunker chunker;
     std::deque<UnpublishedChunk> queue;
+    std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
   [[nodiscard]] TimePoint get_chunker_timeout() const;
   void store_draft(const ChunkDraft& draft);
   [[nodiscard]] bool is_durable_on_quorum(SequenceNumber sequence) const;
+  [[nodiscard]] bool is_playable(TimePoint now, const ChunkHeader& header) const;
 
   PublisherServices services_;
   const Settings& settings_;

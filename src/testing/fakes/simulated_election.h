@@ -9,6 +9,8 @@ namespace fogrelay::fakes {
 struct SimulatedEtcd {
   std::uint32_t epoch = 0;
   Duration campaign_latency = 20ms;
+  Duration
+      failover_delay{};  // Added to each campaign but the first, as by an election within etcd.
   Duration request_timeout = 1s;
 };
 

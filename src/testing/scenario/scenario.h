@@ -138,6 +138,7 @@ struct Scenario {
   double duration_s = 0;
   StreamSpec stream;
   std::uint32_t origin_count = 1;
+  double failover_delay_ms = 0;  // In [origins].
   EdgeSpec edges;
   std::vector<FogGroup> fog;
   std::vector<PlayerGroup> players;

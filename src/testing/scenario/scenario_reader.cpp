@@ -244,6 +244,9 @@ Scenario read_root(const config_file::ConfigTable& root) {
     scenario.origin_count = get_count(*origins, "count", 1, 3);
     if (scenario.origin_count == 2) origins->reject_value("count", "expected 1 or 3");
   }
+  if (const auto origins = root.find_table("origins")) {
+    scenario.failover_delay_ms = origins->find_number("failover_delay_ms", 0, 3000).value_or(0);
+  }
   scenario.edges = read_edges(root.get_table("edges"));
   for (const config_file::ConfigTable& table : get_bounded_tables(root, "fog")) {
     scenario.fog.push_back(read_fog_group(table));

@@ -192,6 +192,7 @@ class Simulation {
   }
 
   harness::OriginHarness::Backends create_origin_backends() {
+    etcd_.failover_delay = from_seconds(plan_.get_scenario().failover_delay_ms / 1000);
     harness::OriginHarness::Backends backends;
     for (const harness::NodeIndex node : plan_.world.get_nodes(Role::origin)) {
       backends[node] = std::make_unique<SimulatedOriginBackend>(

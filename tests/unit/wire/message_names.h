@@ -103,11 +103,13 @@ BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods))
 BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)
+BOOST_DESCRIBE_STRUCT(ChainEnd, (), (sequence, age))
 BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
-                       timeline, input_program))
+                       timeline, input_program, isolation_duration, retained_sequence, chain_end,
+                       epoch_starts, has_unverified_log))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

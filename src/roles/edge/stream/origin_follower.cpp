@@ -17,6 +17,11 @@ constexpr std::uint32_t gap_window_size = 16;
 constexpr std::size_t max_remembered_count = 8192;
 constexpr std::size_t max_requested_epoch_count = 16;
 
+// An origin that has lost the others is as stale as one that does not answer.
+TimePoint get_quorum_time(const OriginLink& link) {
+  return link.answered_time - link.status.isolation_duration;
+}
+
 }  // namespace
 
 OriginFollower::OriginFollower(const ClusterInfo& cluster, const std::vector<Address>& origins,
@@ -61,7 +66,8 @@ void OriginFollower::send_polls(TimePoint now) {
   const std::vector<OriginLink>& links = client_.get_links();
   const auto is_heard = [&](const OriginLink& link) {
     return link.status.role != OriginRole::recovering &&
-           now - link.answered_time < leader_silence_timeout + link.round_trip_time.value_or(0us);
+           now - get_quorum_time(link) <
+               leader_silence_timeout + link.round_trip_time.value_or(0us);
   };
   bool has_source = std::ranges::any_of(links, [&](const OriginLink& link) {
     return is_heard(link) && link.status.role == OriginRole::leader && link.status.epoch == epoch_;
@@ -95,10 +101,19 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
                                    const OriginStatus& status) {
   if (status.role == OriginRole::recovering) return;
   epoch_ = std::max(epoch_, status.epoch);
-  source_index_ = link_index;
+  const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
+  if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
   cluster_overload_.merge_ages(now, status.overload);
   add_catalog_tracks(now);
   listener_.handle_status(now, status);
+  Track& status_track = tracks_.at(status.track_id);
+  for (const EpochStart& start : status.epoch_starts) {
+    // The origin's list can be ahead of the first chunk that it receives.
+    if (start.epoch > status_track.latest_header.sequence.get_epoch()) break;
+    listener_.handle_epoch_start({.sequence = SequenceNumber::from_parts(start.epoch, 0),
+                                  .predecessor = start.predecessor,
+                                  .track_id = status.track_id});
+  }
   if (now - answered_time_ >= answer_timeout) {
     has_caught_up_ = false;
     for (auto& [track_id, track] : tracks_) {
@@ -107,13 +122,12 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
       }
     }
   }
-  answered_time_ = std::max(answered_time_, client_.get_links()[link_index].answered_time);
+  answered_time_ = std::max(answered_time_, quorum_time);
   // Neither a follower nor a new leader knows yet which chunks the previous leader has left.
   if (status.role == OriginRole::leader && status.published_sequence.get_epoch() == epoch_) {
-    confirmation_time_ =
-        std::max(confirmation_time_, client_.get_links()[link_index].answered_time);
+    confirmation_time_ = std::max(confirmation_time_, quorum_time);
   }
-  if (status.published_sequence > tracks_.at(status.track_id).latest_header.sequence) {
+  if (status.published_sequence > status_track.latest_header.sequence) {
     client_.request_chunk(now, {{status.track_id, status.published_sequence},
                                 link_index,
                                 push_arrival_delay,
@@ -149,7 +163,10 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   if (is_latest) track.latest_header = header;
   std::optional<TimePoint> origin_time = client_.get_clocks().find_origin_time(header);
   // The announcement of a new epoch can be lost. The next poll then supplies its clock.
-  if (!origin_time && is_latest) origin_time = now - track.latest_age;
+  // The origins no longer have the clock of an epoch that ended long ago.
+  if (!origin_time && is_latest) {
+    origin_time = now - (epoch < epoch_ ? history_duration_ : track.latest_age);
+  }
   if (!origin_time) return;
   const Duration age = std::max(now - *origin_time, 0us);
   if (is_latest) track.latest_age = std::min(age, poll_interval);

@@ -18,7 +18,8 @@ class ChunkListener {
   // header.origin_time on the edge's clock.
   virtual void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                             Bytes sealed_chunk) = 0;
-  // Called for an epoch's first chunk, even if that is too old for handle_chunk.
+  // Called for an epoch's first chunk, even if that is too old for handle_chunk. If it has expired,
+  // `header` has only the track, the sequence and the predecessor, and the call repeats.
   virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
   virtual void prepare_poll(OriginPoll& /*poll*/) {}
   // Called for each status of an origin that serves.
@@ -40,10 +41,9 @@ class OriginFollower final : private OriginClientListener {
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
-  // True if an origin has answered within the last second, and the edge has the chunks that the
-  // origins reported within the playout deadline, apart from those still in flight.
+  // True if an origin with a quorum has answered within the last second, and the edge has the
+  // chunks that the origins reported within the playout deadline, apart from those still in flight.
   [[nodiscard]] bool is_current(TimePoint now) const;
-  // When the edge sent the latest poll that an origin has answered.
   // When the edge sent the last poll that a publishing leader has answered, or the latest chunk
   // reached the origin.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }

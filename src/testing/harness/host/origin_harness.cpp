@@ -1,7 +1,6 @@
 #include "testing/harness/host/origin_harness.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "testing/checker/payload.h"
@@ -75,13 +74,9 @@ void OriginHarness::handle_frame(std::size_t tick, NodeHost& host) {
     auto& origin = dynamic_cast<origin::Origin&>(role);
     record_inherited_chunks(origin);
     if (origin.is_active()) ledger_.active_origin = host.get_node();
-    if (origin.is_ready() && std::ranges::count(audit_frame_indices_, tick) != 0) {
-      // All origins' answers belong to one audit, also if a cpu_limit has postponed this call.
-      const checker::RunTime audit_time = plan_.to_run_time(time);
-      recorder_.record_audit(audit_time);
-      for (TrackId id; id <= plan_.description.get_lowest_track(); ++id.value) {
-        audit_track(audit_time, origin, id);
-      }
+    // All origins' answers belong to one audit, also if a cpu_limit has postponed this call.
+    if (std::ranges::count(audit_frame_indices_, tick) != 0) {
+      audit_log(plan_.to_run_time(time), origin);
     }
     for (const std::size_t frame_index : plan_.frames.find_input_frames(tick)) {
       feed_frame(origin, host, now, frame_index);
@@ -117,9 +112,6 @@ void OriginHarness::handle_sealed_chunk(TimePoint /*now*/, const origin::SealedC
 void OriginHarness::handle_published_chunk(TimePoint /*now*/, TrackId track_id,
                                            SequenceNumber sequence) {
   const checker::RunTime time = frame_time_ + frame_interval;
-  OriginLedger::Track& track = ledger_.tracks.at(track_id.value);
-  track.published_sequences[track.published_count++ % OriginLedger::sequence_capacity] =
-      sequence.value;
   const auto& payloads = sealed_payloads_[track_id];
   if (const auto entry = payloads.find(sequence); entry != payloads.end()) {
     recorder_.record_published_chunk(time, sequence, entry->second, track_id);
@@ -140,23 +132,20 @@ void OriginHarness::record_inherited_chunks(const origin::Origin& origin) {
   });
 }
 
-void OriginHarness::audit_track(checker::RunTime audit_time, const origin::Origin& origin,
-                                TrackId track_id) {
-  const auto& published_sequences = ledger_.tracks.at(track_id.value).published_sequences;
-  std::set<std::uint64_t> sequences(published_sequences.begin(), published_sequences.end());
-  std::vector<std::uint64_t> pending_sequences(sequences.begin(), sequences.end());
-  while (!pending_sequences.empty()) {
-    const SequenceNumber sequence{pending_sequences.back()};
-    pending_sequences.pop_back();
-    const std::optional<ByteView> payload = read_payload(origin, track_id, sequence);
-    if (!payload) continue;
-    recorder_.record_fetched_chunk(audit_time, sequence, *payload, track_id);
-    // A later leader may publish stored chunks by naming the last one as its predecessor.
-    const std::optional<ChunkHeader> header =
-        parse_chunk_header(origin.find_stored_chunk(track_id, sequence).value_or(ByteView{}));
-    for (const SequenceNumber linked :
-         {sequence.get_next(), header ? header->predecessor : sequence}) {
-      if (sequences.insert(linked.value).second) pending_sequences.push_back(linked.value);
+// Reads the log as `fogrelay fetch` does: a stored chunk outside the chain counts as lost.
+void OriginHarness::audit_log(checker::RunTime audit_time, const origin::Origin& origin) {
+  std::map<TrackId, std::vector<SequenceNumber>> chains;
+  for (TrackId id; id <= plan_.description.get_lowest_track(); ++id.value) {
+    std::optional<std::vector<SequenceNumber>> sequences = origin.list_stream_chunks(id);
+    if (!sequences) return;
+    chains[id] = std::move(*sequences);
+  }
+  recorder_.record_audit(audit_time);
+  for (const auto& [track_id, sequences] : chains) {
+    for (const SequenceNumber sequence : sequences) {
+      if (const std::optional<ByteView> payload = read_payload(origin, track_id, sequence)) {
+        recorder_.record_fetched_chunk(audit_time, sequence, *payload, track_id);
+      }
     }
   }
 }

@@ -10,16 +10,9 @@ namespace fogrelay::harness {
 
 // What the harnesses of all origins share. It holds no pointers, so processes can map it.
 struct OriginLedger {
-  static constexpr std::size_t sequence_capacity = 16'384;  // Over 60 s of the shortest chunks.
-
   std::atomic<NodeIndex> active_origin = 0;
   // For each event, 1 + the origin that was active at its start, or 0 until it starts.
   std::array<std::atomic<NodeIndex>, 1000> event_targets{};
-  struct Track {
-    std::atomic<std::size_t> published_count = 0;
-    std::array<std::atomic<std::uint64_t>, sequence_capacity> published_sequences{};  // A ring.
-  };
-  std::array<Track, scenario::max_rendition_count> tracks;
 };
 
 // One origin's disk and etcd client, modelled or real.
@@ -62,7 +55,7 @@ class OriginHarness final : private origin::OriginObserver {
   void feed_frame(origin::Origin& origin, const NodeHost& host, TimePoint now,
                   std::size_t frame_index);
   void record_inherited_chunks(const origin::Origin& origin);
-  void audit_track(checker::RunTime audit_time, const origin::Origin& origin, TrackId track_id);
+  void audit_log(checker::RunTime audit_time, const origin::Origin& origin);
   [[nodiscard]] std::optional<ByteView> read_payload(const origin::Origin& origin, TrackId track_id,
                                                      SequenceNumber sequence);
 

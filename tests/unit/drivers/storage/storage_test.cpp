@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -6,6 +7,20 @@
 
 #include "drivers/storage/file_storage.h"
 #include "testing/fakes/virtual_disk.h"
+
+namespace {
+
+std::optional<off_t> bad_sector_offset;
+
+}  // namespace
+
+// Replaces the C library's function in this program, because no file can be given a bad sector.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pread(int descriptor, void* buffer, std::size_t size, off_t offset) {
+  if (offset != bad_sector_offset) return syscall(SYS_pread64, descriptor, buffer, size, offset);
+  errno = EIO;
+  return -1;
+}
 
 namespace fogrelay::storage {
 namespace {
@@ -44,7 +59,17 @@ TEST_F(FileStorageTest, ReadsBackAppendedSegmentsAndIgnoresOtherFiles) {
   storage.reset();
   std::ofstream{directory_ / "10.txt"} << "notes";
   EXPECT_THAT(open_storage()->read_segments(),
-              ElementsAre(FieldsAre(10, Bytes{2, 3, 4}), FieldsAre(11, Bytes{5})));
+              ElementsAre(FieldsAre(10, Bytes{2, 3, 4}, ""), FieldsAre(11, Bytes{5}, "")));
+}
+
+TEST_F(FileStorageTest, ReadsTheRestOfASegmentWithABadSector) {
+  Bytes contents(10'000, 7);
+  EXPECT_EQ(write_bytes(*open_storage(), 1, contents), "");
+  bad_sector_offset = 4096;
+  const std::vector<Segment> segments = open_storage()->read_segments();
+  bad_sector_offset.reset();
+  std::fill_n(contents.begin() + 4096, 4096, 0);
+  EXPECT_THAT(segments, ElementsAre(FieldsAre(1, contents, HasSubstr("Input/output error"))));
 }
 
 TEST_F(FileStorageTest, ReportsFullDiskAndContinuesInNextSegment) {

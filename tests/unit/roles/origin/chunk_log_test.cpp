@@ -58,6 +58,22 @@ TEST(LogFormatTest, RefusesUnknownVersion) {
               ThrowsMessage<std::runtime_error>(HasSubstr("version 2")));
 }
 
+TEST(ChunkLogTest, KeepsASegmentThatItCouldNotRead) {
+  struct FailingStorage final : Storage {
+    std::vector<Segment> read_segments() override {
+      return {{1, Bytes(100), "Input/output error"}, {2, Bytes(100)}};
+    }
+    void append_and_sync(TimePoint /*now*/, SegmentId /*id*/, Bytes /*bytes*/) override {}
+    std::optional<WriteResult> poll_write_result(TimePoint /*now*/) override { return {}; }
+    [[nodiscard]] TimePoint get_next_timeout() const override { return infinite_future; }
+    void remove_segment(SegmentId id) override { removed_ids.push_back(id); }
+    std::vector<SegmentId> removed_ids;
+  } storage;
+  const OriginConfig config;
+  const ChunkLog log{config, storage, {}};
+  EXPECT_THAT(storage.removed_ids, testing::ElementsAre(2));
+}
+
 TEST(ChunkLogTest, RefusesLogOfAnotherClusterAndKeepsIt) {
   fakes::VirtualDisk disk{1};
   disk.append_and_sync({}, 1, make_segment());

@@ -1,22 +1,50 @@
 #include <gtest/gtest.h>
 
-#include "roles/origin/replication.h"
+#include "roles/origin/track_log.h"
 
 namespace fogrelay::origin {
 namespace {
 
+// Adds the chunks from 0 to `last_index` of `epoch`, 100 ms apart.
+void add_epoch(TrackLog& log, std::uint32_t epoch, SequenceNumber predecessor,
+               std::uint32_t last_index, std::optional<std::uint32_t> lost_index = {}) {
+  for (std::uint32_t index = 0; index <= last_index; ++index) {
+    const auto sequence = SequenceNumber::from_parts(epoch, index);
+    const ChunkHeader header{sequence, std::exchange(predecessor, sequence), index * 100ms};
+    if (index != lost_index) log.add_chunk({}, {header});
+  }
+}
+
 TEST(InheritanceTest, LoneOriginNamesNoChunkAfterAWriteThatItsCrashLost) {
   for (const auto& [lost_index, expected_index] : {std::pair{14U, 13U}, {17U, 16U}}) {
     TrackLog log;
-    for (std::uint32_t index = 1; index <= 16; ++index) {
-      if (index == lost_index) continue;
-      log.add_chunk({}, {.header = {.sequence = SequenceNumber::from_parts(1, index),
-                                    .predecessor = SequenceNumber::from_parts(1, index - 1)}});
-    }
+    add_epoch(log, 1, {}, 16, lost_index);
     log.observe_publication(SequenceNumber::from_parts(1, 10));
-    EXPECT_EQ(find_inheritance(log, {}, {.is_lone_restart = true}).predecessor,
-              SequenceNumber::from_parts(1, expected_index));
+    EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(1, expected_index));
   }
+}
+
+// Earlier releases did not store the published sequence.
+TEST(InheritanceTest, ADeepHoleIsALossAndEndsNoChain) {
+  for (const SequenceNumber reported_sequence : {{}, SequenceNumber::from_parts(1, 5)}) {
+    TrackLog log;
+    add_epoch(log, 1, {}, 100, 50);
+    log.observe_publication(reported_sequence);
+    EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(1, 100));
+  }
+}
+
+TEST(InheritanceTest, FollowsAnEndedEpochOnlyIfALaterOneHasInheritedIt) {
+  TrackLog log;
+  add_epoch(log, 1, {}, 12);
+  add_epoch(log, 2, SequenceNumber::from_parts(1, 11), 5);
+  log.observe_publication(SequenceNumber::from_parts(1, 10));
+  log.observe_epoch_end(2);
+  EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(1, 11));
+  log.observe_epoch_end(1);
+  EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(1, 10));
+  add_epoch(log, 3, SequenceNumber::from_parts(2, 5), 1);
+  EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(3, 1));
 }
 
 }  // namespace

@@ -123,6 +123,7 @@ void TestCluster::start_node(std::size_t index) {
     host.follower.reset();
     host.received_chunks.clear();
     host.received_chunk_ids.clear();
+    host.epoch_predecessors.clear();
     host.identity = std::make_unique<ClientIdentity>(keys, random);
     host.follower = std::make_unique<edge::OriginFollower>(
         *cluster_info_, origin_addresses_, *host.identity, host, host, host.get_local_time());
@@ -163,11 +164,16 @@ void TestCluster::set_paused(std::size_t index, bool is_paused) {
   for (const auto& event : std::exchange(host.paused_events, {})) event();
 }
 
-LogCopy TestCluster::read_log(std::size_t origin_index, TrackId track_id) {
+LogCopy TestCluster::read_log(std::size_t origin_index, TrackId track_id,
+                              bool accepts_incomplete_log) {
   TestHost& host = *hosts_.emplace_back(std::make_unique<TestHost>(*this, hosts_.size(), 0));
   std::optional<LogCopy> result;
   host.reader = create_log_reader(
-      {{cluster_info_, random.generate_key<Key256>()}, keys, get_address(origin_index), track_id},
+      {{cluster_info_, random.generate_key<Key256>()},
+       keys,
+       get_address(origin_index),
+       track_id,
+       accepts_incomplete_log},
       host, [&result](LogCopy copy) { result = std::move(copy); }, host.get_local_time());
   while (!result) run_for(10ms);
   host.reader.reset();
@@ -260,6 +266,9 @@ void TestCluster::handle_published_chunk(TimePoint /*now*/, TrackId track_id,
   RecordedChunk& chunk = tracks.at(track_id).sealed_chunks.at(sequence);
   if (chunk.publication_time) return;
   chunk.publication_time = now;
+  // A new leader cannot know whether its predecessor has published a chunk, however old that is.
+  const auto& chunks = tracks.at(track_id).sealed_chunks;
+  if (sequence.get_epoch() < chunks.rbegin()->first.get_epoch()) return;
   EXPECT_LT(now - chunk.input_time, options.settings.playout_deadline)
       << "published late at " << to_seconds(now.time_since_epoch());
 }
@@ -309,16 +318,6 @@ void TestCluster::expect_unbroken_chain() const {
 void TestCluster::expect_unbroken_chain(TrackId track_id) const {
   auto chunks = get_published_chunks(track_id);
   ASSERT_FALSE(chunks.empty());
-  // An isolated leader can send its last chunks to nobody. Only those may be left out of the chain.
-  std::set<SequenceNumber> named_sequences{chunks.back()->header.sequence};
-  for (auto chunk = chunks.rbegin(); chunk != chunks.rend(); ++chunk) {
-    if ((*chunk)->is_received || named_sequences.contains((*chunk)->header.sequence)) {
-      named_sequences.insert({(*chunk)->header.sequence, (*chunk)->header.predecessor});
-    }
-  }
-  std::erase_if(chunks, [&](const RecordedChunk* chunk) {
-    return !named_sequences.contains(chunk->header.sequence);
-  });
   for (std::size_t index = 1; index < chunks.size(); ++index) {
     const ChunkHeader& previous = chunks[index - 1]->header;
     const ChunkHeader& header = chunks[index]->header;

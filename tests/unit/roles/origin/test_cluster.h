@@ -59,6 +59,9 @@ class TestHost final : public Network, public edge::ChunkListener {
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void handle_chunk(TimePoint now, const ChunkHeader& header, TimePoint origin_time,
                     Bytes sealed_chunk) override;
+  void handle_epoch_start(const ChunkHeader& header) override {
+    epoch_predecessors[header.sequence.get_epoch()] = header.predecessor;
+  }
 
   [[nodiscard]] Node* find_node() const { return origin ? origin.get() : reader.get(); }
   void advance_time();
@@ -85,11 +88,13 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::unique_ptr<Node> reader;
   std::map<SequenceNumber, ReceivedChunk> received_chunks;  // Of options.track_id.
   std::set<ChunkId> received_chunk_ids;
+  std::map<std::uint32_t, SequenceNumber> epoch_predecessors;
   std::vector<std::string> log_messages;
 };
 
-// Fails the running test if a sequence number is sealed twice, a chunk is published after its
-// deadline, or an edge receives a chunk that differs, repeats or was not published.
+// Fails the running test if a sequence number is sealed twice, a chunk that was not inherited is
+// published after its deadline, or an edge receives a chunk that differs, repeats or was not
+// published.
 class TestCluster final : public OriginObserver {
  public:
   explicit TestCluster(const ClusterOptions& options);  // Starts every node.
@@ -100,7 +105,8 @@ class TestCluster final : public OriginObserver {
   void kill_origin(std::size_t index, fakes::DiskState state);
   void set_paused(std::size_t index, bool is_paused);
   // Runs a log reader, on a new host, until it ends.
-  LogCopy read_log(std::size_t origin_index, TrackId track_id = {});
+  LogCopy read_log(std::size_t origin_index, TrackId track_id = {},
+                   bool accepts_incomplete_log = false);
   void set_isolated(std::size_t index, bool is_isolated);
   void transmit_datagram(std::size_t source_index, const Address& destination, Bytes datagram);
 

@@ -1,0 +1,13 @@
+# An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
+
+Status: fixed. Area: Origin.
+
+**Found by** a model tester, as a lead without a script. A unit test with 90 short epochs confirmed it.
+
+**Cause.** A status lists at most 48 ranges, and only readers paged through the rest.
+
+**Fix.** Origins page too, and have caught up only after a complete pass. A status is also the acknowledgement, so each
+page starts with the newest 24 ranges. Following missing predecessors would need no paging, but a chunk that no origin
+has would then block the recovery for good.
+
+**Test.** `PublishedChainTest.OriginWithAnEmptyDiskCopiesMoreRangesThanOneStatusLists`.
