@@ -29,6 +29,7 @@ struct CatalogStream {
   std::string name;
   // Highest mean_rate first, and never empty. A rendition is absent while only others have input.
   std::vector<CatalogTrack> renditions;
+  std::vector<CatalogTrack> stopped_renditions;  // Those that are absent.
 
   bool operator==(const CatalogStream&) const = default;
 };

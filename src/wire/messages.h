@@ -82,6 +82,8 @@ struct PlayerUpdate {
   // The wire rate that the player's own line carries. Zero unless it limits the rendition.
   Bitrate downlink_rate;
   Duration session_age{};  // With is_home: the time since the player's admission, if it has one.
+  Duration running_duration{};  // Since the player's start. Only in a first request for admission.
+  bool may_restart = false;     // With is_leaving: the account's next player will ask this edge.
 };
 
 struct EpochStart {
@@ -235,6 +237,8 @@ struct AudienceReport {
   std::uint32_t lowered_count = 0;  // Players that wait to return to their admitted rendition.
   std::uint32_t waiting_count = 0;  // Players that wait for admission.
   Bitrate idle_rate;                // That other edges' lowered players may take as direct stripes.
+  // The part of lowered_count that the edge has the capacity for, and is about to restore.
+  std::uint32_t covered_count = 0;
 };
 
 // Edge to edge, as a request and as its reply.
@@ -254,6 +258,10 @@ struct HeadroomReport {
   std::optional<Duration> suspicion_age;          // Relayed like saturation_age.
   std::optional<AudienceReport> audience;         // Only if a stream has several renditions.
   std::optional<Duration> starvation_age;         // Of any edge's has_starved_players; relayed.
+  // The part of skipping_count that is silent, or limited by its own line. skip_age omits it.
+  std::uint32_t impaired_count = 0;
+  std::optional<Duration> impairment_age;  // These two are relayed like saturation_age.
+  std::optional<Duration> lasting_saturation_age;
 };
 
 // Fog node to scheduler. A slot is the capacity for one stripe to one player.
@@ -377,6 +385,8 @@ struct SourceReport {
   bool is_corrupt = false;
   std::uint32_t byte_count = 0;  // Of the stripe data that arrived.
   std::uint32_t receipt = 0;     // Of a FogGrant without cluster_receipt: credits byte_count.
+  // The node answered, but lost most of its stripes while the player's other sources delivered.
+  bool has_failed = false;
 };
 
 // Player to scheduler: what each of the player's fog nodes delivered.

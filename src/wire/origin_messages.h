@@ -42,6 +42,7 @@ struct OriginPoll {
   std::optional<OverloadAges> overload;
   TrackId track_id;
   std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
+  std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
 };
 
 struct SequenceRange {
@@ -105,6 +106,9 @@ struct OriginStatus {
   // The origin started with an empty disk, and the third origin may have published chunks that it
   // has not copied.
   bool has_unverified_log = false;
+  // For an edge's poll without committed_rate: the last one from its address, if that is recent.
+  Bitrate previous_committed_rate;
+  Duration previous_commitment_age{};
 };
 
 // Client to origin: asks for data stripes of one chunk.

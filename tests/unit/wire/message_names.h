@@ -20,7 +20,8 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_queued_elsewhere, site_list, is_optional, admission_sequence,
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
-                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age))
+                       corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age,
+                       running_duration, may_restart))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -35,7 +36,7 @@ BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes
 BOOST_DESCRIBE_STRUCT(TrackStatus, (), (track_id, latest_sequence, stripe_rate, chunk_interval))
 BOOST_DESCRIBE_STRUCT(AudienceReport, (),
                       (edge_rate, fog_rate, admitted_rate, playing_rate, lowered_rate,
-                       lowered_count, waiting_count, idle_rate))
+                       lowered_count, waiting_count, idle_rate, covered_count))
 BOOST_DESCRIBE_STRUCT(StripeRequest, (), (sequence, mask))
 BOOST_DESCRIBE_STRUCT(RepairRequest, (),
                       (requests, lease, is_catch_up, track_id, omitted_count, downlink_delay))
@@ -52,7 +53,8 @@ BOOST_DESCRIBE_STRUCT(FeedStatus, (),
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
                        skipping_count, saturation_age, skip_age, request_time, has_spare_stream,
-                       referral_site_id, suspicion_age, audience, starvation_age))
+                       referral_site_id, suspicion_age, audience, starvation_age, impaired_count,
+                       impairment_age, lasting_saturation_age))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,
@@ -77,7 +79,8 @@ BOOST_DESCRIBE_STRUCT(Assignment, (),
 BOOST_DESCRIBE_STRUCT(GroupSupply, (), (node_count, free_count))
 BOOST_DESCRIBE_STRUCT(PoolReport, (), (request_time, slot_count, needed_count, groups))
 BOOST_DESCRIBE_STRUCT(SourceReport, (),
-                      (node_id, expected_count, lost_count, is_corrupt, byte_count, receipt))
+                      (node_id, expected_count, lost_count, is_corrupt, byte_count, receipt,
+                       has_failed))
 BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
@@ -94,7 +97,7 @@ BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
 BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
-                       catalog_version, overload, track_id, timeline_cursor))
+                       catalog_version, overload, track_id, timeline_cursor, committed_rate))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
@@ -109,12 +112,13 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
                        timeline, input_program, isolation_duration, retained_sequence, chain_end,
-                       epoch_starts, has_unverified_log))
+                       epoch_starts, has_unverified_log, previous_committed_rate,
+                       previous_commitment_age))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
-BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions))
+BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
 BOOST_DESCRIBE_STRUCT(StreamClaim, (),
                       (viewer_id, player_id, start_age_ms, update_age_ms, may_be_older))
