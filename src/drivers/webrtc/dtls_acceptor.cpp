@@ -11,6 +11,7 @@ namespace fogrelay::webrtc {
 namespace {
 
 constexpr Duration poll_interval = 1ms;
+constexpr std::uint32_t max_task_count = 4;  // Per handshake.
 
 }  // namespace
 
@@ -40,7 +41,9 @@ bool DtlsAcceptor::handle_record(TimePoint now, const Address& source, const Dtl
     handshake.dtls->add_record(record);
     if (!handshake.dtls->has_client_flight()) return true;
     handshake.state = State::computing;
-    HandshakeTask task{[dtls = *std::move(handshake.dtls)] { return dtls.finish_handshake(); }};
+    ++handshake.task_count;
+    HandshakeTask task{[dtls = *handshake.dtls] { return dtls.finish_handshake(); }};
+    handshake.dtls->discard_client_flight();
     tasks_.push_back({source, now, task.get_future()});
     execute_task_(std::move(task));
     poll_time_ = std::min(poll_time_, now + poll_interval);
@@ -140,7 +143,9 @@ void DtlsAcceptor::finish_task(TimePoint now, Task& task) {
   const auto entry = handshakes_.find(task.peer);
   std::optional<DtlsSession> session = task.session.get();
   if (!session) {
-    entry->second.state = State::failed;
+    // RFC 6347, section 4.1.2.7: an invalid record is discarded. The client repeats its flight.
+    entry->second.state =
+        entry->second.task_count < max_task_count ? State::receiving : State::failed;
     return;
   }
   listener_.send_handshake(now, task.peer, session->last_flight);

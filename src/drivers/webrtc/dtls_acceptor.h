@@ -68,7 +68,8 @@ class DtlsAcceptor {
     State state = State::receiving;
     HelloAssembler hello{0};
     std::optional<DtlsHandshake> dtls;  // From the whole hello on.
-    TimePoint answer_time;              // When the hello flight last left.
+    std::uint32_t task_count = 0;
+    TimePoint answer_time;  // When the hello flight last left.
   };
   struct Task {
     Address peer;

@@ -157,9 +157,29 @@ void DtlsHandshake::add_record(const DtlsRecord& record) {
     if (record.body.size() != message_header_size + verify_data_size + poly1305_tag_size) return;
     finished_record_number_ = record.number;
     finished_body_.assign(record.body.begin(), record.body.end());
-  } else if (record.body.size() == message_header_size + 1 + sizeof(Key256) &&
-             static_cast<MessageType>(record.body[0]) == MessageType::client_key_exchange) {
-    client_key_exchange_.assign(record.body.begin(), record.body.end());
+  } else {
+    add_key_fragments(record.body);
+  }
+}
+
+// RFC 6347, section 4.2.3: a record may hold several fragments, in any order and with overlaps.
+void DtlsHandshake::add_key_fragments(ByteView fragments) {
+  while (fragments.size() >= message_header_size &&
+         static_cast<MessageType>(fragments[0]) == MessageType::client_key_exchange) {
+    const auto read_24_bits = [&](std::size_t index) -> std::size_t {
+      return read_big_endian<std::uint32_t>(&fragments[index - 1]) & 0xff'ffff;
+    };
+    const std::size_t offset = read_24_bits(6);
+    const std::size_t size = read_24_bits(9);
+    if (read_24_bits(1) != key_exchange_size || offset + size > key_exchange_size ||
+        message_header_size + size > fragments.size()) {
+      return;
+    }
+    for (std::size_t index = 0; index < size; ++index) {
+      client_key_exchange_.at(offset + index) = fragments[message_header_size + index];
+      received_key_bytes_.set(offset + index);
+    }
+    fragments = fragments.subspan(message_header_size + size);
   }
 }
 
@@ -170,7 +190,8 @@ std::optional<DtlsSession> DtlsHandshake::finish_handshake() const {
     return std::nullopt;
   }
   sha256_ctx transcript = transcript_;
-  update_hash(transcript, {client_key_exchange_});
+  update_hash(transcript, {write_message(MessageType::client_key_exchange,
+                                         hello_message_number_ + 1, client_key_exchange_)});
   std::array<std::uint8_t, master_secret_size> master_secret{};
   expand_secret(premaster_secret, "extended master secret", {compute_digest(transcript)},
                 {master_secret});

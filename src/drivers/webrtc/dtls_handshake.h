@@ -4,6 +4,8 @@
 
 #include <nettle/sha2.h>
 
+#include <bitset>
+
 #include "drivers/webrtc/client_hello.h"
 #include "drivers/webrtc/srtp_sender.h"
 
@@ -38,14 +40,22 @@ class DtlsHandshake {
   // Keeps the client's ClientKeyExchange and Finished, and ignores other records.
   void add_record(const DtlsRecord& record);
   [[nodiscard]] bool has_client_flight() const {
-    return !client_key_exchange_.empty() && !finished_body_.empty();
+    return received_key_bytes_.all() && !finished_body_.empty();
+  }
+  // Waits for both messages again, since either may have been forged.
+  void discard_client_flight() {
+    received_key_bytes_.reset();
+    finished_body_.clear();
   }
   // Requires has_client_flight(). Takes one scalar multiplication. Returns nullopt if the client's
   // key or its Finished is invalid.
   [[nodiscard]] std::optional<DtlsSession> finish_handshake() const;
 
  private:
+  static constexpr std::size_t key_exchange_size = 1 + sizeof(Key256);
+
   DtlsHandshake() = default;
+  void add_key_fragments(ByteView fragments);
 
   Key256 secret_key_{};
   Key256 client_random_{};
@@ -56,7 +66,8 @@ class DtlsHandshake {
       0;  // These two are the ClientHello's, and the ServerHello's.
   std::uint16_t hello_message_number_ = 0;
   Bytes hello_flight_;
-  Bytes client_key_exchange_;  // With its message header.
+  std::array<std::uint8_t, key_exchange_size> client_key_exchange_{};  // The message's body.
+  std::bitset<key_exchange_size> received_key_bytes_;
   std::uint64_t finished_record_number_ = 0;
   Bytes finished_body_;  // Encrypted.
 };

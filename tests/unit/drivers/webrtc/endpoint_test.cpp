@@ -264,6 +264,41 @@ TEST_F(EndpointTest, CompletesNoHandshakeOfWhichAByteWasAltered) {
   EXPECT_EQ(get_metric("webrtc_handshakes_total"), 0);
 }
 
+TEST_F(EndpointTest, CompletesAHandshakeAfterAFewForgedFlights) {
+  for (const auto& [forged_count, datagram_index] : {std::pair{1, 0}, {3, 2}, {4, 2}}) {
+    Browser& browser = add_browser(1);
+    run_round_trips(browser);
+    const auto flight = browser.uplink.datagrams;
+    for (int count = 0; count < forged_count; ++count) {
+      browser.uplink.datagrams.at(datagram_index).bytes.at(40) ^= 1U;
+      deliver_uplink(browser);
+      browser.uplink.datagrams = flight;
+    }
+    run_round_trips(browser, 4);
+    EXPECT_EQ(browser.client.is_open(), forged_count < 4);
+  }
+}
+
+TEST_F(EndpointTest, AssemblesAFragmentedClientKeyExchange) {
+  Browser& browser = add_browser(1);
+  run_round_trips(browser);
+  Bytes& datagram = browser.uplink.datagrams.at(0).bytes;
+  ByteView remainder = datagram;
+  const DtlsRecord record = take_record(remainder).value();
+  Bytes records;
+  for (const auto& [offset, size] : {std::pair<std::uint8_t, std::uint8_t>{20, 13}, {0, 22}}) {
+    Bytes fragment{record.body.begin(), record.body.begin() + message_header_size};
+    fragment[8] = offset;
+    fragment[11] = size;
+    std::ranges::copy(record.body.subspan(message_header_size + offset, size),
+                      std::back_inserter(fragment));
+    append_record(records, {record.type, record.version, record.number + offset, fragment});
+  }
+  datagram = records;
+  run_round_trips(browser, 4);
+  EXPECT_TRUE(browser.client.is_open());
+}
+
 TEST_F(EndpointTest, RecoversTheLossOfItsFinishedOrOfAnSctpPacketWithoutTheBrowsersTimer) {
   for (const int round_trip_count : {1, 2}) {
     for (const bool is_uplink_lost : {false, true}) {
