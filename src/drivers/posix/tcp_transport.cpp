@@ -8,8 +8,10 @@
 
 #include "base/address_scope.h"
 #include "base/byte_writer.h"
+#include "base/map_lookup.h"
 #include "base/node.h"
 #include "drivers/posix/socket_address.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::posix {
 namespace {
@@ -58,6 +60,7 @@ void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_da
   std::array<epoll_event, 64> events{};
   const int event_count = epoll_wait(get_descriptor(), events.data(), events.size(), 0);
   bool has_filter_tasks = false;
+  bool has_new_connections = false;
   for (const epoll_event& event :
        std::span{events}.first(static_cast<std::size_t>(std::max(event_count, 0)))) {
     if (event.data.ptr == this) {
@@ -66,7 +69,7 @@ void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_da
     }
     auto* connection = static_cast<Connection*>(event.data.ptr);
     if (connection == nullptr) {
-      accept_connections(now);
+      has_new_connections = true;
       continue;
     }
     const bool is_readable = (event.events & ~std::uint32_t{EPOLLOUT}) != 0;
@@ -76,7 +79,8 @@ void TcpTransport::handle_events(TimePoint now, const DatagramHandler& handle_da
       remove_connection(connection->address);
     }
   }
-  // It may remove connections to which `events` point.
+  // These may remove connections to which `events` point.
+  if (has_new_connections) accept_connections(now);
   if (has_filter_tasks) resume_filters(now, handle_datagram);
 }
 
@@ -119,17 +123,25 @@ TcpTransport::Connection* TcpTransport::open_connection(TimePoint now, const Add
 
 TcpTransport::Connection* TcpTransport::add_connection(TimePoint now, const Address& address,
                                                        FileDescriptor descriptor) {
-  if (connections_.size() >= max_connection_count_ || connections_.contains(address)) {
+  const Address prefix = get_source_prefix(address);
+  const std::size_t* source_count = find_value(connection_counts_, prefix);
+  if (connections_.contains(address) ||
+      (source_count != nullptr &&
+       *source_count >= std::max<std::size_t>(max_connection_count_ / 16, 4))) {
     return nullptr;
   }
-  std::size_t& source_count = connection_counts_[get_source_prefix(address)];
-  if (source_count >= std::max<std::size_t>(max_connection_count_ / 16, 4)) return nullptr;
-  ++source_count;
+  if (connections_.size() >= max_connection_count_) {
+    if (unserved_addresses_.empty()) return nullptr;
+    remove_connection(unserved_addresses_.front());
+  }
+  ++connection_counts_[prefix];
 
   Connection& connection = connections_[address];
   connection.address = address;
   connection.descriptor = std::move(descriptor);
   connection.expiry_time = now + first_frame_timeout;
+  if (listener_.is_open())
+    connection.unserved_position = unserved_addresses_.insert(unserved_addresses_.end(), address);
   const int value = connection.descriptor.get_value();
   set_socket_option(value, IPPROTO_TCP, TCP_NODELAY, 1);
   // Bounds the stale data that the kernel holds for a slow receiver.
@@ -143,9 +155,15 @@ void TcpTransport::remove_connection(Address address) {
   // A child process may hold a copy of the descriptor until its exec, so closing is not enough.
   update_epoll(get_descriptor(), EPOLL_CTL_DEL, connection->second.descriptor.get_value(), 0,
                nullptr);
+  remove_from_unserved(connection->second);
   connections_.erase(connection);
   const Address prefix = get_source_prefix(address);
   if (--connection_counts_[prefix] == 0) connection_counts_.erase(prefix);
+}
+
+void TcpTransport::remove_from_unserved(Connection& connection) {
+  if (const auto position = std::exchange(connection.unserved_position, std::nullopt))
+    unserved_addresses_.erase(*position);
 }
 
 bool TcpTransport::read_frames(TimePoint now, Connection& connection,
@@ -233,6 +251,7 @@ void TcpTransport::queue_datagram(TimePoint now, const Address& destination, Byt
     ++dropped_count_;
     return;
   }
+  if (has_packet_type(header, PacketType::sealed_reply)) remove_from_unserved(*connection);
   Bytes& output = connection->filter ? connection->unfiltered_output : connection->output;
   if (output.empty()) unflushed_addresses_.push_back(destination);
   append_integer<std::uint16_t>(output, size);

@@ -2,6 +2,8 @@
 // that cannot be queued is dropped, and the roles' own retries recover from a lost connection.
 #pragma once
 
+#include <list>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -19,6 +21,7 @@ class TcpTransport {
   static constexpr Duration first_frame_timeout = 3s;
 
   // One IP address (IPv6: one /64 prefix) may hold 1/16 of `max_connection_count`, and at least 4.
+  // At that count, a listener closes the oldest connection whose client has opened no channel.
   explicit TcpTransport(std::size_t max_connection_count);
 
   // Accepts connections on `address` and opens none. Throws std::system_error.
@@ -47,6 +50,7 @@ class TcpTransport {
     Bytes output;
     std::unique_ptr<StreamFilter> filter;
     Bytes unfiltered_output;
+    std::optional<std::list<Address>::iterator> unserved_position;
     bool has_input = false;
     bool is_blocked = false;  // EPOLLOUT is requested.
   };
@@ -55,6 +59,7 @@ class TcpTransport {
   Connection* open_connection(TimePoint now, const Address& destination);
   Connection* add_connection(TimePoint now, const Address& address, FileDescriptor descriptor);
   void remove_connection(Address address);
+  void remove_from_unserved(Connection& connection);
   // These five return false if the connection has failed.
   bool read_frames(TimePoint now, Connection& connection, const DatagramHandler& handle_datagram);
   bool decode_frames(TimePoint now, Connection& connection, ByteView bytes,
@@ -74,6 +79,8 @@ class TcpTransport {
   FileDescriptor listener_;
   std::unordered_map<Address, Connection> connections_;
   std::unordered_map<Address, std::size_t> connection_counts_;  // By IP address or prefix.
+  // Accepted connections that have carried no PacketType::sealed_reply, the oldest first.
+  std::list<Address> unserved_addresses_;
   std::vector<Address> unflushed_addresses_;
   // The filters' threads may outlive *this. Their tasks fill resumed_addresses_.
   std::shared_ptr<TaskQueue> filter_tasks_;
