@@ -78,6 +78,11 @@ bool is_secret_key(std::string_view key) {
       [&](const char* word) { return name.find(word) != std::string::npos; });
 }
 
+// A user name, a password or a query may be a credential.
+bool may_be_secret_url(std::string_view text) {
+  return text.find(':') < text.size() && text.find_first_of("@?") < text.size();
+}
+
 std::optional<std::string> format_scalar(const toml::node& node) {
   if (const auto* value = node.as_string()) return value->get();
   if (const auto* value = node.as_integer()) return fmt::to_string(value->get());
@@ -89,8 +94,8 @@ std::optional<std::string> format_scalar(const toml::node& node) {
 std::string describe_value(std::string_view key, const toml::node& node) {
   if (node.is_table()) return "(a table)";
   if (node.is_array()) return "(an array)";
-  if (is_secret_key(key)) return "(not shown)";
   const std::string text = escape_text(format_scalar(node).value_or("(a date or time)"));
+  if (is_secret_key(key) || may_be_secret_url(text)) return "(not shown)";
   return node.is_string() ? '"' + text + '"' : text;
 }
 
@@ -495,9 +500,10 @@ void ConfigTable::reject_unknown_keys() const {
         if (are_keys_similar(to_lowercase(key.str()), absent_key))
           hint = fmt::format("; did you mean {}?", absent_key);
       }
+      // The key may be a misspelling of one that holds a secret.
+      const std::string value = node.is_string() ? "(not shown)" : describe_value(key.str(), node);
       throw ConfigError(fmt::format("{}: unknown key {}{} = {}{}", self.format_position(node),
-                                    self.prefix, escape_text(key.str()),
-                                    describe_value(key.str(), node), hint));
+                                    self.prefix, escape_text(key.str()), value, hint));
     }
     check_child(node, key.str());
     if (const toml::array* array = node.as_array()) {

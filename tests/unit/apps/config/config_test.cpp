@@ -93,6 +93,9 @@ TEST(ConfigTest, ErrorsNameTheFileLineKeyAndValue) {
 
 TEST(ConfigTest, ErrorsDoNotQuoteSecrets) {
   for (const std::string& head : {std::string{"token = 'a'\nviewer_token = 'private'\n"},
+                                  std::string{"token = 'a'\ntokn = 'private'\n"},
+                                  std::string{"token = 'a'\nbind = 'http://user:private@host/'\n"},
+                                  std::string{"token = 'a'\nbind = 'http://host/?key=private'\n"},
                                   fmt::format("token = '{:x<4097}'\n", "private")}) {
     EXPECT_THAT(get_error(head), AllOf(HasSubstr("(not shown)"), Not(HasSubstr("private"))));
   }
