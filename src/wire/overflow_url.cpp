@@ -29,8 +29,8 @@ std::string create_overflow_url(std::string_view operator_url, const OverflowReq
     return std::string{request.stream_count > 1 ? "" : operator_url};
   }
   if (request.stream_name.empty()) return {};
-  const Duration expiry = request.wall_time - (request.wall_time % overflow_url_interval) +
-                          overflow_url_interval + min_overflow_url_lifetime;
+  const Duration interval = std::max(request.key_rotation_interval, min_overflow_url_interval);
+  const Duration expiry = request.wall_time - (request.wall_time % interval) + 2 * interval;
   const auto expiry_s = static_cast<std::uint32_t>(expiry / 1s);
   const std::size_t base_size = without_query.size() - playlist_suffix.size();
   return fmt::format("{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory,

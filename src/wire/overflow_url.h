@@ -11,15 +11,16 @@
 
 namespace fogrelay::inline wire {
 
-// All viewers of a stream get the same URL for one interval, so any cache can share its responses.
-inline constexpr Duration overflow_url_interval = std::chrono::hours{1};
-// An HLS client that was redirected cannot renew its URL, so this covers a match with extra time.
-inline constexpr Duration min_overflow_url_lifetime = std::chrono::hours{3};
+// A waiting player gets its next URL well within this time.
+inline constexpr Duration min_overflow_url_interval = 30s;
 
 struct OverflowRequest {
   std::string_view stream_name;  // Empty if the edge does not know the stream yet.
   std::size_t stream_count = 0;  // Of the cluster.
   Duration wall_time{};          // Since the Unix epoch.
+  // All viewers of a stream get the same URL for this long, so any cache can share its responses.
+  // Like a content key, the URL expires at the end of the next interval.
+  Duration key_rotation_interval{};
 };
 
 // Returns the URL for one viewer, or an empty string if there is none. An `operator_url` whose path

@@ -3,8 +3,8 @@
 const SIGNATURE_PATTERN = /\/signed\/\d+-[0-9a-f]{32}\//;
 
 /**
- * True if the URLs differ at most in their signatures. The earlier one stays valid for hours, so
- * playback needs the later one only when it restarts.
+ * True if the URLs differ at most in their signatures. CdnCredentials applies the later one
+ * without a restart.
  * @param {string} url
  * @param {string} otherUrl
  */
@@ -18,9 +18,21 @@ export function isSameStreamUrl(url, otherUrl) {
  */
 export class CdnCredentials {
   #isRequired = false;
+  #getOverflowUrl;
 
-  /** @param {XMLHttpRequest} request For the option `xhrSetup`. */
-  prepareRequest = (request) => {
+  /** @param {() => string} getOverflowUrl Returns the latest URL. A signature expires in minutes. */
+  constructor(getOverflowUrl) {
+    this.#getOverflowUrl = getOverflowUrl;
+  }
+
+  /**
+   * For the option `xhrSetup`.
+   * @param {XMLHttpRequest} request
+   * @param {string} url
+   */
+  prepareRequest = (request, url) => {
+    const signature = SIGNATURE_PATTERN.exec(this.#getOverflowUrl())?.[0];
+    if (signature) request.open("GET", url.replace(SIGNATURE_PATTERN, signature), true);
     request.withCredentials = this.#isRequired;
   };
 

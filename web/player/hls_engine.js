@@ -53,11 +53,12 @@ export class HlsEngine {
   /**
    * @param {HTMLVideoElement} video
    * @param {EngineOptions} options
-   * @param {string} overflowUrl Unless it is empty, it replaces the playlists of fogrelay play.
+   * @param {() => string} getOverflowUrl A result that is not empty replaces the playlists of fogrelay play.
    */
-  constructor(video, options, overflowUrl) {
+  constructor(video, options, getOverflowUrl) {
+    const overflowUrl = getOverflowUrl();
     this.#underrunGuard = new UnderrunGuard(video);
-    const credentials = new CdnCredentials();
+    const credentials = new CdnCredentials(getOverflowUrl);
     const player = (this.#player = new Hls({
       ...(overflowUrl ? { xhrSetup: credentials.prepareRequest } : { fLoader: createSegmentLoader() }),
       pLoader: createPlaylistLoader(
@@ -144,7 +145,7 @@ export class HlsEngine {
 /**
  * For a browser without Media Source Extensions, such as Safari before iOS 17.1.
  * @param {HTMLVideoElement} video
- * @param {string} overflowUrl As for HlsEngine.
+ * @param {string} overflowUrl Unless it is empty, it replaces the playlists of fogrelay play.
  * @returns {Engine}
  */
 export function startNativeHls(video, overflowUrl) {

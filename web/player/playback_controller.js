@@ -179,7 +179,7 @@ export class PlaybackController {
     };
     if (usesHls || overflowUrl) {
       this.#engine = MediaSourceClass
-        ? new HlsEngine(video, options, overflowUrl)
+        ? new HlsEngine(video, options, () => this.#overflowUrl)
         : startNativeHls(video, overflowUrl);
     } else {
       this.#engine = new FragmentEngine(video, options, this.transcodingCause !== "");

@@ -10,7 +10,7 @@ const KeyRing keys = *make_key_ring({1});
 
 std::string create_url(std::string_view operator_url, std::string_view stream_name = "second",
                        Duration wall_time = issue_time) {
-  return create_overflow_url(operator_url, {stream_name, 2, wall_time}, keys);
+  return create_overflow_url(operator_url, {stream_name, 2, wall_time, 300s}, keys);
 }
 
 bool is_accepted(std::string_view url, Duration wall_time = issue_time,
@@ -21,18 +21,18 @@ bool is_accepted(std::string_view url, Duration wall_time = issue_time,
 
 TEST(OverflowUrlTest, NamesTheViewersStreamAndKeepsThePrefixAndTheQuery) {
   const std::string url = create_url("https://cdn.example/signed/index.m3u8?a=/index.m3u8");
-  EXPECT_THAT(url, testing::MatchesRegex(R"(https://cdn\.example/signed/signed/1800014400-)"
+  EXPECT_THAT(url, testing::MatchesRegex(R"(https://cdn\.example/signed/signed/1800000600-)"
                                          R"([0-9a-f]{32}/second/index\.m3u8\?a=/index\.m3u8)"));
   EXPECT_TRUE(is_accepted(url));
   EXPECT_EQ(create_url("https://cdn.example/index.m3u8", ""), "");
 }
 
-TEST(OverflowUrlTest, IsConstantForAnIntervalAndThenExpires) {
+TEST(OverflowUrlTest, IsConstantForAKeyIntervalAndExpiresAfterTheNext) {
   const std::string url = create_url("/index.m3u8");
-  EXPECT_EQ(create_url("/index.m3u8", "second", issue_time + 3499s), url);
-  EXPECT_NE(create_url("/index.m3u8", "second", issue_time + 3500s), url);
-  EXPECT_TRUE(is_accepted(url, issue_time + 3499s + min_overflow_url_lifetime));
-  EXPECT_FALSE(is_accepted(url, issue_time + 3500s + min_overflow_url_lifetime));
+  EXPECT_EQ(create_url("/index.m3u8", "second", issue_time + 199s), url);
+  EXPECT_NE(create_url("/index.m3u8", "second", issue_time + 200s), url);
+  EXPECT_TRUE(is_accepted(url, issue_time + 499s));
+  EXPECT_FALSE(is_accepted(url, issue_time + 500s));
 }
 
 TEST(OverflowUrlTest, RejectsEveryChangeOfTheExpiryTheSignatureOrTheStream) {

@@ -110,7 +110,11 @@ export class MediaElement {
     if (this.#overflowUrl && !this.#overflow && canRetry) {
       this.#handleFailure();
       this.#overflowStartTime = performance.now();
-      this.#overflow = new OverflowPlayback(video, this.#overflowUrl, () => this.#handleFailure());
+      this.#overflow = new OverflowPlayback(
+        video,
+        () => this.#overflowUrl,
+        () => this.#handleFailure(),
+      );
     }
   }
 

@@ -9,12 +9,12 @@ export class OverflowPlayback {
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {string} url
+   * @param {() => string} getUrl
    * @param {() => void} handleFailure
    */
-  constructor(video, url, handleFailure) {
+  constructor(video, getUrl, handleFailure) {
     const { signal } = this.#listeners;
-    this.#loadPlaylist(video, url, handleFailure).catch(() => signal.aborted || handleFailure());
+    this.#loadPlaylist(video, getUrl, handleFailure).catch(() => signal.aborted || handleFailure());
   }
 
   destroy() {
@@ -24,14 +24,14 @@ export class OverflowPlayback {
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {string} url
+   * @param {() => string} getUrl
    * @param {() => void} handleFailure
    */
-  async #loadPlaylist(video, url, handleFailure) {
+  async #loadPlaylist(video, getUrl, handleFailure) {
     const { default: Hls } = await import("hls.js");
     const { signal } = this.#listeners;
     if (signal.aborted) return;
-    const credentials = new CdnCredentials();
+    const credentials = new CdnCredentials(getUrl);
     /** @type {any} */
     const player = new Hls({
       pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player),
@@ -49,7 +49,7 @@ export class OverflowPlayback {
       if (player.liveSyncPosition > video.currentTime) video.currentTime = player.liveSyncPosition;
     };
     video.addEventListener("play", returnToLive, { signal });
-    player.loadSource(url);
+    player.loadSource(getUrl());
     player.attachMedia(video);
   }
 }
