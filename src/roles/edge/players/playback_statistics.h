@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
+#include "base/token_bucket.h"
 #include "transport/channel.h"
 #include "wire/messages.h"
 
@@ -11,13 +13,31 @@ namespace fogrelay::edge {
 
 class PlaybackStatistics {
  public:
-  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
-    played_count_ += std::min(update.played_count, max_reported_count);
-    skipped_count_ += std::min(update.skipped_count, max_reported_count);
+  // A modified player can report anything, so each channel counts for no more chunks than its
+  // track has, and for one delay in each window. `chunk_interval` is that of the player's track.
+  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+                  Duration chunk_interval) {
+    if (peer >= reporters_.size()) reporters_.resize(peer + 1);
+    Reporter& reporter = reporters_[peer];
+    reporter.chunks.set_limits(now,
+                               max_rate_ratio / to_seconds(std::max<Duration>(chunk_interval, 1ms)),
+                               max_reported_count);
+    const auto limit_count = [&](std::uint32_t count) {
+      const auto allowed_count =
+          static_cast<std::uint32_t>(std::min<double>(count, reporter.chunks.get_token_count(now)));
+      reporter.chunks.consume_tokens(now, allowed_count);
+      return allowed_count;
+    };
+    skipped_count_ += limit_count(update.skipped_count);
+    played_count_ += limit_count(update.played_count);
     if (update.skipped_count > 0) skip_times_[peer] = now;
-    if (update.max_delay > 0us && delay_samples_.size() < max_delay_sample_count) {
-      delay_samples_.push_back(update.max_delay);
+    if (update.max_delay <= 0us) return;
+    if (std::exchange(reporter.window_time, delay_window_time_) != delay_window_time_) {
+      reporter.sample_index = delay_samples_.size();
+      delay_samples_.emplace_back();
     }
+    Duration& sample = delay_samples_[reporter.sample_index];
+    sample = std::max(sample, std::min(update.max_delay, max_reported_delay));
   }
 
   // Call a few times per second.
@@ -48,10 +68,18 @@ class PlaybackStatistics {
 
  private:
   static constexpr Duration delay_window = 2500ms;
-  static constexpr Duration skipping_duration = 2500ms;  // Longer than the renewal interval.
-  static constexpr std::size_t max_delay_sample_count = 1 << 17;
-  static constexpr std::uint32_t max_reported_count = 1000;
+  static constexpr Duration skipping_duration = 2500ms;      // Longer than the renewal interval.
+  static constexpr std::uint32_t max_reported_count = 1000;  // At once.
+  static constexpr double max_rate_ratio = 2;
+  static constexpr Duration max_reported_delay = 60s;
 
+  struct Reporter {
+    TokenBucket chunks{0, max_reported_count};
+    TimePoint window_time = infinite_past;  // Of the window in which sample_index is valid.
+    std::size_t sample_index = 0;
+  };
+
+  std::vector<Reporter> reporters_;  // By PeerIndex.
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
   std::map<PeerIndex, TimePoint> skip_times_;  // Of each player's last report of a skip, if recent.

@@ -227,7 +227,8 @@ void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
 }
 
 void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
-  playback_.add_update(now, peer, update);
+  playback_.add_update(now, peer, update,
+                       sessions_.get_session(peer).track->meter.get_planning_cost().chunk_interval);
   // An update that has waited in the socket does not show that its player still runs.
   if (context_.config.max_stream_count == 0 || now < context_.stale_input_end_time) return;
   EdgeSession& session = sessions_.get_session(peer);

@@ -126,9 +126,8 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
 void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                                      std::uint64_t stream_id) {
   const EdgeStream* stream = context_.tracks.find_live_stream(stream_id);
-  if (stream == nullptr || !context_.server.get_peer(peer).stream_access.allows_stream(stream_id) ||
-      (!sessions_.get_session(peer).has_lease() &&
-       !sessions_.is_lease_valid(now, peer, update.lease))) {
+  if (stream == nullptr || (!sessions_.get_session(peer).has_lease() &&
+                            !sessions_.is_lease_valid(now, peer, update.lease))) {
     return;
   }
   const EdgeSession& session = sessions_.get_session(peer);
@@ -154,6 +153,7 @@ void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const Player
 
 void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
                                TrackSwitch message) {
+  if (sessions_.authorize_track(now, peer, target) != MatchAccess::granted) return;
   EdgeStatus& status = message.status;
   status.is_admitted = true;
   status.track_id = target.id;

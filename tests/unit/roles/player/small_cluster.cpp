@@ -3,7 +3,7 @@
 #include "base/random.h"
 #include "roles/fog/fog_node.h"
 #include "roles/scheduler/scheduler.h"
-#include "wire/credentials.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::player {
 
@@ -27,6 +27,8 @@ void TestNode::trace_message(Direction direction, const Address& peer, ByteView 
   if (update != nullptr && update->direct_mask != 0) direct_request_edges.insert(peer);
 }
 
+constexpr Duration wall_clock_offset = 1'800'000'000s;
+
 template <typename Config>
 Config SmallCluster::make_config() {
   Config config;
@@ -34,8 +36,16 @@ Config SmallCluster::make_config() {
   config.random_seed = expand_test_seed(++seed_count_);
   if constexpr (std::is_base_of_v<ServerConfig, Config>) {
     config.keys = key_rings_.emplace_back(std::make_shared<KeyRing>(keys_));
-    config.get_wall_clock_offset = [] { return 1'800'000'000s; };
-    config.verify_viewer_token = [](std::string_view token, Duration) -> TokenVerdict {
+    config.get_wall_clock_offset = [] { return wall_clock_offset; };
+    config.match_serials = match_serials_;
+    config.read_token_claims = [this](std::string_view token) {
+      const auto entry = token_expiries_.find(token);
+      return TokenClaims{std::string{token},
+                         entry == token_expiries_.end() ? Duration::max() : entry->second};
+    };
+    config.verify_viewer_token = [read_claims = config.read_token_claims](
+                                     std::string_view token, Duration wall_time) -> TokenVerdict {
+      if (read_claims(token).expiry <= wall_time) return DenialCause::expired;
       const std::size_t colon = token.find(':');
       if (colon == std::string_view::npos) return std::string{token};
       return RestrictedViewer{std::string{token.substr(0, colon)},
@@ -88,6 +98,14 @@ void SmallCluster::restart_edges() {
     config.random_seed = expand_test_seed(++seed_count_);
     edge->node = edge::create_edge(config, *edge, now_);
   }
+}
+
+void SmallCluster::set_token_lifetime(const std::string& token, Duration lifetime) {
+  token_expiries_[token] = now_.time_since_epoch() + wall_clock_offset + lifetime;
+}
+
+void SmallCluster::advance_match(const std::string& stream_name) {
+  (*match_serials_)[derive_stream_id(stream_name)] += 2;
 }
 
 void SmallCluster::start_origin() {

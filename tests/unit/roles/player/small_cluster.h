@@ -96,6 +96,14 @@ class SmallCluster {
   void set_stopped_track(std::optional<TrackId> id) { stopped_track_id_ = id; }
   void start_origin();  // Replaces the running one.
   void restart_edges();
+  // Applies from the next start of the origin.
+  void rename_stream(const std::string& name) {
+    for (origin::TrackConfig& track : tracks_) track.stream_name = name;
+  }
+  // Call before a server has verified `token`.
+  void set_token_lifetime(const std::string& token, Duration lifetime);
+  // Raises MatchId::serial on all servers.
+  void advance_match(const std::string& stream_name);
   // Applies to the nodes that start afterwards.
   void set_initial_track(TrackId id);
   // Applies to the players that start afterwards. nullopt gives each an account of its own.
@@ -137,6 +145,8 @@ class SmallCluster {
   KeyRing keys_ = *make_key_ring(secret_, secret_);
   std::vector<std::shared_ptr<KeyRing>> key_rings_;  // One for each server.
   std::optional<std::string> account_;
+  std::map<std::string, Duration, std::less<>> token_expiries_;
+  std::shared_ptr<MatchSerials> match_serials_ = std::make_shared<MatchSerials>();
   std::uint64_t seed_count_ = 0;
   std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
   fakes::VirtualDisk disk_;

@@ -1,0 +1,59 @@
+#include "policy/stream_evidence.h"
+
+#include <gtest/gtest.h>
+
+#include "policy/stream_counter.h"
+
+namespace fogrelay::inline policy {
+namespace {
+
+// Two players of one account with a limit of one stream. All clocks are equal.
+class StreamEvidenceTest : public testing::Test {
+ protected:
+  // Returns true if the stream must end. An `admission_time` of zero stands for an unknown one.
+  bool report_update(std::uint64_t player_id, Duration admission_time, Duration send_time,
+                     Duration edge_delay = {}, Duration scheduler_delay = {}) {
+    const TimePoint edge_time{send_time + edge_delay};
+    const std::optional<RunningStream> stream = evidence.at(player_id).add_update(
+        edge_time, 7,
+        {.send_time = send_time,
+         .player_id = player_id,
+         .session_age = admission_time == 0s ? 0s : send_time - admission_time},
+        std::nullopt);
+    const StreamReport report{
+        1, {stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
+    return !counter.handle_report(edge_time + scheduler_delay, report).claims.empty();
+  }
+
+  std::array<StreamEvidence, 2> evidence;
+  StreamCounter counter;
+};
+
+TEST_F(StreamEvidenceTest, UpdateThatWaitedForTheEdgeProvesNoOverlap) {
+  EXPECT_FALSE(report_update(0, 1s, 100s));
+  EXPECT_FALSE(report_update(1, 104s, 105s));
+  EXPECT_FALSE(report_update(0, 1s, 102s, 18s));
+  EXPECT_FALSE(report_update(1, 104s, 121s));
+}
+
+TEST_F(StreamEvidenceTest, ReportThatWaitedForTheSchedulerProvesNoOverlap) {
+  EXPECT_FALSE(report_update(1, 100s, 101s));
+  EXPECT_FALSE(report_update(0, 1s, 105s, 0s, 10s));
+  EXPECT_FALSE(report_update(1, 100s, 116s));
+}
+
+TEST_F(StreamEvidenceTest, StartsRankTheStreamsWhateverTheOrderOfTheirClaims) {
+  EXPECT_FALSE(report_update(1, 50s, 100s));
+  EXPECT_FALSE(report_update(0, 1s, 101s));
+  EXPECT_TRUE(report_update(1, 50s, 104s));
+}
+
+TEST_F(StreamEvidenceTest, StreamWhoseStartIsUnknownIsNotStopped) {
+  for (Duration time = 100s; time < 140s; time += 4s) {
+    EXPECT_FALSE(report_update(1, 50s, time));
+    EXPECT_FALSE(report_update(0, 0s, time + 1s));
+  }
+}
+
+}  // namespace
+}  // namespace fogrelay::inline policy

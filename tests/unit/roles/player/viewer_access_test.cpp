@@ -1,0 +1,230 @@
+// Which viewers play when tokens, accounts, matches and stream names change.
+#include <gmock/gmock.h>
+
+#include "transport/connection.h"
+#include "unit/roles/player/small_cluster.h"
+#include "wire/jwt_encoding.h"
+
+namespace fogrelay::player {
+namespace {
+
+using testing::HasSubstr;
+
+int count_played_chunks(SmallCluster& cluster, const TestNode& player, Duration duration) {
+  const int initial_count = player.played_count;
+  cluster.run_for(duration);
+  return player.played_count - initial_count;
+}
+
+void set_token(TestNode& player, const std::string& token) {
+  dynamic_cast<Player&>(*player.node).set_token(token);
+}
+
+void control_edges(SmallCluster& cluster, const std::function<void(edge::Edge&)>& control) {
+  for (TestNode* edge : cluster.get_edges()) control(dynamic_cast<edge::Edge&>(*edge->node));
+}
+
+void freeze_joins(SmallCluster& cluster, bool is_frozen) {
+  control_edges(cluster, [&](edge::Edge& edge) { edge.set_joins_frozen(is_frozen); });
+}
+
+void revoke_accounts(SmallCluster& cluster, const std::vector<std::string>& tokens) {
+  std::set<std::uint64_t> ids;
+  for (const std::string& token : tokens) ids.insert(cluster.get_keys().derive_viewer_id(token));
+  control_edges(cluster, [&](edge::Edge& edge) { edge.set_revoked_viewers(ids); });
+}
+
+std::string make_jwt(const std::string& subject) {
+  return "e30." + encode_base64url(to_byte_view(R"({"sub":")" + subject + R"("})")) + ".signature";
+}
+
+TEST(ViewerAccessTest, OnlyAValidTokenFollowsAMatchChangeThatPlayersHaveMissed) {
+  SmallCluster cluster({}, 40, 24, 2);
+  cluster.set_token_lifetime("expiring", 3s);
+  const TestNode& expired = cluster.add_viewer("", "expiring");
+  const TestNode& valid = cluster.add_viewer("", "valid");
+  cluster.run_for(5s);
+  ASSERT_GT(count_played_chunks(cluster, expired, 2s), 30);
+  ASSERT_GT(expired.fog_byte_count, 0);
+  cluster.advance_match("main");
+  cluster.run_for(3s);
+  EXPECT_EQ(count_played_chunks(cluster, expired, 20s), 0);
+  EXPECT_TRUE(expired.notices.contains(PlayerNotice::ended));
+  EXPECT_GT(count_played_chunks(cluster, valid, 2s), 30);
+  EXPECT_EQ(valid.skipped_count, 0);
+}
+
+TEST(ViewerAccessTest, RenamedStreamNeedsAValidTokenThatListsIt) {
+  SmallCluster cluster({}, 40, 24, 2);
+  cluster.set_token_lifetime("expiring", 3s);
+  const TestNode& expired = cluster.add_viewer("", "expiring");
+  const TestNode& restricted = cluster.add_viewer("", "restricted:main");
+  const TestNode& valid = cluster.add_viewer("", "valid");
+  cluster.run_for(5s);
+  cluster.rename_stream("final");
+  cluster.start_origin();
+  cluster.run_for(10s);
+  EXPECT_EQ(count_played_chunks(cluster, expired, 5s), 0);
+  EXPECT_EQ(count_played_chunks(cluster, restricted, 5s), 0);
+  EXPECT_GT(count_played_chunks(cluster, valid, 2s), 30);
+}
+
+TEST(ViewerAccessTest, ExpiredTokenThatWaitsJoinsNoStreamWithANewName) {
+  SmallCluster cluster({}, 40, 0);
+  control_edges(cluster, [](edge::Edge& edge) { edge.set_ended_streams({"main"}); });
+  cluster.set_token_lifetime("expiring", 10s);
+  const TestNode& player = cluster.add_viewer("", "expiring");
+  cluster.run_for(12s);
+  cluster.rename_stream("final");
+  cluster.start_origin();
+  EXPECT_EQ(count_played_chunks(cluster, player, 15s), 0);
+}
+
+TEST(ViewerAccessTest, UpdateWithAnUnknownTrackGetsNoKeyOfTheNextMatch) {
+  SmallCluster cluster(
+      {}, 50, 0, 1, true,
+      {SmallCluster::default_track, {TrackId{8}, {Bitrate::from_mbps(1), Bitrate::from_mbps(1)}}});
+  TestNode& edge = *cluster.get_edges()[0];
+  TestNode& host = cluster.add_viewer("");
+  cluster.remove_player(host);
+  cluster.set_token_lifetime("expiring", 3s);
+  Random random{expand_test_seed(7)};
+  const KeyCertificate& certificate = cluster.get_keys().get_active().certificate;
+  const ClientIdentity identity{PeerRole::viewer, "expiring", certificate.server_public_key,
+                                random};
+  Connection connection{identity, host, edge.address};
+  std::size_t key_count = 0;
+  host.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    const Reception reception = connection.receive_datagram(cluster.get_time(), datagram);
+    if (const auto* offer = reception.find_message<TrackSwitch>())
+      key_count += offer->status.keys.size();
+    return false;
+  };
+  const auto count_offered_keys = [&](TrackId track_id) {
+    key_count = 0;
+    for (int count = 0; count < 20; ++count) {
+      connection.send_request(cluster.get_time(),
+                              PlayerUpdate{.send_time = cluster.get_time().time_since_epoch(),
+                                           .is_home = true,
+                                           .track_id = track_id});
+      cluster.run_for(200ms);
+    }
+    return key_count;
+  };
+  count_offered_keys(SmallCluster::track_id);
+  ASSERT_GT(count_offered_keys(TrackId{200}), 0);
+  cluster.advance_match("main");
+  EXPECT_EQ(count_offered_keys(TrackId{200}), 0);
+}
+
+TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
+  for (const bool is_same_match : {true, false}) {
+    SmallCluster cluster({}, 40, 0, 2);
+    freeze_joins(cluster, true);
+    cluster.set_token_lifetime("expiring", 3s);
+    const TestNode& player = cluster.add_viewer("", "expiring");
+    cluster.run_for(5s);
+    cluster.restart_edges();
+    if (!is_same_match) cluster.advance_match("main");
+    EXPECT_EQ(count_played_chunks(cluster, player, 15s) > 0, is_same_match);
+    EXPECT_EQ(player.notices.contains(PlayerNotice::access_denied), !is_same_match);
+  }
+}
+
+TEST(ViewerAccessTest, NewTokenThatListsTheStreamAppliesAtOnce) {
+  SmallCluster cluster({}, 40, 0);
+  TestNode& player = cluster.add_viewer("main", "viewer:other");
+  cluster.run_for(4s);
+  ASSERT_THAT(player.notices[PlayerNotice::access_denied], HasSubstr("does not list"));
+  set_token(player, "viewer:main");
+  cluster.run_for(200ms);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::admitted));
+}
+
+TEST(ViewerAccessTest, WaitIsReportedAgainAfterADenial) {
+  SmallCluster cluster({}, 40, 0);
+  freeze_joins(cluster, true);
+  TestNode& player = cluster.add_viewer("", "viewer");
+  cluster.run_for(2s);
+  revoke_accounts(cluster, {"viewer"});
+  cluster.run_for(3s);
+  ASSERT_TRUE(std::exchange(player.notices, {}).contains(PlayerNotice::access_denied));
+  revoke_accounts(cluster, {});
+  cluster.run_for(10s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::waiting));
+}
+
+TEST(ViewerAccessTest, EarlierDenialsDoNotStopAnAdmittedPlayer) {
+  SmallCluster cluster({}, 400, 0, 4);
+  revoke_accounts(cluster, {"revoked"});
+  std::vector<TestNode*> players(20);
+  for (TestNode*& player : players) {
+    player = &cluster.add_viewer("", "revoked");
+    player->access_delay = 40ms;
+    cluster.run_for(70ms);
+  }
+  for (std::size_t index = 0; index < 4; ++index)
+    cluster.get_edges()[index]->access_delay = 5ms + index * 25ms;
+  cluster.run_for(3s);
+  for (TestNode* player : players) set_token(*player, "valid");
+  cluster.run_for(8s);
+  for (const TestNode* player : players) EXPECT_GT(player->played_count, 50);
+}
+
+TEST(ViewerAccessTest, TokenOfAnotherAccountStartsASessionOfThatAccount) {
+  SmallCluster cluster({}, 40, 0);
+  TestNode& player = cluster.add_viewer("", make_jwt("alice"));
+  cluster.run_for(3500ms);
+  const SequenceNumber last_sequence = player.last_sequence;
+  set_token(player, make_jwt("bob"));
+  revoke_accounts(cluster, {make_jwt("alice")});
+  for (int count = 0; count < 300; ++count) {
+    cluster.run_for(10ms);
+    ASSERT_GE(player.last_sequence, last_sequence);
+  }
+  EXPECT_GT(count_played_chunks(cluster, player, 2s), 30);
+
+  revoke_accounts(cluster, {make_jwt("bob")});
+  cluster.run_for(2s);
+  EXPECT_EQ(count_played_chunks(cluster, player, 2s), 0);
+  set_token(player, make_jwt("carol"));
+  EXPECT_GT(count_played_chunks(cluster, player, 4s), 30);
+}
+
+class StreamLimitFaultTest : public testing::Test {
+ protected:
+  TestNode& add_stream() { return cluster.add_viewer("", "account"); }
+  void freeze_schedulers(bool is_frozen) {
+    for (TestNode* scheduler : cluster.get_schedulers()) scheduler->is_frozen = is_frozen;
+  }
+
+  SmallCluster cluster{{}, 40, 0, 2, true, {SmallCluster::default_track}, 1};
+};
+
+TEST_F(StreamLimitFaultTest, StopsTheLaterStreamAfterAnOutageOfAllSchedulers) {
+  for (const Duration offset : {0ms, 1000ms, 2000ms, 3000ms}) {
+    freeze_schedulers(true);
+    TestNode& earlier = add_stream();
+    cluster.run_for(10s + offset);
+    TestNode& later = add_stream();
+    cluster.run_for(25s);
+    freeze_schedulers(false);
+    cluster.run_for(25s);
+    EXPECT_FALSE(earlier.notices.contains(PlayerNotice::access_denied));
+    EXPECT_THAT(later.notices[PlayerNotice::access_denied], HasSubstr("too many streams"));
+    cluster.remove_player(earlier);
+  }
+}
+
+TEST_F(StreamLimitFaultTest, HoldsWhileTheAccountsSchedulerIsDown) {
+  cluster.get_schedulers()[cluster.get_keys().derive_viewer_id("account") % 2]->node.reset();
+  const TestNode& earlier = add_stream();
+  cluster.run_for(2s);
+  TestNode& later = add_stream();
+  cluster.run_for(22s);
+  EXPECT_FALSE(earlier.notices.contains(PlayerNotice::access_denied));
+  EXPECT_THAT(later.notices[PlayerNotice::access_denied], HasSubstr("too many streams"));
+}
+
+}  // namespace
+}  // namespace fogrelay::player
