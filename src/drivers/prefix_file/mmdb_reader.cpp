@@ -1,10 +1,14 @@
 #include "drivers/prefix_file/mmdb_reader.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <maxminddb.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
 
 #include <stdexcept>
 
+#include "drivers/posix/file_descriptor.h"
 #include "drivers/prefix_file/table_builder.h"
 
 namespace fogrelay::prefix_file {
@@ -93,11 +97,26 @@ class TreeReader {
   TableBuilder builder_;
 };
 
+// libmaxminddb maps its file, and an access raises SIGBUS if the file is truncated meanwhile.
+posix::FileDescriptor copy_to_memory(const std::filesystem::path& path) {
+  const std::string operation = "cannot read " + path.string();
+  const auto check_call = [&](auto result) { return posix::check_system_call(result, operation); };
+  const posix::FileDescriptor file{check_call(open(path.c_str(), O_RDONLY | O_CLOEXEC))};
+  constexpr std::size_t max_name_size = 249;
+  posix::FileDescriptor copy{check_call(
+      memfd_create(path.filename().string().substr(0, max_name_size).c_str(), MFD_CLOEXEC))};
+  while (check_call(sendfile(copy.get_value(), file.get_value(), nullptr, 1 << 20)) > 0) {
+  }
+  return copy;
+}
+
 }  // namespace
 
 PrefixTable read_prefix_mmdb(const std::filesystem::path& path) {
+  const posix::FileDescriptor copy = copy_to_memory(path);
   MMDB_s database{};
-  check_status(MMDB_open(path.c_str(), MMDB_MODE_MMAP, &database));
+  check_status(MMDB_open(fmt::format("/proc/self/fd/{}", copy.get_value()).c_str(), MMDB_MODE_MMAP,
+                         &database));
   const std::unique_ptr<MMDB_s, decltype(&MMDB_close)> owner{&database, MMDB_close};
   return TreeReader{database}.read_table();
 }

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+#include <thread>
+
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::prefix_file {
@@ -61,6 +64,25 @@ TEST_F(PrefixFileTest, NamesThePathOfAnInvalidFile) {
   for (const auto& item : cases) {
     EXPECT_THAT([&] { return read_prefix_file(item.first); },
                 ThrowsMessage<std::runtime_error>(HasSubstr(item.second)));
+  }
+}
+
+TEST_F(PrefixFileTest, DatabaseThatIsOverwrittenDuringAReadGivesItsTableOrAnError) {
+  const std::string content = posix::read_text_file(mmdb_directory / "ipv6.mmdb", 1 << 20);
+  const std::filesystem::path path = write_file("prefixes.mmdb", content);
+  const std::jthread writer{[&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      std::ofstream{path} << content;
+      std::this_thread::sleep_for(100us);
+    }
+  }};
+  for (int success_count = 0; success_count < 2000;) {
+    try {
+      ASSERT_EQ(read_prefix_file(path)->get_prefix_count(), 4);
+      ++success_count;
+    } catch (const std::runtime_error& error) {
+      ASSERT_THAT(error.what(), HasSubstr("prefixes.mmdb"));
+    }
   }
 }
 
