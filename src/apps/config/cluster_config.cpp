@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/address_scope.h"
+#include "drivers/posix/socket_address.h"
 
 namespace fogrelay::config {
 namespace {
@@ -158,7 +159,8 @@ Address read_home_bind_address(const config_file::ConfigTable& table, const Clus
     });
   };
   if (holds_for_all(is_loopback_address)) return {.ip = cluster.sites[0].edge.ip};
-  return holds_for_all(&Address::is_ipv4) ? Address::from_ipv4(0, 0) : Address{};
+  return holds_for_all(&Address::is_ipv4) ? Address::from_ipv4(0, 0)
+                                          : posix::get_wildcard_address(0);
 }
 
 std::string quote_string(std::string_view text) {

@@ -7,6 +7,12 @@
 
 namespace fogrelay::posix {
 
+Address get_wildcard_address(std::uint16_t port) {
+  const FileDescriptor probe{socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  return !probe.is_open() && errno == EAFNOSUPPORT ? Address::from_ipv4(0, port)
+                                                   : Address{.port = port};
+}
+
 SocketAddress to_socket_address(const Address& address, int family) {
   SocketAddress result{};
   if (family == AF_INET) {

@@ -24,6 +24,8 @@ union SocketAddress {
 [[nodiscard]] inline int get_address_family(const Address& address) {
   return address.is_ipv4() ? AF_INET : AF_INET6;
 }
+// All addresses of this host: "[::]", or "0.0.0.0" on a kernel without IPv6.
+[[nodiscard]] Address get_wildcard_address(std::uint16_t port);
 // `family` is that of the socket. An AF_INET6 socket takes IPv4-mapped addresses.
 [[nodiscard]] SocketAddress to_socket_address(const Address& address, int family);
 [[nodiscard]] Address from_socket_address(const SocketAddress& address, Transport transport);
