@@ -8,6 +8,10 @@ namespace {
 constexpr Duration retry_interval = 2s;
 // One lost packet must not list the box at a second scheduler.
 constexpr std::uint32_t first_scheduler_attempt_count = 2;
+// While no scheduler answers, three attempts fit in the 35 s within which the fleet wakes.
+constexpr Duration search_interval = 11s;
+// In attempts. The first scheduler must hear a box with a refused token before it is offline.
+constexpr std::size_t max_first_scheduler_period = 4;
 
 }  // namespace
 
@@ -27,7 +31,7 @@ std::size_t CheckInClient::send_if_due(TimePoint now, BoxState state) {
   if (now < due_time_ && !(has_news && change_limit_.try_consume_tokens(now, 1))) return 0;
   const Address address = select_scheduler();
   ++attempt_count_;
-  due_time_ = now + random_.add_jitter(is_unanswered() ? check_in_interval : retry_interval);
+  due_time_ = now + (is_unanswered() ? search_interval : random_.add_jitter(retry_interval));
   if (address == Address{}) return 0;  // Its name is not resolved yet.
   check_in_.uptime = now - start_time_;
   check_in_.state = state;
@@ -56,10 +60,13 @@ void CheckInClient::handle_reply(TimePoint now, ByteView packet) {
 // After the first scheduler comes the last fallback that answered, and then each other one.
 Address CheckInClient::select_scheduler() {
   if (attempt_count_ == 0 && first_address_ != Address{}) return first_address_;
-  fallback_index_ += attempt_count_ > first_scheduler_attempt_count ? 1 : 0;
   const ClusterInfo& cluster = *config_.cluster;
-  const std::size_t index =
-      attempt_count_ < first_scheduler_attempt_count ? 0 : fallback_index_ % cluster.sites.size();
+  const std::size_t site_count = cluster.sites.size();
+  const bool is_first =
+      attempt_count_ < first_scheduler_attempt_count || site_count == 1 ||
+      (is_unanswered() && attempt_count_ % std::min(site_count, max_first_scheduler_period) == 0);
+  fallback_index_ += !is_first && attempt_count_ > first_scheduler_attempt_count ? 1 : 0;
+  const std::size_t index = is_first ? 0 : 1 + fallback_index_ % (site_count - 1);
   const Site site =
       rank_sites(cluster, SiteService::scheduler, check_in_.node_id, std::nullopt, index + 1)
           .back();

@@ -39,7 +39,7 @@ class CheckInClient {
   Bytes request_;  // Empty once it is answered.
   CheckInReply reply_;
   std::uint32_t attempt_count_ = 0;  // Since the last reply.
-  std::size_t fallback_index_ = 1;
+  std::size_t fallback_index_ = 0;   // Among the schedulers after the first.
   Address first_address_;  // Kept while it answers, because DNS would cost more than the check-ins.
 };
 

@@ -98,6 +98,20 @@ TEST_F(ManagedNodeTest, WakesWithinAMinuteAlthoughTwoSchedulersHaveFailed) {
   EXPECT_GT(node.get_sent_byte_count(), sent_byte_count);
 }
 
+TEST_F(ManagedNodeTest, WakesWithin35SecondsIfTwoSchedulersStayDownAfterAnOutageOfAll) {
+  for (Duration outage_duration = 2min; outage_duration < 5min; outage_duration += 3s) {
+    enter_idle_state();
+    fail_first_schedulers(8);
+    run_for(outage_duration);
+    failed_schedulers.clear();
+    fail_first_schedulers(2);
+    registry.set_fleet_idle(false);
+    run_for(35s);
+    ASSERT_EQ(node.get_state(), BoxState::connecting) << to_seconds(outage_duration);
+    failed_schedulers.clear();
+  }
+}
+
 TEST_F(ManagedNodeTest, RevokedNodeSaysSoAndKeepsItsPauseWhenRestored) {
   node.set_paused(true);
   revoked_ids = {node_id};
