@@ -131,6 +131,16 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The encoder sends to this origin, but no video.
+      - alert: FogrelayStreamStopped
+        expr: >-
+          max without (track, rendition) (
+            fogrelay_origin_track_input_has_video unless fogrelay_origin_track_match_ended == 1
+          ) == 0
+          and ignoring (stream) fogrelay_origin_input_has_video == 1
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: This origin receives no video for the running match on {{ $labels.stream }}.
       - alert: FogrelayInputAboveDeclaredRate
         expr: fogrelay_origin_input_rate_alarm == 1
         for: 10s
@@ -161,3 +171,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Writes to the log of this origin fail or stall.
+      - alert: FogrelayStateNotStored
+        expr: >-
+          fogrelay_controls_write_failed == 1 or fogrelay_audit_write_failed == 1
+          or fogrelay_deliveries_write_failed == 1 or fogrelay_edge_sessions_write_failed == 1
+        for: 10s
+        labels: { severity: warning }
+        annotations:
+          summary: This server cannot write to its state directory, so a restart would lose records.

@@ -59,3 +59,15 @@ def test_edge_without_peers_catches_up_only_when_they_return(start_cluster) -> N
     cluster.restart_member(servers[2])  # The scheduler stays down.
     operator.wait_until_ready(edge)
     assert edge.get_metrics()["controls_catching_up"] == 0
+
+
+def test_commands_report_an_operator_file_that_lacks_a_site(start_cluster) -> None:
+    operator = Operator(start_cluster(*SMALL_CLUSTER, "--site-count", 2))
+    text = operator.config_path.read_text()
+    operator.config_path.write_text(text[: text.rindex("[[sites]]")])
+    titles = [problem["title"] for problem in operator.get_status()["problems"]]
+    assert "The operator file lacks site 1" in titles
+    commands = [("fleet", "export"), ("fleet", "list"), ("audit",), ("sessions", "alice")]
+    for command in [*commands, ("control", "resume-joins")]:
+        result = operator.run_command(*command, check=False)
+        assert result.returncode == 1 and "lacks the site ids 1" in result.stderr

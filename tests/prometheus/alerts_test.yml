@@ -39,6 +39,35 @@ tests:
           - exp_labels: { severity: critical, role: edge }
             exp_annotations:
               summary: Servers of this role have different controls, such as revocations.
+  - name: One of three streams stops, and another has ended
+    interval: 5s
+    input_series:
+      - { series: 'fogrelay_origin_input_has_video{instance="a"}', values: 1x48 }
+      - { series: 'fogrelay_origin_track_input_has_video{instance="a",stream="final",track="0"}', values: 1x10 0x37 }
+      - { series: 'fogrelay_origin_track_input_has_video{instance="a",stream="final",track="1"}', values: 1x24 0x23 }
+      - { series: 'fogrelay_origin_track_input_has_video{instance="a",stream="derby",track="2"}', values: 1x48 }
+      - { series: 'fogrelay_origin_track_input_has_video{instance="a",stream="early",track="3"}', values: 0x48 }
+      - { series: 'fogrelay_origin_track_match_ended{instance="a",stream="early",track="3"}', values: 1x48 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayStreamStopped, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayStreamStopped
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: a, stream: final }
+            exp_annotations:
+              summary: This origin receives no video for the running match on final.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_controls_write_failed{job="fogrelay"}', values: 0x48 }
+      - { series: 'fogrelay_deliveries_write_failed{job="fogrelay"}', values: 0x24 1x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayStateNotStored, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayStateNotStored
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This server cannot write to its state directory, so a restart would lose records.
   - name: The end of the last match is no fault
     interval: 5s
     input_series:

@@ -20,6 +20,7 @@ namespace {
 constexpr std::size_t max_connection_count = 768;  // Below the usual limit of 1,024 descriptors.
 // Bounds the large requests or responses in transit, so that each meets its timeout at 50 Mbit/s.
 constexpr std::size_t max_total_transfer_size = 12 << 20;
+constexpr std::size_t max_document_size = 256 << 20;
 constexpr int max_attempt_count = 8;  // Concurrent operators share one challenge up to 0.2.0.
 
 using ResultHandler = std::function<void(const HttpResult&)>;
@@ -159,12 +160,59 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
       sender.body.size());
 }
 
+void fetch_revoked_ids(std::vector<ServerReply>& replies, Duration timeout) {
+  std::map<RevocationSummary, Controls> controls_by_summary;
+  std::vector<AdminEndpoint> endpoints;
+  std::set<RevocationSummary> summaries;
+  for (const ServerReply& reply : replies) {
+    if (reply.status && reply.status->revocation_summary &&
+        summaries.insert(*reply.status->revocation_summary).second) {
+      endpoints.push_back(reply.endpoint);
+    }
+  }
+  std::ignore = fetch_documents(endpoints, "/full_status", timeout,
+                                [&](const AdminEndpoint&, const nlohmann::json& document) {
+                                  const auto status = document.get<ServerStatus>();
+                                  controls_by_summary[status.summarize_revocations()] =
+                                      status.controls;
+                                });
+  for (ServerReply& reply : replies) {
+    if (!reply.status || !reply.status->revocation_summary) continue;
+    const auto entry = controls_by_summary.find(*reply.status->revocation_summary);
+    if (entry == controls_by_summary.end()) continue;
+    reply.status->controls.revoked_node_ids = entry->second.revoked_node_ids;
+    reply.status->controls.revoked_viewer_ids = entry->second.revoked_viewer_ids;
+    reply.status->revocation_summary.reset();
+  }
+}
+
+std::set<std::uint32_t> find_unlisted_sites(const std::vector<AdminEndpoint>& endpoints,
+                                            const std::vector<ServerReply>& replies) {
+  std::map<std::uint32_t, std::set<std::uint32_t>> ids_by_version{{0, {}}};
+  for (const ServerReply& reply : replies) {
+    if (!reply.status) continue;
+    const std::set<std::uint32_t>& ids = reply.status->site_ids;
+    ids_by_version[reply.status->site_list_version].insert(ids.begin(), ids.end());
+  }
+  std::set<std::uint32_t> ids = ids_by_version.rbegin()->second;
+  for (const AdminEndpoint& endpoint : endpoints) {
+    if (endpoint.name.role == Role::edge || endpoint.name.role == Role::scheduler) {
+      ids.erase(endpoint.name.id);
+    }
+  }
+  return ids;
+}
+
 std::vector<ServerReply> fetch_documents(const std::vector<AdminEndpoint>& endpoints,
                                          const std::string& path, Duration timeout,
                                          const DocumentHandler& handle_document) {
   boost::asio::io_context context;
   const auto start_exchange = [&](const AdminEndpoint& endpoint, ResultHandler finish) {
-    start_http_call(context, {.address = endpoint.address, .path = path, .timeout = timeout},
+    start_http_call(context,
+                    {.address = endpoint.address,
+                     .path = path,
+                     .timeout = timeout,
+                     .max_response_size = max_document_size},
                     std::move(finish));
   };
   return collect_documents(context, endpoints, start_exchange, handle_document);

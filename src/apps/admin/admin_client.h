@@ -29,6 +29,13 @@ struct ServerReply {
                                                     const OperatorCredential& credential,
                                                     ControlRequest request, Duration timeout);
 
+// Completes the revoked ids in `replies`, with one request for each distinct set of them. A status
+// whose ids have changed meanwhile keeps its revocation_summary.
+void fetch_revoked_ids(std::vector<ServerReply>& replies, Duration timeout);
+// The sites of the newest site list in `replies` that `endpoints` lacks.
+[[nodiscard]] std::set<std::uint32_t> find_unlisted_sites(
+    const std::vector<AdminEndpoint>& endpoints, const std::vector<ServerReply>& replies);
+
 using DocumentHandler =
     std::function<void(const AdminEndpoint& endpoint, const nlohmann::json& document)>;
 // Passes each server's JSON at `path`, which may have a query, to `handle_document`. Returns the

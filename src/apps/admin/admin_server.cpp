@@ -32,8 +32,13 @@ http::HttpResponse make_text_response(unsigned status_code, std::string_view tex
   return {.status = status_code, .body = fmt::format("{}\n", text)};
 }
 
-http::HttpResponse make_status_response(const ServerStatus& status) {
+http::HttpResponse make_full_status_response(const ServerStatus& status) {
   return {.content_type = "application/json", .body = nlohmann::json(status).dump() + "\n"};
+}
+
+http::HttpResponse make_status_response(ServerStatus status) {
+  status.abbreviate_revocations();
+  return make_full_status_response(status);
 }
 
 http::HttpResponse make_document_response(const DocumentReader& read_document,
@@ -87,6 +92,7 @@ class HttpAdminServer final : public AdminServer {
         authenticator_(name_, config_.operators_path),
         server_({.address = config_.listen_address, .max_body_size = max_control_size}) {
     add_status_route("/status", make_status_response);
+    add_status_route("/full_status", make_full_status_response);
     add_status_route("/healthz", [](const ServerStatus&) { return make_text_response(200, "ok"); });
     add_status_route("/readyz", [](const ServerStatus& status) {
       if (status.is_ready) return make_text_response(200, "ready");
@@ -145,8 +151,13 @@ class HttpAdminServer final : public AdminServer {
                         .uptime_seconds = to_seconds(posix::get_monotonic_time() - start_time_)};
     if (config_.replica != nullptr) status.controls = get_controls()->role_controls;
     try {
-      loop_.call([&](TimePoint) { collect_status(target_, loop_, status); }, role_call_timeout);
-      if (config_.replica != nullptr) add_replica_status(status);
+      loop_.call(
+          [&](TimePoint) {
+            collect_status(target_, loop_, status);
+            if (config_.replica != nullptr) config_.replica->extend_status(status);
+          },
+          role_call_timeout);
+      if (config_.replica != nullptr) add_request_metrics(status);
       status_ = std::move(status);
     } catch (const std::runtime_error&) {
       status_.reset();
@@ -154,7 +165,7 @@ class HttpAdminServer final : public AdminServer {
     status_time_ = posix::get_monotonic_time();
   }
 
-  void add_replica_status(ServerStatus& status) {
+  void add_request_metrics(ServerStatus& status) {
     const TimePoint now = posix::get_monotonic_time();
     std::erase_if(drain_reservations_, [&](const auto& entry) {
       return entry.second < now || status.controls.is_draining;
@@ -162,8 +173,6 @@ class HttpAdminServer final : public AdminServer {
     status.set_flag("drain_reserved",
                     "1 while a command checks whether this server can be drained.",
                     !drain_reservations_.empty());
-    status.is_ready &= !config_.replica->is_gate_closed();
-    status.metrics["ready"].value = status.is_ready ? 1 : 0;
     status.set_flag("audit_write_failed", "1 while entries of the audit log are not stored.",
                     !audit_log_.write_pending_entries());
   }
@@ -252,6 +261,14 @@ class HttpAdminServer final : public AdminServer {
     }
     const std::shared_ptr<const KeyRing> keys = config_.get_keys();
     add_account_ids(request, *keys);
+    if (request.action == ControlAction::revoke_operator) {
+      for (const std::string& name : request.names) {
+        if (!get_controls()->role_controls.revoked_operators.contains(name) &&
+            !find_operator_key(config_.operators_path, validate_operator_name(name))) {
+          throw std::invalid_argument(fmt::format("the operators file has no operator {}", name));
+        }
+      }
+    }
     // Roles also accept a retired key, which may have signed the stored list.
     const ClusterInfo cluster{.origin_public_key =
                                   keys->get_active().certificate.origin_public_key};

@@ -20,7 +20,6 @@ constexpr double high_delay_seconds = 1.5;  // The threshold of the alert Fogrel
 // Of an edge's admitted players. A large audience always includes a few invalid tokens.
 constexpr double max_denied_fraction = 0.01;
 constexpr std::size_t max_listed_count = 6;
-constexpr double control_propagation_seconds = 10;
 
 // Such as "site 7", "sites 3, 10-24" or "sites 1, 3, 5, 7, 9, 11 and 20 more".
 std::string format_ids(std::string_view noun, const IdSet& ids) {
@@ -38,21 +37,51 @@ std::string format_ids(std::string_view noun, const IdSet& ids) {
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
-// The servers of `role` whose controls are not the most common ones.
+// The controls that all servers of a role have in common, whatever their release.
+Controls get_comparable_controls(const ServerStatus& status) {
+  Controls controls = status.controls;
+  controls.match_start_times.clear();  // An earlier release has none.
+  controls.match_serials.clear();
+  const RevocationSummary revocations = status.summarize_revocations();
+  controls.revoked_node_ids = {revocations.node_digest};
+  controls.revoked_viewer_ids = {revocations.viewer_digest};
+  return controls;
+}
+
+// True if the control `name` may still be on its way from this server to the others.
+bool is_spreading(const ServerReply& reply, const std::string& name) {
+  if (!reply.status) return false;
+  if (reply.status->recent_controls) return reply.status->recent_controls->contains(name);
+  const Figure age = find_metric(reply, "controls_age_seconds");
+  return age && *age < to_seconds(control_propagation_time) &&
+         *age < reply.status->uptime_seconds - 1;
+}
+
+// The servers of `role` that differ from the most common controls, other than in one that spreads.
 IdSet find_servers_with_other_controls(const std::vector<ServerReply>& replies, Role role) {
-  std::map<std::uint32_t, IdSet> groups;
+  std::map<std::uint32_t, std::vector<const ServerReply*>> groups;
   for (const ServerReply& reply : replies) {
     if (!reply.status || reply.status->name.role != role) continue;
-    Controls controls = reply.status->controls;
-    controls.match_start_times.clear();  // An earlier release has neither of these two.
-    controls.match_serials.clear();
-    groups[hash_shared_controls(std::move(controls))].insert(reply.status->name.id);
+    groups[hash_shared_controls(get_comparable_controls(*reply.status))].push_back(&reply);
   }
-  const auto largest =
-      std::ranges::max_element(groups, {}, [](const auto& group) { return group.second.size(); });
+  const auto is_isolated = [](const ServerReply* reply) {
+    return find_metric(*reply, "controls_isolated") > 0;
+  };
+  const auto largest = std::ranges::max_element(groups, {}, [&](const auto& group) {
+    return std::pair{group.second.size(), std::ranges::none_of(group.second, is_isolated)};
+  });
   IdSet ids;
-  for (auto group = groups.begin(); group != groups.end(); ++group) {
-    if (group != largest) ids.merge(group->second);
+  for (const auto& [digest, group] : groups) {
+    const std::set<std::string> names =
+        list_different_controls(get_comparable_controls(*group.front()->status),
+                                get_comparable_controls(*largest->second.front()->status));
+    const bool is_lasting = std::ranges::any_of(names, [&](const std::string& name) {
+      return std::ranges::none_of(replies,
+                                  [&](const auto& reply) { return is_spreading(reply, name); });
+    });
+    for (const ServerReply* reply : group) {
+      if (is_lasting || (!names.empty() && is_isolated(reply))) ids.insert(reply->status->name.id);
+    }
   }
   return ids;
 }
@@ -69,8 +98,11 @@ class ProblemFinder {
       return {{critical, "servers", "No server answers", describe_unready_servers()}};
     }
     check_stream();
+    check_matches();
     check_viewers(skipping_site_ids, skip_severity);
     check_servers();
+    check_operator_file();
+    check_server_state();
     check_origins();
     check_tracks();
     check_supply();
@@ -106,6 +138,27 @@ class ProblemFinder {
                          std::string{describe_stream_state(summary_.stream_state)},
                          is_stopped ? "The stream has stopped for every viewer."
                                     : "The state of the input is unknown."});
+  }
+
+  // True if no track of the stream has video at the active origin.
+  [[nodiscard]] bool is_without_video(const std::string& stream_name) const {
+    return std::ranges::any_of(replies_, [&](const ServerReply& reply) {
+      return reply.status && reply.status->is_active &&
+             std::ranges::none_of(reply.status->tracks, [&](const TrackStatus& track) {
+               return track.stream_name == stream_name &&
+                      get_metric_value(track.metrics, "origin_track_input_has_video") > 0;
+             });
+    });
+  }
+
+  void check_matches() {
+    if (summary_.stream_state != StreamState::live || matches_.matches.size() < 2) return;
+    for (const auto& [name, match] : matches_.matches) {
+      if (matches_.has_ended(match) || !is_without_video(name)) continue;
+      stopped_streams_.insert(name);
+      problems_.push_back({critical, "stream", fmt::format("Stream {} has no video", name),
+                           "It has stopped, or has not begun, and its match has not ended."});
+    }
   }
 
   void check_viewers(const IdSet& skipping_site_ids, ProblemSeverity skip_severity) {
@@ -183,6 +236,58 @@ class ProblemFinder {
          describe_unready_servers(), std::move(site_ids)});
   }
 
+  void check_operator_file() {
+    std::vector<AdminEndpoint> endpoints;
+    for (const ServerReply& reply : replies_) endpoints.push_back(reply.endpoint);
+    const IdSet ids = find_unlisted_sites(endpoints, replies_);
+    if (ids.empty()) return;
+    problems_.push_back({warning, "servers", "The operator file lacks " + format_ids("site", ids),
+                         "The totals omit those servers. Get the present operator.toml."});
+  }
+
+  // Adds one problem for all servers that satisfy `predicate`.
+  void add_server_problem(std::string_view title, std::string detail, const auto& predicate) {
+    std::vector<std::string> names;
+    IdSet site_ids;
+    for (const Role role : {Role::origin, Role::edge, Role::scheduler, Role::packager}) {
+      const IdSet ids = select_ids(role, predicate);
+      if (!ids.empty()) names.push_back(format_ids(get_role_name(role), ids));
+      if (role == Role::edge || role == Role::scheduler) site_ids.insert(ids.begin(), ids.end());
+    }
+    if (names.empty()) return;
+    problems_.push_back({warning, "servers", fmt::format("{} at {}", title, fmt::join(names, "; ")),
+                         std::move(detail), std::move(site_ids)});
+  }
+
+  void check_server_state() {
+    add_server_problem(
+        "State is not stored", "The disk is full or fails. Repair it before a restart.",
+        [](const ServerReply& reply) {
+          return reply.status && std::ranges::any_of(reply.status->metrics, [](const auto& entry) {
+                   return entry.first.ends_with("_write_failed") && entry.second.value > 0;
+                 });
+        });
+    add_server_problem("No other server answers", "Check UDP between the servers, and their keys.",
+                       [](const ServerReply& reply) {
+                         return find_metric(reply, "controls_isolated") > 0 &&
+                                find_metric(reply, "controls_catching_up") > 0;
+                       });
+    add_server_problem(
+        "Key files are invalid", "The previous keys stay in use until a restart.",
+        [](const ServerReply& reply) { return find_metric(reply, "key_files_invalid") > 0; });
+    std::map<Figure, std::size_t> digest_counts;
+    for (const ServerReply& reply : replies_) {
+      if (const Figure digest = find_metric(reply, "key_ring_digest")) ++digest_counts[digest];
+    }
+    const auto most_common =
+        std::ranges::max_element(digest_counts, {}, [](const auto& entry) { return entry.second; });
+    add_server_problem("Keys differ", "Unless a rotation is running, run copy-keys.",
+                       [&](const ServerReply& reply) {
+                         const Figure digest = find_metric(reply, "key_ring_digest");
+                         return digest && digest != most_common->first;
+                       });
+  }
+
   void check_origins() {
     const auto check_flag = [&](std::string_view metric_name, double failure_value,
                                 std::string_view title, std::string detail) {
@@ -196,6 +301,11 @@ class ProblemFinder {
     };
     check_flag("origin_storage_healthy", 0, "Storage fails", "Log writes fail or stall.");
     check_flag("origin_etcd_failing", 1, "No access to etcd", "Failover needs etcd.");
+    add_server_problem("Failing etcd members are seen", "Failover may not survive another failure.",
+                       [](const ServerReply& reply) {
+                         return find_metric(reply, "origin_etcd_members_failing") > 0 &&
+                                find_metric(reply, "origin_etcd_failing") != 1;
+                       });
     if (summary_.stream_state == StreamState::live) {
       check_flag("origin_input_has_video", 0, "No video input", "A standby needs it to take over.");
     }
@@ -204,7 +314,8 @@ class ProblemFinder {
   void check_tracks() {
     std::string rate_detail = "Viewers were admitted against a lower rate.";
     for (const TrackSummary& track : summary_.tracks) {
-      const auto match = matches_.matches.find(track.name.substr(0, track.name.find('/')));
+      const std::string stream_name = track.name.substr(0, track.name.find('/'));
+      const auto match = matches_.matches.find(stream_name);
       if (match != matches_.matches.end() && matches_.has_ended(match->second) &&
           track.input_kbps == 0)
         continue;
@@ -214,7 +325,8 @@ class ProblemFinder {
         problems_.push_back({warning, "stream",
                              fmt::format("Rendition {} has no input", track.name),
                              "Its viewers move to the other renditions."});
-      } else if (track.input_kbps == 0 && summary_.stream_state == StreamState::live) {
+      } else if (track.input_kbps == 0 && summary_.stream_state == StreamState::live &&
+                 !stopped_streams_.contains(stream_name)) {
         problems_.push_back({warning, "stream", fmt::format("Track {} has no input", track.name),
                              "Its stream has stopped, or has not begun."});
       }
@@ -284,14 +396,6 @@ class ProblemFinder {
   }
 
   void check_controls() {
-    // Servers exchange a change within a few seconds.
-    if (std::ranges::any_of(replies_, [](const ServerReply& reply) {
-          const Figure age = find_metric(reply, "controls_age_seconds");
-          return age && *age < control_propagation_seconds &&
-                 *age < reply.status->uptime_seconds - 1;
-        })) {
-      return;
-    }
     for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
       const IdSet ids = find_servers_with_other_controls(replies_, role);
       if (ids.empty()) continue;
@@ -305,6 +409,7 @@ class ProblemFinder {
   const std::vector<ServerReply>& replies_;
   const ClusterSummary& summary_;
   MatchSummary matches_ = summarize_matches(replies_);
+  std::set<std::string> stopped_streams_;
   std::vector<Problem> problems_;
 };
 
@@ -319,6 +424,27 @@ std::string_view describe_stream_state(StreamState state) {
       "No active origin",
       "No edge receives the stream from an origin"};
   return descriptions.at(static_cast<std::size_t>(state));
+}
+
+bool are_skips_widespread(const std::vector<ServerReply>& replies) {
+  Figure skipping_count;
+  double admitted_count = 0;
+  for (const ServerReply& reply : replies) {
+    add_figure(skipping_count, find_metric(reply, "edge_players_skipping"));
+    admitted_count += find_metric(reply, "edge_players_admitted").value_or(0);
+  }
+  return !skipping_count ||
+         *skipping_count > 0.02 * admitted_count + std::min(5.0, admitted_count / 2);
+}
+
+std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,
+                                   const ClusterSummary& summary) {
+  IdSet site_ids;
+  for (const ServerReply& reply : replies) {
+    if (find_metric(reply, "edge_players_skipping") > 0) site_ids.insert(reply.endpoint.name.id);
+  }
+  return find_problems(replies, summary, site_ids,
+                       are_skips_widespread(replies) ? critical : warning);
 }
 
 std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,

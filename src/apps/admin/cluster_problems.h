@@ -17,12 +17,17 @@ struct Problem {
 };
 
 [[nodiscard]] std::string_view describe_stream_state(StreamState state);
-// Critical problems come first, and a cause precedes its effects. One status cannot date a skip, so
-// a caller that keeps a history passes the sites with recent skips.
-[[nodiscard]] std::vector<Problem> find_problems(
-    const std::vector<ServerReply>& replies, const ClusterSummary& summary,
-    const std::set<std::uint32_t>& skipping_site_ids = {},
-    ProblemSeverity skip_severity = ProblemSeverity::critical);
+// The threshold is that of the alert FogrelayViewersSkipChunks. Also true if it is unknown.
+[[nodiscard]] bool are_skips_widespread(const std::vector<ServerReply>& replies);
+// Critical problems come first, and a cause precedes its effects.
+[[nodiscard]] std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,
+                                                 const ClusterSummary& summary);
+// One status has only the skips of 2.5 s, so a caller that keeps a history passes the sites with
+// recent skips.
+[[nodiscard]] std::vector<Problem> find_problems(const std::vector<ServerReply>& replies,
+                                                 const ClusterSummary& summary,
+                                                 const std::set<std::uint32_t>& skipping_site_ids,
+                                                 ProblemSeverity skip_severity);
 void to_json(nlohmann::json& json, const Problem& problem);
 
 }  // namespace fogrelay::admin

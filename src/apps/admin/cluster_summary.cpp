@@ -11,16 +11,17 @@ namespace {
 
 constexpr std::string_view site_list_note = "site list version";
 
-std::string format_list(const auto& items) {
+std::string format_list(const auto& items, std::size_t total_count) {
   constexpr std::ptrdiff_t max_count = 20;
   const auto end = std::next(items.begin(), std::min(max_count, std::ssize(items)));
   std::string text = fmt::to_string(fmt::join(items.begin(), end, ", "));
-  if (end != items.end()) text += fmt::format(" and {} more", std::ssize(items) - max_count);
+  if (end != items.end()) text += fmt::format(" and {} more", total_count - max_count);
   return text;
 }
 
 std::vector<std::string> describe_controls(const ServerStatus& status) {
   const Controls& controls = status.controls;
+  const RevocationSummary revocations = status.summarize_revocations();
   std::vector<std::string> notes;
   if (controls.are_joins_frozen) notes.emplace_back("joins frozen");
   for (const std::string& name : controls.ended_streams) notes.push_back("match ended on " + name);
@@ -51,12 +52,14 @@ std::vector<std::string> describe_controls(const ServerStatus& status) {
         fmt::format("fog nodes excluded at sites {}", fmt::join(controls.excluded_site_ids, ", ")));
   }
   if (!controls.revoked_node_ids.empty()) {
-    notes.push_back("revoked fog nodes: " + format_list(controls.revoked_node_ids));
+    notes.push_back("revoked fog nodes: " +
+                    format_list(controls.revoked_node_ids, revocations.node_count));
   }
   if (!controls.revoked_operators.empty()) {
-    notes.push_back("revoked operators: " + format_list(controls.revoked_operators));
+    notes.push_back("revoked operators: " +
+                    format_list(controls.revoked_operators, controls.revoked_operators.size()));
   }
-  if (const std::size_t count = controls.revoked_viewer_ids.size(); count > 0) {
+  if (const std::size_t count = revocations.viewer_count; count > 0) {
     notes.push_back(fmt::format("{} revoked account{}", count, count == 1 ? "" : "s"));
   }
   if (const double version = status.get_metric("edge_site_list_version"); version > 0) {

@@ -83,7 +83,8 @@ ControlState read_controls(const std::filesystem::path& path, const KeyRing* key
 void write_controls(const std::filesystem::path& path, const ControlState& state, Role role) {
   const Controls role_controls = select_role_controls(state.controls, role);
   const nlohmann::json all_controls = state.controls;
-  nlohmann::json json = ControlState{role_controls, state.versions, state.forgotten_version};
+  nlohmann::json json =
+      ControlState{role_controls, state.versions, state.forgotten_version, state.site_list_time};
   for (const auto& [key, value] : all_controls.items()) {
     if (value != json.value(key, nlohmann::json{})) json["other_roles"][key] = value;
   }

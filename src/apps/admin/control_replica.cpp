@@ -49,6 +49,23 @@ void ControlReplica::handle_resume(TimePoint now, Duration pause_duration) {
   update_gate();
 }
 
+void ControlReplica::extend_status(ServerStatus& status) const {
+  status.is_ready &= !is_gate_closed();
+  status.metrics["ready"].value = status.is_ready ? 1 : 0;
+  std::set<std::string>& recent_controls = status.recent_controls.emplace();
+  for (const auto& [name, time] : controls_->change_times) {
+    if (now_ - time < control_propagation_time) recent_controls.insert(name);
+  }
+  status.site_list_version = site_list_version_;
+  status.site_ids = site_ids_;
+  if (config_.name.role != Role::origin) return;
+  for (TrackStatus& track : status.tracks) {
+    MetricCollector{track.metrics}.add_count("origin_track_match_ended",
+                                             "1 while the match on the track's stream has ended.",
+                                             get_controls().ended_streams.count(track.stream_name));
+  }
+}
+
 void ControlReplica::adopt_controls(std::shared_ptr<const PreparedControls> controls,
                                     bool is_request) {
   const bool has_new_sites = controls->state.controls.site_list != get_controls().site_list;
@@ -81,7 +98,11 @@ void ControlReplica::update_peers() {
   for (const Address& origin : config_.origins) {
     peers.push_back({[origin] { return std::vector{origin}; }, /*is_origin=*/true});
   }
-  for (const Site& site : is_newer ? update->sites : server.cluster->sites) {
+  const ClusterInfo& cluster = is_newer ? *update : *server.cluster;
+  site_list_version_ = cluster.site_list_version;
+  site_ids_.clear();
+  for (const Site& site : cluster.sites) {
+    site_ids_.insert(site.id);
     for (const Role role : {Role::edge, Role::scheduler}) {
       if (config_.name == ServerName{role, site.id}) continue;
       const SiteService service = role == Role::edge ? SiteService::edge : SiteService::scheduler;

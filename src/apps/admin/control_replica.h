@@ -6,6 +6,7 @@
 #include <future>
 
 #include "apps/admin/control_store.h"
+#include "apps/admin/server_status.h"
 #include "base/node_proxy.h"
 #include "transport/gossip.h"
 #include "wire/cluster.h"
@@ -37,6 +38,8 @@ class ControlReplica final : public NodeProxy {
 
   // The controls of all roles.
   [[nodiscard]] const Controls& get_controls() const { return controls_->state.controls; }
+  // Adds what depends on the cluster's controls, and on the catch-up.
+  void extend_status(ServerStatus& status) const;
   // These three are thread-safe.
   [[nodiscard]] ControlStore& get_store() { return store_; }
   [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
@@ -63,6 +66,8 @@ class ControlReplica final : public NodeProxy {
   ControlStore store_;
   std::shared_ptr<const PreparedControls> controls_ = store_.get_controls();
   Gossip gossip_;
+  std::uint32_t site_list_version_ = 0;
+  std::set<std::uint32_t> site_ids_;
   std::atomic<bool> is_catching_up_ = true;
   // Last, so that their threads end before the other members do.
   std::future<void> write_retry_;

@@ -126,7 +126,7 @@ void add_account_ids(ControlRequest& request, const KeyRing& keys) {
 ControlState record_request(const ControlState& state, const ControlRequest& request,
                             const ConcurrencyPredicate& is_concurrent) {
   ControlState result{apply_request(state.controls, request), state.versions,
-                      state.forgotten_version};
+                      state.forgotten_version, state.site_list_time};
   ControlState later_state{state.controls};  // Has the versions that the request must not exceed.
   const auto update_version = [&](const std::string& key, bool has_changed) {
     const std::uint64_t version = get_version(state.versions, key);
@@ -151,6 +151,9 @@ ControlState record_request(const ControlState& state, const ControlRequest& req
   if (!later_state.versions.empty() &&
       merge_states({result.controls}, later_state).controls != result.controls) {
     reject_superseded_request(request);
+  }
+  if (result.controls.site_list != state.controls.site_list) {
+    result.site_list_time = advance_version(state.site_list_time, request.time);
   }
   set_site_list_version(result);
   return result;
@@ -203,6 +206,19 @@ ControlState merge_states(ControlState state, const ControlState& other) {
     return other_version > version ? !has_forgotten(state, key, other_version)
                                    : has_forgotten(other, key, version);
   };
+  const auto rank_site_list = [](const ControlState& holder) {
+    return std::tuple{get_version(holder.versions, std::string{site_list_key}),
+                      holder.site_list_time, holder.controls.site_list};
+  };
+  if (other.versions.contains(std::string{site_list_key}) &&
+      rank_site_list(other) > rank_site_list(state)) {
+    state.controls.site_list = other.controls.site_list;
+    state.site_list_time = other.site_list_time;
+  }
+  for (const auto& [name, serial] : other.controls.match_serials) {
+    std::uint32_t& own_serial = state.controls.match_serials[name];
+    own_serial = std::max(own_serial, serial);
+  }
   std::set<std::string_view> known_names;
   visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
     known_names.insert(name);
@@ -233,6 +249,7 @@ Controls select_role_controls(Controls controls, Role role) {
   visit_controls([&](std::string_view, auto member, ControlAction set_action, auto) {
     if (!is_action_for_role(set_action, role)) controls.*member = {};
   });
+  if (role != Role::edge) controls.match_serials.clear();
   return controls;
 }
 
@@ -246,11 +263,13 @@ void to_json(nlohmann::json& json, const ControlState& state) {
   json = state.controls;
   json["versions"] = state.versions;
   if (state.forgotten_version > 0) json["forgotten_version"] = state.forgotten_version;
+  if (state.site_list_time > 0) json["site_list_time"] = state.site_list_time;
 }
 
 void from_json(const nlohmann::json& json, ControlState& state) {
   state = {json.get<Controls>(), json.value("versions", Versions{}),
-           json.value("forgotten_version", std::uint64_t{0})};
+           json.value("forgotten_version", std::uint64_t{0}),
+           json.value("site_list_time", std::uint64_t{0})};
   // A release without versions has written the file, and this server may have missed an undo. Only
   // revocations are safe to spread: a stale end-match would end the running match everywhere.
   if (!json.contains("versions")) {

@@ -16,12 +16,13 @@ namespace asio = boost::asio;
 namespace beast = boost::beast;
 namespace beast_http = beast::http;
 
-constexpr std::size_t max_response_size = 4 << 20;
-
 class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
  public:
-  HttpExchange(asio::io_context& context, std::function<void(const HttpResult&)> handle_result)
-      : stream_(context), handle_result_(std::move(handle_result)) {}
+  HttpExchange(asio::io_context& context, std::size_t max_response_size,
+               std::function<void(const HttpResult&)> handle_result)
+      : stream_(context),
+        handle_result_(std::move(handle_result)),
+        max_response_size_(max_response_size) {}
 
   void start_call(const HttpCall& call) {
     request_ = {call.body.empty() ? beast_http::verb::get : beast_http::verb::post, call.path, 11,
@@ -33,7 +34,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
     }
     request_.keep_alive(false);
     request_.prepare_payload();
-    parser_.body_limit(max_response_size);
+    parser_.body_limit(max_response_size_);
     if (call.address == Address{}) {
       return asio::post(stream_.get_executor(), [self = shared_from_this()] {
         self->handle_result_({.body = "its host name has no address"});
@@ -72,7 +73,7 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
                error == beast_http::error::body_limit) {
       handle_result_(
           {.body = fmt::format("the response exceeds {} bytes, or {} bytes in one line",
-                               max_response_size, http::BoundedReadBuffer::max_unparsed_size)});
+                               max_response_size_, http::BoundedReadBuffer::max_unparsed_size)});
     } else if (error) {
       handle_result_({.body = error.message()});
     } else {
@@ -82,8 +83,9 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
   beast::tcp_stream stream_;
   std::function<void(const HttpResult&)> handle_result_;
+  std::size_t max_response_size_;
   Duration timeout_{};
-  http::BoundedReadBuffer buffer_{max_response_size};
+  http::BoundedReadBuffer buffer_{max_response_size_};
   beast_http::request<beast_http::string_body> request_;
   beast_http::response_parser<beast_http::string_body> parser_;
 };
@@ -92,7 +94,8 @@ class HttpExchange : public std::enable_shared_from_this<HttpExchange> {
 
 void start_http_call(asio::io_context& context, const HttpCall& call,
                      std::function<void(const HttpResult&)> handle_result) {
-  std::make_shared<HttpExchange>(context, std::move(handle_result))->start_call(call);
+  std::make_shared<HttpExchange>(context, call.max_response_size, std::move(handle_result))
+      ->start_call(call);
 }
 
 }  // namespace fogrelay::admin

@@ -19,6 +19,7 @@ struct HttpCall {
   std::string body;  // Empty: GET. Otherwise POST.
   std::string authorization;
   Duration timeout{};  // For the connection, the request and the response together.
+  std::size_t max_response_size = 4 << 20;
 };
 
 struct HttpResult {

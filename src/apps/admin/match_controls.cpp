@@ -24,7 +24,14 @@ std::string resolve_stream_name(const std::string& name, const MatchSummary& sum
       name.empty() ? "is required" : make_printable(name) + " is invalid", fmt::join(names, ", ")));
 }
 
-std::string resolve_encoder(const std::string& text, const std::vector<EncoderStatus>& encoders) {
+std::string resolve_encoder(const std::string& text, const MatchStatus& match) {
+  const std::vector<EncoderStatus>& encoders = match.encoders;
+  // A repeated command must not switch back.
+  if (text.empty() && std::ranges::any_of(encoders, [&](const EncoderStatus& encoder) {
+        return encoder.is_sending && encoder.matches_address(match.preferred_encoder);
+      })) {
+    return match.preferred_encoder;
+  }
   std::vector<std::string> candidates;
   for (const EncoderStatus& encoder : encoders) {
     if (encoder.is_sending && (text.empty() ? !encoder.is_active : encoder.matches_address(text))) {
@@ -55,18 +62,26 @@ std::vector<ControlRequest> plan_match_control(ControlRequest request,
     return entry.first != request.stream_name && !summary.has_ended(entry.second);
   });
   const bool needs_fleet = other_match != summary.matches.end();
+  if (request.action == idle_fleet && (!summary.has_origin || summary.edge_count == 0)) {
+    throw std::invalid_argument(fmt::format("no {} answers, so a match may be running",
+                                            summary.has_origin ? "edge" : "origin"));
+  }
   if (request.action == idle_fleet && needs_fleet) {
     throw std::invalid_argument(fmt::format(
         "the match on stream {} has not ended; run end-match first", other_match->first));
   }
   if (request.action == switch_encoder) {
-    request.encoder =
-        resolve_encoder(request.encoder, summary.matches[request.stream_name].encoders);
+    request.encoder = resolve_encoder(request.encoder, summary.matches[request.stream_name]);
   }
   if (request.action == start_match) return {{.action = wake_fleet}, request};
-  if (request.action == end_match && summary.has_origin && !needs_fleet)
+  if (request.action == end_match && summary.has_origin && summary.edge_count > 0 && !needs_fleet)
     return {request, {.action = idle_fleet}};
   return {request};
+}
+
+bool is_fleet_idle_during_match(const std::vector<ServerReply>& statuses) {
+  const MatchSummary summary = summarize_matches(statuses);
+  return summary.idle_scheduler_count > 0 && !summary.have_all_ended();
 }
 
 }  // namespace fogrelay::admin

@@ -8,12 +8,14 @@ namespace fogrelay::admin {
 namespace {
 
 std::string describe_match_state(const MatchSummary& summary, const MatchStatus& match) {
+  if (summary.edge_count == 0) return "unknown";
   if (match.ended_edge_count == 0) return "started";
   if (summary.has_ended(match)) return "ended";
   return fmt::format("ended only on {} of {} edges", match.ended_edge_count, summary.edge_count);
 }
 
 std::string describe_fleet_state(const MatchSummary& summary) {
+  if (summary.scheduler_count == 0) return "unknown";
   if (summary.idle_scheduler_count == 0) return "awake";
   if (summary.is_fleet_idle()) return "idle";
   return fmt::format("idle only on {} of {} schedulers", summary.idle_scheduler_count,
@@ -25,6 +27,7 @@ std::string describe_fleet_state(const MatchSummary& summary) {
 MatchSummary summarize_matches(const std::vector<ServerReply>& replies) {
   MatchSummary summary;
   const ServerStatus* origin = nullptr;
+  std::map<std::string, std::string> preferred_encoders;
   for (const ServerReply& reply : replies) {
     if (!reply.status) continue;
     const ServerStatus& status = *reply.status;
@@ -36,14 +39,19 @@ MatchSummary summarize_matches(const std::vector<ServerReply>& replies) {
     for (const std::string& name : status.controls.ended_streams)
       ++summary.matches[name].ended_edge_count;
     for (const auto& [state, count] : status.box_counts) summary.box_counts[state] += count;
+    summary.fallback_box_count += status.fallback_box_count;
+    for (const auto& [name, address] : status.controls.preferred_encoders) {
+      if (status.is_active || !preferred_encoders.contains(name))
+        preferred_encoders[name] = address;
+    }
   }
   if (origin == nullptr) return summary;
   summary.has_origin = true;
   std::map<std::string, MatchStatus> matches;
   for (const TrackStatus& track : origin->tracks) {
-    matches.try_emplace(
-        track.stream_name,
-        MatchStatus{summary.matches[track.stream_name].ended_edge_count, track.encoders});
+    matches.try_emplace(track.stream_name,
+                        MatchStatus{summary.matches[track.stream_name].ended_edge_count,
+                                    track.encoders, preferred_encoders[track.stream_name]});
   }
   summary.matches = std::move(matches);
   return summary;
@@ -72,11 +80,17 @@ std::string format_match_summary(const MatchSummary& summary) {
   for (const auto& [state, count] : summary.box_counts) {
     text += fmt::format("{} {} {}", std::exchange(separator, ","), count, state);
   }
+  if (summary.fallback_box_count > 0) {
+    text += fmt::format(" (up to {} counted twice)", summary.fallback_box_count);
+  }
   return text + '\n';
 }
 
 void to_json(nlohmann::json& json, const MatchSummary& summary) {
-  json = {{"fleet", {{"state", describe_fleet_state(summary)}, {"boxes", summary.box_counts}}},
+  json = {{"fleet",
+           {{"state", describe_fleet_state(summary)},
+            {"boxes", summary.box_counts},
+            {"max_counted_twice", summary.fallback_box_count}}},
           {"matches", nlohmann::json::object()}};
   for (const auto& [name, match] : summary.matches) {
     json["matches"][name] = {{"state", describe_match_state(summary, match)},

@@ -8,6 +8,7 @@ namespace fogrelay::admin {
 struct MatchStatus {
   std::size_t ended_edge_count = 0;
   std::vector<EncoderStatus> encoders;  // Of its first track, at the active origin if there is one.
+  std::string preferred_encoder;        // Empty if no origin has one.
 };
 
 // Covers the servers that answered.
@@ -18,6 +19,7 @@ struct MatchSummary {
   std::size_t scheduler_count = 0;
   std::size_t idle_scheduler_count = 0;
   std::map<std::string, std::uint64_t> box_counts;  // By state.
+  std::uint64_t fallback_box_count = 0;             // Their first schedulers may count them too.
 
   [[nodiscard]] bool has_ended(const MatchStatus& match) const {
     return edge_count > 0 && match.ended_edge_count == edge_count;

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "base/printable_text.h"
+#include "wire/credentials.h"
 
 namespace fogrelay::admin {
 namespace {
@@ -60,6 +61,28 @@ double get_metric_value(const Metrics& metrics, std::string_view name) {
   return entry == metrics.end() ? 0 : entry->second.value;
 }
 
+RevocationSummary ServerStatus::summarize_revocations() const {
+  if (revocation_summary) return *revocation_summary;
+  const auto hash_ids = [](const std::set<std::uint64_t>& ids) {
+    const std::string text = fmt::to_string(fmt::join(ids, ","));
+    return static_cast<std::uint32_t>(compute_short_mac({}, to_byte_view(text)));
+  };
+  return {controls.revoked_node_ids.size(), controls.revoked_viewer_ids.size(),
+          hash_ids(controls.revoked_node_ids), hash_ids(controls.revoked_viewer_ids)};
+}
+
+void ServerStatus::abbreviate_revocations() {
+  constexpr std::size_t max_id_count = 100;
+  for (std::set<std::uint64_t>* ids : {&controls.revoked_node_ids, &controls.revoked_viewer_ids}) {
+    if (ids->size() <= max_id_count) continue;
+    revocation_summary = summarize_revocations();
+    ids->erase(std::next(ids->begin(), max_id_count), ids->end());
+  }
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationSummary, node_count, viewer_count, node_digest,
+                                   viewer_digest)
+
 std::string format_prometheus_metrics(const ServerStatus& status) {
   prometheus::ClientMetric sample{
       .label = {{"role", std::string{get_role_name(status.name.role)}}}};
@@ -90,6 +113,12 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
           {"demoted_nodes", status.demoted_node_ids},
           {"metrics", write_metrics(status.metrics)}};
   if (!status.box_counts.empty()) json["boxes"] = status.box_counts;
+  if (status.fallback_box_count > 0) json["fallback_boxes"] = status.fallback_box_count;
+  if (status.revocation_summary) json["revocation_summary"] = *status.revocation_summary;
+  if (status.recent_controls) json["recent_controls"] = *status.recent_controls;
+  if (!status.site_ids.empty()) {
+    json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
+  }
   json["controls"].erase("site_list");  // The metric edge_site_list_version stands for it.
   for (const TrackStatus& track : status.tracks) {
     json["tracks"].push_back({{"id", track.id},
@@ -115,6 +144,17 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
             .banned_node_ids = json.at("banned_nodes"),
             .demoted_node_ids = json.at("demoted_nodes"),
             .metrics = read_metrics(json.at("metrics"))};
+  status.fallback_box_count = json.value("fallback_boxes", std::uint64_t{0});
+  if (json.contains("revocation_summary")) {
+    status.revocation_summary = json["revocation_summary"].get<RevocationSummary>();
+  }
+  if (json.contains("recent_controls")) {
+    status.recent_controls = json["recent_controls"].get<std::set<std::string>>();
+  }
+  if (json.contains("site_list")) {
+    json["site_list"].at("version").get_to(status.site_list_version);
+    json["site_list"].at("ids").get_to(status.site_ids);
+  }
   for (const nlohmann::json& track : json.value("tracks", nlohmann::json::array())) {
     status.tracks.push_back({track.at("id"), make_printable(track.at("stream").get<std::string>()),
                              make_printable(track.at("rendition").get<std::string>()),

@@ -11,6 +11,8 @@
 
 namespace fogrelay::admin {
 
+inline constexpr Duration control_propagation_time = 10s;
+
 struct Metric {
   double value = 0;
   std::string help;                                     // These two are not part of the JSON form.
@@ -53,6 +55,15 @@ struct TrackStatus {
 };
 [[nodiscard]] nlohmann::json write_encoders(const std::vector<EncoderStatus>& encoders);
 
+// Stands for the revoked ids, which are too many for each status of 600 servers.
+struct RevocationSummary {
+  std::size_t node_count = 0;
+  std::size_t viewer_count = 0;
+  std::uint32_t node_digest = 0;
+  std::uint32_t viewer_digest = 0;
+  auto operator<=>(const RevocationSummary&) const = default;
+};
+
 struct ServerStatus {
   ServerName name;
   bool is_ready = false;
@@ -65,6 +76,17 @@ struct ServerStatus {
   Metrics metrics;
   std::vector<TrackStatus> tracks;
   std::map<std::string, std::uint64_t> box_counts;  // By state.
+  std::uint64_t fallback_box_count = 0;  // Of those, the boxes with another first scheduler.
+  std::optional<RevocationSummary> revocation_summary;  // Set if `controls` lacks revoked ids.
+  // The controls that have changed within control_propagation_time, such as "revoked_nodes". Unset
+  // for an earlier release.
+  std::optional<std::set<std::string>> recent_controls;
+  std::uint32_t site_list_version = 0;
+  std::set<std::uint32_t> site_ids;  // Of that list. Empty for an earlier release.
+
+  [[nodiscard]] RevocationSummary summarize_revocations() const;
+  // Keeps the 100 lowest ids of each kind.
+  void abbreviate_revocations();
 
   // Returns 0 for a metric that the role does not export.
   [[nodiscard]] double get_metric(std::string_view name) const {

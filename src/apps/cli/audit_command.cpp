@@ -56,7 +56,8 @@ int run_audit(const std::filesystem::path& config_path) {
   }
   for (const auto& [time, line] : lines) fmt::print("{}\n", line);
   std::fflush(stdout);
-  return print_failures(failures) == 0 ? 0 : 1;
+  const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+  return print_failures(failures) + print_unlisted_sites(config, statuses) == 0 ? 0 : 1;
 }
 
 }  // namespace

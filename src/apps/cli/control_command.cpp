@@ -118,24 +118,27 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
-int send_request(admin::OperatorConfig config, const admin::ControlRequest& request) {
+int send_request(const admin::OperatorConfig& config, const admin::ControlRequest& request) {
   const admin::ControlAction action = request.action;
-  std::erase_if(config.endpoints, [action](const admin::AdminEndpoint& endpoint) {
+  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
+  std::erase_if(endpoints, [action](const admin::AdminEndpoint& endpoint) {
     return !admin::is_action_for_role(action, endpoint.name.role);
   });
-  if (config.endpoints.empty()) {
+  if (endpoints.empty()) {
     throw std::invalid_argument(
         fmt::format("the operator file lists no server for {}", admin::get_action_name(action)));
   }
-  const auto replies = admin::send_control(config.endpoints, config.read_control_secret(), request,
-                                           admin_request_timeout);
+  const auto replies =
+      admin::send_control(endpoints, config.read_control_secret(), request, admin_request_timeout);
   const std::size_t failure_count = print_failures(replies);
-  const Role role = config.endpoints.front().name.role;
-  const bool has_one_role = role == config.endpoints.back().name.role;
+  const Role role = endpoints.front().name.role;
+  const bool has_one_role = role == endpoints.back().name.role;
   fmt::print("{}: confirmed by {} of {} {}s\n", admin::get_action_name(action),
              replies.size() - failure_count, replies.size(),
              has_one_role ? get_role_name(role) : "server");
-  return failure_count == 0 ? 0 : 1;
+  const bool lacks_sites =
+      endpoints.back().name.role != Role::origin && print_unlisted_sites(config, replies) > 0;
+  return failure_count == 0 && !lacks_sites ? 0 : 1;
 }
 
 // Servers accept requests of up to 256 KiB.
@@ -191,11 +194,26 @@ int run_control(const ControlOptions& options, admin::ControlAction action) {
 int run_match_control(const ControlOptions& options, admin::ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
+  using enum admin::ControlAction;
   int exit_code = 0;
+  bool needs_fleet_check = false;
   for (const admin::ControlRequest& request : admin::plan_match_control(
            {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
            admin::fetch_statuses(config.endpoints, admin_request_timeout))) {
     exit_code |= send_request(config, request);
+    needs_fleet_check |= request.action == idle_fleet || request.action == start_match;
+    if (request.action == switch_encoder) {
+      fmt::print("The preferred encoder is {}. To select another, add its address.\n",
+                 request.encoder);
+    }
+  }
+  // Of two commands that start a match and idle the fleet concurrently, at least one sees the
+  // other.
+  if (needs_fleet_check && admin::is_fleet_idle_during_match(
+                               admin::fetch_statuses(config.endpoints, admin_request_timeout))) {
+    fmt::print(stderr, "fogrelay: a match is running, so the fleet must not idle\n");
+    exit_code |= send_request(config, {.action = wake_fleet});
+    if (action == idle_fleet) exit_code = 1;
   }
   return exit_code;
 }
@@ -237,7 +255,8 @@ void add_control_command(CLI::App& app, int& exit_code) {
                     "Tell viewers that the match has ended; after the last one, boxes idle");
   add_stream_action(admin::ControlAction::switch_encoder, "Make another encoder the primary")
       ->add_option("address", options->encoder,
-                   "Its IP address, with or without the port; default: the backup");
+                   "Its IP address, with or without the port; default: the preferred encoder if it "
+                   "sends, or else the backup");
   add_stream_action(admin::ControlAction::reset_encoder,
                     "Prefer no encoder; the present one stays");
   add_action(admin::ControlAction::freeze_joins,

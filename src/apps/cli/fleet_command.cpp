@@ -7,6 +7,7 @@
 #include "apps/fleet/delivery_store.h"
 #include "base/printable_text.h"
 #include "drivers/posix/clock.h"
+#include "roles/scheduler/box_registry.h"
 
 namespace fogrelay::cli {
 namespace {
@@ -31,15 +32,16 @@ struct Box {
   std::int64_t silent_seconds = INT64_MAX;
 };
 
-// Returns the number of servers that failed.
+// Returns the number of servers that failed, or that the operator file lacks.
 std::size_t read_documents(const FleetOptions& options, Role role, const std::string& path,
                            const std::function<void(const nlohmann::json&)>& handle_document) {
-  std::vector<admin::AdminEndpoint> endpoints =
-      admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path))
-          .endpoints;
+  const admin::OperatorConfig config =
+      admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
+  std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
   std::erase_if(endpoints, [role](const auto& endpoint) { return endpoint.name.role != role; });
   // A document names no server, so an address that leads to another would count that one twice.
   std::vector<admin::ServerReply> failures = admin::fetch_statuses(endpoints, document_timeout);
+  const std::size_t unlisted_count = print_unlisted_sites(config, failures);
   endpoints.clear();
   for (const admin::ServerReply& reply : failures) {
     if (reply.status) endpoints.push_back(reply.endpoint);
@@ -51,7 +53,7 @@ std::size_t read_documents(const FleetOptions& options, Role role, const std::st
                                handle_document(document);
                              }),
       std::back_inserter(failures));
-  return print_failures(failures);
+  return print_failures(failures) + unlisted_count;
 }
 
 // A box that has failed over is listed by several schedulers. Its latest check-in counts.
@@ -62,6 +64,9 @@ std::size_t read_boxes(const FleetOptions& options, std::map<std::uint64_t, Box>
                     make_printable(row.at(2).get<std::string>()), row.at(3), row.at(4)};
       Box& known_box = boxes[row.at(0)];
       if (box.silent_seconds < known_box.silent_seconds) known_box = box;
+    }
+    if (rows.size() >= scheduler::BoxRegistry::max_box_count) {
+      throw std::runtime_error(fmt::format("it lists only its first {} boxes", rows.size()));
     }
   });
 }

@@ -24,4 +24,14 @@ std::size_t print_failures(const std::vector<admin::ServerReply>& replies) {
   return failure_count;
 }
 
+std::size_t print_unlisted_sites(const admin::OperatorConfig& config,
+                                 const std::vector<admin::ServerReply>& replies) {
+  const std::set<std::uint32_t> ids = admin::find_unlisted_sites(config.endpoints, replies);
+  if (!ids.empty()) {
+    fmt::print(stderr, "fogrelay: the operator file is outdated: it lacks the site ids {}\n",
+               fmt::join(ids, ", "));
+  }
+  return ids.size();
+}
+
 }  // namespace fogrelay::cli

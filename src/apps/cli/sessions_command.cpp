@@ -135,7 +135,8 @@ int run_sessions(const SessionsOptions& options) {
     if (!rows.empty()) print_table(rows);
   }
   std::fflush(stdout);
-  return print_failures(failures) == 0 ? 0 : 1;
+  const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+  return print_failures(failures) + print_unlisted_sites(config, statuses) == 0 ? 0 : 1;
 }
 
 }  // namespace

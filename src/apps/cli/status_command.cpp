@@ -76,6 +76,7 @@ nlohmann::json describe_cluster(const std::vector<admin::ServerReply>& replies) 
   for (const admin::ServerReply& reply : replies) {
     nlohmann::json server =
         reply.status ? nlohmann::json(*reply.status) : nlohmann::json{{"error", reply.error}};
+    server.erase("site_list");
     server["role"] = get_role_name(reply.endpoint.name.role);
     server["id"] = reply.endpoint.name.id;
     server["address"] = format_address(reply.endpoint.address);
@@ -128,8 +129,9 @@ void print_status(const std::vector<admin::ServerReply>& replies) {
 int run_status(const StatusOptions& options) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
-  const auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
+  auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
   if (options.is_json) {
+    admin::fetch_revoked_ids(replies, admin_request_timeout);
     fmt::print("{}\n", describe_cluster(replies).dump(2));
   } else {
     print_status(replies);

@@ -78,19 +78,9 @@ json ClusterHistory::create_sample(TimePoint now, const admin::ClusterSummary& s
   return sample;
 }
 
-// The threshold is that of the alert FogrelayViewersSkipChunks.
 admin::ProblemSeverity ClusterHistory::update_skip_severity(
     TimePoint now, const std::vector<admin::ServerReply>& replies) {
-  admin::Figure skipping_count;
-  double admitted_count = 0;
-  for (const admin::ServerReply& reply : replies) {
-    admin::add_figure(skipping_count, admin::find_metric(reply, "edge_players_skipping"));
-    admitted_count += admin::find_metric(reply, "edge_players_admitted").value_or(0);
-  }
-  if (!skipping_count ||
-      *skipping_count > 0.02 * admitted_count + std::min(5.0, admitted_count / 2)) {
-    widespread_skip_time_ = now;
-  }
+  if (admin::are_skips_widespread(replies)) widespread_skip_time_ = now;
   return now - widespread_skip_time_ <= ServerHistory::window_duration
              ? admin::ProblemSeverity::critical
              : admin::ProblemSeverity::warning;

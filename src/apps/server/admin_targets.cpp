@@ -65,6 +65,8 @@ admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
     status.banned_node_ids = scheduler.get_reputation().get_banned_nodes();
     status.demoted_node_ids = scheduler.get_reputation().get_demoted_nodes();
     for (const scheduler::BoxRecord& box : scheduler.get_registry().list_boxes()) {
+      if (!box.is_counted) continue;
+      status.fallback_box_count += box.is_at_fallback ? 1 : 0;
       ++status.box_counts[std::string{get_box_state_name(box.state)}];
     }
   };

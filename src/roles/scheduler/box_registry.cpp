@@ -11,6 +11,7 @@ constexpr Duration offline_timeout = 3 * check_in_interval;
 constexpr Duration retention = 7 * 24h;
 // The delay of a check-in makes its process seem to have started later, and to have run for longer.
 constexpr Duration max_transit_delay = 2s;
+constexpr std::size_t max_ranking_count = 200;  // In each sweep, because ranking the sites is slow.
 
 using StateCounts = std::array<std::size_t, box_state_names.size()>;
 
@@ -23,7 +24,7 @@ void BoxRegistry::handle_check_in(TimePoint now, const Address& source, ByteView
   if (!check_in) return;
   const std::vector<std::string> tokens = list_tokens_(check_in->node_id);
   const auto token = std::ranges::find_if(tokens, std::bind_front(verify_check_in, packet));
-  if (token == tokens.end()) return;
+  if (token == tokens.end()) return record_refused_check_in(*check_in, packet);
   const CheckInReply reply{
       .is_fleet_idle = is_fleet_idle_,
       .is_revoked = revoked_node_ids_.contains(check_in->node_id),
@@ -38,7 +39,9 @@ bool BoxRegistry::record_check_in(const CheckIn& check_in) {
   const bool is_known = entries_.contains(check_in.node_id);
   if (entries_.size() >= max_box_count && !is_known) return false;
   Entry& entry = entries_[check_in.node_id];
-  const bool is_same_process = is_known && check_in.instance_id == entry.check_in.instance_id;
+  if (entry.is_refused) entry = {};
+  const bool is_same_process =
+      entry.time != infinite_past && check_in.instance_id == entry.check_in.instance_id;
   // A restarted box started after its previous check-in, and a second box before it.
   if (!is_same_process && now_ - check_in.uptime + max_transit_delay < entry.time) {
     entry.duplicate_end_time = now_ + offline_timeout;
@@ -50,8 +53,28 @@ bool BoxRegistry::record_check_in(const CheckIn& check_in) {
   return now_ < entry.duplicate_end_time;
 }
 
+// A retired token may have leaked, so it displaces no box with a valid one.
+void BoxRegistry::record_refused_check_in(const CheckIn& check_in, ByteView packet) {
+  const auto known = entries_.find(check_in.node_id);
+  const bool has_room =
+      known == entries_.end()
+          ? entries_.size() < max_box_count / 2
+          : known->second.is_refused || now_ - known->second.time > offline_timeout / 2;
+  if (!has_room || !list_retired_tokens_ ||
+      std::ranges::none_of(list_retired_tokens_(check_in.node_id),
+                           std::bind_front(verify_check_in, packet))) {
+    return;
+  }
+  Entry& entry = entries_[check_in.node_id];
+  entry.check_in = check_in;
+  entry.check_in.state = BoxState::connecting;
+  entry.time = now_;
+  entry.is_refused = true;
+}
+
 void BoxRegistry::remove_expired(
-    TimePoint now, const std::function<bool(std::uint64_t node_id)>& is_first_scheduler) {
+    TimePoint now, const std::function<bool(std::uint64_t node_id)>& is_first_scheduler,
+    std::uint32_t site_list_version) {
   const TimePoint previous_time = std::exchange(sweep_time_, now);
   now_ = now;
   std::erase_if(entries_, [&](const auto& entry) {
@@ -61,6 +84,13 @@ void BoxRegistry::remove_expired(
     return now - entry.second.time > retention ||
            (has_gone_offline && !is_first_scheduler(entry.first));
   });
+  std::size_t ranking_count = 0;
+  for (auto& [node_id, entry] : entries_) {
+    if (entry.ranked_version == site_list_version) continue;
+    if (++ranking_count > max_ranking_count) break;
+    entry.ranked_version = site_list_version;
+    entry.is_at_fallback = !is_first_scheduler(node_id);
+  }
 }
 
 std::vector<BoxRecord> BoxRegistry::list_boxes() const {
@@ -71,8 +101,9 @@ std::vector<BoxRecord> BoxRegistry::list_boxes() const {
     const BoxState state = silence > offline_timeout             ? BoxState::offline
                            : revoked_node_ids_.contains(node_id) ? BoxState::revoked
                                                                  : entry.check_in.state;
-    records.push_back(
-        {node_id, entry.check_in.version, state, now_ < entry.duplicate_end_time, silence});
+    const bool is_served = state != BoxState::offline && !entry.is_refused;
+    records.push_back({node_id, entry.check_in.version, state, now_ < entry.duplicate_end_time,
+                       silence, is_served || !entry.is_at_fallback, entry.is_at_fallback});
   }
   return records;
 }
@@ -81,6 +112,7 @@ void BoxRegistry::collect_metrics(MetricSink& sink) const {
   std::map<std::string, StateCounts> counts_by_version;
   std::size_t duplicate_count = 0;
   for (const BoxRecord& record : list_boxes()) {
+    if (!record.is_counted) continue;
     ++counts_by_version[record.version].at(static_cast<std::size_t>(record.state));
     duplicate_count += record.is_duplicate ? 1 : 0;
   }

@@ -15,6 +15,9 @@ struct BoxRecord {
   BoxState state{};
   bool is_duplicate = false;
   Duration silence{};  // Since the last check-in.
+  // False if it is offline or refused, and another scheduler is its first one, which counts it.
+  bool is_counted = true;
+  bool is_at_fallback = false;  // Another scheduler is its first one.
 };
 
 class BoxRegistry {
@@ -26,19 +29,21 @@ class BoxRegistry {
       50'000;  // Further boxes are answered, but not listed.
   static constexpr std::size_t max_version_count = 32;  // In metrics. The rarest become "(other)".
 
-  // The references must outlive *this.
+  // The references must outlive *this. A box with a retired token is listed, but not answered.
   BoxRegistry(Network& network, TokenLister list_tokens,
-              const std::set<std::uint64_t>& revoked_node_ids)
+              const std::set<std::uint64_t>& revoked_node_ids, TokenLister list_retired_tokens = {})
       : network_(network),
         list_tokens_(std::move(list_tokens)),
+        list_retired_tokens_(std::move(list_retired_tokens)),
         revoked_node_ids_(revoked_node_ids) {}
 
   void handle_check_in(TimePoint now, const Address& source, ByteView packet,
                        std::uint32_t site_list_version);
   // Call about every second. A silent box is offline only at its first scheduler; any other was its
-  // fallback, and forgets it.
+  // fallback, and forgets it. The first scheduler depends on `site_list_version`.
   void remove_expired(TimePoint now,
-                      const std::function<bool(std::uint64_t node_id)>& is_first_scheduler);
+                      const std::function<bool(std::uint64_t node_id)>& is_first_scheduler,
+                      std::uint32_t site_list_version = 0);
   void set_fleet_idle(bool is_idle) { is_fleet_idle_ = is_idle; }
   [[nodiscard]] bool is_fleet_idle() const { return is_fleet_idle_; }
 
@@ -50,12 +55,17 @@ class BoxRegistry {
     CheckIn check_in;
     TimePoint time = infinite_past;
     TimePoint duplicate_end_time = infinite_past;
+    bool is_refused = false;
+    bool is_at_fallback = false;
+    std::optional<std::uint32_t> ranked_version;  // The site list version of is_at_fallback.
   };
   // Returns true if the node id is in use twice.
   bool record_check_in(const CheckIn& check_in);
+  void record_refused_check_in(const CheckIn& check_in, ByteView packet);
 
   Network& network_;
   TokenLister list_tokens_;
+  TokenLister list_retired_tokens_;
   const std::set<std::uint64_t>& revoked_node_ids_;
   std::unordered_map<std::uint64_t, Entry> entries_;
   bool is_fleet_idle_ = false;

@@ -84,7 +84,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     pool_.withdraw_silent_nodes(now);
     reputation_.remove_expired(now);
     streams_.remove_expired(now);
-    registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this));
+    registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this),
+                             site_list_.get_cluster().site_list_version);
     if (is_draining_ && !registry_.is_fleet_idle()) ledger_.repeat_used_slots(now);
     ledger_.remove_expired(now);
   }
@@ -310,6 +311,18 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     return tokens;
   }
 
+  // Anyone can send a check-in, so each costs at most a few MACs.
+  [[nodiscard]] std::vector<std::string> list_retired_fog_tokens(std::uint64_t node_id) const {
+    constexpr std::size_t max_token_count = 4;
+    const auto retired = config_.keys->get_generations().first(config_.keys->get_phase().first_fog);
+    std::vector<std::string> tokens;
+    for (const KeyGeneration& generation :
+         retired.last(std::min(retired.size(), max_token_count))) {
+      tokens.push_back(issue_fog_token(generation.secret, node_id));
+    }
+    return tokens;
+  }
+
   // As CheckInClient ranks them.
   [[nodiscard]] bool is_first_scheduler(std::uint64_t node_id) const {
     const std::vector<Site> sites =
@@ -433,7 +446,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;
   BoxRegistry registry_{network_, std::bind_front(&SchedulerImpl::list_fog_tokens, this),
-                        revoked_nodes_};
+                        revoked_nodes_,
+                        std::bind_front(&SchedulerImpl::list_retired_fog_tokens, this)};
   DeliveryLedger ledger_;
   bool is_draining_ = false;
   std::uint64_t assignment_count_ = 0;

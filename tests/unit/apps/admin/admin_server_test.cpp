@@ -274,6 +274,23 @@ TEST_F(AdminServerTest, RejectsMalformedRequestsAndControlsOfOtherRoles) {
               HasSubstr("reset-rate does not apply to edge 3"));
 }
 
+TEST_F(AdminServerTest, StatusIsSmallWithTheLimitOfRevocationsAndHasTheirCount) {
+  const RunningEdge running{directory};
+  const std::set<std::uint64_t> ids = parse_id_ranges({"1000001-1010000"});
+  EXPECT_EQ(running.send_request({.action = ControlAction::revoke_nodes, .ids = ids}), "");
+  EXPECT_LT(running.call_path("/status").body.size(), 10'000);
+  auto replies = fetch_statuses({running.endpoint}, 9s);
+  EXPECT_THAT(summarize_cluster(replies).control_notes, ElementsAre(HasSubstr("and 9980 more")));
+  fetch_revoked_ids(replies, 9s);
+  EXPECT_TRUE(replies.at(0).status.value_or(ServerStatus{}).controls.revoked_node_ids == ids);
+}
+
+TEST_F(AdminServerTest, RefusesToRevokeAnUnknownOperator) {
+  EXPECT_THAT(RunningEdge{directory}.send_request(
+                  {.action = ControlAction::revoke_operator, .names = {"alcie"}}),
+              HasSubstr("has no operator alcie"));
+}
+
 TEST_F(AdminServerTest, ConcurrentOperatorsAllSucceed) {
   const RunningEdge running{directory};
   const auto replies = send_control(std::vector(4, running.endpoint), get_control_secret(),

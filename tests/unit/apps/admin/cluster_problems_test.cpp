@@ -104,6 +104,67 @@ TEST_F(ClusterProblemsTest, ControlsThatDifferAreAProblemOnceTheyHaveHadTimeToSp
   EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
 }
 
+TEST_F(ClusterProblemsTest, LastingDifferenceShowsWhileAnotherControlSpreads) {
+  for (ServerReply& reply : replies) reply.status->recent_controls = {"revoked_viewers"};
+  get_reply(Role::edge, 3).status->controls.revoked_viewer_ids = {1};
+  EXPECT_THAT(get_titles(), IsEmpty());
+  get_reply(Role::edge, 4).status->controls.are_joins_frozen = true;
+  EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edge 4"));
+  set_metric(Role::edge, 3, "controls_isolated", 1);
+  EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
+}
+
+TEST_F(ClusterProblemsTest, AbbreviatedRevocationsCompareLikeWholeOnes) {
+  for (std::uint32_t id = 0; id < site_count; ++id) {
+    ServerStatus& status = *get_reply(Role::edge, id).status;
+    status.controls.revoked_node_ids = parse_id_ranges({"1-200", id == 5 ? "201" : "202"});
+    if (id != 6) status.abbreviate_revocations();
+  }
+  EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edge 5"));
+}
+
+TEST_F(ClusterProblemsTest, NamesTheSitesOfTheNewestListThatTheOperatorFileLacks) {
+  get_reply(Role::edge, 0).status->site_ids = {0, 1, 70};
+  get_reply(Role::edge, 1).status->site_ids = {0, 1, 71};
+  get_reply(Role::edge, 1).status->site_list_version = 1;
+  EXPECT_THAT(get_titles(), ElementsAre("The operator file lacks site 71"));
+}
+
+TEST_F(ClusterProblemsTest, OneStoppedStreamOfSeveralIsCriticalUnlessItsMatchHasEnded) {
+  get_reply(Role::origin, 0).status->tracks = {
+      {0, "final", "main"},
+      {1,
+       "derby",
+       "main",
+       {{"origin_track_input_has_video", {1}}, {"origin_track_input_bytes_per_second", {5e5}}}}};
+  EXPECT_THAT(get_titles(), ElementsAre("Stream final has no video"));
+  EXPECT_EQ(get_problems().at(0).severity, ProblemSeverity::critical);
+  for (std::uint32_t id = 0; id < site_count; ++id) {
+    get_reply(Role::edge, id).status->controls.ended_streams = {"final"};
+  }
+  EXPECT_THAT(get_titles(), IsEmpty());
+}
+
+TEST_F(ClusterProblemsTest, OneStatusShowsViewersThatSkip) {
+  set_metric(Role::edge, 2, "edge_players_skipping", 1);
+  EXPECT_THAT(get_titles(), ElementsAre("Viewers skip chunks at site 2"));
+  EXPECT_EQ(get_problems().at(0).severity, ProblemSeverity::warning);
+  set_edge_metrics("edge_players_skipping", 1);
+  EXPECT_EQ(get_problems().at(0).severity, ProblemSeverity::critical);
+}
+
+TEST_F(ClusterProblemsTest, NamesFullDisksOtherKeysAndLostEtcdMembers) {
+  set_metric(Role::origin, 1, "controls_write_failed", 1);
+  set_metric(Role::scheduler, 2, "deliveries_write_failed", 1);
+  set_metric(Role::edge, 3, "key_files_invalid", 1);
+  set_edge_metrics("key_ring_digest", 7);
+  set_metric(Role::edge, 4, "key_ring_digest", 8);
+  set_metric(Role::origin, 0, "origin_etcd_members_failing", 1);
+  EXPECT_THAT(get_titles(), ElementsAre("State is not stored at origin 1; scheduler 2",
+                                        "Key files are invalid at edge 3", "Keys differ at edge 4",
+                                        "Failing etcd members are seen at origin 0"));
+}
+
 TEST_F(ClusterProblemsTest, EveryFigureIsUnknownIfNoServerAnswers) {
   for (ServerReply& reply : replies) reply.status.reset();
   EXPECT_THAT(get_titles(), ElementsAre("No server answers"));

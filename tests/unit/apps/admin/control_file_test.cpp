@@ -6,6 +6,7 @@
 
 #include "apps/admin/audit_log.h"
 #include "base/random.h"
+#include "transport/site_list.h"
 
 namespace fogrelay::admin {
 namespace {
@@ -71,6 +72,21 @@ TEST_F(ControlFileTest, FileThatContradictsTheAuditLogUndoesNoRevocation) {
   execute_without_versions({.action = revoke_nodes, .ids = {7}}, {{"ids", {7}}});
   std::ofstream{path} << nlohmann::json(Controls{});
   EXPECT_THAT(read_controls(path, keys.get()).versions, IsEmpty());
+}
+
+TEST_F(ControlFileTest, LaterSignatureOfOneSiteListWinsAlsoAfterARestart) {
+  const auto record_sites = [](const ControlState& state, std::uint64_t seed, Duration time) {
+    const Bytes list = sign_site_list({.sites = {{}}, .site_list_version = 1},
+                                      derive_signing_key(expand_test_seed(seed)));
+    return record_request(state, {.action = set_sites, .site_list = list, .time = time});
+  };
+  for (const std::uint64_t seed : {1, 2}) {
+    const ControlState earlier = record_sites({}, seed, 1s);
+    const ControlState later = record_sites(earlier, 3 - seed, 2s);
+    write_controls(path, later, Role::edge);
+    EXPECT_EQ(merge_states(earlier, read_controls(path)), later);
+    EXPECT_EQ(merge_states(read_controls(path), earlier), later);
+  }
 }
 
 TEST_F(ControlFileTest, EarlierReleaseCanReadAndChangeTheLargestState) {

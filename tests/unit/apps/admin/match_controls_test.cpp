@@ -72,5 +72,34 @@ TEST_F(MatchControlsTest, NamesTheBackupWithItsPortOnlyIfItSharesItsHost) {
   EXPECT_THROW(std::ignore = plan_switch({primary}, "192.0.2.9"), std::invalid_argument);
 }
 
+TEST_F(MatchControlsTest, RepeatedSwitchKeepsThePreferredEncoderWhileThatSends) {
+  origin.controls.preferred_encoders["final"] = "192.0.2.8";
+  EXPECT_EQ(plan_switch({{"192.0.2.7:1", false, true}, {"192.0.2.8:2", true, true}}), "192.0.2.8");
+  EXPECT_EQ(plan_switch({{"192.0.2.7:1", false, true}, {"192.0.2.8:2", true, true}}, "192.0.2.7"),
+            "192.0.2.7");
+  EXPECT_EQ(plan_switch({{"192.0.2.7:1", true, true}, {"192.0.2.9:2", false, true}}), "192.0.2.9");
+}
+
+TEST_F(MatchControlsTest, FleetDoesNotIdleWhileTheMatchesAreUnknown) {
+  for (const ServerStatus& status : {origin, edges[0]}) {
+    EXPECT_THAT([&] { return plan_match_control({.action = idle_fleet}, {{.status = status}}); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("a match may be running")));
+  }
+}
+
+TEST_F(MatchControlsTest, FindsAMatchThatStartedWhileTheFleetWasIdled) {
+  const ServerReply scheduler{
+      .status = ServerStatus{.name = {Role::scheduler, 0}, .controls = {.is_fleet_idle = true}}};
+  edges[0].controls.ended_streams = {"derby", "final"};
+  EXPECT_FALSE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
+  edges[0].controls.ended_streams = {"derby"};
+  EXPECT_TRUE(is_fleet_idle_during_match({{.status = origin}, {.status = edges[0]}, scheduler}));
+}
+
+TEST_F(MatchControlsTest, StatesAreUnknownWithoutEdgesAndSchedulers) {
+  EXPECT_EQ(format_match_summary(summarize_matches({{.status = origin}})),
+            "Match     derby: unknown\nMatch     final: unknown\nFleet     unknown\n");
+}
+
 }  // namespace
 }  // namespace fogrelay::admin

@@ -33,7 +33,8 @@ class BoxRegistryTest : public testing::Test {
                        [](std::uint64_t) {
                          return std::vector<std::string>{"current", "earlier"};
                        },
-                       revoked_ids};
+                       revoked_ids,
+                       [](std::uint64_t) { return std::vector<std::string>{"retired"}; }};
 };
 
 TEST_F(BoxRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
@@ -62,6 +63,29 @@ TEST_F(BoxRegistryTest, SilentBoxIsOfflineAndLaterForgotten) {
   EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::offline);
   registry.remove_expired(TimePoint{8 * 24h}, is_first_scheduler);
   EXPECT_TRUE(registry.list_boxes().empty());
+}
+
+TEST_F(BoxRegistryTest, BoxWithARetiredTokenIsConnectingButDisplacesNoValidOne) {
+  const CheckIn message{.node_id = 7, .state = BoxState::ready, .version = "1.0"};
+  check_in(0s, message);
+  EXPECT_FALSE(check_in(20s, message, "retired"));
+  EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::ready);
+  EXPECT_FALSE(check_in(100s, message, "retired"));
+  EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::connecting);
+  EXPECT_FALSE(is_reported_as_duplicate(101s, 2, 50s));
+  EXPECT_EQ(registry.list_boxes().at(0).state, BoxState::idle);
+}
+
+TEST_F(BoxRegistryTest, OfflineBoxStopsCountingWhenANewSiteBecomesItsFirst) {
+  check_in(0s, {.node_id = 7, .state = BoxState::ready, .version = "1.0"});
+  registry.remove_expired(TimePoint{61s}, is_first_scheduler, 0);
+  EXPECT_TRUE(registry.list_boxes().at(0).is_counted);
+  registry.remove_expired(
+      TimePoint{62s}, [](std::uint64_t) { return false; }, 1);
+  EXPECT_FALSE(registry.list_boxes().at(0).is_counted);
+  check_in(70s, {.node_id = 7, .instance_id = 2, .state = BoxState::ready, .version = "1.0"});
+  EXPECT_TRUE(registry.list_boxes().at(0).is_counted);
+  EXPECT_TRUE(registry.list_boxes().at(0).is_at_fallback);
 }
 
 TEST_F(BoxRegistryTest, IgnoresInvalidCheckInsAndAsksAnEarlierTokenToUpdate) {
