@@ -59,7 +59,11 @@ std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
   Key256 digest{};
   crypto_hash_sha256(digest.data(), payload.data(), payload.size());
   const nlohmann::ordered_json line{{"sequence", header.sequence.value},
+                                    {"epoch", header.sequence.get_epoch()},
+                                    {"index", header.sequence.get_index()},
                                     {"predecessor", header.predecessor.value},
+                                    {"predecessor_epoch", header.predecessor.get_epoch()},
+                                    {"predecessor_index", header.predecessor.get_index()},
                                     {"origin_time_ms", to_seconds(header.origin_time) * 1000},
                                     {"size", payload.size()},
                                     {"sha256", config::format_key(digest)}};

@@ -10,6 +10,7 @@
 #include "apps/server/admin_targets.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/prefix_watcher.h"
+#include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
 #include "apps/server/track_ids.h"
 #include "base/map_lookup.h"
@@ -229,6 +230,12 @@ void run_origin(OriginFile file) {
   running_origin = origin.get();
   log_planning_rates(file.config);
 
+  std::vector<ProgramKeeper> program_keepers;
+  for (std::size_t index = 0; index < file.inputs.size(); ++index) {
+    program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
+    file.inputs[index].chosen_program_number = program_keepers.back().get_program_number();
+  }
+
   // An inactive origin discards its input, so a lone origin reads a file only once it is active.
   std::unique_ptr<ingest::Ingest> ingest;
   if (std::ranges::any_of(file.inputs, is_file_source, &ingest::IngestOptions::source) &&
@@ -239,6 +246,10 @@ void run_origin(OriginFile file) {
   } else {
     ingest = start_origin_ingest(file, loop, *origin);
   }
+  loop.add_periodic_task(100ms, [&](TimePoint) {
+    if (!ingest) return;
+    for (ProgramKeeper& keeper : program_keepers) keeper.exchange_choices(*ingest, *origin);
+  });
   loop.add_metric_source([&ingest](MetricSink& sink) {
     if (ingest) ingest->collect_metrics(sink);
   });
