@@ -1,0 +1,15 @@
+# Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase
+
+Status: open. Area: Ingest and players.
+
+A code review listed both (K17). No fix was built.
+
+UDP and RTP have nothing by which a backup differs from a stranger. Accepting only the first address would end backups
+and reconnections from another address, and a source address can be forged. A list of addresses would be an option that
+is off by default. The manual says to use SRT on a network that is not private.
+
+`fogrelay up` lets a local encoder omit the passphrase, as the tutorial's command does, and a local proxy has the same
+address as that encoder. Removing the exemption would break the released tutorial. An origin's own configuration has it
+off.
+
+`test_stray_udp_sender_does_not_replace_a_paused_encoder` shows the first, and is expected to fail.

@@ -1,0 +1,18 @@
+# Open GOPs and unaligned PES packets give wrong frames at a switch or a skip
+
+Status: open. Area: Ingest and players.
+
+A code review listed these (K23). The truncated frame at the end of a match is
+[fixed](match-boundary-has-broken-frames.md). For the others no fix was built.
+
+| Fault | Why it remains |
+|---|---|
+| In MPEG-TS, the leading pictures of an open GOP refer to the previous rendition | Dropping them [evicts the keyframe](../open-gop.md#leading-reference-pictures) if they are references. Replacing them needs the slice rewriter inside the splicer. |
+| An audio frame that spans two PES packets is cut at a switch | The splicer would have to join the packets. |
+| A stopped rendition's last frame is omitted | Nothing shows that it is whole. The library now reports the loss. |
+| PCM macroblocks in CAVLC are corrupted at an open-GOP start | It needs a macroblock parser. |
+| After a skip, a keyframe that starts inside a PES packet has its first bytes twice | The player cannot tell them from the parameter sets in the preamble, which it may need. |
+| A browser once lacked a frame after a pause | It was not reproduced. |
+| The reference filter's fuzz property excludes a replaced first frame | It was not examined again. |
+
+`test_switch_between_open_gops_shows_only_source_pictures` shows the first, and is expected to fail.
