@@ -109,6 +109,8 @@ struct OriginStatus {
   // For an edge's poll without committed_rate: the last one from its address, if that is recent.
   Bitrate previous_committed_rate;
   Duration previous_commitment_age{};
+  // Bit n: published_sequence is final for the epoch of stored_ranges[n], as for ended_epoch.
+  std::uint64_t ended_range_mask = 0;
 };
 
 // Client to origin: asks for data stripes of one chunk.

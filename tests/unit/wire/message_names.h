@@ -113,7 +113,7 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
                        timeline, input_program, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, has_unverified_log, previous_committed_rate,
-                       previous_commitment_age))
+                       previous_commitment_age, ended_range_mask))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
