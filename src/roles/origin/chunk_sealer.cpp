@@ -1,8 +1,18 @@
 #include "roles/origin/chunk_sealer.h"
 
-#include "wire/credentials.h"
+#include <utility>
+
+#include "wire/stream_access.h"
 
 namespace fogrelay::origin {
+namespace {
+
+// The id that derives from the wall clock advances this much faster than the keys rotate. That
+// leaves room for the ids that matches and restarts omit.
+constexpr int clock_ids_per_interval = 4;
+constexpr Duration min_clock_id_duration = 2s;  // The id must stay below those of generation 1.
+
+}  // namespace
 
 ChunkSealer::ChunkSealer(const OriginConfig& config) : config_{config}, packing_monitor_{config} {}
 
@@ -19,7 +29,7 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   header.predecessor_age =
       draft.sequence.get_index() == 0 ? 0us : draft.first_byte_time - first_byte_time_;
   first_byte_time_ = draft.first_byte_time;
-  header.key_id = rotate_key(now);
+  header.key_id = rotate_key(now, header.track_id);
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
   header.is_discontinuity = draft.is_discontinuity;
@@ -36,13 +46,26 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
                     config_.keys->derive_content_key(header.track_id, header.key_id), signing_key_);
 }
 
-std::uint32_t ChunkSealer::rotate_key(TimePoint now) {
+MatchId ChunkSealer::get_current_match(TrackId track_id) const {
+  const auto track = std::ranges::find(config_.tracks, track_id, &TrackConfig::id);
+  return config_.get_current_match(
+      track == config_.tracks.end() ? 0 : derive_stream_id(track->stream_name));
+}
+
+std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
   const Duration interval = config_.cluster->settings.key_rotation_interval;
-  // A key lasts at least one interval, so no earlier id exceeds this one, even if all state is
-  // lost.
+  // No earlier id exceeds the one from the wall clock, even if all state is lost.
   const Duration wall_time = std::max(config_.get_wall_time(now), 0us);
-  auto key_id = key_id_.value_or(static_cast<std::uint32_t>(wall_time / interval));
-  if (key_id_ && now - key_start_time_ >= interval) key_id = increment_key_id(key_id);
+  const Duration id_duration = std::max(interval / clock_ids_per_interval, min_clock_id_duration);
+  auto key_id = key_id_.value_or(static_cast<std::uint32_t>(wall_time / id_duration));
+  const MatchId match = get_current_match(track_id);
+  const bool is_new_match = std::exchange(match_, match) != match;
+  if (key_id_ && (is_new_match || now - key_start_time_ >= 2 * interval)) {
+    // Edges have handed out the next key in advance.
+    key_id = increment_key_id(increment_key_id(key_id));
+  } else if (key_id_ && now - key_start_time_ >= interval) {
+    key_id = increment_key_id(key_id);
+  }
   key_id = move_key_id(key_id, config_.keys->get_phase().active);
   observe_key(now, key_id);
   if (signing_generation_ != get_key_generation(key_id)) {

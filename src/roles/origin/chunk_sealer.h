@@ -12,20 +12,25 @@ class ChunkSealer {
 
   // Keeps key ids continuous across failover and restart: `key_id` was in use at `time`.
   void observe_key(TimePoint time, std::uint32_t key_id);
+  // The leader is sealing `track_id` for the stream of this origin's configuration. Without this
+  // call, the sealer's first key is one that no viewer has, as is its first of each match.
+  void continue_match(TrackId track_id) { match_ = get_current_match(track_id); }
   // Completes `header`, in which the caller has set the predecessor, the origin time, the track and
   // the unpacked rates.
   [[nodiscard]] Bytes seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header);
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const { return packing_monitor_; }
 
  private:
-  [[nodiscard]] std::uint32_t rotate_key(TimePoint now);
+  [[nodiscard]] MatchId get_current_match(TrackId track_id) const;
+  [[nodiscard]] std::uint32_t rotate_key(TimePoint now, TrackId track_id);
 
   const OriginConfig& config_;
   std::optional<Generation> signing_generation_;
   SigningKey signing_key_{};
   std::optional<std::uint32_t> key_id_;
   TimePoint key_start_time_;
-  TimePoint first_byte_time_;  // Of the previous draft.
+  std::optional<MatchId> match_;  // Whose viewers have key_id_ and its successor, if known.
+  TimePoint first_byte_time_;     // Of the previous draft.
   PackingMonitor packing_monitor_;
 };
 

@@ -15,6 +15,7 @@
 namespace fogrelay::origin {
 namespace {
 
+constexpr Duration max_live_chunk_age = 1s;
 constexpr Duration tick_interval = peer_poll_interval;
 constexpr Duration cleanup_interval = 1s;
 // A shorter pause of the process affects neither the input's measurement nor the election.
@@ -230,6 +231,17 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);
   }
 
+  // Lets a failover keep the content key, which players would otherwise have to request.
+  void follow_match(TrackId track_id) {
+    TrackPublisher* publisher = find_value(publishers_, track_id);
+    const CatalogStream* stream =
+        find_stream_of_track(peers_.get_catalog_store().get_catalog(), track_id);
+    if (publisher != nullptr && stream != nullptr &&
+        stream->name == publisher->get_input().get_track().stream_name) {
+      publisher->continue_match();
+    }
+  }
+
   void observe_key(TimePoint time, TrackId track_id, std::uint32_t key_id) {
     if (TrackPublisher* publisher = find_value(publishers_, track_id))
       publisher->observe_key(time, key_id);
@@ -410,6 +422,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     const std::optional<TimePoint> origin_time = peers_.get_clocks().find_origin_time(header);
     leadership_.observe_epoch(now, header.sequence.get_epoch());
     observe_key(now, header.track_id, header.key_id);
+    if (origin_time && now - *origin_time < max_live_chunk_age) follow_match(header.track_id);
     const Duration wall_time = origin_time ? config_.get_wall_time(*origin_time) : 0us;
     log_.open_track(header.track_id).add_chunk(now, {header, wall_time, std::move(sealed_chunk)});
     advance_state(now);

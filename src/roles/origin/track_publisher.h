@@ -39,6 +39,7 @@ class TrackPublisher {
   // Another origin has published `sequence`.
   void observe_publication(SequenceNumber sequence);
   void observe_key(TimePoint time, std::uint32_t key_id) { sealer_.observe_key(time, key_id); }
+  void continue_match() { sealer_.continue_match(input_.get_track().id); }
 
   // True if the term must end, because one of its chunks was not committed in time.
   [[nodiscard]] bool has_expired_chunk(TimePoint now) const;

@@ -325,7 +325,8 @@ void TestCluster::expect_unbroken_chain(TrackId track_id) const {
         << "at " << to_seconds(chunks[index]->input_time.time_since_epoch());
     ASSERT_TRUE(header.sequence == previous.sequence.get_next() ||
                 (header.sequence.get_index() == 0 && header.is_discontinuity));
-    ASSERT_LE(header.key_id - previous.key_id, 1U);
+    // An origin that has not followed its predecessor omits the key that viewers have in advance.
+    ASSERT_LE(header.key_id - previous.key_id, header.sequence.get_index() == 0 ? 2U : 1U);
   }
 }
 

@@ -1,0 +1,61 @@
+// Viewers have the current content key and the next one. Neither may decrypt a later match.
+#include <gtest/gtest.h>
+
+#include "roles/origin/chunk_sealer.h"
+#include "unit/roles/origin/test_cluster.h"
+#include "wire/stream_access.h"
+
+namespace fogrelay::origin {
+namespace {
+
+class ContentKeyTest : public testing::Test {
+ protected:
+  ContentKeyTest() {
+    config.cluster = std::make_shared<ClusterInfo>();
+    config.tracks = {{}};
+    sealer.emplace(config);
+  }
+  std::uint32_t seal_chunk_at(Duration time) {
+    const Bytes payload(188);
+    ChunkHeader header;
+    (void)sealer->seal_draft(TimePoint{time}, {.payload = payload}, header);
+    return header.key_id;
+  }
+
+  OriginConfig config;
+  std::optional<ChunkSealer> sealer;
+};
+
+TEST_F(ContentKeyTest, EachMatchStartsWithAKeyThatNoViewerHas) {
+  const std::uint32_t first_id = seal_chunk_at(1s);
+  (*config.match_serials)[derive_stream_id("other")] = 2;
+  EXPECT_EQ(seal_chunk_at(2s), first_id);
+  (*config.match_serials)[derive_stream_id("main")] = 2;
+  EXPECT_EQ(seal_chunk_at(3s), first_id + 2);
+  EXPECT_EQ(seal_chunk_at(4s), first_id + 2);
+}
+
+TEST_F(ContentKeyTest, NextKeyExpiresWhileThereIsNoInput) {
+  const std::uint32_t first_id = seal_chunk_at(0s);
+  EXPECT_EQ(seal_chunk_at(5min), first_id + 1);
+  EXPECT_EQ(seal_chunk_at(15min), first_id + 3);
+}
+
+TEST_F(ContentKeyTest, RestartedOriginUsesNoKeyOfItsLog) {
+  sealer->observe_key(TimePoint{1s}, 70);
+  EXPECT_EQ(seal_chunk_at(2s), 72);
+}
+
+TEST(StandbyKeyTest, FailoverKeepsTheKey) {
+  TestCluster cluster{{.origin_count = 3}};
+  cluster.run_for(6s);
+  cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+  cluster.run_for(6s);
+  const auto chunks = cluster.get_published_chunks();
+  ASSERT_NE(chunks.back()->header.sequence.get_epoch(),
+            chunks.front()->header.sequence.get_epoch());
+  EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id);
+}
+
+}  // namespace
+}  // namespace fogrelay::origin
