@@ -172,7 +172,13 @@ def test_cache_serves_only_the_signed_stream_of_a_waiting_viewer(start_cluster, 
         file.write(f'[[tracks]]\nstream = "derby"\nmean_rate_kbps = 1200\ninput = "{derby_path}"\n')
     operator = Operator(cluster)
     operator.restart_server(*cluster.get_members("origin"))
-    cache_url = start_cache(cluster, start_packager(cluster))
+    config_path = cluster.directory / "packager.toml"
+    config_path.write_text(config_path.read_text().replace("allow_unsigned_paths = true", ""))
+    packager = start_packager(cluster)
+    secret_header = f"X-Pull-Secret: {read_pull_secret(cluster)}"
+    for path in ("index.m3u8", "main/0/media.m3u8"):
+        assert fetch_url(packager.url + path, "-H", secret_header).status == 403
+    cache_url = start_cache(cluster, packager)
     send_viewers_to_cache(cluster, cache_url)
     token = cluster.issue_token("viewer", "--subject", "fan", "--stream", "derby")
     url = wait_for_overflow_url(start_http_player(cluster, token=token, stream="derby"))

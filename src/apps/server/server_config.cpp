@@ -148,7 +148,8 @@ playback::PullServerConfig read_pull_server_config(const config_file::ConfigTabl
       .address = table.find_address("listen").value_or(default_packager_address),
       .tls_context = read_tls_context(table, "tls", /*verifies_peer=*/false),
       .pull_secret = table.get_secret("pull_secret"),
-      .allowed_origin = table.find_string("allowed_origin").value_or("*")};
+      .allowed_origin = table.find_string("allowed_origin").value_or("*"),
+      .allows_unsigned_paths = table.find_boolean("allow_unsigned_paths").value_or(false)};
   if (!config.tls_context && !is_loopback_address(config.address)) {
     table.reject_value("listen",
                        "an address other than loopback needs the table [tls], or the pull secret "

@@ -118,7 +118,8 @@ void PullServer::handle_request(const http::HttpRequest& request,
     if (resource.path.substr(signed_path->stream_name.size() + 2) == "access") {
       return responder->send({.status = 204});
     }
-  } else if (request.path.ends_with("/access")) {  // nginx would take 404 for a failure.
+  } else if (!config_.allows_unsigned_paths || request.path.ends_with("/access")) {
+    // For /access, nginx would take 404 for a failure.
     return responder->send({.status = 403, .body = "the URL has no signature\n"});
   }
   serve_resource(resource, std::move(responder));

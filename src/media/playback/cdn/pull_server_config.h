@@ -13,6 +13,7 @@ struct PullServerConfig {
   std::shared_ptr<http::TlsContext> tls_context;  // Null: no TLS.
   std::string pull_secret;                        // Requests must have it in X-Pull-Secret.
   std::string allowed_origin;                     // For CORS.
+  bool allows_unsigned_paths = false;  // For a CDN that authenticates its clients itself.
 };
 
 }  // namespace fogrelay::playback
