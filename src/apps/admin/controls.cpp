@@ -320,10 +320,12 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
     case ControlAction::start_match:
       if (controls.ended_streams.erase(request.stream_name) > 0) {
         controls.match_start_times[request.stream_name] = request.time;
+        ++(controls.match_serials[request.stream_name] |= 1);
       }
       break;
     case ControlAction::end_match:
       controls.ended_streams.insert(validate_stream_name(request.stream_name));
+      controls.match_serials[request.stream_name] |= 1;
       break;
     case ControlAction::wake_fleet:
     case ControlAction::idle_fleet:
