@@ -40,7 +40,8 @@ ChannelServer::ChannelServer(const ServerConfig& config, ChannelServerOptions op
                         make_rate_limit(options.max_handshake_rate)},
       undeferred_limit_(make_rate_limit(max_undeferred_rate)),
       renewal_limit_(make_rate_limit(max_renewal_rate)),
-      failure_limits_(failure_bucket_count, TokenBucket{max_failure_rate, max_failure_rate}) {
+      failure_limits_(failure_bucket_count, TokenBucket{max_failure_rate, max_failure_rate}),
+      account_failure_limits_(failure_limits_) {
   // Only address space until it is used. Growing would stall the server in the middle of a surge.
   if (options.accepts_clients) channels_.reserve(options.max_peer_count);
 }
@@ -391,6 +392,12 @@ void ChannelServer::open_channel(TimePoint now, PeerIndex peer, const Credential
   }
   const Authentication authentication = authenticate_client(now, channel.peer.role, credential);
   if (const auto* denial = std::get_if<Denial>(&authentication)) {
+    // Viewers whose tokens have expired keep retrying, and may share an address with valid ones.
+    if (denial->viewer_id &&
+        account_failure_limits_[*denial->viewer_id % failure_bucket_count].try_consume_tokens(now,
+                                                                                              1)) {
+      get_failure_limit(address).consume_tokens(now, -1);
+    }
     return close_with_denial(now, peer, *denial);
   }
   get_failure_limit(address).consume_tokens(now, -1);

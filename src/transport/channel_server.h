@@ -182,6 +182,7 @@ class ChannelServer {
   TokenBucket undeferred_limit_;
   TokenBucket renewal_limit_;
   std::vector<TokenBucket> failure_limits_;  // Indexed by a keyed hash of the source IP address.
+  std::vector<TokenBucket> account_failure_limits_;  // Indexed by the viewer id.
   std::set<std::uint64_t> revoked_viewer_ids_;
   // By viewer id: the viewer's leases for `match` open no channel.
   struct LeaseRefusal {

@@ -317,6 +317,22 @@ TEST_F(ChannelTest, LimitsFailedHandshakesPerSourceButNotSuccessfulOnes) {
   EXPECT_EQ(get_counter("denied_connections"), 20);
 }
 
+TEST_F(ChannelTest, DenialsOfAuthenticTokensCountForTheirAccountBeforeTheirAddress) {
+  config.read_token_claims = [](std::string_view token) {
+    return TokenClaims{std::string{token}, Duration::max()};
+  };
+  const auto connect_viewer = [&](const std::string& token) {
+    ++client_address.port;
+    create_client(PeerRole::viewer, token);
+    exchange_message("request");
+  };
+  for (int index = 0; index < 100; ++index) connect_viewer(std::to_string(index));
+  connect_viewer(valid_token);
+  EXPECT_EQ(open_count, 1);
+  for (int index = 0; index < 100; ++index) connect_viewer("one account");
+  EXPECT_EQ(get_counter("denied_expired"), 140);
+}
+
 TEST_F(ChannelTest, DenialNamesItsCauseAndEndsWithAValidToken) {
   create_client(PeerRole::viewer, "old");
   exchange_message("refused");
