@@ -18,6 +18,9 @@ id>` in the state directory, and exchanges it through a new optional field of `O
 leader, and an origin without a choice follows any other. A stream with one program makes no choice, or a test signal
 with FFmpeg's program 1 would bind the later multiplex to an absent program.
 
+A configured `input_program` removes the stored choice. At first it was stored as the choice, so that removing the key did
+not restore the default.
+
 The cost: a restart no longer selects again. If the chosen program stays listed but is gone for good, the operator sets
 `input_program`, as the log says. A lone origin that starts with an empty disk during an outage still cannot know.
 

@@ -82,6 +82,19 @@ def test_rtmp_backup_is_kept_while_its_encoder_starts(pool, tmp_path):
         backup.stop_sending()
 
 
+def test_dead_rtmp_publishers_do_not_exclude_one_that_is_starting(pool, tmp_path):
+    frames = read_flv_frames(encode_stream(tmp_path / "input.ts"))
+    broadcast = Broadcast(pool, "rtmp://{}/live/key")
+    for index in range(10):
+        encoder = ConnectedEncoder(pool, broadcast.url, FLV_HEADER)
+        encoder.send_bytes(frames[0][:64])  # Less than a frame.
+        time.sleep(0.5)
+        encoder.send_bytes(frames[0][64:])
+        encoder.start_sending(frames[1:])
+        wait_until(lambda count=index: broadcast.count_sender_changes() > count, "a takeover", 10)
+        encoder.stop_sending()
+
+
 def test_rtmp_with_open_gops_and_no_idr_picture_plays(pool, start_cluster, tmp_path):
     codec = f"{H264} -x264-params open-gop=1:scenecut=0:b-adapt=0:bframes=3"
     source_path = encode_stream(tmp_path / "source.ts", codec)
@@ -157,6 +170,15 @@ def test_manifest_has_sequence_numbers_in_parts_that_a_double_holds(start_cluste
         assert divmod(entry["sequence"], 2**32) == (entry["epoch"], entry["index"])
         parts = (entry["predecessor_epoch"], entry["predecessor_index"])
         assert divmod(entry["predecessor"], 2**32) == parts
+
+
+def test_configured_program_ends_an_earlier_choice(start_cluster):
+    source = f"udp://127.0.0.1:{find_free_port()}"
+    cluster = start_cluster(*MINIMAL_CLUSTER, "--input", source, "--input-program", 5)
+    path = cluster.directory / "data/origin-0/input_program_0"
+    path.write_text("9\n")
+    Operator(cluster).restart_server(*cluster.get_members("origin"))
+    wait_until(lambda: not path.exists(), "the removal of the choice")
 
 
 def is_active(cluster):

@@ -30,18 +30,20 @@ void ProgramKeeper::exchange_choices(ingest::Ingest& ingest, origin::Origin& ori
     ingest.set_chosen_program(track_index_, *number);
   }
   const std::optional<std::uint16_t> number = ingest.get_chosen_program(track_index_);
-  if (!number) return;
-  origin.set_input_program(track_id_, *number);
+  if (number) origin.set_input_program(track_id_, *number);
   if (std::exchange(program_number_, number) != number) store_program_number();
 }
 
 void ProgramKeeper::store_program_number() {
   try {
+    if (!program_number_) {  // input_program has replaced the choice.
+      std::filesystem::remove(path_);
+      return;
+    }
     posix::write_text_file(path_, fmt::format("{}\n", *program_number_),
                            posix::FileAccess::everyone);
   } catch (const std::system_error& error) {
-    spdlog::error("a restart may select another program than {}: {}", *program_number_,
-                  error.what());
+    spdlog::error("a restart may select another program: {}", error.what());
   }
 }
 

@@ -93,7 +93,7 @@ void InputPipeline::set_chosen_program(std::uint16_t program_number) {
 
 std::optional<std::uint16_t> InputPipeline::get_chosen_program() const {
   const std::scoped_lock lock(mutex_);
-  return program_number_ ? program_number_ : chosen_program_number_;
+  return program_number_ ? std::nullopt : chosen_program_number_;
 }
 
 std::vector<EncoderStatus> InputPipeline::list_encoders(TimePoint now) const {

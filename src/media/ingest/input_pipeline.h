@@ -43,7 +43,7 @@ class InputPipeline {
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
   // The program that each sender relays if its PAT lists it. An active sender of a multiplex that
-  // does not list it replaces the choice. The constructor's `program_number` overrides both.
+  // does not list it replaces the choice. With the constructor's `program_number`, there is none.
   void set_chosen_program(std::uint16_t program_number);
   [[nodiscard]] std::optional<std::uint16_t> get_chosen_program() const;
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;

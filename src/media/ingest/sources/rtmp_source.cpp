@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <list>
+#include <span>
 
 #include "base/token_bucket.h"
 #include "drivers/posix/clock.h"
@@ -155,11 +156,10 @@ class RtmpSource final : public Source {
     const auto enforce_limit = [&](const std::vector<Connection*>& group, std::size_t max_count) {
       if (group.size() > max_count) {
         // Of equal ranks, the oldest. The newest connection has had no time to send.
-        Connection* idle_connection =
-            std::ranges::min(group, {}, [&](const Connection* connection) {
-              return std::pair(
-                  splitter.get_eviction_rank(connection->name),
-                  connection->receive_time > infinite_past || connection == group.back());
+        Connection* idle_connection = std::ranges::min(
+            std::span(group).first(group.size() - 1), {}, [&](const Connection* connection) {
+              return std::pair(splitter.get_eviction_rank(connection->name),
+                               connection->receive_time > infinite_past);
             });
         abort_connection(now, *idle_connection,
                          fmt::format("it is the most idle of {} connections", group.size()),
