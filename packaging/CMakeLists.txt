@@ -64,7 +64,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "Every role, the player, the operator's commands and the pages.")
 # FFmpeg and libsrt are loaded with dlopen, which dpkg-shlibdeps cannot see.
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS
-    "adduser, libavcodec59, libavformat59, libavutil57, libsrt1.5-openssl, libswscale6")
+    "adduser, libavcodec59, libavformat59, libavutil57, libsrt1.5-openssl, libswscale6, procps")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS "etcd-server, prometheus")
 set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS rsync)
 set(CPACK_DEBIAN_FOG_DESCRIPTION "The fog node alone, as a small static program for homes.")

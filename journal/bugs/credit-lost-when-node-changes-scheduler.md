@@ -36,6 +36,9 @@ overstates.
 The first receipt stays, because released players send one report to several schedulers, and only one may count it.
 Those players still have this bug.
 
+My first version dropped all requests for a revoked node. `test_match_day.py` then showed that node 24% short, because its last
+bytes before the revocation are requested after it. It now uses up its earlier allowance, and only the rest is dropped.
+
 ## Cost
 
 5 bytes per grant, 2 or 3 per renewal, and one request and reply per player and 5 s. These have their own rate limit, so

@@ -23,3 +23,5 @@ the quota until it is corrected, since it cannot be told from a router that was 
 
 `OwnerControlsTest.AWrongDateAtOneStartNeitherRenewsTheQuotaNorStopsItsRenewal` and the three tests after it show it.
 Both scripts pass.
+`test_roles_keep_the_log_the_controls_and_the_usage` asserted that its fixture's month 9999-12 stays, which is this bug. It now
+asserts the clock's month, and still the stored usage.

@@ -26,6 +26,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This server cannot read its key files or the login keys, and uses the previous ones.
+      - alert: FogrelayKeysDiffer
+        expr: min by (job) (fogrelay_key_ring_digest) != max by (job) (fogrelay_key_ring_digest)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Some servers have other keys than the rest.
       - alert: FogrelayViewersStarved
         expr: sum(fogrelay_edge_players_starved) > 0
         for: 10s
@@ -117,6 +123,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This origin cannot read etcd, so it cannot take over.
+      - alert: FogrelayEtcdMemberFailing
+        expr: fogrelay_origin_etcd_members_failing > 0 and fogrelay_origin_etcd_failing == 0
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: A member of etcd fails, so the loss of another would prevent a failover.
       - alert: FogrelayInputStopped
         expr: >-
           rate(fogrelay_origin_input_bytes_total[15s]) == 0

@@ -63,7 +63,8 @@ std::optional<ClusterInfo> open_site_list(const ClusterInfo& cluster, ByteView s
     return verify_signature(signed_list.first(sizeof(Signature)), to_byte_view(message), key);
   };
   if (!has_signed(cluster.origin_public_key) &&
-      std::none_of(other_keys.rbegin(), other_keys.rend(), has_signed)) {
+      std::none_of(other_keys.rbegin(), other_keys.rend(), has_signed) &&
+      std::ranges::none_of(cluster.earlier_origin_keys, has_signed)) {
     return std::nullopt;
   }
   auto list = decode_message<SiteListMessage>(body);

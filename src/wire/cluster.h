@@ -37,6 +37,8 @@ struct ClusterInfo {
   Key256 server_public_key{};           // X25519. Authenticates origins, edges and schedulers.
   std::uint32_t site_list_version = 0;  // A signed list with a higher version replaces `sites`.
   TrackId initial_track_id;             // The track on which every role starts.
+  // Those that the client trusted before origin_public_key. One may have signed the site list.
+  std::vector<Key256> earlier_origin_keys;
 };
 
 // Where a home is. A member that is not set is unknown.

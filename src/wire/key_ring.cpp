@@ -87,6 +87,11 @@ ContentKey KeyRing::derive_content_key(TrackId track_id, std::uint32_t key_id) c
   return wire::derive_content_key(get_chunk_generation(key_id).secret, track_id, key_id);
 }
 
+std::uint64_t KeyRing::compute_digest() const {
+  const Key256 hash = hash_certificate(get_version(), generations_.back().certificate);
+  return read_big_endian<std::uint64_t>(hash.data()) >> 16;
+}
+
 std::uint64_t KeyRing::derive_viewer_id(std::string_view subject) const {
   return wire::derive_viewer_id(generations_.front().secret, subject);
 }

@@ -43,6 +43,8 @@ class KeyRing {
   [[nodiscard]] std::uint32_t get_version() const {
     return get_newest_generation() + phase_.active + phase_.first_accepted + phase_.first_fog;
   }
+  // A hash of the version and the newest public keys, which a double holds exactly.
+  [[nodiscard]] std::uint64_t compute_digest() const;
   [[nodiscard]] const KeyPhase& get_phase() const { return phase_; }
   [[nodiscard]] Generation get_newest_generation() const {
     return static_cast<Generation>(generations_.size() - 1);

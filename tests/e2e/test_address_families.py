@@ -77,6 +77,22 @@ def test_a_player_reports_an_unknown_name_and_plays_once_it_resolves(
     wait_for_playback([player], 1)
 
 
+def test_a_server_on_all_addresses_answers_the_machines_own_name(start_servers, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.write_text(f"127.0.1.1 {SITE_NAME}\n")
+    cluster = start_servers("--site-count", 1)
+    (edge,) = cluster.get_members("edge")
+    config_path = cluster.directory / f"{edge.name}.toml"
+    port = re.search(r'edge = ".*:(\d+)"', (cluster.directory / "cluster.toml").read_text())[1]
+    text = re.sub(r"(?m)^bind = .*\n", "", config_path.read_text())
+    config_path.write_text(f'bind = "0.0.0.0:{port}"\n{text}')
+    restart_member(cluster, edge)
+    replace_addresses(cluster.directory / "cluster.toml", rf'"{SITE_NAME}:\1"')
+    player = use_hosts_file(cluster, hosts_path).start_player()
+    wait_for_playback([player], 1)
+    assert "TCP" not in player.read_log()
+
+
 def test_an_edge_logs_that_it_cannot_reach_its_origins_family(start_servers):
     cluster = start_servers("--site-count", 1)
     (edge,) = cluster.get_members("edge")

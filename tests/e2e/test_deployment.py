@@ -27,6 +27,7 @@ FAKE_PROGRAMS = {
         if [ "$1" = -l ]; then shift 2; fi
         etc=$MACHINES/${1#root@}
         shift
+        if [ -e "$etc.off" ]; then exit 255; fi
         mkdir -p "$etc/fogrelay" "$etc/sysctl.d" "$etc/default"
         printf '%s:x:%s:%s::/:\n' root 0 0 fogrelay 990 990 etcd 991 991 > "$etc/passwd"
         printf '%s:x:%s:\n' root 0 fogrelay 990 > "$etc/group"
@@ -35,6 +36,19 @@ FAKE_PROGRAMS = {
     "systemctl": 'echo "$@" >> /etc/systemctl-calls',
     "sysctl": "",
 }
+
+
+def install_fake_programs(directory: Path) -> dict[str, str]:
+    """Returns the environment in which `deploy` uses them."""
+    (directory / "bin").mkdir()
+    for name, script in FAKE_PROGRAMS.items():
+        (directory / "bin" / name).write_text(f"#!/bin/sh -e\n{script}\n")
+        (directory / "bin" / name).chmod(0o755)
+    return os.environ | {
+        "PATH": f"{directory}/bin:{os.environ['PATH']}",
+        "MACHINES": str(directory / "etc"),
+        "FOGRELAY_OPERATOR_CONFIG": str(directory / "cluster" / "operator.toml"),
+    }
 
 
 class Machines:
@@ -50,15 +64,7 @@ class Machines:
             for prefix in 192.0.2.254/24 198.51.100.254/24 10.0.255.254/16; do
               ip address add $prefix dev lan
             done""")
-        (directory / "bin").mkdir()
-        for name, script in FAKE_PROGRAMS.items():
-            (directory / "bin" / name).write_text(f"#!/bin/sh -e\n{script}\n")
-            (directory / "bin" / name).chmod(0o755)
-        self.environment = os.environ | {
-            "PATH": f"{directory}/bin:{os.environ['PATH']}",
-            "MACHINES": str(directory / "etc"),
-            "FOGRELAY_OPERATOR_CONFIG": str(self.cluster_directory / "operator.toml"),
-        }
+        self.environment = install_fake_programs(directory)
 
     def run_in_cluster_directory(self, *arguments: object, check: bool = True) -> str:
         options = {"cwd": self.cluster_directory, "env": self.environment, "check": check}

@@ -1,7 +1,9 @@
 """Boxes that start from one URL and one code, and what operators see of them."""
 
+import shutil
 import signal
 
+import pytest
 from cluster import FogNode, wait_for_log
 from fleet import Fleet, parse_csv, wait_for_states
 from key_rotation import rotate_cluster_keys
@@ -41,6 +43,7 @@ def test_box_enrols_once_and_keeps_its_cluster_file_current(start_cluster, pool,
     wait_for_states([absent_box], "ready")
 
 
+@pytest.mark.slow
 def test_idle_box_and_stopped_box_outlast_a_rotation(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 0)
     operator = Operator(cluster)
@@ -51,14 +54,35 @@ def test_idle_box_and_stopped_box_outlast_a_rotation(start_cluster, stream_path)
     wait_for_states([idle_box, stopped_box], "idle")
     stop_process(stopped_box.process)
 
-    # The test's overlap is shorter than a check-in, so the third step waits for the new token.
-    sync_command = f"""cd {cluster.directory} && echo >> steps
-        while [ $(wc -l < steps) = 3 ] && ! find . -name updated_identity.toml | grep -q .
-        do sleep 0.2; done"""
-    arguments = ["--retire-fog-tokens", "--sync-command", sync_command]
-    rotate_cluster_keys(cluster, operator, *arguments, timeout_s=90)
+    # The test's overlap is shorter than the interval of check-ins.
+    rotate_cluster_keys(cluster, operator, "--retire-fog-tokens", timeout_s=120)
     operator.send_control("start-match")
     wait_for_states([idle_box, fleet.start_box(1)], "ready")
+
+
+@pytest.mark.slow
+def test_box_enrols_again_after_a_restore_of_earlier_keys(start_cluster, tmp_path):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    operator = Operator(cluster)
+    fleet = Fleet(cluster, find_free_address())
+    service = fleet.start_service()
+    box = fleet.start_box(1)
+    wait_for_states([box], "ready")
+    backup = shutil.copytree(cluster.directory / "keys", tmp_path / "backup")
+    rotate_cluster_keys(cluster, operator)
+    wait_until(lambda: list(tmp_path.rglob("updated_identity.toml")), "the renewed token")
+
+    stop_process(box.process)
+    stop_process(service)
+    servers = [m for role in ("origin", "edge", "scheduler") for m in cluster.get_members(role)]
+    for server in servers:
+        cluster.kill_member(server)
+        shutil.rmtree(cluster.directory / "data" / server.name)
+    shutil.copytree(backup, cluster.directory / "keys", dirs_exist_ok=True)
+    for server in servers:
+        cluster.restart_member(server)
+    fleet.start_service()
+    wait_for_states([fleet.start_box(1)], "ready")
 
 
 def test_wrong_code_is_explained_and_never_logged(start_cluster, tmp_path):

@@ -51,7 +51,9 @@ def test_rotation_causes_no_skip_and_ends_the_old_secrets(start_cluster, stream_
     named_operator.send_control("resume-joins")
     operator.send_control("resume-joins")
 
-    second_keys = rotate_cluster_keys(cluster, operator, "--retire-fog-tokens").stdout
+    # The last step waits 45 s for idle fog nodes.
+    result = rotate_cluster_keys(cluster, operator, "--retire-fog-tokens", timeout_s=120)
+    second_keys = result.stdout
     assert set(first_keys.splitlines()).isdisjoint(second_keys.splitlines())
     entries = map(json.loads, operator.run_command("audit").stdout.splitlines())
     assert [entry["server_count"] for entry in entries if entry["action"] == "rotate"] == [5] * 7
@@ -104,6 +106,34 @@ def test_interrupted_rotation_continues_and_servers_restart_with_it(start_cluste
     for server in cluster.get_members("origin") + cluster.get_members("edge"):
         operator.restart_server(server)
     wait_for_playback([cluster.start_player()], 1)
+
+
+def test_rotation_skips_a_machine_that_the_sync_command_cannot_reach(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    arguments = [cluster, Operator(cluster), "--sync-command", "exit 75"]
+    assert "--skip-unreachable" in rotate_cluster_keys(*arguments, check=False).stderr
+    assert "generation 2: retired" in rotate_cluster_keys(*arguments, "--skip-unreachable").stderr
+
+
+def test_rotation_fails_if_the_servers_have_another_operators_keys(start_cluster, tmp_path):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 0)
+    operator = Operator(cluster)
+    other_keys = shutil.copytree(cluster.directory / "keys", tmp_path / "other-keys")
+    # The other operator's first step reaches the servers while this one's is being copied.
+    rotate = f"{FOGRELAY} rotate --config {operator.config_path} --key-dir {cluster.directory}/keys"
+    options = ["--key-dir", other_keys, "--overlap-s", 3, "--timeout-s", 30, "--sync-command"]
+    sync_command = f"{rotate} --sync-command false; true"
+    result = operator.run_command("rotate", *options, sync_command, check=False)
+    assert result.returncode == 1 and "has other keys" in result.stderr
+
+
+def test_operator_keeps_the_credential_if_the_new_one_cannot_be_written(tmp_path):
+    arguments = ["token", "operator", "--key-dir", tmp_path, "--name", "first", "--output"]
+    run_fogrelay("keygen", "--key-dir", tmp_path)
+    run_fogrelay(*arguments, tmp_path / "credential")
+    operators_text = (tmp_path / "operators").read_text()
+    assert run_fogrelay(*arguments, tmp_path / "absent" / "credential", check=False).returncode == 1
+    assert (tmp_path / "operators").read_text() == operators_text
 
 
 def test_one_operator_is_revoked_and_the_audit_log_has_every_request(start_cluster, stream_path):

@@ -57,6 +57,10 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
     cluster.kill_member(etcd_member)
     shutil.rmtree(cluster.directory / "data" / leader.name)
     wait_for_playback(players, 3)
+    survivor = origins[origins.index(leader) - 1]
+    wait_until(
+        lambda: survivor.get_metrics()["origin_etcd_members_failing"] == 1, "the lost member"
+    )
     cluster.restart_member(leader)
     cluster.restart_member(etcd_member)
     audit_origins(cluster)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 from cluster import FogNode, wait_for_log
@@ -61,11 +62,13 @@ def deployment(pool, internet):
 
 
 def test_roles_keep_the_log_the_controls_and_the_usage(deployment):
+    first_month = time.strftime("%Y-%m", time.gmtime())
     node = FogNode(deployment.start_role("fog"), deployment.make_command("fog", "fog-0.toml"))
     wait_for_log(node.process, "uses UDP")
     status = node.run_control("status")
-    expected = {"state": "paused", "upload_cap_mbps": "12.5", "month": "9999-12"}
-    assert expected.items() <= status.items()
+    assert {"state": "paused", "upload_cap_mbps": "12.5"}.items() <= status.items()
+    # The stored month is 9999-12, and its usage counts for the month of the clock.
+    assert status["month"] in (first_month, time.strftime("%Y-%m", time.gmtime()))
     assert float(status["used_gb"]) >= 0.000008
 
     deployment.start_servers()

@@ -290,6 +290,30 @@ tests:
               summary: This origin cannot read etcd, so it cannot take over.
   - interval: 5s
     input_series:
+      - { series: 'fogrelay_origin_etcd_failing{job="fogrelay"}', values: 0x48 }
+      - { series: 'fogrelay_origin_etcd_members_failing{job="fogrelay"}', values: 0x24 1x23 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: FogrelayEtcdMemberFailing, exp_alerts: [] }
+      - eval_time: 2m50s
+        alertname: FogrelayEtcdMemberFailing
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: A member of etcd fails, so the loss of another would prevent a failover.
+  - interval: 5s
+    input_series:
+      - { series: 'fogrelay_key_ring_digest{job="fogrelay", instance="a"}', values: 1x24 2x48 }
+      - { series: 'fogrelay_key_ring_digest{job="fogrelay", instance="b"}', values: 1x73 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: FogrelayKeysDiffer, exp_alerts: [] }
+      - eval_time: 5m
+        alertname: FogrelayKeysDiffer
+        exp_alerts:
+          - exp_labels: { severity: critical, job: fogrelay }
+            exp_annotations:
+              summary: Some servers have other keys than the rest.
+  - interval: 5s
+    input_series:
       - series: 'fogrelay_origin_track_discarded_input_bytes_total{stream="main", rendition="low"}'
         values: 0x24 1x23
     alert_rule_test:

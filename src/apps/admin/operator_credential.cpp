@@ -61,15 +61,18 @@ std::optional<OperatorCredential> parse_operator_credential(std::string_view tex
   return OperatorCredential{*seed, std::string{name}};
 }
 
-std::string add_operator(const std::filesystem::path& operators_path, const std::string& name) {
+std::string add_operator(const std::filesystem::path& operators_path, const std::string& name,
+                         const std::function<void(const std::string&)>& save_credential) {
   const Key256 seed = generate_system_seed();
   std::map<std::string, Key256> keys = read_operators(operators_path);
   keys[validate_operator_name(name)] = derive_origin_public_key(seed);
   std::string text;
   for (const auto& [key_name, key] : keys)
     text += fmt::format("{} {}\n", key_name, format_key(key));
+  std::string credential = fmt::format("{}:{}", name, format_key(seed));
+  if (save_credential) save_credential(credential);
   posix::write_text_file(operators_path, text, posix::FileAccess::everyone);
-  return fmt::format("{}:{}", name, format_key(seed));
+  return credential;
 }
 
 std::optional<Key256> find_operator_key(const std::filesystem::path& operators_path,

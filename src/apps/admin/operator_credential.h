@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -26,9 +27,10 @@ std::string validate_operator_name(const std::string& name);
 [[nodiscard]] std::optional<OperatorCredential> parse_operator_credential(std::string_view text);
 
 // Creates a credential and returns its text. Its public key replaces that of `name` in the file at
-// `operators_path`, which has one line "NAME KEY" per operator.
-[[nodiscard]] std::string add_operator(const std::filesystem::path& operators_path,
-                                       const std::string& name);
+// `operators_path`, which has one line "NAME KEY" per operator. If `save_credential` throws, the
+// operator's previous credential stays valid.
+std::string add_operator(const std::filesystem::path& operators_path, const std::string& name,
+                         const std::function<void(const std::string&)>& save_credential = {});
 // Returns nullopt if the file or the name is absent. Throws std::runtime_error if it is unreadable.
 [[nodiscard]] std::optional<Key256> find_operator_key(const std::filesystem::path& operators_path,
                                                       const std::string& name);

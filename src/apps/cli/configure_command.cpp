@@ -20,7 +20,8 @@ void run_configure(const ConfigureOptions& options) {
   const bool has_new_sites = launcher::write_deployment_files(deployment, options.output_directory);
   fmt::print("Run {} to copy the files to the machines, and to start their services.\n",
              (options.output_directory / "deploy").string());
-  if (has_new_sites) fmt::print("The sites have changed: then run `fogrelay control set-sites`.\n");
+  if (has_new_sites)
+    fmt::print("The list of sites has a new version: then run `fogrelay control set-sites`.\n");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "apps/config/cluster_config.h"
 #include "apps/launcher/key_directory.h"
 #include "drivers/posix/clock.h"
+#include "drivers/posix/service.h"
 #include "drivers/posix/text_file.h"
 #include "wire/credentials.h"
 
@@ -107,9 +108,10 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
       "Adds this operator to DIR/operators; default: the shared control secret");
   operator_kind->callback([options, name] {
     if (!name->empty()) {
-      return write_token(*options,
-                         admin::add_operator(options->key_directory / admin::operators_file_name,
-                                             options->operator_name));
+      const posix::FileDescriptor lock = posix::lock_directory(options->key_directory);
+      admin::add_operator(options->key_directory / admin::operators_file_name,
+                          options->operator_name, std::bind_front(write_token, *options));
+      return;
     }
     const Key256 secret =
         launcher::read_key_file(options->key_directory / launcher::cluster_secret_file_name);

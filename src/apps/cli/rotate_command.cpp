@@ -1,5 +1,7 @@
 // `fogrelay rotate`: replaces the cluster secret and the signing key of a running cluster.
 #include <fmt/format.h>
+#include <sys/wait.h>
+#include <sysexits.h>
 
 #include <CLI/CLI.hpp>
 #include <thread>
@@ -10,9 +12,14 @@
 #include "base/random.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/service.h"
+#include "transport/check_in.h"
 
 namespace fogrelay::cli {
 namespace {
+
+// An idle fog node learns of a new token at its next check-in, which it may have to repeat, and
+// then wakes to fetch it.
+constexpr Duration fog_renewal_duration = 2 * check_in_interval + 5s;
 
 struct RotateOptions {
   std::filesystem::path config_path;
@@ -50,6 +57,8 @@ class Rotation {
     complete_rotation();
     if (options_.retires_fog_tokens) {
       wait_for_overlap();
+      std::this_thread::sleep_for(activation_time_ + fog_renewal_duration -
+                                  posix::get_monotonic_time());
       run_step("retired the earlier fog tokens", ring_.retire_fog_tokens());
     }
     fmt::print("{}",
@@ -65,6 +74,7 @@ class Rotation {
     if (ring_.get_phase().active < ring_.get_newest_generation()) {
       wait_for_overlap();
       run_step("activated the new keys", ring_.activate_generation());
+      activation_time_ = posix::get_monotonic_time();
     }
     if (ring_.get_phase().first_accepted < ring_.get_phase().active) {
       wait_for_overlap();
@@ -79,14 +89,22 @@ class Rotation {
     fmt::print(stderr, "generation {}: {}\n", ring_.get_newest_generation(), description);
   }
 
+  void run_sync_command() const {
+    const int status = std::system(("exec >&2\n" + options_.sync_command).c_str());
+    const bool is_partial = WIFEXITED(status) && WEXITSTATUS(status) == EX_TEMPFAIL;
+    if (status == 0 || (is_partial && options_.skips_unreachable)) return;
+    throw std::runtime_error(fmt::format("--sync-command failed; repeat the command to continue{}",
+                                         is_partial ? ", with --skip-unreachable" : ""));
+  }
+
   void distribute_files() {
     if (options_.sync_command.empty()) {
       fmt::print(stderr,
                  "waiting until every server has {0}/cluster_secret, and every origin "
                  "{0}/signing_seed\n",
                  options_.key_directory.string());
-    } else if (std::system(("exec >&2\n" + options_.sync_command).c_str()) != 0) {
-      throw std::runtime_error("--sync-command failed; repeat the command to continue");
+    } else {
+      run_sync_command();
     }
     const TimePoint deadline = posix::get_monotonic_time() + from_seconds(options_.timeout_seconds);
     std::vector<admin::ServerReply> outdated;
@@ -107,12 +125,18 @@ class Rotation {
         continue;
       }
       const double version = reply.status->get_metric("key_ring_version");
-      if (version > ring_.get_version()) {
-        throw std::runtime_error(fmt::format("{} has newer keys than {}",
-                                             admin::format_endpoint(reply.endpoint),
-                                             options_.key_directory.string()));
+      const double digest = reply.status->get_metric("key_ring_digest");  // 0 before 0.2.1.
+      const bool is_same_version = version == ring_.get_version();
+      if (version > ring_.get_version() ||
+          (is_same_version && digest != 0 &&
+           digest != static_cast<double>(ring_.compute_digest()))) {
+        throw std::runtime_error(
+            fmt::format("{} has {} keys than {}; use the keys of the operator who rotated last",
+                        admin::format_endpoint(reply.endpoint), is_same_version ? "other" : "newer",
+                        options_.key_directory.string()));
       }
-      if (version == ring_.get_version()) continue;
+      // With invalid files, the server would not keep its keys through a restart.
+      if (is_same_version && reply.status->get_metric("key_files_invalid") == 0) continue;
       has_outdated_reply_ = true;
       outdated.push_back({.endpoint = reply.endpoint,
                           .error = reply.status->get_metric("key_files_invalid") > 0
@@ -133,7 +157,8 @@ class Rotation {
   admin::OperatorConfig config_;
   posix::FileDescriptor directory_lock_;
   KeyRing ring_;
-  bool has_outdated_reply_ = false;  // A server has answered with an earlier version.
+  TimePoint activation_time_;
+  bool has_outdated_reply_ = false;  // A server has answered without the files of ring_.
 };
 
 }  // namespace
@@ -147,7 +172,8 @@ void add_rotate_command(CLI::App& app, int& /*exit_code*/) {
       ->required()
       ->check(CLI::ExistingDirectory);
   command->add_option("--sync-command", options->sync_command,
-                      "Shell command that copies the two key files to the servers, at each step");
+                      "Shell command that copies the two key files to the servers, at each step. "
+                      "Exit status 75 means that only unreachable machines lack them");
   command
       ->add_option("--overlap-s", options->overlap_seconds,
                    "Time between steps, in which homes receive keys and leases")
@@ -156,8 +182,9 @@ void add_rotate_command(CLI::App& app, int& /*exit_code*/) {
   command->add_option("--timeout-s", options->timeout_seconds, "Time for servers to load a step")
       ->check(CLI::Range(1.0, 86400.0))
       ->capture_default_str();
-  command->add_flag("--skip-unreachable", options->skips_unreachable,
-                    "Ignore stopped servers, which then need the files before they start");
+  command->add_flag(
+      "--skip-unreachable", options->skips_unreachable,
+      "Ignore stopped servers and machines, which then need the files before they start");
   command->add_flag("--retire-fog-tokens", options->retires_fog_tokens,
                     "After the rotation, also refuse the fog tokens of earlier cluster secrets");
   command->callback([options] { Rotation{*options}.run_steps(); });

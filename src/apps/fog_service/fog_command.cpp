@@ -78,6 +78,7 @@ class IdentityService {
   }
 
   void update_node(TimePoint now, fog::ManagedNode& node) {
+    if (store_) store_->continue_writing();
     if (!updater_ || !store_) return;
     if (const std::optional<BoxIdentity> identity = updater_->poll_identity(now, node)) {
       store_->set_base(*identity);

@@ -17,14 +17,32 @@ std::string format_identity(ClusterInfo cluster, const std::string& token) {
 
 }  // namespace
 
-BoxIdentity IdentityStore::read_identity() const {
+IdentityStore::~IdentityStore() {
+  collect_write();
+  continue_writing();
+  collect_write();
+}
+
+void IdentityStore::set_base(BoxIdentity base) {
+  base_ = std::move(base);
+  store_update(*base_.cluster, base_.token);
+}
+
+BoxIdentity IdentityStore::read_identity() {
   try {
     if (!std::filesystem::exists(path_)) return base_;
     const auto table = config_file::ConfigTable::read_file(path_);
-    if (table.get_string("base") != hash_base()) return base_;
+    const std::string token = table.get_string("token");
+    if (table.get_string("base") != hash_base()) {
+      return {table.find_string("base_token") == hash_base_token() ? token : base_.token,
+              base_.cluster};
+    }
     ClusterInfo cluster = config::read_fetched_cluster_info(table);
     cluster.settings = base_.cluster->settings;
-    return {table.get_string("token"), std::make_shared<ClusterInfo>(std::move(cluster))};
+    for (const config_file::ConfigTable& key : table.get_tables("earlier_keys"))
+      cluster.earlier_origin_keys.push_back(config::read_key(key, "origin_public_key"));
+    if (!table.has_key("base_token")) store_update(cluster, token);  // It is from 0.2.0 or earlier.
+    return {token, std::make_shared<ClusterInfo>(std::move(cluster))};
   } catch (const std::runtime_error& error) {
     spdlog::warn("ignoring the stored update: {}", error.what());
     return base_;
@@ -32,16 +50,37 @@ BoxIdentity IdentityStore::read_identity() const {
 }
 
 void IdentityStore::store_update(const ClusterInfo& cluster, const std::string& token) {
-  std::string text = fmt::format("base = \"{}\"\n{}", hash_base(), format_identity(cluster, token));
-  write_ = std::async(std::launch::async, [path = path_, text = std::move(text),
-                                           previous = std::move(write_)]() mutable {
-    if (previous.valid()) previous.get();
-    try {
-      posix::write_text_file(path, text, posix::FileAccess::owner_only);
-    } catch (const std::system_error& error) {
-      spdlog::error("{}", error.what());
-    }
+  text_ = fmt::format("base = \"{}\"\nbase_token = \"{}\"\n{}", hash_base(), hash_base_token(),
+                      format_identity(cluster, token));
+  for (const Key256& key : cluster.earlier_origin_keys)
+    text_ += fmt::format("\n[[earlier_keys]]\norigin_public_key = \"{}\"\n", format_key(key));
+  needs_write_ = true;
+  continue_writing();
+}
+
+void IdentityStore::continue_writing() {
+  if (write_.valid() && write_.wait_for(0s) != std::future_status::ready) return;
+  collect_write();
+  if (!std::exchange(needs_write_, false)) return;
+  write_ = std::async(std::launch::async, [path = path_, text = text_] {
+    posix::write_text_file(path, text, posix::FileAccess::owner_only);
   });
+}
+
+void IdentityStore::collect_write() {
+  if (!write_.valid()) return;
+  try {
+    write_.get();
+    has_failed_ = false;
+  } catch (const std::system_error& error) {
+    needs_write_ = true;
+    if (!std::exchange(has_failed_, true))
+      spdlog::error("{}; the node's token and sites stay in memory", error.what());
+  }
+}
+
+std::string IdentityStore::hash_base_token() const {
+  return format_key(derive_key({}, "base token", {to_byte_view(base_.token)}));
 }
 
 std::string IdentityStore::hash_base() const {

@@ -22,7 +22,8 @@ std::optional<BoxIdentity> IdentityUpdater::wait_for_identity() {
   sigset_t signal_mask;
   pthread_sigmask(SIG_SETMASK, nullptr, &signal_mask);
   posix::block_stop_signals();
-  for (Duration backoff = 1s; !client_.get_identity().cluster && !try_fetch_identity();
+  for (Duration backoff = 1s;
+       !client_.get_identity().cluster && try_fetch_identity() == FetchResult::failed;
        backoff = std::min(2 * backoff, max_enrolment_backoff)) {
     if (posix::wait_for_stop_signal(random_.add_jitter(backoff))) return std::nullopt;
   }
@@ -36,9 +37,7 @@ std::optional<BoxIdentity> IdentityUpdater::poll_identity(TimePoint now,
                                                           const fog::ManagedNode& node) {
   if (fetch_.valid() && fetch_.wait_for(0s) != std::future_status::ready) return std::nullopt;
   const BoxIdentity& identity = client_.get_identity();
-  const bool is_behind_node =
-      identity.cluster->site_list_version < node.get_cluster().site_list_version;
-  if (fetch_.valid() && fetch_.get() && (!is_behind_node || node.needs_identity())) return identity;
+  if (fetch_.valid() && should_replace_identity(fetch_.get(), node)) return identity;
   if (!node.needs_identity()) {
     repair_time_ = infinite_future;
   } else if (repair_time_ == infinite_future) {
@@ -55,12 +54,23 @@ std::optional<BoxIdentity> IdentityUpdater::poll_identity(TimePoint now,
   return std::nullopt;
 }
 
-bool IdentityUpdater::try_fetch_identity() {
+bool IdentityUpdater::should_replace_identity(FetchResult result,
+                                              const fog::ManagedNode& node) const {
+  const auto& [token, cluster] = client_.get_identity();
+  if (result == FetchResult::changed) {
+    return node.needs_identity() ||
+           cluster->site_list_version >= node.get_cluster().site_list_version;
+  }
+  // The servers that renewed the node's token may have been restored from an earlier backup.
+  return result == FetchResult::unchanged && node.needs_identity() && token != node.get_token();
+}
+
+IdentityUpdater::FetchResult IdentityUpdater::try_fetch_identity() {
   try {
-    return client_.fetch_identity();
+    return client_.fetch_identity() ? FetchResult::changed : FetchResult::unchanged;
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot enrol at {}: {}", url_, error.what());
-    return false;
+    return FetchResult::failed;
   }
 }
 

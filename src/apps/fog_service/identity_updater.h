@@ -21,8 +21,10 @@ class IdentityUpdater {
                                                          const fog::ManagedNode& node);
 
  private:
-  // Returns true if the identity has changed. Logs a failure.
-  bool try_fetch_identity();
+  enum class FetchResult : std::uint8_t { failed, unchanged, changed };
+  FetchResult try_fetch_identity();  // Logs a failure.
+  [[nodiscard]] bool should_replace_identity(FetchResult result,
+                                             const fog::ManagedNode& node) const;
 
   std::string url_;
   EnrolmentClient client_;  // Belongs to the thread of fetch_ while that is valid.
@@ -30,7 +32,7 @@ class IdentityUpdater {
   TimePoint regular_time_;
   TimePoint repair_time_ = infinite_future;
   Duration backoff_{};
-  std::future<bool> fetch_;
+  std::future<FetchResult> fetch_;
 };
 
 }  // namespace fogrelay::fog_service

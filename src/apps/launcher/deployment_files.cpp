@@ -8,6 +8,8 @@
 #include "apps/launcher/etcd_certificates.h"
 #include "apps/launcher/key_directory.h"
 #include "apps/server/server_config.h"
+#include "drivers/http/embedded_files.h"
+#include "drivers/posix/clock.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::launcher {
@@ -31,7 +33,6 @@ constexpr std::string_view header =
     "# Written by `fogrelay configure`. Edit deployment.toml instead of this file.\n";
 
 constexpr std::string_view etcd_environment = R"(ETCD_NAME={name}
-ETCD_DATA_DIR=/var/lib/etcd/fogrelay
 ETCD_INITIAL_CLUSTER={members}
 ETCD_LISTEN_CLIENT_URLS=https://{client}
 ETCD_ADVERTISE_CLIENT_URLS=https://{client}
@@ -50,28 +51,10 @@ ETCD_PEER_CERT_FILE=/etc/etcd/etcd.crt
 ETCD_PEER_KEY_FILE=/etc/etcd/etcd.key
 )";
 
-constexpr std::string_view start_script = R"(cd /etc/fogrelay
-# Servers ask for socket buffers of 4 MiB.
-printf 'net.core.rmem_max = 4194304\nnet.core.wmem_max = 4194304\n' > /etc/sysctl.d/60-fogrelay.conf
-sysctl -q -p /etc/sysctl.d/60-fogrelay.conf
-if [ -f etcd.env ] && ! cmp -s etcd.env /etc/default/etcd; then
-  install -D -m 0600 -o etcd -t /etc/etcd keys/etcd-ca.crt keys/etcd.crt keys/etcd.key
-  install -m 0644 etcd.env /etc/default/etcd
-  systemctl restart --no-block etcd
-fi
-systemctl enable --now {}
-)";
-
-constexpr std::string_view copy_keys_script = R"sh(cd "$(dirname "$0")/machines"
-xargs -P 50 -I IP rsync -rLp --chown=fogrelay:fogrelay ./IP/keys/ 'root@[IP]:/etc/fogrelay/keys/' \
-  < ../machines.txt
-)sh";
-
-constexpr std::string_view deploy_script = R"sh(cd "$(dirname "$0")"
-./copy-keys
-xargs -P 50 -I IP rsync -rLp --exclude /keys ./machines/IP/ 'root@[IP]:/etc/fogrelay/' < machines.txt
-xargs -P 50 -I IP ssh root@IP /etc/fogrelay/start-services < machines.txt
-)sh";
+// It exists while `configure` runs, and after it has failed. It is not empty if the sites changed.
+constexpr std::string_view incomplete_file_name = "configure-incomplete";
+// In each machine's directory. It is empty if the machine has left the deployment.
+constexpr std::string_view services_file_name = "services";
 
 std::string format_admin_address(const Machine& machine, std::uint16_t port) {
   return format_address({.ip = machine.admin_ip.ip, .port = port});
@@ -101,10 +84,8 @@ void write_file(const fs::path& path, std::string_view text) {
   posix::write_text_file(path, std::string{header}.append(text), posix::FileAccess::everyone);
 }
 
-void write_script(const fs::path& path, std::string_view text) {
-  posix::write_text_file(path, fmt::format("#!/bin/sh -e\n{}{}", header, text),
-                         posix::FileAccess::everyone);
-  fs::permissions(path, fs::perms::owner_exec, fs::perm_options::add);
+void write_plain_file(const fs::path& path, std::string_view text) {
+  posix::write_text_file(path, text, posix::FileAccess::everyone);
 }
 
 class DeploymentWriter {
@@ -114,18 +95,80 @@ class DeploymentWriter {
 
   bool write_files() {
     if (fs::create_directories(directory_)) fs::permissions(directory_, fs::perms::owner_all);
+    const bool had_keys = fs::exists(key_directory_ / cluster_secret_file_name);
+    if (fs::exists(cluster_path_)) check_keys();
+    write_scripts();
+    if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
     write_keys();
-    const bool has_new_sites = write_cluster_file();
+    write_cluster_file(had_keys);
+    clear_machines();
     for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
     for (const DeployedSite& site : deployment_.sites) add_site(site);
     for (std::uint32_t index = 0; index < deployment_.packagers.size(); ++index)
       add_packager(index);
     if (deployment_.enrolment) add_enrolment(*deployment_.enrolment);
     write_operator_files();
+    const bool has_new_sites = !fs::is_empty(incomplete_path_);
+    fs::remove(incomplete_path_);
     return has_new_sites;
   }
 
  private:
+  // New keys would replace those of a running cluster, which may be their last copy.
+  void check_keys() const {
+    for (const std::string_view name : generated_key_file_names) {
+      if (fs::exists(key_directory_ / name)) continue;
+      throw std::runtime_error(
+          fmt::format("{} is missing, although {} exists. Restore it from a backup, or run "
+                      "`fogrelay keygen` to "
+                      "replace it on purpose",
+                      (key_directory_ / name).string(), cluster_path_.string()));
+    }
+    const Key256 public_key = read_previous_cluster().server_public_key;
+    const KeyRing ring = read_key_ring(key_directory_);
+    if (std::ranges::none_of(ring.get_generations(), [&](const KeyGeneration& generation) {
+          return generation.certificate.server_public_key == public_key;
+        })) {
+      throw std::runtime_error(fmt::format(
+          "the keys in {} are older than {}, or another cluster's. Restore the current keys, or "
+          "delete that file to use these",
+          key_directory_.string(), cluster_path_.string()));
+    }
+  }
+
+  [[nodiscard]] ClusterInfo read_previous_cluster() const {
+    return *config::read_cluster_info(ConfigTable::read_file(cluster_path_));
+  }
+
+  void write_scripts() const {
+    for (const auto& [name, content] : http::get_deployment_scripts()) {
+      write_plain_file(directory_ / name, content);
+      fs::permissions(directory_ / name, fs::perms::owner_exec, fs::perm_options::add);
+    }
+  }
+
+  // Removes what earlier calls have written, so that a machine has only its present roles' files.
+  void clear_machines() const {
+    fs::create_directories(directory_ / "machines");
+    for (const fs::path& machine : fs::directory_iterator{directory_ / "machines"}) {
+      if (!fs::remove(machine / "start-services") && !fs::exists(machine / services_file_name))
+        continue;
+      write_plain_file(machine / services_file_name, "");
+      for (const char* name : {"origin.toml", "edge.toml", "edge-cluster.toml", "scheduler.toml",
+                               "packager.toml", "enrolment.toml", "etcd.env"}) {
+        fs::remove(machine / name);
+      }
+      for (const std::string_view name : generated_key_file_names) remove_link(machine, name);
+      for (const char* name : {"etcd-ca.crt", "etcd.crt", "etcd.key"}) remove_link(machine, name);
+      remove_link(machine, admin::operators_file_name);
+    }
+  }
+
+  static void remove_link(const fs::path& machine_directory, std::string_view key_name) {
+    const fs::path path = machine_directory / "keys" / key_name;
+    if (fs::is_symlink(path)) fs::remove(path);
+  }
+
   void write_keys() const {
     generate_missing_keys(key_directory_);
     const auto add_missing_file = [&](std::string_view name, const std::string& text) {
@@ -138,21 +181,27 @@ class DeploymentWriter {
     add_missing_file(admin::operators_file_name, "");
   }
 
-  [[nodiscard]] bool write_cluster_file() const {
+  void write_cluster_file(bool had_keys) {
     std::string text = config::format_public_keys(derive_public_keys(key_directory_));
     for (const auto& [id, machine, egress_mbps] : deployment_.sites) {
       text += fmt::format("[[sites]]\nid = {0}\nedge = \"{1}:{2}\"\nscheduler = \"{1}:{3}\"\n", id,
                           machine.host, edge_port, scheduler_port);
     }
-    const fs::path path = directory_ / "cluster.toml";
-    ClusterInfo cluster = *config::read_cluster_info(ConfigTable::parse_text(text, path));
-    cluster.settings = deployment_.settings;
-    const ClusterInfo previous =
-        fs::exists(path) ? *config::read_cluster_info(ConfigTable::read_file(path)) : cluster;
-    const bool has_new_sites = previous.sites != cluster.sites;
-    cluster.site_list_version = previous.site_list_version + (has_new_sites ? 1 : 0);
-    write_file(path, config::format_cluster_info(cluster));
-    return has_new_sites;
+    cluster_ = *config::read_cluster_info(ConfigTable::parse_text(text, cluster_path_));
+    cluster_.settings = deployment_.settings;
+    cluster_.settings.overflow_url.clear();  // Only viewers with a token may learn it.
+    std::uint32_t previous_version = 0;
+    if (fs::exists(cluster_path_)) {
+      const ClusterInfo previous = read_previous_cluster();
+      previous_version = previous.site_list_version;
+      cluster_.site_list_version = previous_version + (previous.sites != cluster_.sites ? 1 : 0);
+    } else if (had_keys) {
+      // The keys are restored, and the cluster's version is unknown. The time is above it.
+      cluster_.site_list_version = static_cast<std::uint32_t>(posix::get_wall_time() / 1s);
+    }
+    if (cluster_.site_list_version != previous_version)
+      write_plain_file(incomplete_path_, "sites\n");
+    write_file(cluster_path_, config::format_cluster_info(cluster_));
   }
 
   [[nodiscard]] fs::path get_machine_directory(const Machine& machine) const {
@@ -170,6 +219,13 @@ class DeploymentWriter {
     link_file(machine, fs::path{"keys"} / name, fs::path{"keys"} / name);
   }
 
+  void add_service_name(const Machine& machine, std::string_view name) {
+    std::vector<std::string>& names = services_by_ip_[format_admin_ip(machine)];
+    names.emplace_back(name);
+    write_plain_file(get_machine_directory(machine) / services_file_name,
+                     fmt::format("{}\n", fmt::join(names, " ")));
+  }
+
   // Returns the file as its role reads it.
   ConfigTable add_service(const Machine& machine, std::string_view name, const std::string& text) {
     const fs::path directory = get_machine_directory(machine);
@@ -179,13 +235,17 @@ class DeploymentWriter {
     fs::permissions(directory / "keys", owner_all);
     link_file(machine, "cluster.toml", "cluster.toml");
     link_key(machine, cluster_secret_file_name);
-    std::vector<std::string>& units = units_by_ip_[format_admin_ip(machine)];
-    units.push_back(fmt::format("fogrelay-{}", name));
-    write_script(directory / "start-services", fmt::format(start_script, fmt::join(units, " ")));
+    add_service_name(machine, name);
+    const bool has_overflow_url = name == "edge" && !deployment_.settings.overflow_url.empty();
+    if (has_overflow_url) {
+      ClusterInfo cluster = cluster_;
+      cluster.settings = deployment_.settings;
+      write_file(directory / "edge-cluster.toml", config::format_cluster_info(cluster));
+    }
     const fs::path path = directory / fmt::format("{}.toml", name);
-    write_file(
-        path,
-        "cluster_file = \"cluster.toml\"\ncluster_secret_file = \"keys/cluster_secret\"\n" + text);
+    write_file(path, fmt::format("cluster_file = \"{}cluster.toml\"\n"
+                                 "cluster_secret_file = \"keys/cluster_secret\"\n{}",
+                                 has_overflow_url ? "edge-" : "", text));
     return ConfigTable::read_file(path);
   }
 
@@ -234,7 +294,8 @@ class DeploymentWriter {
     ingest::validate_ingest_options(server::read_origin_config(table, {}).inputs);
   }
 
-  void add_etcd_member(const Machine& machine) const {
+  void add_etcd_member(const Machine& machine) {
+    add_service_name(machine, "etcd");
     const std::string ip = format_admin_ip(machine);
     generate_etcd_certificate(key_directory_, ip);
     link_key(machine, "etcd-ca.crt");
@@ -265,7 +326,12 @@ class DeploymentWriter {
     const ConfigTable scheduler = add_server(
         site.machine, {Role::scheduler, site.id},
         fmt::format("site_id = {}\n{}{}", site.id, deployment_.scheduler_text, tokens_text));
-    if (!deployment_.has_login_keys) link_key(site.machine, viewer_token_secret_file_name);
+    const fs::path secret_path = fs::path{"keys"} / viewer_token_secret_file_name;
+    if (tokens_text.find(secret_path.string()) != std::string::npos &&
+        (!deployment_.has_login_keys ||
+         !fs::exists(get_machine_directory(site.machine) / secret_path))) {
+      link_key(site.machine, viewer_token_secret_file_name);
+    }
     std::ignore = server::read_edge_config(edge, {});
     std::ignore = server::read_scheduler_config(scheduler, {});
   }
@@ -311,17 +377,18 @@ class DeploymentWriter {
                              return format_address(endpoint.address);
                            })));
     std::string ips;
-    for (const auto& [ip, units] : units_by_ip_) ips += ip + '\n';
-    posix::write_text_file(directory_ / "machines.txt", ips, posix::FileAccess::everyone);
-    write_script(directory_ / "copy-keys", copy_keys_script);
-    write_script(directory_ / "deploy", deploy_script);
+    for (const auto& [ip, names] : services_by_ip_) ips += ip + '\n';
+    write_plain_file(directory_ / "machines.txt", ips);
   }
 
   const Deployment& deployment_;
   fs::path directory_;
   fs::path key_directory_ = directory_ / "keys";
+  fs::path cluster_path_ = directory_ / "cluster.toml";
+  fs::path incomplete_path_ = directory_ / incomplete_file_name;
+  ClusterInfo cluster_;  // As in cluster_path_.
   std::vector<admin::AdminEndpoint> admin_endpoints_;
-  std::map<std::string, std::vector<std::string>> units_by_ip_;
+  std::map<std::string, std::vector<std::string>> services_by_ip_;
 };
 
 }  // namespace

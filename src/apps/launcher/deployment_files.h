@@ -5,8 +5,9 @@
 
 namespace fogrelay::launcher {
 
-// Creates or updates `output_directory`, and keeps its keys. Returns true if the sites differ from
-// those of an earlier call. Throws ConfigError if a role rejects its file.
+// Creates or updates `output_directory`, and keeps its keys. Returns true if the sites may differ
+// from those of the last successful call. Throws ConfigError if a role rejects its file, and
+// std::runtime_error if the keys are not those of that call. Its scripts then refuse to run.
 bool write_deployment_files(const Deployment& deployment,
                             const std::filesystem::path& output_directory);
 

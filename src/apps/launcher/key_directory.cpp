@@ -27,9 +27,7 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   }
   std::vector<std::filesystem::path> created_paths;
-  for (const std::string_view name :
-       {cluster_secret_file_name, signing_seed_file_name, viewer_token_secret_file_name,
-        input_passphrase_file_name, pull_secret_file_name, enrolment_secret_file_name}) {
+  for (const std::string_view name : generated_key_file_names) {
     const std::filesystem::path path = directory / name;
     if (std::filesystem::exists(path)) continue;
     posix::write_text_file(path, config::format_key(generate_system_seed()) + '\n',

@@ -14,6 +14,9 @@ inline constexpr std::string_view input_passphrase_file_name = "input_passphrase
 inline constexpr std::string_view control_secret_file_name = "control_secret";  // Optional.
 inline constexpr std::string_view pull_secret_file_name = "pull_secret";
 inline constexpr std::string_view enrolment_secret_file_name = "enrolment_secret";
+inline constexpr std::array generated_key_file_names{
+    cluster_secret_file_name,   signing_seed_file_name, viewer_token_secret_file_name,
+    input_passphrase_file_name, pull_secret_file_name,  enrolment_secret_file_name};
 
 // Creates the key files that `directory` lacks, readable only by their owner, and never replaces
 // one. Returns the paths that it created.

@@ -18,6 +18,8 @@ KeyWatcher::KeyWatcher(KeySource source, posix::EventLoop& loop,
                    source_.ring->get_phase().active);
     sink.add_count("key_ring_version", "Increases with each step of a key rotation.",
                    source_.ring->get_version());
+    sink.add_count("key_ring_digest", "A hash of the public keys, equal on all servers.",
+                   source_.ring->compute_digest());
     sink.add_count("key_files_invalid",
                    "1 while the key files are invalid, and the previous keys stay in use.",
                    is_invalid_.load());

@@ -174,11 +174,16 @@ void monitor_etcd(const etcd::EtcdOptions& options, posix::EventLoop& loop) {
     sink.add_metric("origin_etcd_failing",
                     "1 while this origin cannot read etcd, and so cannot be elected.",
                     monitor && monitor->is_failing() ? 1 : 0);
+    sink.add_count("origin_etcd_members_failing",
+                   "Members of etcd that do not answer this origin, or that lack a quorum.",
+                   monitor ? monitor->count_failing() : 0);
   });
   if (!monitor) return;
   loop.add_periodic_task(2s, [monitor](TimePoint now) {
     if (!monitor->update_state(now)) return;
-    if (!monitor->is_failing()) return spdlog::info("etcd answers again");
+    if (monitor->count_failing() == 0) return spdlog::info("etcd answers again");
+    if (!monitor->is_failing())
+      return spdlog::warn("etcd has no spare member: {}", monitor->get_error());
     spdlog::error("this origin cannot be elected: {}", monitor->get_error());
   });
 }

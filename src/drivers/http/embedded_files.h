@@ -14,5 +14,7 @@ struct EmbeddedFile {
 [[nodiscard]] std::vector<EmbeddedFile> get_embedded_files();
 // The browser player, in the library site_files. Each file is also there as <name>.gz.
 [[nodiscard]] std::vector<EmbeddedFile> get_site_files();
+// The scripts that `fogrelay configure` writes, in the library fogrelay_launcher.
+[[nodiscard]] std::vector<EmbeddedFile> get_deployment_scripts();
 
 }  // namespace fogrelay::http

@@ -27,7 +27,11 @@ NameLookup look_up_name(const HostPort& name) {
   NameLookup lookup;
   for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     lookup.addresses.push_back(from_socket_address(*entry->ai_addr, Transport::udp));
-    lookup.addresses.back().port = name.port;
+    Address& address = lookup.addresses.back();
+    // Debian gives the machine's own name this address. A server that listens on all addresses
+    // would answer it from 127.0.0.1, and the client would not recognize the server.
+    if (address.ip == parse_address("127.0.1.1:1")->ip) address = *parse_address("127.0.0.1:1");
+    address.port = name.port;
   }
   return lookup;
 }

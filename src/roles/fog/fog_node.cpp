@@ -189,6 +189,11 @@ class FogNodeImpl final : public FogNode {
       ClusterInfo cluster = sites_.get_cluster();
       cluster.origin_public_key = identity_.keys.get_origin_key();
       cluster.server_public_key = identity_.keys.get_server_key();
+      for (const Key256& key : identity_.keys.get_origin_keys()) {
+        if (key == cluster.origin_public_key) break;
+        if (std::ranges::count(cluster.earlier_origin_keys, key) == 0)
+          cluster.earlier_origin_keys.push_back(key);
+      }
       config_.handle_identity_change(cluster, identity_.token);
     }
   }

@@ -43,6 +43,7 @@ class ManagedNode final : public FogNode {
   [[nodiscard]] bool needs_identity() const {
     return check_ins_.is_unanswered() || update_attempt_count_ > 1;
   }
+  [[nodiscard]] const std::string& get_token() const { return config_.token; }
   [[nodiscard]] bool is_duplicate() const { return check_ins_.get_reply().is_duplicate; }
 
  private:

@@ -110,9 +110,10 @@ CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
     const std::optional<Duration> age = verify_receipt(cluster_key_, wall_time, account_id, entry);
     if (!age) continue;
     has_receipt = true;
-    // Returned bytes would count after restore-nodes.
-    if (revoked_nodes_.contains(entry.node_id)) continue;
     const std::uint32_t credited_count = credit_bytes(now, account_id, entry, stream_name);
+    // A revoked node has only its earlier allowance. Returned bytes would count after
+    // restore-nodes.
+    if (revoked_nodes_.contains(entry.node_id)) continue;
     entry.byte_count -= credited_count;
     const bool is_renewed = credited_count > 0 && *age >= receipt_renewal_age;
     if (is_renewed) entry.receipt = issue_cluster_receipt(wall_time, account_id, entry.node_id);

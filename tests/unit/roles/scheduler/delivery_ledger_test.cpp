@@ -118,10 +118,13 @@ TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
   EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 500'000);
 }
 
-TEST_F(CreditRequestTest, NeitherCountsNorReturnsTheBytesOfARevokedNodeOrAWrongReceipt) {
+TEST_F(CreditRequestTest, RevokedNodeEarnsOnlyItsEarlierAllowance) {
   revoked_nodes = {node_id};
-  EXPECT_THAT(request_credit(60s, 1, 100).entries, IsEmpty());
-  revoked_nodes.clear();
+  EXPECT_THAT(request_credit(60s, 1, 600'000).entries, IsEmpty());
+  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 500'000);
+}
+
+TEST_F(CreditRequestTest, NeitherCountsNorReturnsTheBytesOfAWrongReceipt) {
   std::uint32_t serial = 1;
   for (const std::uint32_t wrong_receipt :
        {ledger.issue_receipt(0s, account_id, node_id),

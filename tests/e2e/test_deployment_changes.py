@@ -1,0 +1,182 @@
+"""What `configure` and `deploy` leave on the machines after a change. No server runs."""
+
+import os
+import re
+import shutil
+import tomllib
+
+import pytest
+from processes import run_command, run_fogrelay
+from test_deployment import install_fake_programs
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need root")
+
+SITE_IPS = ("10.0.1.1", "10.0.1.2")
+ORIGIN_IPS = ("10.0.0.1", "10.0.0.2", "10.0.0.3")
+SITE_KEY_NAMES = {"cluster_secret", "operators", "viewer_token_secret"}
+
+
+class Deployment:
+    def __init__(self, directory):
+        self.directory, self.cluster = directory, directory / "cluster"
+        self.environment = install_fake_programs(directory)
+
+    def run_configure(self, origin_ips=ORIGIN_IPS[:1], site_ips=SITE_IPS, text="", check=True):
+        describe_machine = 'host = "{0}"\nadmin_ip = "{0}"\n'.format
+        tables = [f"[[origins]]\n{describe_machine(ip)}" for ip in origin_ips]
+        for index, ip in enumerate(site_ips):
+            tables.append(f"[[sites]]\nid = {index}\negress_mbps = 50\n{describe_machine(ip)}")
+        path = self.directory / "deployment.toml"
+        path.write_text("".join(tables) + f"[origin]\nmean_rate_kbps = 500\n{text}")
+        return run_fogrelay("configure", path, "--output-dir", self.cluster, check=check)
+
+    def run_script(self, name="deploy", cluster=None, check=True):
+        return run_command((cluster or self.cluster) / name, env=self.environment, check=check)
+
+    def deploy_machines(self, **options):
+        self.run_configure(**options)
+        for path in self.directory.glob("etc/*/systemctl-calls"):
+            path.write_text("")
+        return self.run_script()
+
+    def read_file(self, ip, name):
+        return (self.directory / "etc" / ip / name).read_text()
+
+    def list_keys(self, ip):
+        return set(os.listdir(self.directory / "etc" / ip / "fogrelay" / "keys"))
+
+    def get_off_path(self, ip):
+        return self.directory / "etc" / f"{ip}.off"
+
+    def list_etcd_directories(self, ips):
+        return {re.search("DATA_DIR=(.*)", self.read_file(ip, "default/etcd"))[1] for ip in ips}
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    return Deployment(tmp_path)
+
+
+def stage_keys(cluster):
+    """Runs the first step of a rotation, without servers."""
+    options = ["--config", cluster / "operator.toml", "--key-dir", cluster / "keys"]
+    text = (cluster / "operator.toml").read_text()
+    (cluster / "operator.toml").write_text(re.sub(r"10\.0\.(\d)\.", r"127.77.\1.", text))
+    run_fogrelay("rotate", *options, "--skip-unreachable", "--sync-command", "false", check=False)
+    assert "generations" in (cluster / "keys" / "cluster_secret").read_text()
+
+
+def test_moved_origin_stops_and_its_machine_loses_its_keys(deployment):
+    deployment.deploy_machines(origin_ips=SITE_IPS[:1])
+    certificate_path = deployment.directory / "etc" / SITE_IPS[0] / "fogrelay/keys/edge.pem"
+    certificate_path.write_text("the operator's own file")
+    deployment.deploy_machines()
+    assert deployment.list_keys(SITE_IPS[0]) == SITE_KEY_NAMES | {"edge.pem"}
+    assert "disable --now fogrelay-origin" in deployment.read_file(SITE_IPS[0], "systemctl-calls")
+
+    deployment.get_off_path(ORIGIN_IPS[0]).touch()
+    assert "has left" in deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2]).stderr
+    deployment.get_off_path(ORIGIN_IPS[0]).unlink()
+    deployment.run_script()
+    assert deployment.list_keys(ORIGIN_IPS[0]) == set()
+    assert "disable --now fogrelay-origin" in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")
+
+
+def test_machine_that_is_off_does_not_hold_up_the_others(deployment):
+    deployment.deploy_machines()
+    deployment.get_off_path(SITE_IPS[0]).touch()
+    deployment.run_configure(site_ips=(*SITE_IPS, "10.0.1.3"))
+    result = deployment.run_script(check=False)
+    assert result.returncode == 75 and SITE_IPS[0] in result.stderr
+    assert "fogrelay-edge" in deployment.read_file("10.0.1.3", "systemctl-calls")
+
+
+def test_other_keys_never_replace_those_of_the_machines(deployment):
+    deployment.deploy_machines()
+    secret = deployment.read_file(SITE_IPS[0], "fogrelay/keys/cluster_secret")
+    shutil.rmtree(deployment.cluster / "keys")
+    assert "Restore it from a backup" in deployment.run_configure(check=False).stderr
+    assert deployment.run_script(check=False).returncode == 1
+    shutil.rmtree(deployment.cluster)
+    deployment.run_configure()
+    assert "another cluster's" in deployment.run_script(check=False).stderr
+    assert deployment.read_file(SITE_IPS[0], "fogrelay/keys/cluster_secret") == secret
+
+
+def test_only_the_first_of_two_rotations_reaches_the_machines(deployment, tmp_path):
+    deployment.deploy_machines()
+    earlier, rival = (
+        shutil.copytree(deployment.cluster, tmp_path / name, symlinks=True) for name in "ab"
+    )
+    stage_keys(deployment.cluster)
+    stage_keys(rival)
+    deployment.run_script("copy-keys")
+    for cluster in (earlier, rival):
+        assert deployment.run_script("copy-keys", cluster, check=False).returncode == 1
+    for ip in (ORIGIN_IPS[0], *SITE_IPS):
+        installed_text = deployment.read_file(ip, "fogrelay/keys/cluster_secret")
+        assert installed_text == (deployment.cluster / "keys" / "cluster_secret").read_text()
+
+
+def test_restored_keys_give_a_higher_site_list_version(deployment):
+    def read_version():
+        cluster = tomllib.loads((deployment.cluster / "cluster.toml").read_text())
+        return cluster.get("site_list_version", 0)
+
+    deployment.run_configure(site_ips=SITE_IPS[:1])
+    deployment.run_configure()
+    assert read_version() == 1
+    (deployment.cluster / "cluster.toml").unlink()
+    assert "set-sites" in deployment.run_configure().stdout
+    assert read_version() > 1
+
+
+def test_failed_configure_is_not_deployed_and_its_advice_is_kept(deployment):
+    deployment.deploy_machines(site_ips=SITE_IPS[:1])
+    assert deployment.run_configure(text="buffer_kbits = 1\n", check=False).returncode == 1
+    assert "configure` failed" in deployment.run_script(check=False).stderr
+    assert "buffer_kbits" not in deployment.read_file(ORIGIN_IPS[0], "fogrelay/origin.toml")
+    assert "set-sites" in deployment.run_configure().stdout
+
+
+def test_only_edges_get_the_overflow_url(deployment):
+    url = "https://cdn.example.com/index.m3u8"
+    deployment.deploy_machines(text=f'[settings]\noverflow_url = "{url}"\n')
+    assert url not in (deployment.cluster / "cluster.toml").read_text()
+    edge = tomllib.loads(deployment.read_file(SITE_IPS[0], "fogrelay/edge.toml"))
+    assert url in deployment.read_file(SITE_IPS[0], f"fogrelay/{edge['cluster_file']}")
+
+
+def test_etcd_gets_renewed_certificates_and_keeps_its_cluster(deployment):
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+    directories = deployment.list_etcd_directories(ORIGIN_IPS)
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+    assert "restart" not in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")
+    for path in deployment.cluster.glob("keys/etcd-*"):
+        path.unlink()
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+    assert deployment.list_etcd_directories(ORIGIN_IPS) == directories
+    for ip in ORIGIN_IPS:
+        certificate = (deployment.cluster / "keys" / f"etcd-{ip}.crt").read_text()
+        assert deployment.read_file(ip, "etcd/etcd.crt") == certificate
+        assert "restart --no-block etcd" in deployment.read_file(ip, "systemctl-calls")
+        unit_text = deployment.read_file(ip, "systemd/system/etcd.service.d/fogrelay.conf")
+        assert "After=network-online.target" in unit_text and "Restart=always" in unit_text
+
+
+def test_etcd_is_created_anew_for_a_moved_or_destroyed_origin(deployment):
+    moved_ips = (*ORIGIN_IPS[:2], "10.0.0.4")
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+    directories = deployment.list_etcd_directories(ORIGIN_IPS)
+    deployment.run_configure(origin_ips=moved_ips)
+    deployment.get_off_path(ORIGIN_IPS[0]).touch()
+    assert "needs all three origins" in deployment.run_script(check=False).stderr
+    deployment.get_off_path(ORIGIN_IPS[0]).unlink()
+    for destroyed_count in range(3):
+        for ip in moved_ips[:destroyed_count]:
+            shutil.rmtree(deployment.directory / "etc" / ip)
+        deployment.run_script()
+        (directory,) = deployment.list_etcd_directories(moved_ips)
+        assert directory not in directories
+        directories.add(directory)
+    assert "disable --now etcd" in deployment.read_file(ORIGIN_IPS[2], "systemctl-calls")

@@ -1,0 +1,81 @@
+#include "apps/fog_service/identity_store.h"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "drivers/posix/text_file.h"
+#include "transport/site_list.h"
+#include "wire/coding/chunk.h"
+
+namespace fogrelay::fog_service {
+namespace {
+
+class IdentityStoreTest : public testing::Test {
+ protected:
+  void SetUp() override { std::filesystem::create_directory(directory); }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  static ClusterInfo make_cluster(std::uint8_t key_byte) {
+    return {.sites = {{.edge = *parse_address("192.0.2.1:7001"),
+                       .scheduler = *parse_address("192.0.2.1:7002")}},
+            .origin_public_key = derive_origin_public_key({key_byte}),
+            .server_public_key = {key_byte}};
+  }
+  IdentityStore open_store(const std::string& token = "1.first", std::uint8_t key_byte = 1) {
+    return {directory, {token, std::make_shared<ClusterInfo>(make_cluster(key_byte))}};
+  }
+
+  const std::filesystem::path directory =
+      testing::TempDir() + "identity-" + std::to_string(getpid());
+};
+
+TEST_F(IdentityStoreTest, RenewedTokenOutlastsANewClusterFileButNotANewToken) {
+  open_store().store_update(make_cluster(2), "1.renewed");
+  const BoxIdentity identity = open_store("1.first", 3).read_identity();
+  EXPECT_EQ(identity.token, "1.renewed");
+  EXPECT_EQ(identity.cluster->server_public_key, Key256{3});
+  EXPECT_EQ(open_store("1.issued").read_identity().token, "1.issued");
+}
+
+TEST_F(IdentityStoreTest, MigratesTheUpdateOfAnEarlierRelease) {
+  open_store().store_update(make_cluster(2), "1.renewed");
+  const std::filesystem::path path = directory / "updated_identity.toml";
+  posix::write_text_file(
+      path, std::regex_replace(posix::read_text_file(path, 4096), std::regex{"base_token.*\n"}, ""),
+      posix::FileAccess::owner_only);
+  EXPECT_EQ(open_store().read_identity().cluster->server_public_key, Key256{2});
+  EXPECT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
+}
+
+TEST_F(IdentityStoreTest, RepeatsAFailedWrite) {
+  std::filesystem::remove(directory);
+  {
+    IdentityStore store = open_store();
+    store.store_update(make_cluster(2), "1.renewed");
+    std::this_thread::sleep_for(100ms);
+    std::filesystem::create_directory(directory);
+  }
+  EXPECT_EQ(open_store().read_identity().token, "1.renewed");
+}
+
+TEST_F(IdentityStoreTest, ABaseFromTheEnrolmentServiceReplacesTheUpdate) {
+  open_store().store_update(make_cluster(2), "1.renewed");
+  ASSERT_EQ(open_store().read_identity().token, "1.renewed");
+  open_store().set_base({"1.first", std::make_shared<ClusterInfo>(make_cluster(1))});
+  EXPECT_EQ(open_store().read_identity().token, "1.first");
+}
+
+TEST_F(IdentityStoreTest, KeepsTheKeyThatSignedTheSiteListBeforeARotation) {
+  ClusterInfo cluster = make_cluster(2);
+  cluster.earlier_origin_keys = {make_cluster(1).origin_public_key};
+  open_store().store_update(cluster, "1.renewed");
+  cluster.site_list_version = 1;
+  const Bytes signed_list = sign_site_list(cluster, derive_signing_key({1}));
+  const BoxIdentity identity = open_store().read_identity();
+  ASSERT_EQ(identity.cluster->origin_public_key, cluster.origin_public_key);
+  EXPECT_TRUE(open_site_list(*identity.cluster, signed_list, {}));
+}
+
+}  // namespace
+}  // namespace fogrelay::fog_service
