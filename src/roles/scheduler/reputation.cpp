@@ -44,6 +44,12 @@ std::optional<double> find_median_loss(const ReceiverReport& report) {
   return *median;
 }
 
+// Each node is compared with the same player's median, so bad Wi-Fi affects no node's vote.
+bool has_excess_loss(const SourceReport& source, double median_loss) {
+  const double excess_count = source.lost_count - median_loss * source.expected_count;
+  return excess_count >= std::max(min_excess_count, min_excess_loss * source.expected_count);
+}
+
 }  // namespace
 
 void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
@@ -52,11 +58,17 @@ void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
   const std::optional<double> median_loss = find_median_loss(report);
   // A player sends the same report to each of its schedulers, so each counts only its own nodes.
   for (const SourceReport& source : report.sources) {
-    Record* record = source.expected_count > 0 ? find_record(source.node_id) : nullptr;
+    Record* record =
+        source.expected_count > 0 || source.has_failed ? find_record(source.node_id) : nullptr;
     if (record == nullptr) continue;
+    if (source.has_failed) {
+      count_loss_vote(now, viewer_id, true, *record);
+      continue;
+    }
     count_stripes(source);
-    if (median_loss && *median_loss <= max_voter_loss)
-      count_loss_vote(now, viewer_id, source, *median_loss, *record);
+    if (median_loss && *median_loss <= max_voter_loss &&
+        source.expected_count >= min_expected_count)
+      count_loss_vote(now, viewer_id, has_excess_loss(source, *median_loss), *record);
   }
   count_accusations(now, viewer_id, report);
 }
@@ -75,18 +87,11 @@ void Reputation::count_stripes(const SourceReport& source) {
   lost_stripe_count_ += weight * std::min(source.lost_count, source.expected_count);
 }
 
-// Each node is compared with the same player's median, so bad Wi-Fi affects no node's vote.
-void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, const SourceReport& source,
-                                 double median_loss, Record& record) {
-  if (source.expected_count < min_expected_count ||
-      std::ranges::count(record.recent_voters, viewer_id) > 0) {
-    return;
-  }
+void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, bool is_lossy,
+                                 Record& record) {
+  if (std::ranges::count(record.recent_voters, viewer_id) > 0) return;
   record.recent_voters.at(record.vote_count++ % record.recent_voters.size()) = viewer_id;
   record.vote_time = now;
-  const double excess_count = source.lost_count - median_loss * source.expected_count;
-  const bool is_lossy =
-      excess_count >= std::max(min_excess_count, min_excess_loss * source.expected_count);
   const double vote_count =
       std::max(min_averaged_vote_count, averaged_report_count * record.subscriber_count);
   record.lossy_share += ((is_lossy ? 1 : 0) - record.lossy_share) / vote_count;

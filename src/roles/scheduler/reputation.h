@@ -44,8 +44,8 @@ class Reputation {
   // Returns nullptr for a node of another pool.
   [[nodiscard]] Record* find_record(std::uint64_t node_id);
   void count_stripes(const SourceReport& source);
-  static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, const SourceReport& source,
-                              double median_loss, Record& record);
+  static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, bool is_lossy,
+                              Record& record);
   void count_accusations(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
 
   FogPool& pool_;

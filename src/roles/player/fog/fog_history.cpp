@@ -27,6 +27,10 @@ void FogHistory::exclude_node(TimePoint now, const FogSource& source, NodeFault 
   exclusions_.push_back(exclusion);
 }
 
+void FogHistory::record_failure(TimePoint now, const FogSource& source) {
+  failures_[source.grant.node_id] = {now, source.scheduler_index};
+}
+
 SourceReport FogHistory::take_bytes(FogSource& source) {
   const std::uint32_t byte_count = std::exchange(source.byte_count, 0);
   credits.add_bytes(source.grant, source.scheduler_site_id, byte_count);
@@ -82,6 +86,13 @@ void FogHistory::fill_report(TimePoint now, ReceiverReport& report, std::uint32_
        unreported_bytes_.pop_back()) {
     report.sources.push_back(unreported_bytes_.back().first);
     scheduler_mask |= 1U << unreported_bytes_.back().second;
+  }
+  std::erase_if(failures_,
+                [&](const auto& entry) { return now - entry.second.time > accusation_duration; });
+  for (const auto& [node_id, failure] : failures_) {
+    if (report.sources.size() >= max_source_count) break;
+    report.sources.push_back({.node_id = node_id, .has_failed = true});
+    scheduler_mask |= 1U << failure.scheduler_index;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/settings.h"
 #include "roles/player/fog/credit_reporter.h"
@@ -24,6 +25,9 @@ class FogHistory {
   }
   // Excludes the node of `source` from assignments, for a duration that depends on `fault`.
   void exclude_node(TimePoint now, const FogSource& source, NodeFault fault);
+  // The node of `source` answers, but loses many of its stripes. The next reports say so, since the
+  // player leaves it before its counts could show that.
+  void record_failure(TimePoint now, const FogSource& source);
   // Passes the bytes that `source` has delivered since the last call to `credits`, and returns
   // them.
   [[nodiscard]] SourceReport take_bytes(FogSource& source);
@@ -49,11 +53,16 @@ class FogHistory {
     TimePoint end_time;
     std::optional<std::size_t> accused_scheduler_index;
   };
+  struct Failure {
+    TimePoint time;
+    std::size_t scheduler_index = 0;
+  };
 
   Duration hold_duration_;
   Network& network_;
   std::uint8_t last_session_id_ = 0;
   std::deque<Exclusion> exclusions_;
+  std::map<std::uint64_t, Failure> failures_;  // By node id.
   std::deque<FogSource> departures_;
   std::vector<std::pair<SourceReport, std::size_t>> unreported_bytes_;  // With scheduler indices.
 };

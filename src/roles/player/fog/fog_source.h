@@ -38,6 +38,8 @@ struct FogSource {
   double corrupt_share = 0;
   bool has_spare_capacity = false;
   std::uint32_t byte_count = 0;  // Of stripe data, since the last report.
+  ArrivalTracker::Counts unreported_counts;
+  bool has_answered = false;  // Since its last change to suspect.
   float retransmit_credit = 1;
   SequenceNumber first_sequence;
   SequenceNumber handover_sequence;  // Its replacement supplies only later chunks.

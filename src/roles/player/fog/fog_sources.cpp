@@ -18,6 +18,8 @@ constexpr double max_tolerated_loss = 0.7;
 constexpr double max_tolerated_corruption = 0.3;  // Each corrupt stripe also costs an audit.
 constexpr double corrupt_gain = 0.05;
 constexpr std::uint32_t min_judged_count = 20;
+// A scheduler judges each report alone, and cannot tell a loss of 3% from none in fewer stripes.
+constexpr std::uint32_t min_reported_count = 80;
 constexpr float retransmit_recovery = 0.002F;
 
 }  // namespace
@@ -111,6 +113,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
 
   switch (status->state) {
     case SubscriptionState::accepted:
+      source->has_answered = true;
       if (std::exchange(source->is_handed_over, false)) source->replacement = Replacement::none;
       if (source->state != SourceState::connecting) break;
       source->rtt = now - source->update_time;
@@ -191,6 +194,11 @@ bool FogSources::check_source(TimePoint now, FogSource& source, bool is_complete
     if (source.state == SourceState::connecting) {
       history_.paths.record_failure(source.grant.path_class);
       history_.failure_count += source.is_trial ? 0 : 1;
+    }
+    // The scheduler notices a dead node by itself, and many silent ones are a fault of the line.
+    if (source.state == SourceState::suspect && source.has_answered &&
+        2 * supply_.live.count() >= data_stripe_count) {
+      history_.record_failure(now, source);
     }
     history_.exclude_node(now, source, NodeFault::silent);
     if (source.state == SourceState::connecting || source.grant.is_revocable) return true;
@@ -373,20 +381,29 @@ void FogSources::fill_request(TimePoint now, AssignmentRequest& request) {
 ReceiverReport FogSources::make_report(TimePoint now, std::uint32_t& scheduler_mask) {
   ReceiverReport report;
   std::vector<double> losses;
+  bool has_enough_stripes = false;
   for (FogSource& source : sources_) {
     const auto [expected_count, lost_count] = source.tracker.take_counts();
-    SourceReport& entry = report.sources.emplace_back(history_.take_bytes(source));
-    entry.expected_count = expected_count;
-    entry.lost_count = lost_count;
+    report.sources.push_back(history_.take_bytes(source));
+    source.unreported_counts.expected_count += expected_count;
+    source.unreported_counts.lost_count += lost_count;
+    has_enough_stripes |= source.unreported_counts.expected_count >= min_reported_count;
     losses.push_back(expected_count < min_judged_count ? 0.0 : 1.0 * lost_count / expected_count);
     scheduler_mask |= 1U << source.scheduler_index;
   }
   std::vector<double> sorted_losses = losses;
   std::ranges::sort(sorted_losses);
   for (std::size_t index = 0; index < losses.size(); ++index) {
+    if (has_enough_stripes) {
+      const auto [expected_count, lost_count] =
+          std::exchange(sources_[index].unreported_counts, {});
+      report.sources[index].expected_count = expected_count;
+      report.sources[index].lost_count = lost_count;
+    }
     if (losses[index] > 2 * sorted_losses[losses.size() / 2] + max_excess_loss) {
       mark_ending(sources_[index], losses[index] < max_tolerated_loss);
       history_.exclude_node(now, sources_[index], NodeFault::lossy);
+      history_.record_failure(now, sources_[index]);
     }
   }
   history_.fill_report(now, report, scheduler_mask);
@@ -411,7 +428,10 @@ void FogSources::send_update(TimePoint now, FogSource& source, SubscriptionUpdat
 
 void FogSources::set_state(TimePoint now, FogSource& source, SourceState state) {
   if (state == SourceState::suspect && source.is_healthy()) ++history_.failure_count;
-  if (state == SourceState::suspect) requires_delivery_ = !source.has_delivered;
+  if (state == SourceState::suspect) {
+    requires_delivery_ = !source.has_delivered;
+    source.has_answered = false;
+  }
   if (state == SourceState::live) record_answer(source);
   // A browser opens its connections in turn, so on a slow device the others are not yet overdue.
   if (source.state == SourceState::connecting && network_.has_socket_per_peer()) setup_time_ = now;
