@@ -344,6 +344,8 @@ class PlayerImpl final : public Player {
     if (ladder == nullptr || !stream.get_confirmed_sequence().is_set()) return;
     const Bitrate rate = find_track(get_catalog(), stream.get_track_id())->mean_rate;
     EdgeConnection& edge = edges_.get_current();
+    StripeMask ungranted_mask = all_data_stripes_mask;
+    for (const EdgeConnection& other : edges_) ungranted_mask &= ~other.granted_mask;
     const LinkRequests requests = link_.run_tick(
         now, {.renditions = ladder->renditions,
               .current_rate = rate,
@@ -355,7 +357,8 @@ class PlayerImpl final : public Player {
                                !client_.get_planner().is_refused(now),
               .supplied_count = count_supplied_stripes(),
               .has_released = timeline_.has_released(),
-              .is_switching = switcher_.is_lowering()});
+              .is_switching = switcher_.is_lowering(),
+              .ungranted_mask = ungranted_mask});
     if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
     if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
     if (!timeline_.has_switched())

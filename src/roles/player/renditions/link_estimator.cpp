@@ -77,6 +77,7 @@ void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duratio
 
 LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   trains_.remove_expired(now);
+  meter_.forget_direct_stripes(input.ungranted_mask);
   const std::optional<LinkSample> sample = meter_.take_sample(now, input.chunk_interval);
   const bool is_too_slow = rate_ && *rate_ < get_wire_rate(input.current_rate, fit_ratio);
   // The window of requests exceeds what rate_ needs, so a line that has recovered delivers more.

@@ -18,7 +18,8 @@ struct LinkInput {
   bool is_edge_ready = false;      // The home edge answers, has no backlog and refuses nothing.
   std::size_t supplied_count = 0;  // Fog stripes and direct stripes.
   bool has_released = false;
-  bool is_switching = false;  // A switch distorts the measurements.
+  bool is_switching = false;      // A switch distorts the measurements.
+  StripeMask ungranted_mask = 0;  // The data stripes that no edge has granted.
 };
 
 // What the player must send to its home edge.

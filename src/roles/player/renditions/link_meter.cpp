@@ -41,6 +41,11 @@ void LinkMeter::add_packet(TimePoint now, const StripePacket& packet, std::size_
   last = {sequence, header.session_id};
 }
 
+void LinkMeter::forget_direct_stripes(StripeMask ungranted_mask) {
+  for_each_stripe(ungranted_mask,
+                  [&](std::uint8_t index) { last_stripes_.at(index).session_id.reset(); });
+}
+
 std::optional<LinkSample> LinkMeter::take_sample(TimePoint now, Duration chunk_interval) {
   if (std::max(totals_.max_gap, now - totals_.time) > chunk_interval * 3 / 2 + 50ms)
     restart_window();

@@ -21,6 +21,8 @@ class LinkMeter {
  public:
   // Call for each stripe packet. `size` is in wire bytes.
   void add_packet(TimePoint now, const StripePacket& packet, std::size_t size);
+  // Call at each tick. The chunks between two grants of a direct stripe are no loss.
+  void forget_direct_stripes(StripeMask ungranted_mask);
   // Call at each tick. Returns nullopt unless packets have arrived without interruption for the
   // whole window.
   [[nodiscard]] std::optional<LinkSample> take_sample(TimePoint now, Duration chunk_interval);
@@ -47,7 +49,7 @@ class LinkMeter {
   };
   struct LastStripe {
     std::uint16_t sequence = 0;  // The low bits.
-    std::uint8_t session_id = 0;
+    std::optional<std::uint8_t> session_id = 0;
   };
 
   Totals totals_;               // At the last packet.
