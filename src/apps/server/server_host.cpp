@@ -16,10 +16,12 @@
 #include "base/map_lookup.h"
 #include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/service.h"
+#include "drivers/posix/text_file.h"
 #include "drivers/posix/worker_pool.h"
 #include "drivers/storage/file_storage.h"
 #include "drivers/webrtc/endpoint.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
+#include "wire/catalog.h"
 #include "wire/stream_access.h"
 
 namespace fogrelay::server {
@@ -41,6 +43,22 @@ void run_logged_service(posix::EventLoop& loop, Node& node) {
   });
   posix::run_service(loop, node, [] {});
   spdlog::info("stopped");
+}
+
+// Between matches the origin may be off, and only its catalog says which stream is the default.
+void persist_default_stream_name(edge::EdgeConfig& config, const std::filesystem::path& path) {
+  try {
+    if (exists(path)) config.default_stream_name = posix::read_text_file(path, max_track_name_size);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the default stream is unknown until an origin answers: {}", error.what());
+  }
+  config.save_default_stream_name = [path](const std::string& name) {
+    try {
+      posix::write_text_file(path, name, posix::FileAccess::owner_only);
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot save the name of the default stream: {}", error.what());
+    }
+  };
 }
 
 // `edge` must be set before the loop runs.
@@ -272,6 +290,7 @@ void run_edge(EdgeFile file) {
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
+  persist_default_stream_name(file.config, file.host.state_directory / "default-stream");
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());

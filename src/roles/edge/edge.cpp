@@ -31,6 +31,7 @@ constexpr std::uint64_t min_repair_sample_chunk_count = 4;
 constexpr double control_rate_gain = 0.2;
 constexpr double saturated_utilization = 0.9;
 constexpr Duration saturation_window = 1s;
+constexpr Duration max_burst_duration = 1125ms;  // Beyond the window: four samples.
 
 class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
  public:
@@ -252,6 +253,16 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         .epochs.add_start({header.sequence.get_epoch(), header.predecessor});
   }
 
+  // The origins remember what this edge has committed, for the players that miss its restart.
+  void prepare_poll(OriginPoll& poll) override {
+    if (context_.ledger.has_been_warm())
+      poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
+  }
+  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
+    context_.ledger.add_previous_commitments(
+        {status.previous_committed_rate.get_bytes_per_second()}, status.previous_commitment_age);
+  }
+
   // A pause ends with the probe of a tick.
   [[nodiscard]] TimePoint get_send_time() const {
     return egress_.is_paused() ? infinite_future : context_.queue.get_next_timeout();
@@ -300,15 +311,15 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const OverloadHistory remote_history =
         exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
     context_.ledger.set_conditions(
-        now_,
-        {.foreign_rate = exchange_.get_deficit_share(now_),
-         .backlog = context_.get_excess_backlog(),
-         .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
-         .is_available = !context_.is_unavailable,
-         .is_warm = now_ >= warm_time_,
-         .are_joins_frozen = are_joins_frozen_,
-         .has_debt = renditions_.has_lowered_players() || exchange_.has_starved_players(now_) ||
-                     overload_.is_overloaded(now_, remote_history)});
+        now_, {.foreign_rate = exchange_.get_deficit_share(now_),
+               .backlog = context_.get_excess_backlog(),
+               .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
+               .is_available = !context_.is_unavailable,
+               .is_warm = now_ >= warm_time_,
+               .are_joins_frozen = are_joins_frozen_,
+               .has_debt = renditions_.has_own_lowered_players() ||
+                           exchange_.has_uncovered_players(now_) ||
+                           overload_.is_overloaded(now_, remote_history)});
   }
 
   void measure_population() {
@@ -341,18 +352,30 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (static_cast<double>(sent_count - start_count) >
         saturated_utilization * get_sustained_rate(egress_.get_capacity()) *
             to_seconds(now_ - start_time)) {
-      overload_.record_saturation(now_);
+      overload_.record_burst(now_);
+      if (now_ - unsaturated_time_ > max_burst_duration) overload_.record_saturation(now_);
+    } else {
+      unsaturated_time_ = now_;
     }
   }
 
   void run_sweep() {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
+    save_default_stream_name();
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const ByteRate rate{
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed};
     control_rate_ += (rate - control_rate_) * control_rate_gain;
     sample_repairs();
+  }
+
+  void save_default_stream_name() {
+    EdgeConfig& config = context_.config;
+    const CatalogStream* stream = find_stream(follower_.get_catalog_store().get_catalog(), "");
+    if (stream == nullptr || stream->name == config.default_stream_name) return;
+    config.default_stream_name = stream->name;
+    if (config.save_default_stream_name) config.save_default_stream_name(stream->name);
   }
 
   void sample_repairs() {
@@ -418,7 +441,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         .player_count = static_cast<std::uint32_t>(ledger.get_lease_count()),
         .skipping_count = static_cast<std::uint32_t>(players_.get_skipping_count() + silent_count),
         .has_spare_stream = !context_.is_unavailable && ledger.get_load() + stream_rate < capacity,
-        .referral_site_id = spare_neighbor_id_};
+        .referral_site_id = spare_neighbor_id_,
+        .impaired_count =
+            static_cast<std::uint32_t>(players_.get_slow_line_count() + silent_count)};
     report.audience = renditions_.get_report();
     overload_.fill_report(now_, report);
     return report;
@@ -452,6 +477,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   TimePoint now_;
   TimePoint warm_time_;
   TimePoint sweep_time_;
+  TimePoint unsaturated_time_;
   TimePoint tick_time_;
   TimePoint maintenance_time_;
   TimePoint report_time_;

@@ -1,5 +1,6 @@
 #include "roles/origin/chunk_server.h"
 
+#include "base/map_lookup.h"
 #include "base/stripes.h"
 #include "wire/stripe_packet.h"
 
@@ -90,6 +91,8 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
     });
     client[poll->track_id] = {*poll, now};
     if (poll->kind == OriginClientKind::edge) owner_.handle_edge_poll(now, *poll);
+    if (poll->committed_rate)
+      commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
     send_catalog(peer, *poll);
     send_status(now, peer, *poll, true);
   } else if (const auto* fetch = std::get_if<ChunkFetch>(&*decoded)) {
@@ -124,6 +127,14 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
                             ? owner_.get_reader_status(now, poll.track_id)
                             : owner_.get_status(now, poll.track_id);
   if (is_reply) status.echoed_send_time = poll.send_time;
+  if (const Commitment* commitment =
+          poll.committed_rate ? nullptr
+                              : find_value(commitments_, channels_.get_peer(peer).address);
+      commitment != nullptr &&
+      now - commitment->report_time < get_hold_duration(config_.cluster->settings)) {
+    status.previous_committed_rate = commitment->rate;
+    status.previous_commitment_age = now - commitment->report_time;
+  }
   if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();

@@ -41,6 +41,10 @@ class ChunkServer final : private ChannelListener {
     TimePoint poll_time = infinite_past;
     [[nodiscard]] bool is_in_audience(TimePoint now, Audience audience) const;
   };
+  struct Commitment {
+    Bitrate rate;
+    TimePoint report_time;
+  };
   using Client = std::map<TrackId, Subscription>;
 
   void handle_open(TimePoint now, PeerIndex peer) override;
@@ -58,7 +62,8 @@ class ChunkServer final : private ChannelListener {
   const CatalogStore& catalog_;
   ChunkServerOwner& owner_;
   ChannelServer channels_;
-  std::vector<Client> clients_;  // Indexed by PeerIndex.
+  std::vector<Client> clients_;                // Indexed by PeerIndex.
+  std::map<Address, Commitment> commitments_;  // By edge. They outlive its channel and process.
   std::uint64_t fetch_count_ = 0;
 };
 

@@ -127,7 +127,8 @@ void LadderMonitor::update_alignment(Rendition& rendition, const Rendition& refe
 CatalogStream LadderMonitor::get_catalog_entry() const {
   CatalogStream stream{renditions_.front().input->get_track().stream_name};
   for (const Rendition& rendition : renditions_) {
-    if (rendition.is_listed) stream.renditions.push_back(rendition.input->get_catalog_entry());
+    (rendition.is_listed ? stream.renditions : stream.stopped_renditions)
+        .push_back(rendition.input->get_catalog_entry());
   }
   std::ranges::stable_sort(stream.renditions, std::greater{}, &CatalogTrack::mean_rate);
   return stream;

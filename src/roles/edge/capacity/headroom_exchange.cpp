@@ -22,6 +22,12 @@ double get_headroom(const HeadroomReport& report) {
   return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
 }
 
+// True if the edge owes its players more than it can give them itself.
+bool lacks_capacity(const HeadroomReport& report) {
+  return report.has_starved_players ||
+         (report.audience && report.audience->lowered_count > report.audience->covered_count);
+}
+
 }  // namespace
 
 HeadroomExchange::HeadroomExchange(const NodeConfig& config, std::uint32_t site_id,
@@ -67,12 +73,11 @@ void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
 
 void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
                                        OverloadDetector& detector) const {
-  const bool has_lowered_players = own_report.audience && own_report.audience->lowered_count > 0;
-  if ((own_report.has_starved_players || has_lowered_players) &&
-      neighbors_.size() < other_site_ids_.size()) {
+  if (lacks_capacity(own_report) && neighbors_.size() < other_site_ids_.size()) {
     detector.record_starvation(now);
   }
   double skipping_count = own_report.skipping_count;
+  double impaired_count = own_report.impaired_count;
   double player_count = own_report.player_count;
   for (const Neighbor& neighbor : neighbors_) {
     const Duration silence = now - neighbor.report_time;
@@ -86,9 +91,10 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
     }
     detector.merge_report(neighbor.report_time, neighbor.report);
     skipping_count += neighbor.report.skipping_count;
+    impaired_count += neighbor.report.impaired_count;
     player_count += neighbor.report.player_count;
   }
-  detector.record_skips(now, skipping_count, player_count);
+  detector.record_skips(now, skipping_count, player_count, impaired_count);
 }
 
 // Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
@@ -180,6 +186,12 @@ bool HeadroomExchange::has_silent_neighbor(TimePoint now) const {
 bool HeadroomExchange::has_starved_players(TimePoint now) const {
   return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
     return neighbor.report.has_starved_players && now - neighbor.report_time <= report_lifetime;
+  });
+}
+
+bool HeadroomExchange::has_uncovered_players(TimePoint now) const {
+  return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
+    return lacks_capacity(neighbor.report) && now - neighbor.report_time <= report_lifetime;
   });
 }
 

@@ -40,6 +40,8 @@ class HeadroomExchange {
   [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;
   [[nodiscard]] RemoteAudience estimate_audience(TimePoint now) const;
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
+  // True if a neighbor has starved players, or lowered ones that it cannot restore by itself.
+  [[nodiscard]] bool has_uncovered_players(TimePoint now) const;
   [[nodiscard]] bool has_silent_neighbor(TimePoint now) const;
   // A random neighbor that could send one more stream.
   [[nodiscard]] std::optional<std::uint32_t> find_spare_neighbor(TimePoint now,

@@ -21,8 +21,10 @@ void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& up
   }
   // The player's class changes once it knows its NAT type.
   erase_entries(peer, *session.queue_position);
+  session.player_start_time = std::min(
+      session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
   if (session.is_first_join && !session.is_restart() &&
-      sessions_.end_previous_session(now, session.key->viewer_id)) {
+      sessions_.end_previous_session(now, session.key->viewer_id, session.player_start_time)) {
     session.queue_position->is_first_join = false;
     session.queue_position->is_restart = true;
   }

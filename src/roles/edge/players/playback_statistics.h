@@ -30,7 +30,12 @@ class PlaybackStatistics {
     };
     skipped_count_ += limit_count(update.skipped_count);
     played_count_ += limit_count(update.played_count);
-    if (update.skipped_count > 0) skip_times_[peer] = now;
+    if (update.skipped_count > 0) {
+      SkipReport& report = skips_[peer];
+      slow_line_count_ -= report.is_line_slow ? 1 : 0;
+      report = {now, update.is_downlink_slow || update.downlink_rate != Bitrate{}};
+      slow_line_count_ += report.is_line_slow ? 1 : 0;
+    }
     if (update.max_delay <= 0us) return;
     if (std::exchange(reporter.window_time, delay_window_time_) != delay_window_time_) {
       reporter.sample_index = delay_samples_.size();
@@ -42,8 +47,10 @@ class PlaybackStatistics {
 
   // Call a few times per second.
   void advance_time(TimePoint now) {
-    std::erase_if(skip_times_,
-                  [&](const auto& entry) { return now - entry.second > skipping_duration; });
+    std::erase_if(skips_,
+                  [&](const auto& entry) { return now - entry.second.time > skipping_duration; });
+    slow_line_count_ = static_cast<std::size_t>(
+        std::ranges::count_if(skips_, [](const auto& entry) { return entry.second.is_line_slow; }));
     if (now - delay_window_time_ < delay_window) return;
     delay_window_time_ = now;
     const auto percentile = delay_samples_.begin() + std::ssize(delay_samples_) * 99 / 100;
@@ -52,11 +59,13 @@ class PlaybackStatistics {
     delay_samples_.clear();
   }
 
-  [[nodiscard]] std::size_t get_skipping_count() const { return skip_times_.size(); }
+  [[nodiscard]] std::size_t get_skipping_count() const { return skips_.size(); }
+  // The part of get_skipping_count that is limited by its own line.
+  [[nodiscard]] std::size_t get_slow_line_count() const { return slow_line_count_; }
 
   void collect_metrics(MetricSink& sink) const {
     sink.add_count("edge_players_skipping", "Players that reported a skip in the last 2.5 s.",
-                   skip_times_.size());
+                   skips_.size());
     sink.add_count("edge_player_played_chunks_total", "Chunks that players report as played.",
                    played_count_);
     sink.add_count("edge_player_skipped_chunks_total", "Chunks that players report as skipped.",
@@ -67,6 +76,11 @@ class PlaybackStatistics {
   }
 
  private:
+  struct SkipReport {
+    TimePoint time;
+    bool is_line_slow = false;
+  };
+
   static constexpr Duration delay_window = 2500ms;
   static constexpr Duration skipping_duration = 2500ms;      // Longer than the renewal interval.
   static constexpr std::uint32_t max_reported_count = 1000;  // At once.
@@ -82,7 +96,8 @@ class PlaybackStatistics {
   std::vector<Reporter> reporters_;  // By PeerIndex.
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
-  std::map<PeerIndex, TimePoint> skip_times_;  // Of each player's last report of a skip, if recent.
+  std::map<PeerIndex, SkipReport> skips_;  // Each player's last, if it is recent.
+  std::size_t slow_line_count_ = 0;
   std::vector<Duration> delay_samples_;
   TimePoint delay_window_time_;
   Duration delay_p99_{};

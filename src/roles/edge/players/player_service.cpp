@@ -61,14 +61,19 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
     const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
     if (access == MatchAccess::granted) {
       switcher_.offer_live_track(now, peer, update, stream_id);
-      if (const EdgeTrack* known = sessions_.find_track(now, peer, update.track_id, {}))
-        return known;
+      // A player that rejoins needs the catalog for its switch, and a waiting one would get none.
+      const EdgeTrack* known = sessions_.find_track(now, peer, update.track_id, {});
+      if (known != nullptr && !update.is_rejoining) return known;
     } else {
       refusal = refuse_update(now, peer, update, stream_id, access);
     }
   } else if (track != nullptr) {
     const MatchAccess access = sessions_.authorize_track(now, peer, *track, update.lease);
-    if (access == MatchAccess::granted) return track;
+    if (access == MatchAccess::granted) {
+      if (track->has_stopped_unseen() && update.is_home)
+        switcher_.offer_live_track(now, peer, update, track->stream->id);
+      return track;
+    }
     if (track->stream != nullptr)
       refusal = refuse_update(now, peer, update, track->stream->id, access);
   }
@@ -129,7 +134,9 @@ bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
   const CatalogStream* stream = is_first_join(update)
                                     ? find_stream(catalog, update.stream_name)
                                     : find_stream_of_track(catalog, update.track_id);
-  return ended_streams_.contains(stream != nullptr ? stream->name : update.stream_name);
+  if (stream != nullptr) return ended_streams_.contains(stream->name);
+  return ended_streams_.contains(update.stream_name.empty() ? context_.config.default_stream_name
+                                                            : update.stream_name);
 }
 
 void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
@@ -143,7 +150,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
   EdgeSession& session = sessions_.get_session(peer);
   announced_peers_.erase(peer);
-  if (update.is_leaving) return sessions_.handle_leave(now, peer);
+  if (update.is_leaving) {
+    const bool has_ended = track->stream != nullptr && ended_streams_.contains(track->stream->name);
+    return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);
+  }
   // A repeated request to rejoin finds the new session, which is still in discovery.
   if (update.is_rejoining && session.is_streaming()) sessions_.end_session(now, peer);
   session.is_first_join = is_first_join(update);
@@ -291,7 +301,7 @@ void PlayerService::run_maintenance(TimePoint now) {
     if (!has_access(now, peer)) sessions_.release_direct_stripes(now, peer);
   }
   allocator_.shed_load(now);
-  renditions_.plan_switches(now, queue_.get_waiting_count());
+  renditions_.plan_switches(now, queue_.get_admissible_count());
   silent_count_ = sessions_.count_silent_players(now);
   for (const PeerIndex peer : announced_peers_) announce_status(now, peer);
   join_classes_.measure_growth(now);

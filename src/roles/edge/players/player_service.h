@@ -34,6 +34,7 @@ class PlayerService {
   void set_ended_streams(std::set<std::string> names) { ended_streams_ = std::move(names); }
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
+  [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
   // Players out of contact. They have left, or skip and cannot report it.
   [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }

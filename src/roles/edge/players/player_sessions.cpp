@@ -15,6 +15,10 @@ constexpr Duration unavailable_duration = 1200ms;
 constexpr double control_stripe_count = 0.5;  // A player's control replies count towards its limit.
 constexpr double min_repair_stripe_count = 0.5;
 constexpr double max_silent_share = 0.03;
+// How long after the start of a player its predecessor's last message may arrive. A viewer who
+// changes devices may start the second before stopping the first.
+constexpr Duration max_renewal_overlap = 1s;
+constexpr Duration max_leave_overlap = 6s;
 
 bool is_silent_session(TimePoint now, const EdgeSession& session) {
   return session.is_confirmed() && session.is_home && now - session.renewal_time > renewal_timeout;
@@ -107,11 +111,16 @@ void PlayerSessions::end_session(TimePoint now, PeerIndex peer) {
   release_direct_stripes(now, peer);
 }
 
-void PlayerSessions::handle_leave(TimePoint now, PeerIndex peer) {
+void PlayerSessions::handle_leave(TimePoint now, PeerIndex peer, bool may_restart) {
   EdgeSession& session = sessions_[peer];
   session.has_left = session.is_home && session.is_confirmed();
-  if (session.has_left) release_to_successor(session);
+  const bool is_held = session.has_left && may_restart;
+  if (session.has_left && !is_held) release_to_successor(session);
+  const std::uint32_t fog_count = session.supply.get_usage().stripe_counts.fog;
+  Usage held_usage = session.entitlement.get_usage();
+  held_usage.stripe_counts = {.held_fog = fog_count, .held_direct = data_stripe_count - fog_count};
   end_session(now, peer);
+  if (is_held) context_.ledger.update_usage(session.entitlement, held_usage);
   context_.server.close_channel(now, peer);
 }
 
@@ -119,22 +128,29 @@ void PlayerSessions::release_to_successor(const EdgeSession& session) {
   const auto get_stream_rate = [&](const Reservation& reservation) {
     const Usage& usage = reservation.get_usage();
     return context_.ledger.get_stripe_rate(usage.track_id) * usage.weight *
-           (usage.stripe_counts.playing + usage.stripe_counts.entitled);
+           (usage.stripe_counts.playing + usage.stripe_counts.entitled +
+            usage.stripe_counts.held_fog + usage.stripe_counts.held_direct);
   };
   context_.ledger.add_successor_rate(
       std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
 }
 
-bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id) {
+bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id,
+                                          TimePoint start_time) {
+  const auto is_predecessor = [&](const EdgeSession& session) {
+    const Duration overlap = session.renewal_time - start_time;
+    return session.has_left ? overlap <= max_leave_overlap
+                            : overlap <= max_renewal_overlap && is_silent_session(now, session);
+  };
   for (auto entry = attached_peers_.lower_bound({viewer_id});
        entry != attached_peers_.end() && entry->first.viewer_id == viewer_id; ++entry) {
-    if (!is_silent_session(now, sessions_[entry->second])) continue;
+    if (!is_predecessor(sessions_[entry->second])) continue;
     context_.server.close_channel(now, entry->second);  // The session is then a held one.
     break;
   }
   for (auto entry = held_sessions_.lower_bound({viewer_id});
        entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
-    if (!entry->second.has_left && !is_silent_session(now, entry->second)) continue;
+    if (!is_predecessor(entry->second)) continue;
     release_to_successor(entry->second);
     held_sessions_.erase(entry);
     return true;
@@ -156,7 +172,7 @@ void PlayerSessions::remove_expired(TimePoint now) {
     const Duration duration =
         session.has_left ? context_.settings.grace_period : get_hold_duration(context_.settings);
     if (now - session.renewal_time <= duration) return false;
-    if (have_left) release_to_successor(session);
+    if (have_left || session.has_left) release_to_successor(session);
     return true;
   });
 }
@@ -239,6 +255,7 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
   // A viewer whose line has never carried the admitted rendition claims only what it plays.
   const EdgeTrack& admitted_track = get_admitted_track(session);
   const bool is_limited = !session.has_played_entitlement && session.max_rate != Bitrate{} &&
+                          session.max_rate < admitted_track.mean_rate &&
                           session.track->mean_rate < admitted_track.mean_rate;
   const std::uint32_t entitled_count = usage.stripe_counts.playing;
   context_.ledger.update_usage(

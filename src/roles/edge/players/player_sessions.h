@@ -84,8 +84,9 @@ struct EdgeSession {
   TimePoint renewal_time;
   std::optional<Duration> send_time;
   SequenceNumber start_sequence;
-  std::optional<QueuePosition> queue_position;  // Set while the player waits for admission.
-  TokenBucket repair_bucket{0, 1e9};            // These two are in stripes.
+  std::optional<QueuePosition> queue_position;    // Set while the player waits for admission.
+  TimePoint player_start_time = infinite_future;  // Of a waiting player, at the latest.
+  TokenBucket repair_bucket{0, 1e9};              // These two are in stripes.
   TokenBucket ordinary_repair_bucket{0, 1e9};
   std::optional<Debt> debt;
   Reservation supply;       // On `track`.
@@ -136,11 +137,14 @@ class PlayerSessions {
   void detach_session(PeerIndex peer);
   // Releases the lease and the direct stripes.
   void end_session(TimePoint now, PeerIndex peer);
-  // Ends the session, and closes its channel.
-  void handle_leave(TimePoint now, PeerIndex peer);
-  // Ends an admitted session of `viewer_id` that has recently left, or whose renewal is overdue.
-  // Returns false if it has none.
-  [[nodiscard]] bool end_previous_session(TimePoint now, std::uint64_t viewer_id);
+  // Ends the session, and closes its channel. If the player `may_restart`, joins must leave its
+  // entitlement free for the grace period.
+  void handle_leave(TimePoint now, PeerIndex peer, bool may_restart);
+  // Ends an admitted session of `viewer_id` that has recently left, or whose renewal is overdue, in
+  // favour of a player that started at `start_time`. Returns false if it has none. A player that
+  // has run beside a session is another device, and does not replace it.
+  [[nodiscard]] bool end_previous_session(TimePoint now, std::uint64_t viewer_id,
+                                          TimePoint start_time);
   [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);

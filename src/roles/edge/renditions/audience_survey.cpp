@@ -24,7 +24,7 @@ void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_r
     if (session.next_track == nullptr) list.push_back(candidate);
   };
   if (!track.is_live) {
-    // The switch from a track without chunks waits for no capacity.
+    // The switch that offer_live_track offers waits for no capacity.
     survey.lowered_count += track.has_stopped_unseen() ? 0 : 1;
     return;
   }

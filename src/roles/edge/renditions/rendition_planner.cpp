@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration growth_window = 3s;
 constexpr Duration max_restore_wait = 6s;
+constexpr Duration max_covered_wait = 3s;   // After it, the ledger has overestimated the supply.
 constexpr Duration raise_pause = 4s;        // After the edge's last revocation.
 constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal interval.
 constexpr Duration cut_onset_duration = 3s;
@@ -99,7 +100,8 @@ std::optional<AudienceReport> RenditionPlanner::get_report() const {
                         .waiting_count = waiting_count_,
                         .idle_rate = survey_.lowered_count > 0
                                          ? Bitrate{}
-                                         : ledger.get_budget(Demand::restore).rate.to_bitrate()};
+                                         : ledger.get_budget(Demand::restore).rate.to_bitrate(),
+                        .covered_count = is_restoration_covered_ ? survey_.lowered_count : 0};
 }
 
 Audience RenditionPlanner::estimate_audience() const {
@@ -159,6 +161,10 @@ void RenditionPlanner::plan_switches(TimePoint now, std::size_t waiting_count) {
   waiting_count_ = is_full ? static_cast<std::uint32_t>(waiting_count) : 0;
   if (has_lowered_players()) shortage_end_time_ = now + shortage_duration;
   restore_players(now);
+  if (!has_own_lowered_players()) restored_time_ = now;
+  is_restoration_covered_ =
+      now - restored_time_ < max_covered_wait &&
+      context_.ledger.get_claimed_rate() <= context_.ledger.get_admission_capacity();
   audience = estimate_audience();
   revoke_raises(now, audience);
   if (!has_debt() && waiting_count_ == 0) raise_players(now, audience);

@@ -34,7 +34,9 @@ class RenditionPlanner {
 
   // How much of the reserve joins may take, because revocations will return it.
   [[nodiscard]] ByteRate get_join_room() const;
-  // True while a player of any edge waits for capacity to return to its entitlement.
+  // True while a player of this edge waits for capacity to return to its entitlement.
+  [[nodiscard]] bool has_own_lowered_players() const { return survey_.lowered_count > 0; }
+  // The same for a player of any edge.
   [[nodiscard]] bool has_lowered_players() const {
     return survey_.lowered_count + remote_.report.lowered_count > 0;
   }
@@ -81,6 +83,8 @@ class RenditionPlanner {
   ByteRate cut_rate_;                          // The part of the reserve that is in use for a cut.
   std::optional<TimePoint> raise_start_time_;  // No raise before it.
   std::optional<TimePoint> shortage_end_time_;
+  TimePoint restored_time_;              // When no player last waited for its restoration.
+  bool is_restoration_covered_ = false;  // Joins at other edges cannot delay it.
 };
 
 }  // namespace fogrelay::edge

@@ -49,7 +49,7 @@ void TrackSwitcher::offer_switch(TimePoint now, PeerIndex peer, const EdgeTrack&
 
 bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
-  // A player leaves a track of which the edge has had no chunk through offer_live_track.
+  // A player leaves a track that has never been live at this edge through offer_live_track.
   if (!session.is_confirmed() || !session.is_home || !session.track->has_live_stream() ||
       session.track->has_stopped_unseen()) {
     cancel_switch(peer);
@@ -126,10 +126,10 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
 void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                                      std::uint64_t stream_id) {
   const EdgeStream* stream = context_.tracks.find_live_stream(stream_id);
-  if (stream == nullptr || (!sessions_.get_session(peer).has_lease() &&
-                            !sessions_.is_lease_valid(now, peer, update.lease))) {
-    return;
-  }
+  const bool has_lease = sessions_.get_session(peer).has_lease() ||
+                         (update.is_rejoining ? sessions_.was_admitted(now, peer, update.lease)
+                                              : sessions_.is_lease_valid(now, peer, update.lease));
+  if (stream == nullptr || !has_lease) return;
   const EdgeSession& session = sessions_.get_session(peer);
   if (!session.has_lease()) sessions_.read_admitted_track(peer, update.lease);
   const auto admitted = std::ranges::find_if(stream->renditions, [&](const EdgeTrack* track) {

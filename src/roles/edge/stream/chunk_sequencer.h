@@ -20,6 +20,10 @@ class ChunkSequencer final : public ChunkListener {
   void handle_epoch_start(const ChunkHeader& header) override {
     listener_.handle_epoch_start(header);
   }
+  void prepare_poll(OriginPoll& poll) override { listener_.prepare_poll(poll); }
+  void handle_status(TimePoint now, const OriginStatus& status) override {
+    listener_.handle_status(now, status);
+  }
   // Releases the chunks behind a gap that no longer shrinks. Call several times per gap timeout.
   void run_tick(TimePoint now);
   // How much of the stream is held behind the chunk of `track_id` that reached the origin at

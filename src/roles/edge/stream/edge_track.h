@@ -26,10 +26,8 @@ struct EdgeTrack {
     return meter.get_planning_cost().rate * data_stripe_count;
   }
 
-  // True if the track stopped before this edge had a chunk of it.
-  [[nodiscard]] bool has_stopped_unseen() const {
-    return is_stopped && get_stream_rate() == ByteRate{};
-  }
+  // True if the track has been stopped for as long as this edge has known it.
+  [[nodiscard]] bool has_stopped_unseen() const { return is_stopped && !has_been_live; }
 
   [[nodiscard]] bool has_live_stream() const {
     return stream != nullptr && !stream->renditions.empty();
@@ -42,6 +40,7 @@ struct EdgeTrack {
   Bitrate planning_rate;
   bool is_stopped = false;  // The catalog has named the track, and does not list it now.
   bool is_live = false;     // It is among its stream's renditions.
+  bool has_been_live = false;
   ChunkStore store;
   StreamMeter meter;
   EpochHistory epochs;

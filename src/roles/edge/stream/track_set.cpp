@@ -43,15 +43,18 @@ void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
       track.is_stopped = is_stopped;
       return track;
     };
+    for (const CatalogTrack& rendition : listed_stream.stopped_renditions)
+      describe_track(rendition, true);
     for (const CatalogTrack& rendition : listed_stream.renditions) {
       EdgeTrack& track = describe_track(rendition, false);
       track.is_live = track.get_stream_rate() > ByteRate{};
+      track.has_been_live |= track.is_live;
       if (track.is_live) stream.renditions.push_back(&track);
       if (track.get_stream_rate() <= largest_rate) continue;
       largest_rate = track.get_stream_rate();
       largest_track_ = &track;
     }
-    has_ladder_ |= stream.renditions.size() > 1;
+    has_ladder_ |= stream.renditions.size() + listed_stream.stopped_renditions.size() > 1;
   }
 }
 

@@ -391,7 +391,8 @@ void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) const {
     edge.send_notification(now, PlayerUpdate{.send_time = now.time_since_epoch(),
                                              .player_id = player_id_,
                                              .is_leaving = true,
-                                             .track_id = timeline_.get_stream().get_track_id()});
+                                             .track_id = timeline_.get_stream().get_track_id(),
+                                             .may_restart = config_.ranking_key.has_value()});
   }
   // The edge closes the channel. A close packet could overtake the update.
   edge.discard_channel();
@@ -446,6 +447,8 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
   update.is_rejoining = lease_.has_ended();
+  start_time_ = std::min(start_time_, now);
+  if (!lease_.is_active() && !lease_.has_ended()) update.running_duration = now - start_time_;
   update.playback_epoch = timeline_.get_assembler().get_log().get_open_epoch().value_or(
       timeline_.get_current().get_start().get_playback_position().get_epoch());
   update.player_id = player_id_;

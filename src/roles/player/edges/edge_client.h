@@ -122,6 +122,7 @@ class EdgeClient {
   Timeline& timeline_;
   DirectPlanner planner_;
   CatalogStore catalog_;
+  TimePoint start_time_ = infinite_future;  // Of the first update.
   std::uint64_t player_id_;
   std::uint32_t fog_stripe_count_ = 0;
   std::uint64_t requested_count_ = 0;  // Stripes in repair requests.

@@ -14,6 +14,11 @@ constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended
 constexpr Duration congested_poll_interval = 50ms;
 constexpr Duration poll_interval = 250ms;
 
+// No edge can readmit a player to a track that has been removed, so it switches while it waits.
+bool may_take_offer(const PlayerLease& lease, const TrackSwitch& offer) {
+  return lease.is_active() || (lease.has_ended() && offer.has_gap);
+}
+
 }  // namespace
 
 bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
@@ -29,10 +34,11 @@ bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
 
 void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge,
                                        const ControlMessage& message) {
-  if (!client_.get_lease().is_active()) return;
-  if (const auto* status = std::get_if<EdgeStatus>(&message)) return handle_status(edge, *status);
+  const auto* status = std::get_if<EdgeStatus>(&message);
+  if (status != nullptr && client_.get_lease().is_active()) return handle_status(edge, *status);
   const auto* offer = std::get_if<TrackSwitch>(&message);
-  if (offer == nullptr || !has_ladder_ || state_ >= SwitchState::offered ||
+  if (offer == nullptr || !may_take_offer(client_.get_lease(), *offer) || !has_ladder_ ||
+      state_ >= SwitchState::offered ||
       offer->previous_track_id != timeline_.get_stream().get_track_id() ||
       offer->end_sequence < timeline_.get_current().get_start().get_playback_position()) {
     return;
@@ -150,7 +156,8 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   const EdgeStatus& status = message.status;
   const CatalogTrack* target = find_track(client_.get_catalog(), status.track_id);
   const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
-  if (target == nullptr || !client_.get_lease().is_active() || message.end_sequence < position ||
+  if (target == nullptr || !may_take_offer(client_.get_lease(), message) ||
+      message.end_sequence < position ||
       (status.track_id == last_discarded_chunk_.first &&
        status.start_sequence <= last_discarded_chunk_.second) ||
       status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {

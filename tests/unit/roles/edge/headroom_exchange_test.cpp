@@ -271,6 +271,12 @@ TEST_F(CountryTest, NoEdgeAdmitsWhileOneCannotRestoreALoweredPlayer) {
   EXPECT_EQ(run_for(2s), 0);
 }
 
+TEST_F(CountryTest, LoweredPlayerThatItsEdgeCanRestoreStopsNoOtherEdge) {
+  edges[7].report.audience = AudienceReport{.lowered_count = 1, .covered_count = 1};
+  EXPECT_EQ(run_for(1s), 0);
+  for (const RelayingEdge& edge : edges) EXPECT_FALSE(edge.exchange.has_uncovered_players(now));
+}
+
 TEST_F(CountryTest, AllEdgesCombineTheSkipsAtOneEdgeWithTheSaturationOfAnother) {
   edges[7].report.skipping_count = 50;
   EXPECT_EQ(run_for(1s), 0);

@@ -45,6 +45,28 @@ TEST(OverloadDetectorTest, IgnoresASmallShareOfSkippingPlayers) {
   EXPECT_FALSE(detector.is_overloaded(start_time));
 }
 
+TEST(OverloadDetectorTest, ImpairedPlayersCountOnlyWithALastingSaturation) {
+  OverloadDetector skipping;
+  OverloadDetector saturated;
+  OverloadDetector idle;
+  skipping.record_skips(start_time, 20, 1000, 18);
+  saturated.record_burst(start_time);
+  saturated.record_suspicion(start_time);
+  for (const OverloadDetector* sender : {&skipping, &saturated})
+    relay_report(start_time, *sender, idle);
+  EXPECT_FALSE(idle.is_overloaded(start_time));
+  saturated.record_saturation(start_time);
+  relay_report(start_time, saturated, idle);
+  EXPECT_TRUE(idle.is_overloaded(start_time));
+}
+
+TEST(OverloadDetectorTest, OtherSkipsCountWithABurstToo) {
+  OverloadDetector detector;
+  detector.record_skips(start_time, 20, 1000, 14);
+  detector.record_burst(start_time);
+  EXPECT_TRUE(detector.is_overloaded(start_time));
+}
+
 TEST(OverloadDetectorTest, ObservationsExpireInACycleOfDelayedRelays) {
   OverloadDetector detector;
   detector.record_saturation(start_time);

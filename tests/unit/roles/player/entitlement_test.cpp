@@ -56,7 +56,7 @@ TEST_P(StoppedRenditionTest, KeepsItsViewersCapacityForAnyDuration) {
   cluster.run_for(40s);
   expect_high_track_without_skips(cluster, audience);
 }
-INSTANTIATE_TEST_SUITE_P(RestartsServers, StoppedRenditionTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(RestartsServers, StoppedRenditionTest, testing::Bool());
 
 TEST(EntitlementTest, EdgeThatRestartsWhileARenditionIsStoppedAdmitsIntoSpareCapacity) {
   SmallCluster cluster{{}, 30, 24, 1, true, {make_track(7, 4000), make_track(8, 1000)}};
@@ -87,6 +87,24 @@ TEST_P(BreakTest, RestartOfTheServersAdmitsNobodyToAFullCluster) {
   expect_high_track_without_skips(cluster, audience);
 }
 INSTANTIATE_TEST_SUITE_P(FogCounts, BreakTest, testing::Values(0, 24));
+
+TEST(EntitlementTest, RestartedEdgeKeepsTheBandwidthOfPlayersThatAreOutOfContact) {
+  SmallCluster cluster{{}, 20, 0};
+  Audience audience = fill_cluster(cluster, 8);
+  TestNode& gone = *audience.admitted_players.back();
+  audience.admitted_players.pop_back();
+  gone.node.reset();
+  for (TestNode* player : audience.admitted_players) player->is_frozen = true;
+  cluster.run_for(1s);
+  cluster.restart_edges();
+  cluster.run_for(12s);
+  for (TestNode* player : audience.admitted_players) player->is_frozen = false;
+  cluster.run_for(3s);
+  EXPECT_EQ(audience.count_joins(), 0);
+  expect_high_track_without_skips(cluster, audience);
+  cluster.run_for(3s);
+  EXPECT_EQ(audience.count_joins(), 1);
+}
 
 }  // namespace
 }  // namespace fogrelay::player

@@ -10,6 +10,13 @@ bool is_playing(SmallCluster& cluster, const TestNode& player) {
   return player.played_count > played_count;
 }
 
+TestNode& add_device(SmallCluster& cluster, const std::string& account) {
+  cluster.set_account(account);
+  TestNode& player = cluster.add_player();
+  cluster.run_for(100ms);
+  return player;
+}
+
 void set_joins_frozen(SmallCluster& cluster, bool is_frozen) {
   for (TestNode* edge : cluster.get_edges())
     dynamic_cast<edge::Edge&>(*edge->node).set_joins_frozen(is_frozen);
@@ -64,6 +71,85 @@ TEST(JoinQueueTest, ReturningViewerOfAStreamWithoutInputBlocksNoOther) {
   cluster.run_for(2s);
   EXPECT_TRUE(is_playing(cluster, main_viewer));
 }
+
+class ReturningViewerTest : public testing::TestWithParam<bool> {};
+
+TEST_P(ReturningViewerTest, LeavesARenditionThatHasStoppedOrWasRemoved) {
+  SmallCluster cluster{{}, 40,   0,
+                       2,  true, {make_track(7, 2000), make_track(8, 1000), make_track(9, 300)}};
+  const TestNode& returning = cluster.add_viewer("main", "first", Bitrate{300'000});
+  cluster.run_for(4s);
+  ASSERT_EQ(returning.last_track_id, TrackId{9});
+  for (TestNode* edge : cluster.get_edges()) edge->node.reset();
+  if (GetParam()) {
+    cluster.remove_last_track();
+  } else {
+    cluster.set_stopped_track(TrackId{9});
+  }
+  cluster.start_origin();
+  stop_edges_beyond_grace_period(cluster);
+  cluster.run_for(12s);
+  const TestNode& newcomer = cluster.add_viewer("main", "second");
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_playing(cluster, newcomer));
+  EXPECT_TRUE(is_playing(cluster, returning));
+  EXPECT_EQ(returning.last_track_id, TrackId{8});
+}
+INSTANTIATE_TEST_SUITE_P(IsRemoved, ReturningViewerTest, testing::Bool());
+
+class WaitingDeviceTest : public testing::TestWithParam<bool> {};
+
+TEST_P(WaitingDeviceTest, TakesNothingFromItsAccountsPlayerDuringAnOutage) {
+  SmallCluster cluster{{}, 10, 0};  // Room for two.
+  TestNode& first_device = add_device(cluster, "family");
+  add_device(cluster, "other");
+  cluster.run_for(3s);
+  TestNode& second_device = add_device(cluster, "family");
+  cluster.run_for(5s);
+  first_device.is_frozen = true;
+  second_device.is_frozen = GetParam();  // The edge then closes its channel, and forgets it.
+  cluster.run_for(12s);
+  second_device.is_frozen = false;
+  cluster.run_for(2s);
+  first_device.is_frozen = false;
+  cluster.run_for(3s);
+  const int skipped_count = first_device.skipped_count;
+  cluster.run_for(5s);
+  EXPECT_TRUE(is_playing(cluster, first_device));
+  EXPECT_EQ(first_device.skipped_count, skipped_count);
+  EXPECT_FALSE(second_device.notices.contains(PlayerNotice::admitted));
+}
+INSTANTIATE_TEST_SUITE_P(SharesTheOutage, WaitingDeviceTest, testing::Bool());
+
+class RestartTest : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(RestartTest, KeepsItsAdmissionOnAFullClusterForTheGracePeriod) {
+  SmallCluster cluster{{}, 20, GetParam()};
+  std::vector<TestNode*> players;
+  while (players.size() < 4 || players.end()[-4]->played_count > 0) {
+    players.push_back(&add_device(cluster, std::to_string(players.size())));
+    cluster.run_for(1500ms);
+  }
+  cluster.run_for(10s);
+  const auto count_admissions = [&] {
+    return std::ranges::count_if(players, [](const TestNode* player) {
+      return player->notices.contains(PlayerNotice::admitted);
+    });
+  };
+  const auto admission_count = count_admissions();
+  ASSERT_LE(admission_count, std::ssize(players) - 2);
+  for (const std::size_t index : {0, 1}) cluster.remove_player(*players[index]);
+  cluster.run_for(13s);
+  const std::array restarted_players{&add_device(cluster, "0"), &add_device(cluster, "1")};
+  cluster.run_for(3s);
+  for (const TestNode* player : restarted_players) EXPECT_TRUE(is_playing(cluster, *player));
+  EXPECT_EQ(count_admissions(), admission_count);
+
+  for (TestNode* player : restarted_players) cluster.remove_player(*player);
+  cluster.run_for(18s);
+  EXPECT_GT(count_admissions(), admission_count);
+}
+INSTANTIATE_TEST_SUITE_P(FogCounts, RestartTest, testing::Values(0, 24));
 
 }  // namespace
 }  // namespace fogrelay::player

@@ -94,7 +94,8 @@ class SmallCluster {
 
   void start_input() { has_input_ = true; }
   void set_stopped_track(std::optional<TrackId> id) { stopped_track_id_ = id; }
-  void start_origin();  // Replaces the running one.
+  void remove_last_track() { tracks_.pop_back(); }  // Call start_origin next.
+  void start_origin();                              // Replaces the running one.
   void restart_edges();
   // Applies from the next start of the origin.
   void rename_stream(const std::string& name) {
