@@ -115,8 +115,8 @@ class DelayedFogNode final : public Client {
 
 void start_servers(TestCluster& cluster) {
   { const ServerCores cores(1); }
-  cluster.start_scheduler();
   cluster.start_edge(Bitrate::from_mbps(100), 1);
+  cluster.start_scheduler();
 }
 
 }  // namespace

@@ -174,6 +174,7 @@ Json run_scheduler_benchmark(const Options& options) {
   const Duration ramp_duration =
       from_seconds(static_cast<double>(fog_count + player_count) / connection_rate);
   TestCluster cluster(options);
+  cluster.start_edge(Bitrate::from_mbps(100), 1);  // No client uses it.
   const pid_t pid = [&] {
     const ServerCores cores(1);
     return cluster.start_scheduler();

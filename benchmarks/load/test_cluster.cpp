@@ -29,6 +29,7 @@ TestCluster::TestCluster(const Options& options)
   info.sites = {{.id = 0,
                  .edge = options.get_server_address(find_free_address().port),
                  .scheduler = find_free_address()}};
+  scheduler_reservation_.emplace(info.sites[0].scheduler);
   for (const auto& [key, value] : options.settings) apply_setting(info.settings, key, value);
   posix::write_text_file(directory_ / "cluster.toml", config::format_cluster_info(info),
                          posix::FileAccess::owner_only);
@@ -63,6 +64,7 @@ pid_t TestCluster::start_edge(Bitrate egress_cap, std::size_t thread_count) {
 }
 
 pid_t TestCluster::start_scheduler() {
+  scheduler_reservation_.reset();
   return start_process({"fogrelay", "scheduler", "--config"}, format_server_config("scheduler"));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "apps/launcher/service_supervisor.h"
+#include "drivers/posix/udp_socket.h"
 #include "drivers/tokens/viewer_token.h"
 #include "load/options.h"
 #include "load/test_origin.h"
@@ -15,7 +16,7 @@ class TestCluster {
   explicit TestCluster(const Options& options);
   ~TestCluster();
 
-  // Each returns once the process is ready.
+  // Each returns once the process is ready. A scheduler gets the controls from the edge.
   pid_t start_edge(Bitrate egress_cap, std::size_t thread_count);
   pid_t start_scheduler();
   pid_t start_fog(Bitrate upload_cap);
@@ -36,6 +37,8 @@ class TestCluster {
 
   const Options& options_;
   std::filesystem::path directory_;
+  // Keeps the port from other sockets while the edge starts.
+  std::optional<posix::UdpSocket> scheduler_reservation_;
   Key256 cluster_secret_{};
   tokens::ViewerTokenPolicy token_policy_;
   std::shared_ptr<const ClusterInfo> info_;

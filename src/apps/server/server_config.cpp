@@ -14,6 +14,7 @@
 #include "apps/server/track_config.h"
 #include "base/address_scope.h"
 #include "base/random.h"
+#include "drivers/posix/socket_address.h"
 #include "drivers/posix/address_resolver.h"
 #include "drivers/posix/event_loop.h"
 #include "drivers/posix/text_file.h"
@@ -70,7 +71,7 @@ Address get_listen_address(const config_file::ConfigTable& table, const Address&
   if (ports.size() > 1 && !table.has_key("bind")) {
     table.reject_value("bind", "set it, because the addresses of this site have different ports");
   }
-  return ports.empty() ? address : Address{.port = *ports.begin()};
+  return ports.empty() ? address : posix::get_wildcard_address(*ports.begin());
 }
 
 // By default, the sending threads and the node's own thread leave no core shared.
