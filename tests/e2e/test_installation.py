@@ -61,9 +61,11 @@ def test_source_tree_builds_and_plays_video_offline(pool, tmp_path):
         (tree / path).parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(REPOSITORY / path, tree / path, follow_symlinks=False)
     run_command(*LOW_PRIORITY, "make", "build", cwd=tree, timeout_s=1800)
-    run_command("cmake", "--install", tree / "build", "--prefix", tmp_path, "--component", "server")
+    # Without DESTDIR, the files with absolute destinations would replace those in /etc.
+    options = ["--prefix", "/usr", "--component", "server"]
+    run_command("env", f"DESTDIR={tmp_path}", "cmake", "--install", tree / "build", *options)
     shutil.rmtree(tree)
-    assert_plays_offline(pool, tmp_path / "bin/fogrelay", tmp_path / "state")
+    assert_plays_offline(pool, tmp_path / "usr/bin/fogrelay", tmp_path / "state")
 
 
 @shares_packages

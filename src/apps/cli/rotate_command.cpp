@@ -125,7 +125,7 @@ class Rotation {
         continue;
       }
       const double version = reply.status->get_metric("key_ring_version");
-      const double digest = reply.status->get_metric("key_ring_digest");  // 0 before 0.2.1.
+      const double digest = reply.status->get_metric("key_ring_digest");  // 0 up to 0.2.0.
       const bool is_same_version = version == ring_.get_version();
       if (version > ring_.get_version() ||
           (is_same_version && digest != 0 &&
