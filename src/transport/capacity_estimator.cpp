@@ -12,6 +12,8 @@ constexpr double host_utilization = 0.95;
 constexpr double min_rate_fraction = 0.01;
 constexpr double min_link_rate = 14'000;  // Leaves room for control traffic.
 constexpr std::size_t rate_sample_count = 3;
+constexpr Duration load_window = 500ms;
+constexpr double max_quiet_utilization = 0.5;  // Of the planned load.
 
 constexpr Duration min_pause_duration = 45ms;
 constexpr Duration max_pause_duration = 75ms;
@@ -110,6 +112,7 @@ void CapacityEstimator::add_sample(std::uint32_t path_id, DelaySample sample) {
 
 void CapacityEstimator::update_estimate() {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(update_time_, now_));
+  update_quiet_state();
   if (const std::optional<bool> is_queue = detector_.take_result(now_))
     handle_test_result(*is_queue);
   std::erase_if(measurements_, [&](const Measurement& measurement) {
@@ -128,6 +131,28 @@ void CapacityEstimator::update_estimate() {
     update_dedicated_link(elapsed_seconds);
   }
   track_response(previous_rate);
+}
+
+void CapacityEstimator::update_quiet_state() {
+  load_samples_.push_back({now_, sent_byte_count_, link_rate_});
+  while (load_samples_.size() > 1 && now_ - load_samples_[1].time >= load_window)
+    load_samples_.pop_front();
+  const LoadSample& first = load_samples_.front();
+  const double expected_size = std::min(planned_load_, get_capacity().get_bytes_per_second()) *
+                               to_seconds(now_ - first.time);
+  if (static_cast<double>(sent_byte_count_ - first.sent_byte_count) >=
+      max_quiet_utilization * expected_size) {
+    return quiet_link_rate_.reset();
+  }
+  if (quiet_link_rate_) return;
+  quiet_link_rate_ = first.link_rate;
+  // The estimate of a dedicated link rises fast enough to have done so within the window.
+  if (!is_shared_) link_rate_ = std::min(link_rate_, first.link_rate);
+}
+
+void CapacityEstimator::raise_link_rate(double increase) {
+  link_rate_ = std::clamp(quiet_link_rate_.value_or(link_rate_ + increase), link_rate_,
+                          link_rate_ + increase);
 }
 
 // A queue responds to the pacing limit, and a longer path does not.
@@ -213,7 +238,7 @@ void CapacityEstimator::update_dedicated_link(double elapsed_seconds) {
     link_rate_ = delivery_rate;
   } else if (delivery_rate < min_measurable_utilization * link_rate_ ||
              delivery_rate > utilization * cap_) {
-    link_rate_ += cap_ * elapsed_seconds / to_seconds(idle_recovery_duration);
+    raise_link_rate(cap_ * elapsed_seconds / to_seconds(idle_recovery_duration));
   }
   link_rate_ = std::min(link_rate_, get_max_link_rate());
   const double gain = 1 +
@@ -229,11 +254,13 @@ void CapacityEstimator::update_dedicated_link(double elapsed_seconds) {
 void CapacityEstimator::update_shared_link(double elapsed_seconds) {
   using namespace shared;
   if (is_congested()) return lower_shared_link();
-  if (link_rate_ * utilization >= plateau_rate_ && plateau_seconds_ > 0) {
+  if (quiet_link_rate_ && link_rate_ >= *quiet_link_rate_) {
+    decrease_time_ = std::min(now_, decrease_time_ + from_seconds(elapsed_seconds));
+  } else if (link_rate_ * utilization >= plateau_rate_ && plateau_seconds_ > 0) {
     plateau_seconds_ -= elapsed_seconds;
   } else if (link_rate_ < get_max_link_rate()) {
-    link_rate_ += std::max(link_rate_, get_max_link_rate() / 5) * growth_acceleration *
-                  to_seconds(now_ - decrease_time_) * elapsed_seconds;
+    raise_link_rate(std::max(link_rate_, get_max_link_rate() / 5) * growth_acceleration *
+                    to_seconds(now_ - decrease_time_) * elapsed_seconds);
   }
   run_trials();
   link_rate_ = std::min(link_rate_, get_max_link_rate());

@@ -1,6 +1,7 @@
 // Finds the rate that a node delivers now, whether its link, its CPU or its host is the limit.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "transport/host_meter.h"
@@ -39,6 +40,10 @@ class CapacityEstimator {
   void discard_samples() { measurements_.clear(); }
   // `is_full`: the load takes nearly all of the capacity. Only then is a shared link worth a trial.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // What the node's clients would take at the stream's planning rate. While the node sends far
+  // less, as in a break, the absence of a queue says nothing about a link that was found to be
+  // slow.
+  void set_planned_load(Bitrate rate) { planned_load_ = rate.get_bytes_per_second(); }
 
   // The load to plan for. It is at most the cap.
   [[nodiscard]] Bitrate get_capacity() const;
@@ -68,7 +73,15 @@ class CapacityEstimator {
   struct Measurement : DelaySample {
     double delivery_rate = 0;
   };
+  struct LoadSample {
+    TimePoint time;
+    std::uint64_t sent_byte_count = 0;
+    double link_rate = 0;
+  };
 
+  void update_quiet_state();
+  // Raises the estimate without a measurement.
+  void raise_link_rate(double increase);
   [[nodiscard]] double get_utilization() const;
   [[nodiscard]] double get_max_link_rate() const { return cap_ / get_utilization(); }
   [[nodiscard]] Duration measure_queue_delay() const;
@@ -97,6 +110,9 @@ class CapacityEstimator {
   Duration standing_delay_{};  // Of the newest samples.
   Duration queue_delay_{};     // The same if it is confirmed or short, and otherwise zero.
   TimePoint queue_time_ = infinite_past;  // When a queue may last have stood.
+  double planned_load_ = 0;
+  std::deque<LoadSample> load_samples_;
+  std::optional<double> quiet_link_rate_;  // While the stream is quiet: the link rate before that.
 
   // A delay counts as a queue until confirmation_end_time_, but needs a new test if it has not
   // responded by retest_time_. If it fails that test, the link rate returns to verified_rate_.

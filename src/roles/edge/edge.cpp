@@ -27,6 +27,7 @@ constexpr Duration stale_input_duration = 250ms;
 // Admitted players draw little from an edge, so one that has been away takes its reserve for free
 // capacity. Within this time those players renew, and the other edges report.
 constexpr Duration warm_up_duration = 3s;
+constexpr Duration min_break_duration = 1s;  // Without a chunk.
 constexpr std::uint64_t min_repair_sample_chunk_count = 4;
 constexpr double control_rate_gain = 0.2;
 constexpr double saturated_utilization = 0.9;
@@ -229,6 +230,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     EdgeTrack& track = context_.tracks.add_track(header.track_id);
     if (header.sequence > track.store.get_latest_header().sequence) {
       track.meter.add_chunk(header, sealed_chunk.size());
+      track.latest_origin_time = origin_time;
       ++track.sample_chunk_count;
       update_capacity();
     }
@@ -308,6 +310,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void update_conditions() {
+    context_.ledger.set_fog_stripes_verified(now_ - break_time_ > warm_up_duration);
     const OverloadHistory remote_history =
         exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
     context_.ledger.set_conditions(
@@ -337,7 +340,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   }
 
   void measure_egress() {
-    egress_.update_estimate(now_);
+    egress_.update_estimate(now_, context_.ledger.get_load().to_bitrate());
     context_.is_egress_delayed = egress_.is_delayed();
     if (egress_.is_saturated()) overload_.record_saturation(now_);
     update_capacity();
@@ -400,8 +403,12 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const Catalog& catalog = follower_.get_catalog_store().get_catalog();
     context_.tracks.update_streams(now_, catalog);
     // Players may hold leases on a track of which this edge has had no chunk.
-    for (const auto& [id, track] : tracks_) {
+    for (auto& [id, track] : tracks_) {
       if (track.stream == nullptr) continue;
+      if (track.is_live && now_ - track.latest_origin_time > min_break_duration) {
+        track.meter.set_declared_rate(std::max(track.mean_rate, track.planning_rate));
+        if (context_.ledger.get_lease_count(id) > 0) break_time_ = now_;
+      }
       context_.ledger.set_track_stopped(id, track.is_stopped);
       context_.ledger.set_stripe_rate(
           id, track.get_stream_rate() > ByteRate{}
@@ -478,6 +485,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   TimePoint warm_time_;
   TimePoint sweep_time_;
   TimePoint unsaturated_time_;
+  TimePoint break_time_ = infinite_past;  // When a track with players was last in a break.
   TimePoint tick_time_;
   TimePoint maintenance_time_;
   TimePoint report_time_;

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration primary_update_interval = 333ms;  // Also samples the uplink's queue.
 constexpr Duration standby_update_interval = 2s;
 constexpr Duration probe_interval = 80ms;
+constexpr Duration min_break_duration = 2s;
 
 constexpr Duration min_repair_interval = 30ms;
 constexpr std::size_t max_request_count = 40;  // Fits in one message.
@@ -125,13 +126,16 @@ void FeedClient::handle_timeout(TimePoint now) {
   const TimePoint stall_time = edges_.get_current().data_time + get_stall_timeout();
   const bool is_delivering = now < stall_time;
   next_timeout_ = is_delivering ? stall_time : infinite_future;
+  // An edge that has lost the origin would have said so by now, so the encoder is off.
+  const bool is_break = now - tracks_.get_primary().advance_time > min_break_duration &&
+                        edges_.get_current().is_usable(now, get_stall_timeout());
 
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     EdgeState& edge = edges_[index];
     const bool is_primary = index == edges_.get_current_index();
     const bool should_feed =
         !stripe_indices_.empty() &&
-        (is_primary || (!is_delivering && (index == second_index || edge.is_feeding)));
+        (is_primary || (!is_delivering && !is_break && (index == second_index || edge.is_feeding)));
     if (should_feed != edge.is_feeding) {
       edge.is_feeding = should_feed;
       edge.is_confirmed = false;

@@ -220,6 +220,8 @@ class FogNodeImpl final : public FogNode {
     }
     if (table_.get_served_count() > uplink_slot_count_) feed_.request_probe(now_);
     estimator_.set_full(table_.get_served_count() >= min_full_utilization * uplink_slot_count_);
+    estimator_.set_planned_load(Bitrate::from_bytes_per_second(
+        table_.get_usage().sum_weights(&SubscriptionCounts::needed, &FeedTrack::stripe_rate)));
     estimator_.add_sample(0, sample);
     estimator_.update_estimate();
     forwarder_.set_uplink_delay(sample.queue_delay);

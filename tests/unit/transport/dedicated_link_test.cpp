@@ -73,6 +73,20 @@ TEST_F(DedicatedLinkTest, RecoversAfterItsLoadHasLeft) {
   EXPECT_EQ(estimator.get_capacity(), cap);
 }
 
+TEST_F(DedicatedLinkTest, KeepsAReducedCapacityOnlyWhileTheStreamIsQuiet) {
+  estimator.set_planned_load(Bitrate::from_mbps(28));
+  for (const double quiet_mbps : {0.1, 8.0}) {
+    demand = cap;
+    run_link(30, 4s);
+    demand = Bitrate::from_mbps(quiet_mbps);
+    run_link(30, 30s);
+    EXPECT_NEAR(to_mbps(estimator.get_capacity()), 28.5, 1.5) << quiet_mbps;
+  }
+  demand = Bitrate::from_mbps(20);
+  run_link(100, 6s);
+  EXPECT_EQ(estimator.get_capacity(), cap);
+}
+
 TEST_F(DedicatedLinkTest, IgnoresADelaySpikeOnAllPaths) {
   run_link(100, 1s);
   path_delay = 150ms;

@@ -6,17 +6,19 @@
 namespace fogrelay::inline transport {
 namespace {
 
-// A sender that always uses its whole limit.
+// A sender that uses its whole limit while the stream has input.
 struct SaturatedUplink {
   BottleneckLink link;
   Duration path_delay{};
   CapacityEstimator estimator{Bitrate::from_mbps(36), LinkKind::shared, link.now};
+  bool has_input = true;
 
   // Returns the limit in Mbps.
   double run_link(double true_mbps, Duration duration) {
     link.mbps = true_mbps;
     for (const TimePoint end = link.now + duration; link.now < end;) {
-      link.advance_time(estimator.is_paused() ? Bitrate{} : estimator.get_pacing_limit());
+      link.advance_time(estimator.is_paused() || !has_input ? Bitrate{}
+                                                            : estimator.get_pacing_limit());
       estimator.record_progress(link.now, link.sent_byte_count, false);
       if (!estimator.start_probe_round() && link.now.time_since_epoch() % 100ms != 0us) continue;
       estimator.add_sample(0, {link.now, link.queue_delay + path_delay});
@@ -33,6 +35,17 @@ TEST(SharedLinkTest, ConvergesJustBelowTheTrueUploadAndRecoversAfterwards) {
     EXPECT_THAT(uplink.run_link(14, 4s), testing::AllOf(testing::Gt(12), testing::Le(14)));
     EXPECT_DOUBLE_EQ(uplink.run_link(36, 60s), 36);
   }
+}
+
+TEST(SharedLinkTest, KeepsAReducedCapacityThroughABreak) {
+  SaturatedUplink uplink;
+  uplink.estimator.set_planned_load(Bitrate::from_mbps(12));
+  ASSERT_LE(uplink.run_link(14, 4s), 14);
+  uplink.has_input = false;
+  EXPECT_LE(uplink.run_link(14, 15min), 14);
+  uplink.has_input = true;
+  EXPECT_LE(uplink.run_link(36, 1s), 14);
+  EXPECT_DOUBLE_EQ(uplink.run_link(36, 60s), 36);
 }
 
 TEST(SharedLinkTest, KeepsItsLimitThroughADelaySpikeAndStillFindsAQueueBehindIt) {

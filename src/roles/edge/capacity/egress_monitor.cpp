@@ -25,7 +25,8 @@ void EgressMonitor::advance_time(TimePoint now, bool has_backlog) {
   estimator_.record_progress(now, network_.get_sent_byte_count(), has_backlog);
 }
 
-void EgressMonitor::update_estimate(TimePoint now) {
+void EgressMonitor::update_estimate(TimePoint now, Bitrate planned_load) {
+  estimator_.set_planned_load(planned_load);
   estimator_.update_estimate();
   if (get_capacity() >= cap_) intact_time_ = now;
   network_.set_limit(estimator_.get_pacing_limit());

@@ -28,7 +28,7 @@ class EgressMonitor {
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
   void handle_close(PeerIndex peer);
   // Call every 25 ms, before any stream data is sent at `now`.
-  void update_estimate(TimePoint now);
+  void update_estimate(TimePoint now, Bitrate planned_load);
   // Call every 25 ms, after all stream data of `now`. Has no effect if no probe is due.
   void send_probe(TimePoint now);
 

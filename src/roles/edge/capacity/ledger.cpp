@@ -259,10 +259,12 @@ ByteRate Ledger::get_entitlement_reserve() const {
   const ByteRate lacking_rate =
       clamp_to_positive(rates_.entitled + rates_.held_fog + rates_.held_direct - rates_.playing);
   const ByteRate fog_rate = get_fog_cover(clamp_to_positive(lacking_rate - rates_.held_direct));
+  const ByteRate lost_fog_rate =
+      are_fog_stripes_verified_ ? ByteRate{} : clamp_to_positive(rates_.fog - get_player_supply());
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.
   return lacking_rate - fog_rate + fog_rate * (get_cut_ratio() + settings_.repair_reserve) +
          clamp_to_positive(rates_.paused - get_reserve() * max_paused_share) +
-         get_stopped_feed_rate() + forgotten_rate_;
+         get_stopped_feed_rate() + forgotten_rate_ + lost_fog_rate;
 }
 
 ByteRate Ledger::get_waived_repair_reserve() const {

@@ -119,6 +119,9 @@ class Ledger {
     supply_ratio_ = player_share / node_share;
   }
   void set_fog_loss_reserve(double fraction) { fog_loss_reserve_ = fraction; }
+  // Players notice a failed fog node only by its missing chunks. In a break they still report its
+  // stripes, while its slots may go to others, so the stripes beyond the supply are reserved.
+  void set_fog_stripes_verified(bool is_verified) { are_fog_stripes_verified_ = is_verified; }
   // Call about once per second with the planning rate of the ordinary repairs.
   void add_repair_sample(ByteRate repair_rate);
 
@@ -232,6 +235,7 @@ class Ledger {
   ByteRate forgotten_rate_;  // The part of previous_rate_ that did not return during the warm-up.
   TimePoint previous_rate_time_;
   bool has_been_warm_ = false;
+  bool are_fog_stripes_verified_ = true;
   ByteRate entitlement_limit_;
   TimePoint limit_time_;  // When nearly all players last had their entitlements.
   TimePoint ladder_change_time_ = infinite_past;  // A track with entitlements stopped or returned.

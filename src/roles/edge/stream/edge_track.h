@@ -41,6 +41,7 @@ struct EdgeTrack {
   bool is_stopped = false;  // The catalog has named the track, and does not list it now.
   bool is_live = false;     // It is among its stream's renditions.
   bool has_been_live = false;
+  TimePoint latest_origin_time;  // Of the newest chunk.
   ChunkStore store;
   StreamMeter meter;
   EpochHistory epochs;

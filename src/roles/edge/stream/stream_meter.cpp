@@ -1,6 +1,7 @@
 #include "roles/edge/stream/stream_meter.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fogrelay::edge {
 namespace {
@@ -14,6 +15,9 @@ constexpr Duration recent_window = 2s;
 constexpr Duration mean_tolerance = 250ms;
 constexpr Duration peak_tolerance = 400ms;
 constexpr Duration keyframe_tolerance = 50ms;
+// A header's rate is rounded, and a restarted origin does not yet know whether it can pack the
+// input.
+constexpr double declaration_tolerance = 0.03;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
     return std::ranges::lower_bound(samples_, time - window, {}, &Sample::time);
   };
   const Bitrate declared_rate = std::max(header.declared_mean_rate, header.planning_rate);
+  declared_rate_ = declared_rate;
   // The plan falls back as soon as the stream does. If that was only a dip, it waits longer next
   // time.
   if (is_above_declared_rate_) {
@@ -82,6 +87,17 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
   const Duration measured_interval =
       paced_duration / std::max<std::int64_t>(samples_.end() - peak_start - 1, 1);
   chunk_interval_ = std::max(planning_cost_.chunk_interval, measured_interval);
+}
+
+void StreamMeter::set_declared_rate(Bitrate rate) {
+  const double ratio =
+      rate.get_bytes_per_second() / std::max(1.0, declared_rate_.get_bytes_per_second());
+  if (std::abs(ratio - 1) <= declaration_tolerance) return;
+  declared_rate_ = rate;
+  const StripeCost cost = get_stripe_cost(settings_, rate);
+  if (is_above_declared_rate_ && cost.rate < planning_cost_.rate) return;
+  planning_cost_ = cost;
+  chunk_interval_ = cost.chunk_interval;
 }
 
 Bitrate StreamMeter::measure_rate(const Sample& first, Duration tolerance) const {

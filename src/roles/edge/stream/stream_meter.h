@@ -15,6 +15,8 @@ class StreamMeter {
 
   // Call for each chunk that is the newest so far.
   void add_chunk(const ChunkHeader& header, std::size_t sealed_size);
+  // Call in a break, in which no chunk's header tells of a new declaration. Needs a first chunk.
+  void set_declared_rate(Bitrate rate);
   // For the greater of the declared and the measured rate. Zero before the first chunk.
   [[nodiscard]] const StripeCost& get_planning_cost() const { return planning_cost_; }
   // The usual time between chunks. It exceeds the planning interval while the stream is quiet.
@@ -37,6 +39,7 @@ class StreamMeter {
   std::uint64_t byte_count_ = 0;
   SequenceNumber sequence_;  // These two are of the newest chunk.
   Duration origin_time_{};
+  Bitrate declared_rate_;
   Duration backlog_{};
   Duration excess_time_{};  // When the stream was last above its declared rate.
   static constexpr Duration min_conformance_window = 2s;
