@@ -11,6 +11,14 @@ namespace {
 constexpr std::string_view signed_directory = "/signed/";
 constexpr std::string_view playlist_suffix = "/index.m3u8";
 constexpr std::size_t signature_text_size = 2 * sizeof(Key128);
+// The expiry modulo this is the match's tag, so released packagers and caches accept the URL.
+constexpr std::uint32_t match_tag_count = 8;
+
+// How far the tag of `serial` is ahead of that in `expiry_s`. The end of a match keeps the tag, so
+// that clients can read the end of the playlist.
+std::uint32_t get_tag_distance(std::uint32_t expiry_s, std::uint32_t serial) {
+  return (serial / 2 - expiry_s) % match_tag_count;
+}
 
 std::string compute_signature(const Key256& cluster_secret, std::uint32_t expiry_s,
                               std::string_view stream_name) {
@@ -31,7 +39,9 @@ std::string create_overflow_url(std::string_view operator_url, const OverflowReq
   if (request.stream_name.empty()) return {};
   const Duration interval = std::max(request.key_rotation_interval, min_overflow_url_interval);
   const Duration expiry = request.wall_time - (request.wall_time % interval) + 2 * interval;
-  const auto expiry_s = static_cast<std::uint32_t>(expiry / 1s);
+  auto expiry_s = static_cast<std::uint32_t>(expiry / 1s);
+  expiry_s -=
+      (match_tag_count - get_tag_distance(expiry_s, request.match_serial)) % match_tag_count;
   const std::size_t base_size = without_query.size() - playlist_suffix.size();
   return fmt::format("{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory,
                      expiry_s, compute_signature(keys.get_secret(), expiry_s, request.stream_name),
@@ -54,6 +64,12 @@ std::optional<SignedPath> parse_signed_path(std::string_view path) {
     if (result.resource_path.size() > result.stream_name.size() + 1) return result;
   }
   return std::nullopt;
+}
+
+bool is_of_earlier_match(const SignedPath& path, std::uint32_t match_serial) {
+  // The highest distance is that of an edge which is one match ahead.
+  const std::uint32_t distance = get_tag_distance(path.expiry_s, match_serial);
+  return distance > 0 && distance < match_tag_count - 1 && distance <= match_serial / 2;
 }
 
 bool verify_signed_path(const SignedPath& path, const KeyRing& keys, Duration wall_time) {

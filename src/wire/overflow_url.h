@@ -21,6 +21,7 @@ struct OverflowRequest {
   // All viewers of a stream get the same URL for this long, so any cache can share its responses.
   // Like a content key, the URL expires at the end of the next interval.
   Duration key_rotation_interval{};
+  std::uint32_t match_serial = 0;  // Of the stream's MatchId.
 };
 
 // Returns the URL for one viewer, or an empty string if there is none. An `operator_url` whose path
@@ -42,5 +43,7 @@ struct SignedPath {
 // True if an accepted generation of `keys` signed `path`, and it has not expired at `wall_time`.
 [[nodiscard]] bool verify_signed_path(const SignedPath& path, const KeyRing& keys,
                                       Duration wall_time);
+// True if `path` is from one of the last few matches before that of `match_serial`.
+[[nodiscard]] bool is_of_earlier_match(const SignedPath& path, std::uint32_t match_serial);
 
 }  // namespace fogrelay::inline wire

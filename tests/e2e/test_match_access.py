@@ -55,6 +55,18 @@ def test_token_of_a_removed_login_key_joins_no_further_match(start_cluster):
     assert old_player.read_events("play") == []
 
 
+def test_overflow_url_does_not_serve_the_next_match(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
+    url = wait_for_overflow_url(start_http_player(cluster))
+    wait_until(lambda: fetch_url(url).status == 200, "the playlist")
+    for control in ("end-match", "start-match"):
+        Operator(cluster).send_control(control)
+    wait_until(lambda: fetch_url(url).status == 403, "the refusal of the earlier match's URL")
+    next_url = wait_for_overflow_url(start_http_player(cluster))
+    wait_until(lambda: fetch_url(next_url).status == 200, "the next match's playlist")
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
 def test_page_renews_the_overflow_url_before_it_expires(start_cluster, browser):

@@ -53,6 +53,10 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     if (std::exchange(key_version_, config_.keys->get_version()) != config_.keys->get_version()) {
       server_.set_keys(*config_.keys);
     }
+    if (match_serials_ != *config_.match_serials) {
+      match_serials_ = *config_.match_serials;
+      server_.set_match_serials(match_serials_);
+    }
     for (auto& [track_id, sequencer] : sequencers_) package_chunks(now, sequencer);
     update_state(now);
     report_ = server_.get_report();
@@ -172,6 +176,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   TimePoint healthy_time_;
   TimePoint leader_time_ = infinite_past;  // Of its latest status.
   std::optional<std::set<std::string>> ended_stream_names_;
+  MatchSerials match_serials_;  // As last given to server_.
   bool lacks_timeline_ = false;
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;

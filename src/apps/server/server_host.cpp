@@ -35,6 +35,12 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void apply_match_serials(const ServerConfig& config, const admin::Controls& controls) {
+  for (const auto& [stream_name, serial] : controls.match_serials) {
+    (*config.match_serials)[derive_stream_id(stream_name)] = serial;
+  }
+}
+
 void run_logged_service(posix::EventLoop& loop, Node& node) {
   loop.add_periodic_task(250ms, [&node, was_ready = false](TimePoint) mutable {
     if (std::exchange(was_ready, node.is_ready()) == node.is_ready()) return;
@@ -111,13 +117,10 @@ class ServerHost {
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", admin::format_server_name(name_),
                  format_address(loop_.get_local_address()));
-    target.apply_controls = [&serials = *config.match_serials,
-                             apply_others =
-                                 target.apply_controls](const admin::Controls& controls) {
+    target.apply_controls = [&config, apply_others =
+                                          target.apply_controls](const admin::Controls& controls) {
       apply_others(controls);
-      for (const auto& [stream_name, serial] : controls.match_serials) {
-        serials[derive_stream_id(stream_name)] = serial;
-      }
+      apply_match_serials(config, controls);
     };
     admin::ControlReplica replica{{.server = config,
                                    .name = name_,
@@ -326,12 +329,13 @@ void run_packager(const PackagerFile& file) {
   KeyWatcher key_watcher{file.keys, loop};
   const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
-  admin::ControlReplica replica{{.server = file.config,
-                                 .name = {Role::packager, file.index},
-                                 .origins = file.config.origins,
-                                 .apply_controls = [](const admin::Controls&) {}},
-                                *packager,
-                                loop};
+  admin::ControlReplica replica{
+      {.server = file.config,
+       .name = {Role::packager, file.index},
+       .origins = file.config.origins,
+       .apply_controls = std::bind_front(apply_match_serials, std::cref(file.config))},
+      *packager,
+      loop};
   loop.add_periodic_task(gossip_tick_interval, [&](TimePoint) {
     if (!replica.is_catching_up())
       packager->set_ended_streams(replica.get_controls().ended_streams);

@@ -46,6 +46,18 @@ TEST(OverflowUrlTest, RejectsEveryChangeOfTheExpiryTheSignatureOrTheStream) {
   }
 }
 
+TEST(OverflowUrlTest, IsValidUntilTheNextMatchStarts) {
+  for (std::uint32_t serial = 0; serial < 40; serial += 2) {
+    const std::string url =
+        create_overflow_url("/index.m3u8", {"main", 1, issue_time, 300s, serial}, keys);
+    EXPECT_TRUE(is_accepted(url, issue_time + 492s));
+    EXPECT_FALSE(is_accepted(url, issue_time + 500s));
+    for (std::uint32_t current = std::max(serial, 2U) - 2; current < serial + 14; ++current) {
+      EXPECT_EQ(is_of_earlier_match(parse_signed_path(url).value(), current), current > serial + 1);
+    }
+  }
+}
+
 TEST(OverflowUrlTest, IsValidUntilItsKeyGenerationIsRetired) {
   const std::string url = create_url("/index.m3u8");
   const KeyRing rotated = keys.stage_generation({2}, {3}).activate_generation();

@@ -4,6 +4,7 @@
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
 #include "wire/overflow_url.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -51,6 +52,10 @@ void PullServer::set_catalog(Catalog catalog) {
 
 void PullServer::set_keys(KeyRing keys) {
   server_.post([this, keys = std::move(keys)] { keys_ = keys; });
+}
+
+void PullServer::set_match_serials(MatchSerials serials) {
+  server_.post([this, serials = std::move(serials)] { match_serials_ = serials; });
 }
 
 void PullServer::set_ended_streams(std::set<std::string> stream_names) {
@@ -113,6 +118,10 @@ void PullServer::handle_request(const http::HttpRequest& request,
     if (!verify_signed_path(*signed_path, keys_, posix::get_wall_time())) {
       return responder->send(
           {.status = 403, .body = "the URL has expired, or its signature is wrong\n"});
+    }
+    const auto* serial = find_value(match_serials_, derive_stream_id(signed_path->stream_name));
+    if (serial != nullptr && is_of_earlier_match(*signed_path, *serial)) {
+      return responder->send({.status = 403, .body = "the URL is for an earlier match\n"});
     }
     resource.path = signed_path->resource_path;
     if (resource.path.substr(signed_path->stream_name.size() + 2) == "access") {

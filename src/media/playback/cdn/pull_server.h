@@ -6,7 +6,7 @@
 
 #include "media/playback/cdn/ladder_service.h"
 #include "media/playback/cdn/pull_server_config.h"
-#include "wire/key_ring.h"
+#include "wire/cluster.h"
 
 namespace fogrelay::playback {
 
@@ -30,6 +30,7 @@ class PullServer {
 
   void set_catalog(Catalog catalog);
   void set_keys(KeyRing keys);
+  void set_match_serials(MatchSerials serials);
   void set_ended_streams(std::set<std::string> stream_names);
   // These two have the preconditions of LadderService.
   void add_periods(TrackId track_id, std::vector<TimelinePeriod> periods);
@@ -60,6 +61,7 @@ class PullServer {
   PullReport report_;
   // For the server's thread.
   KeyRing keys_;
+  MatchSerials match_serials_;
   PullState state_ = PullState::starting;
   std::vector<PendingRequest> pending_requests_;
   std::set<std::string> ended_stream_names_;

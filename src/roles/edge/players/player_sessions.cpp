@@ -331,12 +331,13 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
     const EdgeStream* stream = session.track->stream;
-    status.overflow_url =
-        create_overflow_url(context_.overflow_url,
-                            {stream != nullptr ? std::string_view{stream->name} : "",
-                             context_.tracks.get_stream_count(), context_.config.get_wall_time(now),
-                             context_.settings.key_rotation_interval},
-                            *context_.config.keys);
+    status.overflow_url = create_overflow_url(
+        context_.overflow_url,
+        {stream != nullptr ? std::string_view{stream->name} : "",
+         context_.tracks.get_stream_count(), context_.config.get_wall_time(now),
+         context_.settings.key_rotation_interval,
+         stream != nullptr ? context_.config.get_current_match(stream->id).serial : 0},
+        *context_.config.keys);
     return status;
   }
   session.is_admission_reliable = context_.server.get_peer(peer).is_reliable();
