@@ -241,15 +241,19 @@ ByteRate Ledger::get_fog_cover(ByteRate lacking_rate) const {
                   clamp_to_positive(get_player_supply() * untested_supply_share - rates_.fog));
 }
 
-ByteRate Ledger::get_stopped_feed_rate() const {
+ByteRate Ledger::get_missing_feed_rate(TrackId track_id, double max_stripe_count) const {
   double feed_count = 0;
-  for (const auto& [track_id, total] : track_totals_)
+  for (const auto& [id, total] : track_totals_)
     feed_count = std::max(feed_count, total.weighted_counts.feed);
+  const TrackTotal& total = get_total(track_id);
+  return total.stripe_rate *
+         std::max(0.0, std::min(feed_count, max_stripe_count) - total.weighted_counts.feed);
+}
+
+ByteRate Ledger::get_stopped_feed_rate() const {
   ByteRate rate;
   for (const auto& [track_id, total] : track_totals_) {
-    if (!total.is_stopped) continue;
-    const StripeUsage<double>& counts = total.weighted_counts;
-    rate += total.stripe_rate * std::max(0.0, std::min(feed_count, counts.entitled) - counts.feed);
+    if (total.is_stopped) rate += get_missing_feed_rate(track_id, total.weighted_counts.entitled);
   }
   return rate;
 }

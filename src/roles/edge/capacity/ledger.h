@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <span>
 #include <utility>
@@ -168,6 +169,9 @@ class Ledger {
   [[nodiscard]] ByteRate get_player_supply() const { return rates_.supply * supply_ratio_; }
   // What `fog_rate` more from fog nodes adds to the reserves for a cut and for repairs.
   [[nodiscard]] ByteRate get_growth_reserve(ByteRate fog_rate) const;
+  // What the track's feeds would add if every node fed here carried it, up to `max_stripe_count`.
+  [[nodiscard]] ByteRate get_missing_feed_rate(
+      TrackId track_id, double max_stripe_count = std::numeric_limits<double>::max()) const;
   // Everything that admitted players may call on, the reserve included.
   [[nodiscard]] ByteRate get_committed() const;
   // The same, with what lowered and absent players need for their return.

@@ -284,6 +284,19 @@ void RenditionPlanner::revoke_raises(TimePoint now, const Audience& audience) {
   }
 }
 
+// Feeds can leave a small edge less than the whole stream that a switch reserves. A lone switch
+// needs only half of it here, beyond the feeds that it adds, if another edge could grant the rest.
+ByteRate RenditionPlanner::get_raise_room(const EdgeTrack& target) const {
+  const Ledger& ledger = context_.ledger;
+  const ByteRate own_rate = ledger.get_budget(Demand::raise).rate;
+  if (ledger.get_rates().unfilled >= ByteRate{1}) return own_rate;
+  const ByteRate feed_rate = ledger.get_missing_feed_rate(target.id);
+  const double other_edge_count =
+      std::max(1.0, static_cast<double>(context_.config.cluster->sites.size()) - 1);
+  const ByteRate other_rate = to_byte_rate(remote_.report.idle_rate) / other_edge_count;
+  return std::max(own_rate, own_rate + std::min(own_rate, other_rate) - feed_rate * 2);
+}
+
 void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
   if (survey_.raisable.empty()) return;
   const Ledger& ledger = context_.ledger;
@@ -313,7 +326,7 @@ void RenditionPlanner::raise_players(TimePoint now, const Audience& audience) {
     const ByteRate max_rate =
         is_far_below && cut_rate_ > ByteRate{}
             ? ledger.get_budget(Demand::drain).rate / 2 - survey_.switching_rate
-            : ledger.get_budget(Demand::raise).rate;
+            : get_raise_room(*target);
     if (switcher_.get_reserved_rate(candidate.peer, *target) > max_rate) return;
     start_switch(now, candidate, *target);
     budget -= get_increase(target);

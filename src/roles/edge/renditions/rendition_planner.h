@@ -65,6 +65,8 @@ class RenditionPlanner {
   void restore_players(TimePoint now);
   [[nodiscard]] ByteRate get_revocation_demand(TimePoint now, const Audience& audience) const;
   void revoke_raises(TimePoint now, const Audience& audience);
+  // What a switch above the entitlement may reserve.
+  [[nodiscard]] ByteRate get_raise_room(const EdgeTrack& target) const;
   void raise_players(TimePoint now, const Audience& audience);
   void start_switch(TimePoint now, const SwitchCandidate& candidate, const EdgeTrack& target);
 
