@@ -269,7 +269,9 @@ class ProblemFinder {
         });
     add_server_problem("No other server answers", "Check UDP between the servers, and their keys.",
                        [](const ServerReply& reply) {
-                         return find_metric(reply, "controls_isolated") > 0 &&
+                         // The first origin that is upgraded from 0.1.0 gets no answer.
+                         return reply.endpoint.name.role != Role::origin &&
+                                find_metric(reply, "controls_isolated") > 0 &&
                                 find_metric(reply, "controls_catching_up") > 0;
                        });
     add_server_problem(

@@ -145,6 +145,14 @@ TEST_F(ClusterProblemsTest, OneStoppedStreamOfSeveralIsCriticalUnlessItsMatchHas
   EXPECT_THAT(get_titles(), IsEmpty());
 }
 
+TEST_F(ClusterProblemsTest, NamesAnEdgeThatCannotCatchUpButNoOrigin) {
+  for (const Role role : {Role::origin, Role::edge}) {
+    set_metric(role, 1, "controls_isolated", 1);
+    set_metric(role, 1, "controls_catching_up", 1);
+  }
+  EXPECT_THAT(get_titles(), ElementsAre("No other server answers at edge 1"));
+}
+
 TEST_F(ClusterProblemsTest, OneStatusShowsViewersThatSkip) {
   set_metric(Role::edge, 2, "edge_players_skipping", 1);
   EXPECT_THAT(get_titles(), ElementsAre("Viewers skip chunks at site 2"));
