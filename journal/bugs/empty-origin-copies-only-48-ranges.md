@@ -2,7 +2,7 @@
 
 Status: fixed. Area: Origin.
 
-**Found by** a model tester, as a lead without a script. A unit test with 90 short epochs confirmed it.
+**Found by** a model tester, first as a lead, and then with `replaced_origin_misses_older_epochs.py`, which now passes.
 
 **Cause.** A status lists at most 48 ranges, and only readers paged through the rest.
 

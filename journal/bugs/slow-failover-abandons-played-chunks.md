@@ -27,6 +27,10 @@ is cut off.
 **Cost.** A chunk that a dead leader had stored but not sent is now a logged skip if the failover is slow. Nobody can
 tell it from one that was sent.
 
+The failover itself takes no longer. In 10 kills of the leader, with three origins and etcd on one machine at 4 Mbit/s, a
+player's longest interval between two chunks was 0.56 to 0.64 s at 93ab6606 and 0.52 to 0.60 s with the fix. The median was
+0.60 s in both runs, and neither had a skip.
+
 **Tests.** `PublishedChainTest.SlowElectionKeepsAChunkThatOneEdgeReceived`,
 `FailoverWithoutInputKeepsAChunkThatOneEdgeReceived` and `InheritanceTest`. The test cluster used to fail any
 publication after the deadline, and allowed published chunks outside the chain if no edge had received them. It now

@@ -14,5 +14,7 @@ now grows with the smallest round trip, which a full queue does not inflate.
 **Other options.** The origin could pin its log for a reader, but then one slow reader holds unbounded memory on the
 leader.
 
+My first test imitated the slow link with 60% loss, and passed without the fix, because the reader timed out. It now limits the rate.
+
 **Tests.** `LoneOriginChainTest.CopyOverALinkSlowerThanTheStreamFails` and `CopyKeepsUpWithTheStreamAtALongRoundTrip`.
 The script passes.

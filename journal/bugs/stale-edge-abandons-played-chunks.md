@@ -18,9 +18,12 @@ damage once a playout deadline of stream follows it, because a leader resigns be
 delays the next chunk on a slow disk. A new record version would make earlier releases refuse the log after a rollback,
 so the record has another magic, which they skip.
 
-**Cost.** 50 bytes for each track and write. After a rollback, the earlier release logs these bytes as damaged, and
+**Cost.** 54 bytes for each track and write. After a rollback, the earlier release logs these bytes as damaged, and
 recovers all chunks. If damage hits the last two writes before a crash and no edge remembers them, they still count as
 unpublished.
+
+With real processes, `fetch` of either release had every played chunk from each of three origins after a restart from
+93ab6606 to this release, after a rollback, and after each step of a rolling upgrade.
 
 **Tests.** `PublishedChainTest.RestartBesideAStaleEdgeAbandonsNothing`,
 `LoneOriginChainTest.RestartBesideAnEdgeThatLacksOneChunkAbandonsNothing` and

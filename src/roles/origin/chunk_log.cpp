@@ -65,6 +65,7 @@ void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
     TrackLog& track = open_track(record.track_id);
     track.observe_publication(record.published_sequence);
     track.remove_chunks_before(record.retained_sequence);
+    track.observe_epoch_end(record.ended_epoch);
     for (const EpochStart& start : record.epoch_starts) track.observe_epoch_start(start);
   }
 }
@@ -82,13 +83,13 @@ std::set<TrackId> ChunkLog::process_writes(TimePoint now) {
     }
     finish_write(now, *result);
   }
-  if (writing_chunk_ids_.empty() && has_unwritten_chunks() && now >= retry_time_) start_write(now);
+  if (!is_writing_ && needs_write() && now >= retry_time_) start_write(now);
   return stored_track_ids;
 }
 
 TimePoint ChunkLog::get_next_timeout() const {
-  if (!writing_chunk_ids_.empty()) return storage_.get_next_timeout();
-  return has_unwritten_chunks() ? retry_time_ : infinite_future;
+  if (is_writing_) return storage_.get_next_timeout();
+  return needs_write() ? retry_time_ : infinite_future;
 }
 
 bool ChunkLog::is_configured(TrackId track_id) const {
@@ -98,6 +99,12 @@ bool ChunkLog::is_configured(TrackId track_id) const {
 bool ChunkLog::has_unwritten_chunks() const {
   return std::ranges::any_of(tracks_,
                              [](const auto& entry) { return entry.second.has_unwritten_chunks(); });
+}
+
+bool ChunkLog::needs_write() const {
+  return has_unwritten_chunks() || std::ranges::any_of(tracks_, [](const auto& entry) {
+           return entry.second.has_unwritten_epoch_ends();
+         });
 }
 
 void ChunkLog::start_segment() {
@@ -123,15 +130,20 @@ void ChunkLog::start_write(TimePoint now) {
       }
     }
   }
-  for (const TrackId track_id : track_ids) {
-    const TrackLog& track = tracks_.at(track_id);
-    // Later records of a segment repeat only the newest start.
-    const std::size_t start_count =
-        listed_track_ids_.insert(track_id).second ? max_epoch_start_count : 1;
-    append_publication_record(
-        records, {track_id, track.get_published_sequence(), track.get_retained_sequence(),
-                  track.list_epoch_starts(start_count)});
+  for (auto& [track_id, track] : tracks_) {
+    // One record for each ended epoch, or else one beside the track's chunks.
+    std::set<std::uint32_t> ended_epochs = track.take_unwritten_epoch_ends();
+    if (ended_epochs.empty() && track_ids.contains(track_id)) ended_epochs.insert(0);
+    for (const std::uint32_t ended_epoch : ended_epochs) {
+      // Later records of a segment repeat only the newest start.
+      const std::size_t start_count =
+          listed_track_ids_.insert(track_id).second ? max_epoch_start_count : 1;
+      append_publication_record(
+          records, {track_id, track.get_published_sequence(), track.get_retained_sequence(),
+                    ended_epoch, track.list_epoch_starts(start_count)});
+    }
   }
+  is_writing_ = true;
   segment_size_ += records.size();
   write_start_time_ = now;
   storage_.append_and_sync(now, segment_id_, std::move(records));
@@ -139,6 +151,7 @@ void ChunkLog::start_write(TimePoint now) {
 
 void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
   const bool has_failed = !result.error.empty();
+  is_writing_ = false;
   sync_duration_ = now - write_start_time_;
   segments_.try_emplace(segment_id_);
   for (const ChunkId chunk_id : std::exchange(writing_chunk_ids_, {})) {
@@ -165,7 +178,8 @@ void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
     return;
   }
   retry_time_ = now + write_retry_interval;
-  if (!std::exchange(has_failed_, true)) {
+  // Only the retry of a chunk can clear has_failed_.
+  if (has_unwritten_chunks() && !std::exchange(has_failed_, true)) {
     write_log(config_, OriginLogLevel::error,
               "cannot store chunks, and publishes none that is not durable: {}", result.error);
   }
@@ -241,8 +255,7 @@ std::vector<TrackId> ChunkLog::list_track_ids() const {
 }
 
 bool ChunkLog::is_healthy(TimePoint now) const {
-  return !has_failed_ &&
-         (writing_chunk_ids_.empty() || now - write_start_time_ < write_stall_timeout);
+  return !has_failed_ && (!is_writing_ || now - write_start_time_ < write_stall_timeout);
 }
 
 void ChunkLog::collect_metrics(TimePoint now, MetricSink& sink) const {

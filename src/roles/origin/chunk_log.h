@@ -40,6 +40,7 @@ class ChunkLog {
   void record_durable_chunk(SegmentId segment_id, ChunkId chunk_id);
   [[nodiscard]] bool is_configured(TrackId track_id) const;
   [[nodiscard]] bool has_unwritten_chunks() const;
+  [[nodiscard]] bool needs_write() const;
   void start_segment();
   void start_write(TimePoint now);
   void finish_write(TimePoint now, const WriteResult& result);
@@ -60,6 +61,7 @@ class ChunkLog {
   TimePoint write_start_time_;
   TimePoint retry_time_;
   Duration sync_duration_{};
+  bool is_writing_ = false;
   bool has_failed_ = false;
   std::uint64_t error_count_ = 0;
 };

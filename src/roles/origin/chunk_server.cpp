@@ -140,6 +140,10 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
   if (poll.kind == OriginClientKind::origin) {
     status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);
+    for (std::size_t index = 0; index < status.stored_ranges.size(); ++index) {
+      const bool has_ended = log.has_epoch_ended(status.stored_ranges[index].first.get_epoch());
+      status.ended_range_mask |= std::uint64_t{has_ended} << index;
+    }
   } else if (poll.kind == OriginClientKind::reader) {
     // A published chunk is durable on two origins, even while this one's disk is full.
     status.stored_ranges =

@@ -18,7 +18,7 @@ constexpr std::size_t size_offset = 4;
 constexpr std::size_t wall_time_offset = 8;
 constexpr std::size_t chunk_offset = 16;
 constexpr std::size_t checksum_size = 4;
-constexpr std::size_t publication_header_size = 18;
+constexpr std::size_t publication_header_size = 22;
 constexpr std::size_t epoch_start_size = 12;
 constexpr std::size_t max_sealed_size = 1 << 17;
 constexpr std::int64_t max_time_count = std::int64_t{1} << 58;
@@ -64,7 +64,8 @@ bool add_publication_record(ByteView body, ParsedSegment& result) {
   if (body.size() < publication_header_size) return false;
   PublicationRecord record{{read_big_endian<std::uint16_t>(body.data())},
                            {read_big_endian<std::uint64_t>(&body[2])},
-                           {read_big_endian<std::uint64_t>(&body[10])}};
+                           {read_big_endian<std::uint64_t>(&body[10])},
+                           read_big_endian<std::uint32_t>(&body[18])};
   for (body = body.subspan(publication_header_size); body.size() >= epoch_start_size;
        body = body.subspan(epoch_start_size)) {
     record.epoch_starts.push_back(
@@ -109,6 +110,7 @@ void append_publication_record(Bytes& segment, const PublicationRecord& record) 
   write_big_endian(body.data(), record.track_id.value);
   write_big_endian(&body[2], record.published_sequence.value);
   write_big_endian(&body[10], record.retained_sequence.value);
+  write_big_endian(&body[18], record.ended_epoch);
   std::size_t offset = publication_header_size;
   for (const EpochStart& start : record.epoch_starts) {
     write_big_endian(&body[offset], start.epoch);

@@ -4,8 +4,9 @@
 // sealed chunk, and a CRC-32C of all the bytes before it (4). Later versions must keep this frame.
 //
 // A publication record has the same frame, with "FRP" and a wall time of zero. In place of the
-// chunk, it holds the track (2), the published sequence (8), the retained sequence (8), and any
-// number of epoch starts: the epoch (4) and its predecessor (8). Earlier releases skip it.
+// chunk, it holds the track (2), the published sequence (8), the retained sequence (8), an ended
+// epoch (4), and any number of epoch starts: the epoch (4) and its predecessor (8). Earlier
+// releases skip it.
 #pragma once
 
 #include <vector>
@@ -28,6 +29,7 @@ struct PublicationRecord {
   TrackId track_id;
   SequenceNumber published_sequence;
   SequenceNumber retained_sequence;
+  std::uint32_t ended_epoch = 0;  // If not 0, published_sequence is final for that epoch.
   std::vector<EpochStart> epoch_starts;
 };
 

@@ -408,6 +408,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     observe_publication(now, status.track_id, status.published_sequence);
     TrackLog& log = log_.open_track(status.track_id);
     log.observe_epoch_end(status.ended_epoch);
+    std::uint64_t ended_mask = status.ended_range_mask;
+    for (const SequenceRange& range : status.stored_ranges) {
+      if ((ended_mask & 1) != 0) log.observe_epoch_end(range.first.get_epoch());
+      ended_mask >>= 1;
+    }
     for (const EpochStart& start : status.epoch_starts) log.observe_epoch_start(start);
     pager_.handle_status(link_index, status, log);
     advance_state(now);

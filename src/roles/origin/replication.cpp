@@ -27,6 +27,10 @@ bool replicate_track(TimePoint now, const TrackLog& log, std::size_t link_index,
   const SequenceSet missing_set = find_missing_chunks(log, status);
   if (missing_set.empty()) return true;
   request_chunks(now, missing_set, link_index, status, client);
+  // A leader knows that it has not published these.
+  if (status.chain_end && boost::icl::first(missing_set) > status.chain_end->sequence.value) {
+    return true;
+  }
   const bool is_live = status.has_leader && status.published_sequence.get_epoch() == status.epoch &&
                        status.published_sequence.is_set();
   return is_live &&
@@ -44,6 +48,7 @@ SequenceSet find_missing_chunks(const TrackLog& log, const OriginStatus& peer) {
     sequences += SequenceInterval{first.value, peer.sealed_sequence.value + 1};
   }
   sequences -= log.get_unneeded_set();
+  if (!sequences.empty()) sequences -= log.find_abandoned_sequences();
   return sequences;
 }
 

@@ -6,7 +6,8 @@
 
 namespace fogrelay::origin {
 
-// The chunks that `peer` has stored or is about to publish, and that `log` lacks.
+// The chunks that `peer` has stored or is about to publish, and that `log` lacks. Abandoned ones
+// are left out, because their only holder may be unable to send them.
 [[nodiscard]] SequenceSet find_missing_chunks(const TrackLog& log, const OriginStatus& peer);
 
 // Pages through the logs of other origins that have more ranges than one status lists.

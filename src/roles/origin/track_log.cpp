@@ -102,7 +102,9 @@ bool TrackLog::observe_publication(SequenceNumber sequence) {
 }
 
 void TrackLog::observe_epoch_end(std::uint32_t epoch) {
-  ended_epochs_.insert(epoch);
+  if (epoch < published_sequence_.get_epoch() || !ended_epochs_.insert(epoch).second) return;
+  const SequenceNumber last = find_newest_before(SequenceNumber::from_parts(epoch + 1, 0));
+  if (last > published_sequence_ && last.get_epoch() == epoch) unwritten_epoch_ends_.insert(epoch);
   ended_epochs_.erase(ended_epochs_.begin(),
                       ended_epochs_.lower_bound(published_sequence_.get_epoch()));
 }
@@ -110,6 +112,37 @@ void TrackLog::observe_epoch_end(std::uint32_t epoch) {
 SequenceNumber TrackLog::find_newest_before(SequenceNumber sequence) const {
   const auto entry = chunks_.lower_bound(sequence);
   return entry == chunks_.begin() ? SequenceNumber{} : std::prev(entry)->first;
+}
+
+// A leader whose voter had lost its disk can name too early a predecessor.
+SequenceNumber TrackLog::get_predecessor(const ChunkHeader& header) const {
+  return std::max(header.predecessor, history_.find_last_before(header.sequence.get_epoch()));
+}
+
+SequenceSet TrackLog::find_abandoned_sequences() const {
+  SequenceSet sequences;
+  for (const std::uint32_t epoch : ended_epochs_) {
+    sequences += SequenceInterval{SequenceNumber::from_parts(epoch, 0).value,
+                                  SequenceNumber::from_parts(epoch + 1, 0).value};
+  }
+  sequences -= SequenceInterval{0, published_sequence_.value + 1};
+  // A leader that did not know of an epoch's end can have inherited and published its chunks.
+  for (auto entry = chunks_.upper_bound(published_sequence_); entry != chunks_.end();
+       entry =
+           chunks_.upper_bound(SequenceNumber::from_parts(entry->first.get_epoch(), UINT32_MAX))) {
+    const SequenceNumber predecessor = entry->second.header.predecessor;
+    if (predecessor.get_epoch() == entry->first.get_epoch()) continue;
+    sequences -= SequenceInterval{SequenceNumber::from_parts(predecessor.get_epoch(), 0).value,
+                                  predecessor.value + 1};
+  }
+  // Each published epoch passes over everything after its predecessor.
+  for (SequenceNumber sequence = published_sequence_; sequence.is_set();) {
+    const LoggedChunk* first = find_chunk(SequenceNumber::from_parts(sequence.get_epoch(), 0));
+    if (first == nullptr || first->header.predecessor >= first->header.sequence) break;
+    sequence = get_predecessor(first->header);
+    sequences += SequenceInterval{sequence.value + 1, first->header.sequence.value};
+  }
+  return sequences;
 }
 
 std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last) const {
@@ -128,8 +161,7 @@ std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceN
       continue;
     }
     successor = &chunk->header;
-    // A leader whose voter had lost its disk can name too early a predecessor.
-    sequence = std::max(successor->predecessor, history_.find_last_before(sequence.get_epoch()));
+    sequence = get_predecessor(chunk->header);
   }
   return chain;
 }

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "base/map_lookup.h"
 #include "base/settings.h"
@@ -51,6 +52,14 @@ class TrackLog {
   bool observe_publication(SequenceNumber sequence);
   // The leader of `epoch` has stepped down, and observe_publication has had its last chunk.
   void observe_epoch_end(std::uint32_t epoch);
+  [[nodiscard]] bool has_epoch_ended(std::uint32_t epoch) const {
+    return ended_epochs_.contains(epoch);
+  }
+  // Returns once each ended epoch that has left unpublished chunks in this log.
+  [[nodiscard]] std::set<std::uint32_t> take_unwritten_epoch_ends() {
+    return std::exchange(unwritten_epoch_ends_, {});
+  }
+  [[nodiscard]] bool has_unwritten_epoch_ends() const { return !unwritten_epoch_ends_.empty(); }
   // The first chunk of start.epoch has been published.
   void observe_epoch_start(const EpochStart& start) { history_.add_start(start); }
 
@@ -61,6 +70,8 @@ class TrackLog {
   // The newest chunk that may have been published. It follows every published chunk if this log
   // has the chunks of a majority of the origins.
   [[nodiscard]] SequenceNumber find_chain_end(const Settings& settings) const;
+  // The sequence numbers that are known not to belong to the stream, whether stored or not.
+  [[nodiscard]] SequenceSet find_abandoned_sequences() const;
   // For a link of the chain that ends at find_chain_end.
   [[nodiscard]] bool is_certainly_published(const Settings& settings, const ChainLink& link) const;
   // Those of the newest `max_count` published epochs, in order. They outlive their chunks.
@@ -91,6 +102,7 @@ class TrackLog {
 
  private:
   [[nodiscard]] SequenceNumber find_newest_before(SequenceNumber sequence) const;
+  [[nodiscard]] SequenceNumber get_predecessor(const ChunkHeader& header) const;
 
   std::map<SequenceNumber, LoggedChunk> chunks_;
   SequenceSet unneeded_set_;
@@ -99,6 +111,7 @@ class TrackLog {
   SequenceNumber retained_sequence_{1};
   EpochHistory history_;  // Of published chunks.
   std::set<std::uint32_t> ended_epochs_;
+  std::set<std::uint32_t> unwritten_epoch_ends_;
   SequenceNumber published_sequence_;
   std::set<SequenceNumber> unwritten_sequences_;
 };

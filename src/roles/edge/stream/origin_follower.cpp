@@ -100,6 +100,7 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
 void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
                                    const OriginStatus& status) {
   if (status.role == OriginRole::recovering) return;
+  if (status.epoch > epoch_) epoch_time_ = now;
   epoch_ = std::max(epoch_, status.epoch);
   const TimePoint quorum_time = get_quorum_time(client_.get_links()[link_index]);
   if (status.isolation_duration < leader_silence_timeout) source_index_ = link_index;
@@ -123,8 +124,12 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
     }
   }
   answered_time_ = std::max(answered_time_, quorum_time);
-  // Neither a follower nor a new leader knows yet which chunks the previous leader has left.
-  if (status.role == OriginRole::leader && status.published_sequence.get_epoch() == epoch_) {
+  // A follower does not know which chunks the previous leader has left, and a new leader publishes
+  // them with its first own. Without input, they soon become too old to play.
+  const bool has_no_playable_inheritance =
+      status.published_sequence.get_epoch() == epoch_ || now - epoch_time_ > history_duration_ ||
+      (status.chain_end && status.chain_end->sequence == status.published_sequence);
+  if (status.role == OriginRole::leader && status.epoch == epoch_ && has_no_playable_inheritance) {
     confirmation_time_ = std::max(confirmation_time_, quorum_time);
   }
   if (status.published_sequence > status_track.latest_header.sequence) {

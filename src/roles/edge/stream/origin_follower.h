@@ -44,8 +44,8 @@ class OriginFollower final : private OriginClientListener {
   // True if an origin with a quorum has answered within the last second, and the edge has the
   // chunks that the origins reported within the playout deadline, apart from those still in flight.
   [[nodiscard]] bool is_current(TimePoint now) const;
-  // When the edge sent the last poll that a publishing leader has answered, or the latest chunk
-  // reached the origin.
+  // When the edge sent the last poll that a leader with no inherited chunk has answered, or the
+  // latest chunk reached the origin.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   // Bounds the error of the origin times of the latest epoch.
   [[nodiscard]] Duration get_clock_uncertainty(TimePoint now) const;
@@ -81,6 +81,7 @@ class OriginFollower final : private OriginClientListener {
   TimePoint confirmation_time_ = infinite_past;
   bool has_caught_up_ = false;
   std::uint32_t epoch_ = 0;
+  TimePoint epoch_time_;          // When an origin first reported epoch_.
   std::size_t source_index_ = 0;  // The origin that was last heard.
   OverloadHistory local_overload_;
   OverloadHistory cluster_overload_;

@@ -254,6 +254,52 @@ TEST_F(PublishedChainTest, OriginWithAnEmptyDiskCopiesMoreRangesThanOneStatusLis
   cluster_.expect_complete_log(index);
 }
 
+TEST_F(PublishedChainTest, OriginThatCannotSendChunksDoesNotBlockTheOthers) {
+  cluster_.get_host(standby_).max_send_size = 1200;
+  cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  cluster_.get_host(other_standby_).receives_input = false;  // The impaired one is then elected.
+  cluster_.run_for(5s);
+  cluster_.start_node(leader_);
+  cluster_.run_for(4s);
+  EXPECT_TRUE(cluster_.get_host(leader_).origin->is_ready());
+  EXPECT_LT(cluster_.now - cluster_.get_published_chunks().back()->input_time, 1s);
+  cluster_.expect_unbroken_chain();
+}
+
+TEST_F(PublishedChainTest, CopyNeedsNoChunkThatAnImpairedLeaderAbandoned) {
+  cluster_.get_host(leader_).max_send_size = 1200;
+  cluster_.run_for(5s);
+  expect_copy_has_received_chunks(cluster_, standby_);
+  expect_copy_has_received_chunks(cluster_, other_standby_);
+}
+
+TEST_F(PublishedChainTest, RestartsOfAllServersPublishNoChunkOfAnEndedEpoch) {
+  cluster_.kill_origin(standby_, fakes::DiskState::kept);
+  cluster_.kill_origin(other_standby_, fakes::DiskState::kept);
+  cluster_.run_for(2s);
+  const SequenceNumber abandoned_sequence = cluster_.sealed_chunks.rbegin()->first;
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    cluster_.kill_origin(leader_, fakes::DiskState::kept);
+    for (const std::size_t index : {leader_, near_edge, far_edge}) cluster_.start_node(index);
+    cluster_.run_for(100ms);
+  }
+  cluster_.start_node(standby_);
+  cluster_.start_node(other_standby_);
+  cluster_.run_for(4s);
+  EXPECT_FALSE(cluster_.sealed_chunks.at(abandoned_sequence).publication_time);
+  cluster_.expect_unbroken_chain();
+  expect_copy_has_received_chunks(cluster_, standby_);
+}
+
+TEST_F(PublishedChainTest, NewLeaderWithoutInputConfirmsAnEdgesLatestChunk) {
+  set_input_enabled(false);
+  cluster_.run_for(1s);
+  cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  cluster_.run_for(1s);
+  const TestHost& edge = cluster_.get_edge(0);
+  EXPECT_LT(edge.get_local_time() - edge.follower->get_confirmation_time(), 150ms);
+}
+
 TEST(DistantOriginsTest, PublishAtARoundTripOf800Ms) {
   TestCluster cluster{{.origin_count = origin_count, .input_rate = Bitrate::from_mbps(1)}};
   cluster.latency = 400ms;
@@ -324,10 +370,9 @@ TEST(LoneOriginChainTest, CopyFailsOnAHoleInTheLastMinuteOnly) {
 TEST(LoneOriginChainTest, CopyOverALinkSlowerThanTheStreamFails) {
   TestCluster cluster{{.edge_count = 0, .input_rate = Bitrate::from_mbps(1)}};
   cluster.run_for(80s);
-  cluster.latency = 15ms;
-  cluster.loss_probability = 0.6;
+  cluster.get_host(0).stripe_limit.emplace(100'000, 30'000);
   const LogCopy copy = cluster.read_log(0);
-  EXPECT_NE(copy.error, "");
+  EXPECT_THAT(copy.error, HasSubstr("too slow"));
   EXPECT_THAT(copy.sealed_chunks, IsEmpty());
 }
 

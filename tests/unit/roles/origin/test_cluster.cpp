@@ -29,6 +29,11 @@ void TestHost::send(const Address& destination, ByteView header, ByteView payloa
   Bytes datagram{header.begin(), header.end()};
   datagram.insert(datagram.end(), payload.begin(), payload.end());
   EXPECT_LE(datagram.size(), max_datagram_size);
+  if (datagram.size() > max_send_size) return;
+  if (stripe_limit && is_stripe_packet(datagram) &&
+      !stripe_limit->try_consume_tokens(cluster.now, static_cast<double>(datagram.size()))) {
+    return;
+  }
   cluster.transmit_datagram(index, destination, std::move(datagram));
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/pause_detector.h"
+#include "base/token_bucket.h"
 #include "roles/edge/stream/origin_follower.h"
 #include "roles/origin/log_reader.h"
 #include "roles/origin/origin.h"
@@ -79,6 +80,8 @@ class TestHost final : public Network, public edge::ChunkListener {
   PauseDetector pause_detector;
   bool is_paused = false;
   bool receives_input = true;
+  std::size_t max_send_size = max_datagram_size;  // Larger datagrams are dropped.
+  std::optional<TokenBucket> stripe_limit;        // In bytes. Stripes beyond it are dropped.
   std::map<TrackId, std::uint64_t> next_input_offsets;
   std::set<TrackId> omitted_track_ids;  // Left out of the configuration at the next start.
   std::vector<std::function<void()>> paused_events;
