@@ -15,4 +15,5 @@ tell this start from the previous one. Waiting longer for edges would not change
 second of an earlier start, and three origins do not have the problem. Chunks that the origin stored before any edge
 reached it keep their repeated numbers in its log.
 
-**Test.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`.
+**Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, and
+`OpenOriginBugTest.LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch`, which is expected to fail.

@@ -1,0 +1,39 @@
+// Each expectation here is expected to fail. journal/bugs/ describes the bugs.
+#include <gtest/gtest-spi.h>
+
+#include "test_cluster.h"
+
+namespace fogrelay::origin {
+namespace {
+
+// journal/bugs/lone-origin-repeats-an-epoch.md
+TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
+  TestCluster cluster{{.edge_count = 1}};
+  TestHost& host = cluster.get_host(0);
+  cluster.run_for(10s);
+  const double old_epoch = host.get_metric("origin_epoch");
+  cluster.kill_origin(0, fakes::DiskState::empty);
+  host.wall_clock_error = -10s;
+  host.receives_input = false;
+  cluster.start_node(0);
+  cluster.start_node(1);
+  cluster.run_for(3s);
+  ASSERT_TRUE(host.origin->is_active());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(host.get_metric("origin_epoch"), old_epoch), "old_epoch");
+}
+
+// journal/bugs/failover-loses-input.md
+TEST(OpenOriginBugTest, FailoverPublishesTheInputThatTheStandbysReceived) {
+  TestCluster cluster{{.origin_count = 3}};
+  cluster.run_for(4s);
+  const std::size_t leader_index = cluster.get_leader_index();
+  cluster.set_paused(leader_index, true);
+  cluster.run_for(700ms);
+  cluster.set_paused(leader_index, false);
+  cluster.run_for(3s);
+  cluster.expect_unbroken_chain();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.get_longest_gap(), 130ms), "get_longest_gap");
+}
+
+}  // namespace
+}  // namespace fogrelay::origin
