@@ -110,9 +110,11 @@ struct EdgeStatus {
   Bytes lease;                  // A new or extended lease.
   StripeMask direct_mask = 0;   // Granted.
   SequenceNumber latest_sequence;
-  SequenceNumber expired_sequence;  // The newest chunk that is past the playout deadline.
-  SequenceNumber start_sequence;    // The random access point at which a new player starts.
-  Duration stream_time{};           // The clock of latest_sequence's epoch.
+  // The newest chunk that is past the playout deadline. With StreamError::ended, the newest such
+  // chunk of the match that has ended.
+  SequenceNumber expired_sequence;
+  SequenceNumber start_sequence;  // The random access point at which a new player starts.
+  Duration stream_time{};         // The clock of latest_sequence's epoch.
   Duration chunk_interval{};
   std::vector<ContentKey> keys;
   std::string overflow_url;
@@ -131,6 +133,8 @@ struct EdgeStatus {
   std::optional<TrackId> next_track_id;  // A TrackSwitch follows at the next keyframe.
   StreamError stream_error{};
   bool is_delayed = false;  // By a queue on the edge's own link, or by a stall of the edge.
+  // What the track has taken of a player's link in the last seconds. Zero: the planning rate.
+  Bitrate recent_wire_rate;
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

@@ -76,11 +76,20 @@ void LadderMonitor::update_renditions(TimePoint now, const Catalog& catalog,
   }
 }
 
+bool LadderMonitor::is_stopped(TimePoint now, TrackId track_id) const {
+  const Rendition& rendition = *std::ranges::find(renditions_, track_id, get_track_id<Rendition>);
+  return !rendition.is_listed && !rendition.input->has_input(now) && has_listed_input(now);
+}
+
+bool LadderMonitor::has_listed_input(TimePoint now) const {
+  return std::ranges::any_of(renditions_, [&](const Rendition& rendition) {
+    return rendition.is_listed && rendition.input->has_input(now);
+  });
+}
+
 // While no listed rendition has input, viewers have nowhere to move, so none is removed.
 void LadderMonitor::update_listing(TimePoint now, Rendition& rendition, Duration change_delay) {
-  const bool has_alternative = std::ranges::any_of(renditions_, [&](const Rendition& other) {
-    return other.is_listed && other.input->has_input(now);
-  });
+  const bool has_alternative = has_listed_input(now);
   const bool has_input = rendition.input->has_input(now);
   if (rendition.is_listed ? has_input || !has_alternative : !has_input) {
     return rendition.change_time.reset();

@@ -20,6 +20,9 @@ class LadderMonitor {
   // has inputs that this one lacks, and is about to replace it.
   void update_renditions(TimePoint now, const Catalog& catalog, bool expects_takeover);
 
+  // True while the rendition is not listed and has no video, and another one has. Viewers leave it
+  // only after its last chunk, so its audio and tables must not be published.
+  [[nodiscard]] bool is_stopped(TimePoint now, TrackId track_id) const;
   [[nodiscard]] CatalogStream get_catalog_entry() const;
   [[nodiscard]] InputFigures get_figures(TrackId track_id) const;
 
@@ -37,6 +40,7 @@ class LadderMonitor {
     bool has_full_history = false;
     bool is_misaligned = false;
   };
+  [[nodiscard]] bool has_listed_input(TimePoint now) const;
   void update_listing(TimePoint now, Rendition& rendition, Duration change_delay);
   void update_alignment(Rendition& rendition, const Rendition& reference) const;
 

@@ -96,6 +96,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     }
     input.keyframe_pts = input.switch_point;
     LadderMonitor& ladder = ladders_[ladder_indices_.at(track_id)];
+    if (!input.has_video && ladder.is_stopped(now, track_id))
+      return publisher.get_input().omit_input(now, input);
     if (input.switch_point && !ladder.add_keyframe(now, track_id, *input.switch_point)) {
       input.switch_point.reset();
     }

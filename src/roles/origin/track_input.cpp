@@ -41,9 +41,13 @@ void TrackInput::add_input(TimePoint now, InputData input) {
 }
 
 void TrackInput::discard_input(TimePoint now, const InputData& input) {
+  omit_input(now, input);
+  discarded_size_ += input.bytes.size();
+}
+
+void TrackInput::omit_input(TimePoint now, const InputData& input) {
   monitor_.add_input(now, input);
   has_lost_input_ = true;
-  discarded_size_ += input.bytes.size();
 }
 
 void TrackInput::handle_pause(TimePoint now, Duration pause_duration) {

@@ -19,6 +19,8 @@ class TrackInput {
   void add_input(TimePoint now, InputData input);
   // Measures `input`, but does not pass it on.
   void discard_input(TimePoint now, const InputData& input);
+  // The same for input that is of no use to viewers, which does not count as discarded.
+  void omit_input(TimePoint now, const InputData& input);
   void handle_pause(TimePoint now, Duration pause_duration);
   // Call several times a second.
   void update_rates(TimePoint now) { monitor_.update_rates(now); }

@@ -71,7 +71,8 @@ class PlayerImpl final : public Player {
     } else if (has_packet_type(datagram, PacketType::punch)) {
       fog_.handle_punch(now, source, datagram);
     } else if (packet) {
-      timeline_.handle_edge_stripe(now, *edge, *packet);
+      if (const auto stripe = timeline_.handle_edge_stripe(now, *edge, *packet))
+        edges_.record_stripe(now, *edge, *stripe);
     } else if (edge != nullptr) {
       handle_edge_control(now, *edge, datagram);
     } else if (schedulers_.handle_datagram(now, source, datagram)) {
@@ -95,6 +96,7 @@ class PlayerImpl final : public Player {
     report_network_state(now);
     report_denial(now);
     if (std::exchange(has_end_report_, false) && has_match_ended(now, edges_, lease_)) {
+      timeline_.end_match(now);
       return output_.report_notice(PlayerNotice::ended, {});
     }
     if (!client_.is_discovery_complete())
@@ -223,7 +225,10 @@ class PlayerImpl final : public Player {
            (link_.get_window_size() && timeline_.count_missing_stripes() > 0);
   }
   [[nodiscard]] bool can_use_fog() const {
-    return !config_.is_edge_only && edges_.get_current().get_path().can_reach_fog_nodes();
+    // UDP may be blocked only to the edges, so a player on TCP keeps fog nodes that deliver.
+    return !config_.is_edge_only &&
+           (edges_.get_current().get_path().can_reach_fog_nodes() ||
+            (transport_.may_reach_fog_nodes() && fog_.get_supply().live.any()));
   }
   [[nodiscard]] std::size_t count_supplied_stripes() const {
     std::size_t count = fog_.get_supply().live.count();
@@ -290,6 +295,8 @@ class PlayerImpl final : public Player {
     if (status.stream_error == StreamError::ended) {
       edge.match_end_time = now;
       has_end_report_ = true;
+      if (status.track_id == client_.get_track_id())
+        timeline_.get_stream().handle_match_end(status);
     } else if (!lease_.is_active()) {
       report_stream_error(status);
     } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
@@ -358,7 +365,8 @@ class PlayerImpl final : public Player {
               .supplied_count = count_supplied_stripes(),
               .has_released = timeline_.has_released(),
               .is_switching = switcher_.is_lowering(),
-              .ungranted_mask = ungranted_mask});
+              .ungranted_mask = ungranted_mask,
+              .recent_wire_rate = stream.get_recent_wire_rate()});
     if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
     if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
     if (!timeline_.has_switched())

@@ -33,7 +33,7 @@ void PlayerService::handle_close(PeerIndex peer) {
   queue_.remove_player(peer);
   for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);
   announced_peers_.erase(peer);
-  switcher_.cancel_switch(peer);
+  switcher_.remove_player(peer);
   sessions_.detach_session(peer);
 }
 
@@ -78,13 +78,37 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       refusal = refuse_update(now, peer, update, track->stream->id, access);
   }
   if (!refusal) return nullptr;
-  context_.send_message(peer, EdgeStatus{.echoed_send_time = update.send_time,
-                                         .retry_after = waiting_retry_interval,
-                                         .is_unavailable = true,
-                                         .track_id = update.track_id,
-                                         .catalog = catalog_.get_update(update.catalog_version),
-                                         .stream_error = *refusal});
+  EdgeStatus status{.echoed_send_time = update.send_time,
+                    .retry_after = waiting_retry_interval,
+                    .is_unavailable = true,
+                    .track_id = update.track_id,
+                    .catalog = catalog_.get_update(update.catalog_version),
+                    .stream_error = *refusal};
+  if (*refusal == StreamError::ended && !is_first_join(update)) add_match_end(update, status);
+  context_.send_message(peer, status);
   return nullptr;
+}
+
+void PlayerService::set_ended_streams(std::set<std::string> names) {
+  for (const auto& [id, track] : context_.tracks.get_tracks()) {
+    if (track.stream != nullptr && names.contains(track.stream->name) &&
+        !ended_streams_.contains(track.stream->name)) {
+      match_end_sequences_[id] = track.store.get_latest_header().sequence;
+    }
+  }
+  ended_streams_ = std::move(names);
+}
+
+void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status) const {
+  const auto entry = match_end_sequences_.find(update.track_id);
+  if (entry == match_end_sequences_.end()) return;
+  const EdgeTrack& track = context_.tracks.get_tracks().at(update.track_id);
+  status.expired_sequence = std::min(entry->second, track.store.get_expired_sequence());
+  status.epoch_starts =
+      track.epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
+  std::erase_if(status.epoch_starts, [&](const EpochStart& start) {
+    return start.epoch > status.expired_sequence.get_epoch();
+  });
 }
 
 const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& update) const {

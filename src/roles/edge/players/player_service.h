@@ -31,7 +31,7 @@ class PlayerService {
     return std::exchange(stream_claims_, {});
   }
   void end_excess_stream(TimePoint now, const StreamClaim& claim);
-  void set_ended_streams(std::set<std::string> names) { ended_streams_ = std::move(names); }
+  void set_ended_streams(std::set<std::string> names);
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
@@ -54,6 +54,8 @@ class PlayerService {
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
                                                const PlayerUpdate& update);
+  // Tells a player the chunks of its match that it can no longer play.
+  void add_match_end(const PlayerUpdate& update, EdgeStatus& status) const;
   // The stream that `update` names, if its track has left the catalog. Otherwise nullptr.
   [[nodiscard]] const CatalogStream* find_successor_stream(const PlayerUpdate& update) const;
   // Answers an update for which `access` is not granted. Returns the error to send, or nullopt if
@@ -88,6 +90,7 @@ class PlayerService {
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
   std::set<std::string> ended_streams_;
+  std::map<TrackId, SequenceNumber> match_end_sequences_;  // Of the last match that has ended.
   TimePoint catch_up_end_time_;
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;

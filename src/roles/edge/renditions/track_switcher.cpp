@@ -10,6 +10,8 @@ constexpr Duration offer_timeout = 12s;  // Longer than any usual keyframe inter
 constexpr double max_start_age_ratio = 0.75;
 // A track leaves the catalog after a longer silence, so it has not had such a keyframe.
 constexpr Duration max_successor_age = 600ms;
+// An encoder that lags by more than the ladder may must still not repeat a moment.
+constexpr std::int64_t successor_skew_ratio = 3;
 constexpr Duration max_position_age = 100ms;
 constexpr double max_deferral_ratio = 0.5;  // Of the playout deadline.
 constexpr Duration switch_duration = 1s;    // A switch takes about this much stream from the edge.
@@ -113,10 +115,14 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
   if (session.next_track == nullptr) return;
   const EdgeTrack& track = *session.track;
   const EdgeTrack& target = *session.next_track;
-  auto position = track.switch_points.find_common_point(target.switch_points,
-                                                        session.playback_sequence, min_origin_time);
+  const Duration max_skew = scale_duration(context_.settings.playout_deadline, max_start_age_ratio);
+  auto position = track.switch_points.find_common_point(
+      target.switch_points, session.playback_sequence, min_origin_time, max_skew);
   const bool has_gap = !position && !track.is_live;
-  if (has_gap) position = track.switch_points.find_successor(target.switch_points, min_origin_time);
+  if (has_gap) {
+    position = track.switch_points.find_successor(target.switch_points, min_origin_time,
+                                                  successor_skew_ratio * max_skew);
+  }
   if (!position) return;
   send_offer(
       now, peer, target,
@@ -144,11 +150,18 @@ void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const Player
       track != nullptr && track->store.get_latest_header().sequence.is_set()) {
     end_sequence = std::max(end_sequence, track->store.get_latest_header().sequence.get_next());
   }
-  if (const auto position =
-          SwitchPoints{}.find_successor(target.switch_points, now - max_successor_age)) {
-    send_offer(now, peer, target,
-               {update.track_id, end_sequence, true, {.start_sequence = position->start_sequence}});
-  }
+  const PendingOffer& offer =
+      pending_offers_[peer] = {now, &target, {update.track_id, end_sequence, true}};
+  send_pending_offer(now, peer, offer);
+}
+
+void TrackSwitcher::send_pending_offer(TimePoint now, PeerIndex peer, const PendingOffer& offer) {
+  const auto position =
+      SwitchPoints{}.find_successor(offer.target->switch_points, now - max_successor_age);
+  if (!position) return;
+  TrackSwitch message = offer.message;
+  message.status.start_sequence = position->start_sequence;
+  send_offer(now, peer, *offer.target, std::move(message));
 }
 
 void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
@@ -166,7 +179,7 @@ void TrackSwitcher::set_track(TimePoint now, PeerIndex peer, const EdgeTrack& tr
   EdgeSession& session = sessions_.get_session(peer);
   if (session.track == &track) return;
   switch_count_ += session.next_track != nullptr ? 1 : 0;
-  cancel_switch(peer);
+  remove_player(peer);
   const Usage& usage = session.supply.get_usage();
   session.previous_fog_rate =
       context_.ledger.get_stripe_rate(usage.track_id) * usage.stripe_counts.fog;
@@ -184,13 +197,25 @@ void TrackSwitcher::cancel_switch(PeerIndex peer) {
     pending_switches_.erase(peer);
 }
 
+void TrackSwitcher::remove_player(PeerIndex peer) {
+  cancel_switch(peer);
+  pending_offers_.erase(peer);
+}
+
 // A switch point is complete when the second of its two chunks arrives. The player's last reported
 // position may be before earlier ones, which it has since passed.
 void TrackSwitcher::push_chunk(TimePoint now, const ChunkHeader& header) {
-  if (!header.switch_point) return;
+  if (!header.random_access_offset) return;
+  std::erase_if(pending_offers_, [&](const auto& entry) {
+    return now - entry.second.request_time > renewal_timeout;
+  });
+  for (const auto& [peer, offer] : pending_offers_) {
+    if (header.track_id == offer.target->id) send_pending_offer(now, peer, offer);
+  }
   for (const auto& [peer, pending] : pending_switches_) {
     EdgeSession& session = sessions_.get_session(peer);
     if (header.track_id != session.track->id && header.track_id != session.next_track->id) continue;
+    if (!header.switch_point && session.track->is_live) continue;
     if (pending.is_required && now - session.renewal_time < max_position_age) {
       // On a slow link, the offer of a later point could arrive in place of an earlier one.
       send_switch(now, peer);

@@ -34,12 +34,14 @@ class TrackSwitcher {
   // Sends a TrackSwitch if a switch is pending and its keyframe has arrived.
   void send_switch(TimePoint now, PeerIndex peer);
   // For a player whose track left the catalog before this edge started: offers the lowest rendition
-  // of its stream, from which RenditionPlanner restores it.
+  // of its stream, from which RenditionPlanner restores it. Without a recent keyframe, the offer
+  // follows at the next one.
   void offer_live_track(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                         std::uint64_t stream_id);
   // Call when the player names `track`. If that is a change, its direct stripes end.
   void set_track(TimePoint now, PeerIndex peer, const EdgeTrack& track);
   void cancel_switch(PeerIndex peer);
+  void remove_player(PeerIndex peer);
   void push_chunk(TimePoint now, const ChunkHeader& header);
   // Call a few times per second: ends expired offers, and applies every player's limits.
   // Until the next call, players whose track has stopped may add `spare_rate` to the audience.
@@ -57,6 +59,14 @@ class TrackSwitcher {
     bool is_required = false;
     Reservation reservation;
   };
+  // Of offer_live_track.
+  struct PendingOffer {
+    TimePoint request_time;
+    const EdgeTrack* target = nullptr;
+    TrackSwitch message;
+  };
+  // Does nothing unless the target has a recent keyframe.
+  void send_pending_offer(TimePoint now, PeerIndex peer, const PendingOffer& offer);
   [[nodiscard]] std::uint32_t count_reserved_stripes(PeerIndex peer, const EdgeTrack& target) const;
   // Otherwise it counts the switch against the spare capacity.
   [[nodiscard]] bool must_defer_switch(TimePoint now, EdgeSession& session);
@@ -67,6 +77,7 @@ class TrackSwitcher {
   EdgeContext& context_;
   PlayerSessions& sessions_;
   std::map<PeerIndex, PendingSwitch> pending_switches_;
+  std::map<PeerIndex, PendingOffer> pending_offers_;
   ByteRate spare_rate_;
   TimePoint switching_end_time_ = infinite_past;
   std::uint64_t switch_count_ = 0;

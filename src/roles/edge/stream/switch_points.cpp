@@ -14,17 +14,23 @@ void SwitchPoints::add_chunk(const ChunkHeader& header, TimePoint origin_time) {
     latest_sequence_ = header.sequence;
     latest_origin_time_ = origin_time;
   }
-  if (!header.switch_point) return;
+  // In an intra-only ladder, the other keyframes would displace the switch points.
+  const bool has_ids = !points_.empty() && points_.back().id &&
+                       points_.back().sequence.get_epoch() == header.sequence.get_epoch();
+  if (!header.switch_point && (has_ids || !header.random_access_offset)) return;
   points_.insert(std::ranges::upper_bound(points_, header.sequence, {}, &Point::sequence),
-                 {*header.switch_point, header.sequence, origin_time});
+                 {header.switch_point, header.sequence, origin_time, header.is_discontinuity});
   if (points_.size() > max_point_count) points_.pop_front();
 }
 
 std::optional<SwitchPosition> SwitchPoints::find_common_point(const SwitchPoints& target,
                                                               SequenceNumber first_sequence,
-                                                              TimePoint min_origin_time) const {
+                                                              TimePoint min_origin_time,
+                                                              Duration max_skew) const {
   for (const Point& point : points_) {
-    const Point* partner = point.sequence < first_sequence ? nullptr : target.find_partner(point);
+    // A switch in place of a discontinuity would omit the lost input without any report.
+    if (point.sequence < first_sequence || point.is_discontinuity) continue;
+    const Point* partner = target.find_partner(point, max_skew);
     if (partner != nullptr && partner->origin_time >= min_origin_time) {
       return SwitchPosition{point.sequence, partner->sequence};
     }
@@ -33,11 +39,12 @@ std::optional<SwitchPosition> SwitchPoints::find_common_point(const SwitchPoints
 }
 
 std::optional<SwitchPosition> SwitchPoints::find_successor(const SwitchPoints& target,
-                                                           TimePoint min_origin_time) const {
+                                                           TimePoint min_origin_time,
+                                                           Duration max_skew) const {
   for (const Point& point : target.points_) {
     // A slower encoder may deliver a moment late that this track has already had.
     if (point.origin_time > latest_origin_time_ && point.origin_time >= min_origin_time &&
-        find_partner(point) == nullptr) {
+        find_partner(point, max_skew) == nullptr) {
       return SwitchPosition{latest_sequence_.get_next(), point.sequence};
     }
   }
@@ -45,17 +52,25 @@ std::optional<SwitchPosition> SwitchPoints::find_successor(const SwitchPoints& t
 }
 
 std::optional<TimePoint> SwitchPoints::find_origin_time(const ChunkHeader& header) const {
-  const Point* point =
-      header.switch_point ? find_partner({*header.switch_point, header.sequence}) : nullptr;
-  return point != nullptr ? std::optional{point->origin_time} : std::nullopt;
+  const auto point = std::find_if(points_.rbegin(), points_.rend(), [&](const Point& candidate) {
+    return candidate.id == header.switch_point &&
+           (candidate.id ? candidate.sequence.get_epoch() == header.sequence.get_epoch()
+                         : candidate.sequence == header.sequence);
+  });
+  return point != points_.rend() ? std::optional{point->origin_time} : std::nullopt;
 }
 
-// An encoder that restarts may repeat an id, so the search begins at the newest.
-const SwitchPoints::Point* SwitchPoints::find_partner(const Point& other) const {
-  const auto point = std::find_if(points_.rbegin(), points_.rend(), [&](const Point& candidate) {
-    return candidate.id == other.id && candidate.sequence.get_epoch() == other.sequence.get_epoch();
-  });
-  return point == points_.rend() ? nullptr : &*point;
+const SwitchPoints::Point* SwitchPoints::find_partner(const Point& other, Duration max_skew) const {
+  const Point* partner = nullptr;
+  for (const Point& point : points_) {
+    const Duration skew = std::chrono::abs(point.origin_time - other.origin_time);
+    if (point.id && point.id == other.id &&
+        point.sequence.get_epoch() == other.sequence.get_epoch() && skew <= max_skew) {
+      partner = &point;
+      max_skew = skew;
+    }
+  }
+  return partner;
 }
 
 }  // namespace fogrelay::edge

@@ -20,23 +20,26 @@ class SwitchPoints {
   void add_chunk(const ChunkHeader& header, TimePoint origin_time);
 
   // The first switch point from `first_sequence` on that `target` has too, in a chunk that reached
-  // the origin at `min_origin_time` or later.
-  [[nodiscard]] std::optional<SwitchPosition> find_common_point(const SwitchPoints& target,
-                                                                SequenceNumber first_sequence,
-                                                                TimePoint min_origin_time) const;
-  // For a track that has stopped: its end, and the first such switch point of `target` after it.
-  [[nodiscard]] std::optional<SwitchPosition> find_successor(const SwitchPoints& target,
-                                                             TimePoint min_origin_time) const;
-  // When this track's chunk with the switch point of `header` reached the origin.
+  // the origin at `min_origin_time` or later. An encoder that restarts repeats its ids, so the two
+  // chunks must have reached the origin within `max_skew` of each other.
+  [[nodiscard]] std::optional<SwitchPosition> find_common_point(
+      const SwitchPoints& target, SequenceNumber first_sequence, TimePoint min_origin_time,
+      Duration max_skew = Duration::max()) const;
+  // For a track that has stopped: its end, and the first such keyframe of `target` after it.
+  [[nodiscard]] std::optional<SwitchPosition> find_successor(
+      const SwitchPoints& target, TimePoint min_origin_time,
+      Duration max_skew = Duration::max()) const;
+  // When this track's chunk with the keyframe of `header` reached the origin.
   [[nodiscard]] std::optional<TimePoint> find_origin_time(const ChunkHeader& header) const;
 
  private:
   struct Point {
-    std::uint32_t id = 0;
+    std::optional<std::uint32_t> id;  // A stream of one rendition has keyframes without ids.
     SequenceNumber sequence;
     TimePoint origin_time;
+    bool is_discontinuity = false;
   };
-  [[nodiscard]] const Point* find_partner(const Point& other) const;
+  [[nodiscard]] const Point* find_partner(const Point& other, Duration max_skew) const;
 
   std::deque<Point> points_;  // By sequence number.
   SequenceNumber latest_sequence_;

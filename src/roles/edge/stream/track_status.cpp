@@ -13,6 +13,8 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
   status.latest_age = status.stream_time - store.get_latest_header().origin_time;
   status.origin_silence = now - context.origin_answer_time;
   status.chunk_interval = track.meter.get_chunk_interval();
+  if (const double ratio = track.meter.get_recent_cost_ratio(); ratio < 1)
+    status.recent_wire_rate = (track.get_stream_rate() * ratio).to_bitrate();
   // A player that has no position yet may start just before the latest epoch.
   const std::uint32_t epoch =
       playback_epoch != 0 ? playback_epoch : status.latest_sequence.get_epoch() - 1;

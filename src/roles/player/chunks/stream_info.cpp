@@ -34,13 +34,23 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   const bool is_news = status.latest_sequence > std::max(latest_sequence_, verified_sequence_);
   latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
   add_expired_sequence(status.expired_sequence);
-  if (!status.is_unavailable) chunk_interval_ = status.chunk_interval;
+  if (!status.is_unavailable) {
+    chunk_interval_ = status.chunk_interval;
+    recent_wire_rate_ = status.recent_wire_rate;
+  }
   update_clock(now, status, rtt);
   deadlines_.set_path(clock_.min_rtt, chunk_interval_);
   if (is_news)
     deadlines_.add_bound(status.latest_sequence,
                          get_earliest_send_time(status) - status.latest_age);
   deadlines_.remove_before(expired_sequence_);
+}
+
+void StreamInfo::handle_match_end(const EdgeStatus& status) {
+  if (!status.expired_sequence.is_set()) return;
+  for (const EpochStart& start : status.epoch_starts) epochs_.add_start(start);
+  epochs_.add_sequence(status.expired_sequence);
+  add_expired_sequence(status.expired_sequence);
 }
 
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {

@@ -18,6 +18,8 @@ class StreamInfo {
   void copy_clock(const StreamInfo& other) { clock_ = other.clock_; }
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
+  // `status` has StreamError::ended.
+  void handle_match_end(const EdgeStatus& status);
   void add_edge_sequence(SequenceNumber sequence) {
     edge_sequence_ = std::max(edge_sequence_, sequence);
   }
@@ -49,6 +51,8 @@ class StreamInfo {
   [[nodiscard]] const DeadlineEstimator& get_deadlines() const { return deadlines_; }
   [[nodiscard]] TrackId get_track_id() const { return track_id_; }
   [[nodiscard]] Duration get_chunk_interval() const { return chunk_interval_; }
+  // As in EdgeStatus.
+  [[nodiscard]] Bitrate get_recent_wire_rate() const { return recent_wire_rate_; }
   [[nodiscard]] SequenceNumber get_latest_sequence() const { return latest_sequence_; }
   [[nodiscard]] SequenceNumber get_verified_sequence() const { return verified_sequence_; }
   // The highest chunk that an edge has named or the player has verified.
@@ -92,6 +96,7 @@ class StreamInfo {
   bool is_edge_behind_ = false;
   Clock clock_;
   Duration chunk_interval_ = 100ms;
+  Bitrate recent_wire_rate_;
   SequenceNumber latest_sequence_;
   SequenceNumber verified_sequence_;  // The highest.
   SequenceNumber edge_sequence_;      // The highest of which an edge has sent a stripe.

@@ -39,23 +39,24 @@ void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Durati
   assembler_.release_chunks(now);
 }
 
-void Subscription::handle_edge_stripe(TimePoint now, EdgeConnection& edge,
-                                      const StripePacket& packet) {
+std::optional<Stripe> Subscription::handle_edge_stripe(TimePoint now, EdgeConnection& edge,
+                                                       const StripePacket& packet) {
   if (!edge.has_keys() || packet.header.session_id != get_session_id(stream_.get_track_id()))
-    return;
+    return std::nullopt;
   receiver_.add_reference(assembler_.get_next_sequence());
   receiver_.add_reference(stream_.get_latest_sequence());
-  const auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
-  if (!stripe) return;
+  auto stripe = receiver_.receive_packet(packet, edge.get_keys().tag_key);
+  if (!stripe) return std::nullopt;
   edge.receive_time = now;
   const auto reference_time = assembler_.add_stripe(now, *stripe, std::nullopt);
   if (stripe->header.is_repair) {
     edge.record_response();
-    return;
+    return stripe;
   }
-  if (end_sequence_) return;  // The grants are of the next track.
+  if (end_sequence_) return stripe;  // The grants are of the next track.
   edge.data_time = now;
   edge.tracker.add_arrival(now, stripe->header, reference_time, stream_.get_chunk_interval());
+  return stripe;
 }
 
 std::uint32_t Subscription::count_missing_stripes() {

@@ -19,7 +19,9 @@ class Subscription {
   void expire_chunks(TimePoint now);
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
-  void handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
+  // Returns the stripe, if `packet` completes one of this track.
+  std::optional<Stripe> handle_edge_stripe(TimePoint now, EdgeConnection& edge,
+                                           const StripePacket& packet);
   // Logs a gap if chunks may have passed their deadline without the player's knowledge.
   void report_gap(TimePoint now);
   // Returns the chunks after the last confirmed one that, if they exist, may be due by `horizon`.

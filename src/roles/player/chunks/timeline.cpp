@@ -41,6 +41,10 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
       "a switch starts at or after the position of the only subscription");
   has_switched_ = true;
   if (offer.has_gap) current_.gap_sequence = offer.end_sequence;
+  const TrackId left_id = get_stream().get_track_id();
+  left_tracks_[left_id] = {StripeReceiver{left_id},
+                           std::max(offer.end_sequence, get_stream().get_confirmed_sequence())};
+  left_tracks_.erase(offer.status.track_id);
   get_current().set_end_sequence(now, offer.end_sequence);
   append_segment(now, offer.status.track_id);
   get_assembler().set_paused(true);
@@ -58,9 +62,31 @@ void Timeline::append_segment(TimePoint now, TrackId track_id) {
   switch_time_ = start_time_ = now;
 }
 
-void Timeline::handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet) {
-  get_current().handle_edge_stripe(now, edge, packet);
+std::optional<Stripe> Timeline::handle_edge_stripe(TimePoint now, EdgeConnection& edge,
+                                                   const StripePacket& packet) {
   if (Subscription* previous = find_previous()) previous->handle_edge_stripe(now, edge, packet);
+  for (auto& [track_id, track] : left_tracks_) {
+    if (!edge.has_keys() || packet.header.session_id != get_session_id(track_id)) continue;
+    track.receiver.add_reference(track.discarded_sequence);
+    if (const auto stripe = track.receiver.receive_packet(packet, edge.get_keys().tag_key))
+      track.discarded_sequence = std::max(track.discarded_sequence, stripe->header.sequence);
+  }
+  return get_current().handle_edge_stripe(now, edge, packet);
+}
+
+SequenceNumber Timeline::get_discarded_sequence(TrackId track_id) const {
+  const auto entry = left_tracks_.find(track_id);
+  return entry == left_tracks_.end() ? SequenceNumber{} : entry->second.discarded_sequence;
+}
+
+void Timeline::end_match(TimePoint now) {
+  if (find_previous() != nullptr) finish_previous(now);
+  // An admitted player may have lost contact before its first keyframe.
+  StartSelector& start = get_current().get_start();
+  if (start.get_playback_position() <= get_stream().get_expired_sequence())
+    start.search_keyframe(now);
+  get_assembler().hold_keyframes({UINT64_MAX});
+  get_assembler().release_chunks(now);
 }
 
 void Timeline::forget_repairs() {
@@ -138,7 +164,8 @@ RenditionChange Timeline::report_front_rendition() {
     earlier_counters_.switch_reason = front.rendition->reason;
     output_.report_rendition(*front.rendition);
   }
-  return front.rendition.value_or(RenditionChange{});
+  return front.rendition.value_or(
+      RenditionChange{.track_id = front.subscription->get_stream().get_track_id()});
 }
 
 }  // namespace fogrelay::player

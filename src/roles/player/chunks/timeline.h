@@ -2,6 +2,7 @@
 // journal/rendition-switch.md.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "roles/player/chunks/subscription.h"
@@ -25,7 +26,11 @@ class Timeline final : PlayerOutput {
   void switch_track(TimePoint now, const TrackSwitch& offer, TimePoint receive_time, Duration rtt);
   // The output learns it before the first chunk, skip or gap of the current subscription.
   void set_rendition(const RenditionChange& rendition) { current_.rendition = rendition; }
-  void handle_edge_stripe(TimePoint now, EdgeConnection& edge, const StripePacket& packet);
+  // Returns the stripe, if `packet` completes one of the current track.
+  std::optional<Stripe> handle_edge_stripe(TimePoint now, EdgeConnection& edge,
+                                           const StripePacket& packet);
+  // Logs the chunks that the player has missed before the end of its match.
+  void end_match(TimePoint now);
   // Call when the indices of the edges change.
   void forget_repairs();
   // Plays, skips and logs what is due.
@@ -45,6 +50,8 @@ class Timeline final : PlayerOutput {
   [[nodiscard]] PlaybackCounters get_counters() const;
   [[nodiscard]] bool has_released() const { return has_released_; }
   [[nodiscard]] bool has_switched() const { return has_switched_; }
+  // The newest chunk of a track that the player has left, of which it may have discarded stripes.
+  [[nodiscard]] SequenceNumber get_discarded_sequence(TrackId track_id) const;
 
  private:
   struct Segment {
@@ -52,6 +59,11 @@ class Timeline final : PlayerOutput {
     std::optional<RenditionChange> rendition;
     bool is_reported = false;
     std::optional<SequenceNumber> gap_sequence;  // Its track stopped there.
+  };
+
+  struct LeftTrack {
+    StripeReceiver receiver;
+    SequenceNumber discarded_sequence;
   };
 
   void play_chunk(const PlayedChunk& chunk) override;
@@ -68,6 +80,7 @@ class Timeline final : PlayerOutput {
   PlayerOutput& output_;
   Segment previous_;
   Segment current_;
+  std::map<TrackId, LeftTrack> left_tracks_;
   FogSources fog_;  // They serve the current subscription.
   TimePoint switch_time_;
   TimePoint start_time_;  // When the current subscription last lacked its start.

@@ -95,7 +95,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
     if (is_first_join && status->is_admitted && !is_own_track) {
       // The player could not name the rendition that it plays. The next reply has the catalog.
-      if (find_track(get_catalog(), status->track_id) == nullptr) {
+      // If that omits the track, it has stopped, and only an admitted player is offered another.
+      if (find_track(get_catalog(), status->track_id) == nullptr &&
+          (get_catalog().streams.empty() || status->echoed_send_time == 0us)) {
         edge.is_awaiting_status = true;
         return reception;
       }
@@ -105,9 +107,10 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
   } else if (const auto* page = reception.find_message<SiteListPage>()) {
     sites_.get_site_list().handle_page(now, *page, edge.get_trusted_keys().get_origin_keys());
   } else if (reception.message) {
-    edge.is_lease_confirmed = true;
-    // The repetition of an offer that the player has taken may name newer chunks.
     const auto* offer = reception.find_message<TrackSwitch>();
+    // An edge offers a live track also to a player whose lease it has not adopted.
+    edge.is_lease_confirmed |= offer == nullptr;
+    // The repetition of an offer that the player has taken may name newer chunks.
     if (offer != nullptr && offer->status.track_id == get_track_id() &&
         timeline_.get_assembler().is_started())
       timeline_.get_current().handle_status(now, offer->status, rtt_estimate);

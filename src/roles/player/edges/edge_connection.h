@@ -1,6 +1,7 @@
 // A player's connection to one edge, and its session there.
 #pragma once
 
+#include "roles/player/edges/delivery_monitor.h"
 #include "roles/player/repair/arrival_tracker.h"
 #include "transport/server_set.h"
 
@@ -19,6 +20,7 @@ struct SupplyCounts {
 
 struct EdgeConnection : SiteConnection {
   ArrivalTracker tracker;  // Of direct stripes.
+  DeliveryMonitor delivery;
 
   TimePoint receive_time = infinite_past;    // Of the latest authentic packet.
   TimePoint match_end_time = infinite_past;  // Of the latest StreamError::ended.
@@ -55,6 +57,10 @@ struct EdgeConnection : SiteConnection {
   bool has_debt = false;
   TimePoint repair_refusal_end_time = infinite_past;
 
+  // Hides SiteConnection::is_usable.
+  [[nodiscard]] bool is_usable(TimePoint now) const {
+    return SiteConnection::is_usable(now) && !delivery.has_failed(now);
+  }
   // When to send the next update. A silent home edge may only be behind a lossy link, so the
   // retries to it slow down gradually.
   [[nodiscard]] TimePoint get_due_time(TimePoint now) const {

@@ -31,8 +31,10 @@ void EdgeSet::reconnect_edges(TimePoint now, Transport transport) {
   for (EdgeConnection& edge : *this) {
     retire_edge(now, edge);
     const StripeMask held_mask = lease_.is_active() ? edge.held_mask | edge.granted_mask : 0;
+    const DeliveryMonitor delivery = edge.delivery;
     edge = {{make_connection({edge.site.edge.ip, edge.site.edge.port, transport}), edge.site}};
     edge.held_mask = held_mask;
+    edge.delivery = delivery;
   }
   connect_sites(now, list_sites());
   // Playback resumes with chunks that are already due.
@@ -117,6 +119,18 @@ void EdgeSet::promote_edge(TimePoint now, EdgeConnection& edge) {
     other->forget_requests();
   }
   for (EdgeConnection& other : *this) other.raise_initial_rtt(timeline_.get_stream().get_min_rtt());
+}
+
+void EdgeSet::record_stripe(TimePoint now, EdgeConnection& sender, const Stripe& stripe) {
+  sender.delivery.add_stripe(stripe.data.size());
+  if (!stripe.header.is_repair) return;
+  for (EdgeConnection& edge : *this) {
+    // Silence and a backlog have their own remedies.
+    if (&edge != &sender && edge.get_direct_mask(stripe.header.sequence) != 0 &&
+        !edge.is_silent(now) && edge.queue_delay == 0us) {
+      edge.delivery.add_foreign_repair(now, stripe.header.sequence, stripe.data.size());
+    }
+  }
 }
 
 bool EdgeSet::is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const {

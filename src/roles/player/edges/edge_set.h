@@ -31,6 +31,8 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   void resume_handshake(TimePoint now, const Site& site, ByteView cookie);
   // Ranks `edge` first, and forgets the sessions at the others.
   void promote_edge(TimePoint now, EdgeConnection& edge);
+  // Call for each stripe of the current track from `sender`.
+  void record_stripe(TimePoint now, EdgeConnection& sender, const Stripe& stripe);
 
   // True if the first edge is silent, and each other one has had time to answer and has not.
   [[nodiscard]] bool have_all_timed_out(TimePoint now) const;

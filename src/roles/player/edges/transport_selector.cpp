@@ -108,7 +108,7 @@ bool TransportSelector::are_servers_unreachable(TimePoint now) const {
 }
 
 bool TransportSelector::may_udp_return(TimePoint now) const {
-  return fault_ && fault_ != UdpFault::throttled && now - switch_time_ < probe_interval * 3 / 2;
+  return may_reach_fog_nodes() && now - switch_time_ < probe_interval * 3 / 2;
 }
 
 std::optional<std::string_view> TransportSelector::take_fallback_reason() {

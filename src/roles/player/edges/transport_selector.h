@@ -31,6 +31,8 @@ class TransportSelector {
   [[nodiscard]] bool has_reached_server() const { return has_reached_server_; }
   // True just after a change to TCP. If the fault is short, the fog nodes can supply its backlog.
   [[nodiscard]] bool may_udp_return(TimePoint now) const;
+  // True on TCP if the fault may affect only the paths to edges.
+  [[nodiscard]] bool may_reach_fog_nodes() const { return fault_ && fault_ != UdpFault::throttled; }
   // True while the player tests whether a downlink that is slow for UDP is also slow for TCP.
   [[nodiscard]] bool is_testing_tcp() const { return loss_probe_ || test_end_time_; }
   // True if nothing plays, and no edge has answered for several seconds.

@@ -118,8 +118,14 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
 bool LinkEstimator::is_below_lowest(const LinkInput& input) const {
   if (!rate_ || input.current_rate != input.renditions.back().mean_rate) return false;
   // A line with much random loss passes for a policed one, and may still play most chunks.
-  return is_policed_ ? *rate_ < get_wire_rate(input.current_rate, deficit_ratio)
-                     : std::max(*rate_, peak_rate_) < get_wire_rate(input.current_rate);
+  return is_policed_ ? *rate_ < scale_rate(get_actual_rate(input), deficit_ratio)
+                     : std::max(*rate_, peak_rate_) < get_actual_rate(input);
+}
+
+Bitrate LinkEstimator::get_actual_rate(const LinkInput& input) const {
+  const Bitrate declared_rate = get_wire_rate(input.current_rate);
+  return input.recent_wire_rate == Bitrate{} ? declared_rate
+                                             : std::min(declared_rate, input.recent_wire_rate);
 }
 
 void LinkEstimator::set_state(TimePoint now, State state) {
@@ -264,7 +270,7 @@ void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_
 void LinkEstimator::run_probe(TimePoint now, const LinkInput& input) {
   const TrainCounts& counts = trains_.get_counts();
   padded_rate_ = rate_.value_or(Bitrate{});
-  const Bitrate stream_rate = get_wire_rate(input.current_rate);
+  const Bitrate stream_rate = get_actual_rate(input);
   const bool is_train_fast = counts.received_count > 0 && meter_.get_peak_rate() >= stream_rate;
   const bool is_jitter = counts.received_count >= min_train_count && !trains_.is_spacing_regular();
   if (is_insufficient_ && (is_train_fast || is_jitter)) {

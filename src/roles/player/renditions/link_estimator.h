@@ -20,6 +20,7 @@ struct LinkInput {
   bool has_released = false;
   bool is_switching = false;      // A switch distorts the measurements.
   StripeMask ungranted_mask = 0;  // The data stripes that no edge has granted.
+  Bitrate recent_wire_rate;       // As in EdgeStatus.
 };
 
 // What the player must send to its home edge.
@@ -88,6 +89,8 @@ class LinkEstimator {
   [[nodiscard]] std::uint32_t compute_window_size(TimePoint now, const LinkInput& input,
                                                   Bitrate rate) const;
   [[nodiscard]] Bitrate get_wire_rate(Bitrate payload_rate, double ratio = 1) const;
+  // The wire rate of the current rendition, which may be below its declared rate.
+  [[nodiscard]] Bitrate get_actual_rate(const LinkInput& input) const;
   // The lowest rate above `rate` at which another rendition fits, or the estimate is dropped.
   [[nodiscard]] Bitrate get_next_rate(const LinkInput& input, Bitrate rate) const;
   [[nodiscard]] double get_stripe_size(const LinkInput& input) const;  // On the wire.

@@ -10,6 +10,8 @@ constexpr double max_raise_delay_ratio = 0.7;
 constexpr double max_restore_delay_ratio = 0.85;  // A later player is about to skip.
 constexpr double max_fetch_ratio = 0.8;           // By this age, the first chunk must be complete.
 constexpr double max_wait_ratio = 0.3;            // For the chunks before the keyframe.
+// A player without video that has declined offers for this long takes a keyframe of any age.
+constexpr std::int64_t max_decline_ratio = 2;
 
 }  // namespace
 
@@ -39,11 +41,23 @@ SwitchReason get_switch_reason(const RenditionState& state, const RateLimit& lim
   return limit.excludes_rate(state.current_rate) ? limit.reason : SwitchReason::revoked;
 }
 
+bool lacks_video(const RenditionState& state, const RateLimit& limit, const OfferState& offer,
+                 Duration playout_deadline) {
+  return offer.has_stopped ||
+         (limit.excludes_rate(state.current_rate) && offer.target_rate < state.current_rate &&
+          state.playback_delay > playout_deadline);
+}
+
 OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
                           const OfferState& offer, Duration playout_deadline) {
   using enum OfferAnswer;
-  if (offer.target_rate == Bitrate{} ||
-      offer.keyframe_age + state.rtt > scale_duration(playout_deadline, max_fetch_ratio)) {
+  if (offer.target_rate == Bitrate{}) return decline;
+  const Duration max_age = scale_duration(playout_deadline, max_fetch_ratio);
+  // Without video a player has nothing to lose, so only its request must reach the edge in time.
+  if (lacks_video(state, limit, offer, playout_deadline)
+          ? offer.keyframe_age + state.rtt / 2 > max_age &&
+                offer.decline_duration < max_decline_ratio * playout_deadline
+          : offer.keyframe_age + state.rtt > max_age) {
     return decline;
   }
   const bool has_timed_out = offer.wait_duration > scale_duration(playout_deadline, max_wait_ratio);

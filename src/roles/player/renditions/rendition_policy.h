@@ -48,9 +48,13 @@ struct OfferState {
   bool is_reached = false;   // Playback is at the keyframe.
   Duration wait_duration{};
   Duration keyframe_age{};
+  Duration decline_duration{};  // Since the first offer that the player declined without video.
 };
 enum class OfferAnswer : std::uint8_t { wait, take, decline };
 
+// True if the player gets no video from its rendition, and would from that of `offer`.
+[[nodiscard]] bool lacks_video(const RenditionState& state, const RateLimit& limit,
+                               const OfferState& offer, Duration playout_deadline);
 [[nodiscard]] OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
                                         const OfferState& offer, Duration playout_deadline);
 

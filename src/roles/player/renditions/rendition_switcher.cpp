@@ -6,8 +6,10 @@ namespace fogrelay::player {
 namespace {
 
 // All are shares of the playout deadline.
-constexpr double max_hold_ratio = 0.3;         // For which a keyframe waits for its TrackSwitch,
-constexpr double max_held_age_ratio = 0.65;    // and up to which age.
+constexpr double max_hold_ratio = 0.3;       // For which a keyframe waits for its TrackSwitch,
+constexpr double max_held_age_ratio = 0.65;  // and up to which age.
+// The offer of a rendition that lags by the backlog budget comes at up to this age.
+constexpr double max_late_offer_age_ratio = 0.75;
 constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended.
 
 // A congested link loses most answers.
@@ -37,13 +39,26 @@ void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge
   const auto* status = std::get_if<EdgeStatus>(&message);
   if (status != nullptr && client_.get_lease().is_active()) return handle_status(edge, *status);
   const auto* offer = std::get_if<TrackSwitch>(&message);
-  if (offer == nullptr || !may_take_offer(client_.get_lease(), *offer) || !has_ladder_ ||
-      state_ >= SwitchState::offered ||
-      offer->previous_track_id != timeline_.get_stream().get_track_id() ||
-      offer->end_sequence < timeline_.get_current().get_start().get_playback_position()) {
+  if (offer != nullptr) handle_offer(now, edge, *offer);
+}
+
+void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
+                                     const TrackSwitch& offer) {
+  if (!may_take_offer(client_.get_lease(), offer) || state_ == SwitchState::finishing ||
+      offer.previous_track_id != timeline_.get_stream().get_track_id() ||
+      offer.end_sequence < timeline_.get_current().get_start().get_playback_position()) {
     return;
   }
-  offer_ = std::make_unique<Offer>(Offer{*offer, now, edge.get_rtt()});
+  // No catalog that the player has seen need have listed both tracks.
+  has_ladder_ = true;
+  // A repetition names newer chunks of the target, or a later end of a stopped track.
+  if (offer_ && (offer.status.track_id != offer_->message.status.track_id ||
+                 offer.status.start_sequence != offer_->message.status.start_sequence ||
+                 offer.status.latest_sequence < offer_->message.status.latest_sequence)) {
+    return;
+  }
+  offer_ = std::make_unique<Offer>(
+      Offer{offer, now, edge.get_rtt(), offer_ ? offer_->first_receive_time : now});
   state_ = SwitchState::offered;
   hold_keyframe(now);
 }
@@ -52,7 +67,8 @@ void RenditionSwitcher::handle_status(const EdgeConnection& edge, const EdgeStat
   if (status.track_id != timeline_.get_stream().get_track_id()) return;
   const Catalog& catalog = client_.get_catalog();
   if (const CatalogStream* stream = find_stream_of_track(catalog, status.track_id)) {
-    const bool is_new_ladder = stream->renditions.size() > 1 && !std::exchange(has_ladder_, true);
+    const bool is_new_ladder = stream->renditions.size() + stream->stopped_renditions.size() > 1 &&
+                               !std::exchange(has_ladder_, true);
     if (is_new_ladder || rendition_.current_rate == Bitrate{})
       set_rendition(*find_track(catalog, status.track_id), SwitchReason::admission);
   }
@@ -113,6 +129,10 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   rendition_.is_starved = planner.is_starved() || (lacks_supply && delay > max_delay);
   rendition_.ceiling = config_.max_rate;
   rendition_.is_stable = timeline_.get_assembler().has_released();
+  if (rendition_.is_stable &&
+      delay < scale_duration(settings_.playout_deadline, recovered_delay_ratio)) {
+    decline_time_.reset();
+  }
   rendition_.rtt = timeline_.get_stream().get_min_rtt();
   limit_ = get_rate_limit(rendition_, settings_.playout_deadline);
 }
@@ -129,23 +149,31 @@ bool RenditionSwitcher::answer_offer(TimePoint now, const Offer& offer) {
   if (answer == OfferAnswer::wait) return false;
   const std::unique_ptr<Offer> owner = std::move(offer_);
   if (answer == OfferAnswer::decline) {
+    const bool has_no_video = lacks_video(rendition_, limit_, state, settings_.playout_deadline);
+    if (has_no_video) decline_time_ = decline_time_.value_or(now);
     if (offer.message.has_gap) return false;  // Its end is no keyframe, and does not move.
     first_switch_sequence_ =
         std::max(first_switch_sequence_, offer.message.end_sequence.get_next());
+    // A keyframe that the edge has before it reads the next update would be too old as well.
+    if (has_no_video) {
+      const StreamInfo& stream = timeline_.get_stream();
+      const auto chunk_count = static_cast<std::uint64_t>(
+          std::min(offer.rtt, settings_.playout_deadline) / stream.get_chunk_interval());
+      first_switch_sequence_ =
+          std::max(first_switch_sequence_, {stream.get_confirmed_sequence().value + chunk_count});
+    }
     return false;
   }
   const SwitchReason reason = state.has_stopped
                                   ? SwitchReason::rendition_stopped
                                   : get_switch_reason(rendition_, limit_, state.target_rate);
-  last_discarded_chunk_ = {
-      offer.message.previous_track_id,
-      std::max(offer.message.end_sequence, timeline_.get_stream().get_confirmed_sequence())};
   // A narrow link must catch up before it takes live stripes.
   if (link_.get_rate()) timeline_.get_fog().leave_all(now);
   timeline_.switch_track(now, offer.message, offer.receive_time, offer.rtt);
   client_.restart_sessions(now);
   set_rendition(*find_track(client_.get_catalog(), offer.message.status.track_id), reason);
-  is_switch_announced_ = false;
+  is_switch_announced_ = is_offer_late_ = false;
+  decline_time_.reset();
   first_switch_sequence_ = {};
   ++switch_count_;
   return true;
@@ -158,8 +186,7 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   const SequenceNumber position = timeline_.get_current().get_start().get_playback_position();
   if (target == nullptr || !may_take_offer(client_.get_lease(), message) ||
       message.end_sequence < position ||
-      (status.track_id == last_discarded_chunk_.first &&
-       status.start_sequence <= last_discarded_chunk_.second) ||
+      status.start_sequence <= timeline_.get_discarded_sequence(status.track_id) ||
       status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) {
     return {};
   }
@@ -171,7 +198,10 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
   }
   // The message may have waited in a queue, or for a frozen player.
   const TimePoint send_time = timeline_.get_stream().get_earliest_send_time(status);
-  const Duration transit_time = send_time == infinite_past ? 0us : offer.receive_time - send_time;
+  const Duration transit_time =
+      send_time == infinite_past
+          ? 0us
+          : offer.receive_time - send_time - timeline_.get_stream().get_clock_error();
   // A track that has resumed returns to the catalog only later, and its next chunks are due.
   const bool has_resumed =
       message.has_gap &&
@@ -182,11 +212,12 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
           .has_stopped = message.has_gap ||
                          find_track(client_.get_catalog(), message.previous_track_id) == nullptr,
           .is_reached = !timeline_.get_assembler().is_started() || position == message.end_sequence,
-          .wait_duration = now - offer.receive_time,
-          .keyframe_age = now - offer.receive_time + std::max(transit_time, rendition_.rtt) +
+          .wait_duration = now - offer.first_receive_time,
+          .keyframe_age = now - offer.receive_time + std::max(transit_time, rendition_.rtt / 2) +
                           status.latest_age +
                           (status.latest_sequence.get_index() - status.start_sequence.get_index()) *
-                              status.chunk_interval};
+                              status.chunk_interval,
+          .decline_duration = now - decline_time_.value_or(now)};
 }
 
 // A played keyframe commits the player to its whole interval.
@@ -196,9 +227,13 @@ void RenditionSwitcher::hold_keyframe(TimePoint now) {
   const bool is_waiting = origin_time && state_ == SwitchState::expected;
   hold_time_ = is_waiting ? std::optional{hold_time_.value_or(now)} : std::nullopt;
   const Duration deadline = settings_.playout_deadline;
-  if (now - hold_time_.value_or(now) > scale_duration(deadline, max_hold_ratio) ||
-      (is_waiting &&
-       now - origin_time.value_or(now) > scale_duration(deadline, max_held_age_ratio))) {
+  const Duration age = is_waiting ? now - origin_time.value_or(now) : 0us;
+  // The edge can offer a keyframe only once both renditions have delivered it.
+  is_offer_late_ &= is_switch_announced_;
+  if (is_offer_late_ ? age > scale_duration(deadline, max_late_offer_age_ratio)
+                     : now - hold_time_.value_or(now) > scale_duration(deadline, max_hold_ratio) ||
+                           age > scale_duration(deadline, max_held_age_ratio)) {
+    is_offer_late_ = is_switch_announced_;
     first_switch_sequence_ = assembler.get_next_sequence().get_next();
   }
   assembler.hold_keyframes(offer_                            ? offer_->message.end_sequence

@@ -38,9 +38,11 @@ class RenditionSwitcher {
     TrackSwitch message;
     TimePoint receive_time;
     Duration rtt{};
+    TimePoint first_receive_time;  // A repetition replaces the other members.
   };
 
   void handle_status(const EdgeConnection& edge, const EdgeStatus& status);
+  void handle_offer(TimePoint now, const EdgeConnection& edge, const TrackSwitch& offer);
   void set_rendition(const CatalogTrack& track, SwitchReason reason);
   void update_limit(TimePoint now);
   // Takes, keeps or declines offer_. Returns true if it has taken it.
@@ -67,8 +69,8 @@ class RenditionSwitcher {
   bool is_switch_announced_ = false;
   SequenceNumber first_switch_sequence_;  // No switch replaces an earlier keyframe.
   std::optional<TimePoint> hold_time_;
-  // Of the track that the last switch left. A return to it starts after the discarded stripes.
-  std::pair<TrackId, SequenceNumber> last_discarded_chunk_;
+  bool is_offer_late_ = false;             // An announced offer has not come within the usual hold.
+  std::optional<TimePoint> decline_time_;  // As in OfferState::decline_duration.
   std::uint64_t switch_count_ = 0;
 };
 

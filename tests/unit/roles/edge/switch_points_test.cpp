@@ -38,5 +38,21 @@ TEST(SwitchPointsTest, SuccessorOfAStoppedTrackRepeatsNoMomentOfASlowerEncoder) 
             (SwitchPosition{make_sequence(21), make_sequence(12)}));
 }
 
+TEST(SwitchPointsTest, KeyframeOfARestartedEncoderIsNotThatOfItsEarlierRun) {
+  const SwitchPoints stopped = make_points({1, 2, 3}, 10);
+  const SwitchPoints restarted = make_points({1, 2}, 4, 20s);
+  EXPECT_EQ(stopped.find_common_point(restarted, {}, {}, 1500ms), std::nullopt);
+  EXPECT_EQ(stopped.find_successor(restarted, {}, 4500ms),
+            (SwitchPosition{make_sequence(31), make_sequence(4)}));
+}
+
+TEST(SwitchPointsTest, DiscontinuityOfTheOldTrackIsNoSwitchPoint) {
+  SwitchPoints resumed = make_points({1, 4}, 10);
+  resumed.add_chunk({.sequence = make_sequence(30), .is_discontinuity = true, .switch_point = 3},
+                    TimePoint{3s});
+  EXPECT_EQ(resumed.find_common_point(make_points({1, 2, 3, 4}, 4), make_sequence(11), {}),
+            (SwitchPosition{make_sequence(40), make_sequence(16)}));
+}
+
 }  // namespace
 }  // namespace fogrelay::edge

@@ -1,5 +1,7 @@
 #include "small_cluster.h"
 
+#include <cmath>
+
 #include "base/random.h"
 #include "roles/fog/fog_node.h"
 #include "roles/scheduler/scheduler.h"
@@ -200,12 +202,17 @@ void SmallCluster::run_for(Duration duration) {
       if (target.node && !target.is_frozen) target.pause_detector.advance_time(*target.node, now_);
     }
     for (const origin::TrackConfig& track : tracks_) {
-      const Duration time = now_.time_since_epoch();
+      const Duration time = now_.time_since_epoch() - input_lags_[track.id];
       if (!has_input_ || time % 20ms != 0us || track.id == stopped_track_id_) continue;
       const auto frame_index = static_cast<std::uint32_t>(time / 20ms);
-      const Bytes frame(track.contract.mean_rate.bits_per_second / 400,
-                        static_cast<std::uint8_t>(frame_index));
-      InputData input{.bytes = frame, .is_random_access = time % 1s == 0us};
+      const Bytes frame(
+          std::lround(input_rate_ratio_ *
+                      static_cast<double>(track.contract.mean_rate.bits_per_second) / 400),
+          static_cast<std::uint8_t>(frame_index));
+      const bool has_video = track.id != track_id_without_video_;
+      InputData input{.bytes = frame,
+                      .is_random_access = has_video && time % keyframe_interval_ == 0us,
+                      .has_video = has_video};
       if (input.is_random_access) input.switch_point = frame_index * 1800;
       origin_->handle_input(now_, track.id, input);
     }

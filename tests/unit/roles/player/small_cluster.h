@@ -94,6 +94,14 @@ class SmallCluster {
 
   void start_input() { has_input_ = true; }
   void set_stopped_track(std::optional<TrackId> id) { stopped_track_id_ = id; }
+  // Its input continues without video, as audio and tables would.
+  void set_track_without_video(std::optional<TrackId> id) { track_id_without_video_ = id; }
+  // The encoder of `id` sends each frame this much later. `lag` is a multiple of 20 ms.
+  void set_input_lag(TrackId id, Duration lag) { input_lags_[id] = lag; }
+  // The encoders send this share of their declared rates.
+  void set_input_rate_ratio(double ratio) { input_rate_ratio_ = ratio; }
+  // `interval` is a multiple of 20 ms.
+  void set_keyframe_interval(Duration interval) { keyframe_interval_ = interval; }
   void remove_last_track() { tracks_.pop_back(); }  // Call start_origin next.
   void start_origin();                              // Replaces the running one.
   void restart_edges();
@@ -142,6 +150,10 @@ class SmallCluster {
   bool has_input_;
   std::vector<origin::TrackConfig> tracks_;
   std::optional<TrackId> stopped_track_id_;
+  std::optional<TrackId> track_id_without_video_;
+  std::map<TrackId, Duration> input_lags_;
+  double input_rate_ratio_ = 1;
+  Duration keyframe_interval_ = 1s;
   Key256 secret_;
   KeyRing keys_ = *make_key_ring(secret_, secret_);
   std::vector<std::shared_ptr<KeyRing>> key_rings_;  // One for each server.

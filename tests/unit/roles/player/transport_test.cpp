@@ -4,6 +4,7 @@
 #include <random>
 
 #include "small_cluster.h"
+#include "transport/subscription_packet.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -108,10 +109,13 @@ TEST_F(TransportTest, DoesNotRelyOnAnAssignmentThatArrivesAfterTheChangeToTcp) {
 }
 
 TEST_F(TransportTest, UsesTcpIfOnlyTheUplinkBlocksUdp) {
-  for (TestNode* edge : cluster.get_edges()) {
-    edge->filter_datagram = [&](const Address& source, Bytes&) { return source != player.address; };
+  for (TestNode& node : cluster.get_nodes()) {
+    if (&node == &player) continue;
+    node.filter_datagram = [&](const Address& source, Bytes&) { return source != player.address; };
   }
   cluster.run_for(5s);
+  EXPECT_TRUE(player.notices.contains(PlayerNotice::tcp_fallback));
+  cluster.run_for(subscription_timeout);  // Fog nodes send until they miss the renewals.
   expect_playback(Transport::tcp);
   EXPECT_EQ(player.skipped_count, 0);
 }
