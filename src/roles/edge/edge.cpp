@@ -250,6 +250,11 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     players_.push_chunk(now, header);
   }
 
+  // Otherwise players would wait for the chunk until its successor's deadline.
+  void handle_expired_chunk(const ChunkHeader& header) override {
+    context_.tracks.add_track(header.track_id).store.mark_expired(header.sequence);
+  }
+
   void handle_epoch_start(const ChunkHeader& header) override {
     context_.tracks.add_track(header.track_id)
         .epochs.add_start({header.sequence.get_epoch(), header.predecessor});

@@ -24,6 +24,9 @@ class ChunkSequencer final : public ChunkListener {
   void handle_status(TimePoint now, const OriginStatus& status) override {
     listener_.handle_status(now, status);
   }
+  void handle_expired_chunk(const ChunkHeader& header) override {
+    listener_.handle_expired_chunk(header);
+  }
   // Releases the chunks behind a gap that no longer shrinks. Call several times per gap timeout.
   void run_tick(TimePoint now);
   // How much of the stream is held behind the chunk of `track_id` that reached the origin at

@@ -63,6 +63,10 @@ class ChunkStore {
   [[nodiscard]] const ChunkMap& get_chunks() const { return chunks_; }
   // The newest chunk so far, even if it has expired.
   [[nodiscard]] const ChunkHeader& get_latest_header() const { return latest_header_; }
+  // For a chunk that was past the playout deadline when it arrived.
+  void mark_expired(SequenceNumber sequence) {
+    expired_sequence_ = std::max(expired_sequence_, sequence);
+  }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
   [[nodiscard]] Duration get_stream_time(TimePoint now) const {
     return latest_header_.origin_time + (now - latest_origin_time_);

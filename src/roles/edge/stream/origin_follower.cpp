@@ -169,9 +169,8 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   std::optional<TimePoint> origin_time = client_.get_clocks().find_origin_time(header);
   // The announcement of a new epoch can be lost. The next poll then supplies its clock.
   // The origins no longer have the clock of an epoch that ended long ago.
-  if (!origin_time && is_latest) {
-    origin_time = now - (epoch < epoch_ ? history_duration_ : track.latest_age);
-  }
+  if (!origin_time && epoch < epoch_) origin_time = now - history_duration_;
+  if (!origin_time && is_latest) origin_time = now - track.latest_age;
   if (!origin_time) return;
   const Duration age = std::max(now - *origin_time, 0us);
   if (is_latest) track.latest_age = std::min(age, poll_interval);
@@ -179,6 +178,8 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
   if (age < history_duration_) request_predecessors(now, header, history_duration_ - age);
   if (age < history_duration_ || is_latest) {
     listener_.handle_chunk(now, header, now - age, std::move(sealed_chunk));
+  } else {
+    listener_.handle_expired_chunk(header);
   }
 }
 

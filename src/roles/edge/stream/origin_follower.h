@@ -21,6 +21,8 @@ class ChunkListener {
   // Called for an epoch's first chunk, even if that is too old for handle_chunk. If it has expired,
   // `header` has only the track, the sequence and the predecessor, and the call repeats.
   virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
+  // Called instead of handle_chunk for a chunk that fills a gap, but is too old for it.
+  virtual void handle_expired_chunk(const ChunkHeader& /*header*/) {}
   virtual void prepare_poll(OriginPoll& /*poll*/) {}
   // Called for each status of an origin that serves.
   virtual void handle_status(TimePoint /*now*/, const OriginStatus& /*status*/) {}
