@@ -30,7 +30,7 @@ already end their session on it, and join again with their token. A player whose
 
 A wrong guess: every lease now names a stream, and I took a track without a stream for one that nobody may see.
 `RaisedViewerLeavesAStoppedRenditionAtItsEndForTheAdmittedOne` failed, because a restarted edge does not know the stream of
-a stopped rendition.
+a stopped rendition. The catalog now names those too.
 
 ## Costs and limits
 
@@ -42,4 +42,4 @@ a stopped rendition.
 `ViewerAccessTest.OnlyAValidTokenFollowsAMatchChangeThatPlayersHaveMissed` and
 `test_expired_token_does_not_follow_an_immediate_change_of_the_match` show it. `ChannelTest.EachMatchNeedsAValidToken` and
 `LeaseIssuerTest.LeaseOpensChannelsOnlyForItsMatch` replace the tests of the start time, and of leases for all streams. The
-script passes: 0 chunks, and 188 for the valid token.
+script passes: 0 chunks, and 188 for the valid token. It also passes with the players of both releases.

@@ -9,4 +9,8 @@ checked no match at all.
 Both now pass [the one decision](expired-token-plays-next-match-from-fog.md), and so does each offer when it is sent. There is
 no cost. A modified client with a valid token can still evade the stream limit, which relies on players' reports.
 
-`ViewerAccessTest.UpdateWithAnUnknownTrackGetsNoKeyOfTheNextMatch` shows it. The script passes.
+A review of the fix found the same mistake once more. A repeated first join was authorized for the stream that it named, but
+got the keys of the session's track, which could be of another stream. That admission now ends, and the player joins the authorized stream.
+
+`ViewerAccessTest.UpdateWithAnUnknownTrackGetsNoKeyOfTheNextMatch` and `FirstJoinOfAnotherStreamGetsNoKeyOfTheAdmittedOnesNextMatch`
+show them. The script passes.

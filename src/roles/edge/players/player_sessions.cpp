@@ -47,15 +47,12 @@ EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
 
 MatchAccess PlayerSessions::authorize_track(TimePoint now, PeerIndex peer, const EdgeTrack& track,
                                             ByteView lease) {
-  // The catalog omits a stopped rendition, so a restarted edge may not know its stream.
-  const EdgeStream* stream = track.stream;
-  if (stream == nullptr && context_.tracks.get_stream_count() == 1)
-    stream = context_.tracks.get_largest_track().stream;
-  const MatchAccess access =
-      context_.server.authorize_peer(now, peer, stream != nullptr ? stream->id : 0, lease);
+  const MatchAccess access = context_.server.authorize_peer(
+      now, peer, track.stream != nullptr ? track.stream->id : 0, lease);
   // An edge without a catalog must adopt leases. While it has no chunk, it can disclose nothing.
-  return track.stream == nullptr && track.store.get_chunks().empty() ? MatchAccess::granted
-                                                                     : access;
+  const bool is_adoptable = track.stream == nullptr && track.store.get_chunks().empty() &&
+                            (get_session(peer).has_lease() || context_.server.get_peer(peer).match);
+  return is_adoptable ? MatchAccess::granted : access;
 }
 
 EdgeTrack* PlayerSessions::find_track(TimePoint now, PeerIndex peer, TrackId id, ByteView lease) {
@@ -84,6 +81,12 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
     attached_peers_[key] = peer;
   }
   if (session.track == nullptr) session.track = context_.tracks.find_track(update.track_id);
+  // A repeated first join keeps its admitted track, whose stream may not be the authorized one.
+  if (const std::optional<MatchId>& match = context_.server.get_peer(peer).match;
+      match && session.has_lease() && session.track->stream != nullptr &&
+      session.track->stream->id != match->stream_id && !update.is_leaving) {
+    end_session(now, peer);
+  }
   session.send_time = update.send_time;
   session.renewal_time = now;
   return true;

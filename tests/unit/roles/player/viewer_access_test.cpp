@@ -8,7 +8,9 @@
 namespace fogrelay::player {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 int count_played_chunks(SmallCluster& cluster, const TestNode& player, Duration duration) {
   const int initial_count = player.played_count;
@@ -80,41 +82,83 @@ TEST(ViewerAccessTest, ExpiredTokenThatWaitsJoinsNoStreamWithANewName) {
   EXPECT_EQ(count_played_chunks(cluster, player, 15s), 0);
 }
 
-TEST(ViewerAccessTest, UpdateWithAnUnknownTrackGetsNoKeyOfTheNextMatch) {
-  SmallCluster cluster(
-      {}, 50, 0, 1, true,
-      {SmallCluster::default_track, {TrackId{8}, {Bitrate::from_mbps(1), Bitrate::from_mbps(1)}}});
-  TestNode& edge = *cluster.get_edges()[0];
-  TestNode& host = cluster.add_viewer("");
-  cluster.remove_player(host);
-  cluster.set_token_lifetime("expiring", 3s);
-  Random random{expand_test_seed(7)};
-  const KeyCertificate& certificate = cluster.get_keys().get_active().certificate;
-  const ClientIdentity identity{PeerRole::viewer, "expiring", certificate.server_public_key,
-                                random};
-  Connection connection{identity, host, edge.address};
-  std::size_t key_count = 0;
-  host.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
-    const Reception reception = connection.receive_datagram(cluster.get_time(), datagram);
-    if (const auto* offer = reception.find_message<TrackSwitch>())
-      key_count += offer->status.keys.size();
-    return false;
-  };
-  const auto count_offered_keys = [&](TrackId track_id) {
-    key_count = 0;
-    for (int count = 0; count < 20; ++count) {
-      connection.send_request(cluster.get_time(),
-                              PlayerUpdate{.send_time = cluster.get_time().time_since_epoch(),
-                                           .is_home = true,
-                                           .track_id = track_id});
-      cluster.run_for(200ms);
+// Sends any update to the first edge, with a token that expires after 3 s.
+class ModifiedClient {
+ public:
+  explicit ModifiedClient(SmallCluster& cluster)
+      : cluster_(cluster),
+        host_(cluster.add_viewer("")),
+        identity_(PeerRole::viewer, "expiring",
+                  cluster.get_keys().get_active().certificate.server_public_key, random_),
+        connection_(identity_, host_, cluster.get_edges()[0]->address) {
+    cluster.remove_player(host_);
+    cluster.set_token_lifetime("expiring", 3s);
+    host_.filter_datagram = [this](const Address& /*source*/, Bytes& datagram) {
+      const Reception reception = connection_.receive_datagram(cluster_.get_time(), datagram);
+      const auto* offer = reception.find_message<TrackSwitch>();
+      const auto* status = offer != nullptr ? &offer->status : reception.find_message<EdgeStatus>();
+      if (status != nullptr && !status->keys.empty()) track_ids_.insert(status->track_id.value);
+      return false;
+    };
+  }
+
+  // Repeats `update`, and returns the ids of the tracks whose keys have arrived.
+  std::set<int> request_keys(PlayerUpdate update, Duration duration = 4s) {
+    track_ids_.clear();
+    update.is_home = true;
+    for (; duration > 0s; duration -= 200ms) {
+      update.send_time = cluster_.get_time().time_since_epoch();
+      connection_.send_request(cluster_.get_time(), update);
+      cluster_.run_for(200ms);
     }
-    return key_count;
-  };
-  count_offered_keys(SmallCluster::track_id);
-  ASSERT_GT(count_offered_keys(TrackId{200}), 0);
+    return track_ids_;
+  }
+
+ private:
+  SmallCluster& cluster_;
+  TestNode& host_;
+  Random random_{expand_test_seed(7)};
+  ClientIdentity identity_;
+  Connection connection_;
+  std::set<int> track_ids_;
+};
+
+const StreamContract low_rate{Bitrate::from_mbps(1), Bitrate::from_mbps(1)};
+
+TEST(ViewerAccessTest, UpdateWithAnUnknownTrackGetsNoKeyOfTheNextMatch) {
+  SmallCluster cluster({}, 50, 0, 1, true, {SmallCluster::default_track, {TrackId{8}, low_rate}});
+  ModifiedClient client{cluster};
+  client.request_keys({.track_id = SmallCluster::track_id});
+  ASSERT_THAT(client.request_keys({.track_id = {200}}), testing::Not(IsEmpty()));
   cluster.advance_match("main");
-  EXPECT_EQ(count_offered_keys(TrackId{200}), 0);
+  EXPECT_THAT(client.request_keys({.track_id = {200}}), IsEmpty());
+}
+
+TEST(ViewerAccessTest, FirstJoinOfAnotherStreamGetsNoKeyOfTheAdmittedOnesNextMatch) {
+  SmallCluster cluster({}, 50, 0, 1, true,
+                       {SmallCluster::default_track, {TrackId{8}, low_rate, "other"}});
+  ModifiedClient client{cluster};
+  ASSERT_THAT(client.request_keys({.track_id = SmallCluster::track_id}, 1s), ElementsAre(7));
+  const PlayerUpdate first_join{
+      .needs_start = true, .track_id = SmallCluster::track_id, .stream_name = "other"};
+  client.request_keys(first_join);
+  cluster.advance_match("main");
+  EXPECT_THAT(client.request_keys(first_join), ElementsAre(8));
+}
+
+TEST(ViewerAccessTest, EdgeWithoutACatalogAdoptsTheLeaseOfARestrictedViewer) {
+  SmallCluster cluster({}, 40, 0);
+  const TestNode& player = cluster.add_viewer("main", "viewer:main");
+  cluster.run_for(3s);
+  cluster.get_nodes().front().is_frozen = true;  // The origin.
+  cluster.restart_edges();
+  bool is_admitted = false;
+  cluster.get_edges()[0]->observe_message = [&](const ControlMessage& message) {
+    if (const auto* status = std::get_if<EdgeStatus>(&message)) is_admitted = status->is_admitted;
+  };
+  cluster.run_for(3s);
+  EXPECT_TRUE(is_admitted);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
 }
 
 TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
