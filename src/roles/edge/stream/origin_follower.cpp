@@ -91,8 +91,11 @@ void OriginFollower::send_polls(TimePoint now) {
 
 void OriginFollower::add_catalog_tracks(TimePoint now) {
   for (const CatalogStream& stream : get_catalog_store().get_catalog().streams) {
-    for (const CatalogTrack& rendition : stream.renditions) {
-      if (tracks_.try_emplace(rendition.id).second) poll_time_ = now;
+    // The players of a stopped rendition must play or log its last chunks.
+    for (const auto* renditions : {&stream.renditions, &stream.stopped_renditions}) {
+      for (const CatalogTrack& rendition : *renditions) {
+        if (tracks_.try_emplace(rendition.id).second) poll_time_ = now;
+      }
     }
   }
 }

@@ -122,6 +122,20 @@ TEST(StrandedViewerTest, RestartedEdgeOffersTheNextKeyframeWithoutAnotherPoll) {
   EXPECT_THAT(player.renditions, ElementsAre(Pair(1000, admission), Pair(300, rendition_stopped)));
 }
 
+TEST(StrandedViewerTest, LogsTheLastChunksOfARenditionThatStoppedWhileItsEdgeWasDown) {
+  SmallCluster cluster = make_ladder_cluster(50, 0);
+  const TestNode& player = cluster.add_viewer("", "viewer", {2'400'000});
+  cluster.run_for(3s);
+  cluster.get_edges()[0]->node.reset();
+  cluster.run_for(1s);
+  cluster.set_stopped_track(TrackId{8});
+  cluster.run_for(4s);
+  cluster.restart_edges();
+  cluster.run_for(6s);
+  expect_playback(cluster, player, TrackId{9});
+  EXPECT_NEAR(player.skipped_count, 12, 1);  // One second of 2,400 kbit/s.
+}
+
 TEST(StrandedViewerTest, DistantViewerLeavesAStoppedRenditionAndReturns) {
   SmallCluster cluster = make_two_rendition_cluster();
   TestNode& player = cluster.add_player();
