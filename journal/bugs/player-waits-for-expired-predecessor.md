@@ -10,6 +10,8 @@ first chunk.
 chunk. An epoch's first chunk does not state its predecessor's age, so the player could only wait until that first
 chunk's own deadline. [Inheriting old chunks](slow-failover-abandons-played-chunks.md) makes such predecessors common.
 
+The test's scenario passes at 93ab6606, which abandoned those chunks and never logged them, so that fix exposed this bug.
+
 **Fix.** The edge marks such a chunk as expired, and players skip it at the next status.
 
 **Test.** `scenarios/random/severe-inherited-chunk-has-expired.toml`. Seed 1118 no longer breaks that rule.
