@@ -102,8 +102,8 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
   const EdgeStatus& status = sample.status;
   const std::array<bool, condition_texts.size()> conditions{
       !status.is_admitted,
-      update.is_downlink_slow,
-      update.refused_count > 0 ||
+      update.is_downlink_slow || (update.refused_count > 0 && sample.are_refusals_due_to_downlink),
+      (update.refused_count > 0 && !sample.are_refusals_due_to_downlink) ||
           (status.is_admitted && !status.is_unavailable && status.retry_after > 0us),
       status.is_unavailable,
       status.latest_age >= min_stream_pause,

@@ -20,6 +20,8 @@ struct PlayerSample {
   Bitrate mean_rate;  // Of the player's rendition.
   const PlayerUpdate& update;
   const EdgeStatus& status;
+  // The edge has recently refused repairs, and only because of the player's downlink.
+  bool are_refusals_due_to_downlink = false;
 };
 
 struct EdgeConfig : ServerConfig {

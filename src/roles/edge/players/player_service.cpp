@@ -219,8 +219,12 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   switcher_.send_switch(now, peer);
   if (context_.config.observe_player) {
     const Peer& viewer = context_.server.get_peer(peer);
+    // A refusal causes a skip within the deadline, and the next update reports that.
+    const TimePoint oldest_time = now - 3 * context_.settings.playout_deadline;
     context_.config.observe_player(
-        now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status});
+        now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
+              session.downlink_refusal_time > oldest_time &&
+                  session.capacity_refusal_time <= oldest_time});
   }
 }
 

@@ -88,6 +88,9 @@ struct EdgeSession {
   TimePoint player_start_time = infinite_future;  // Of a waiting player, at the latest.
   TokenBucket repair_bucket{0, 1e9};              // These two are in stripes.
   TokenBucket ordinary_repair_bucket{0, 1e9};
+  // When the edge last refused a repair that the player's downlink could not carry, and any other.
+  TimePoint downlink_refusal_time = infinite_past;
+  TimePoint capacity_refusal_time = infinite_past;
   std::optional<Debt> debt;
   Reservation supply;       // On `track`.
   Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.

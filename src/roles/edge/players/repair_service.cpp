@@ -65,8 +65,8 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     }
     const StoredChunk* chunk = track->store.find_chunk(sequence);
     const std::uint32_t stripe_count = count_stripes(mask);
-    if (can_arrive_in_time(context, chunk, now, request.downlink_delay) &&
-        has_queue_room(context, session, mask) &&
+    const bool is_in_time = can_arrive_in_time(context, chunk, now, request.downlink_delay);
+    if (is_in_time && has_queue_room(context, session, mask) &&
         session.repair_bucket.try_consume_tokens(now, stripe_count) &&
         (request.is_catch_up ||
          try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
@@ -74,6 +74,13 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
                                 request.is_catch_up ? Delivery::catch_up : Delivery::repair);
     } else {
       refusal.sequences.push_back(sequence);
+      if (chunk == nullptr) continue;
+      // A player that exceeds its own budget has lost more than a working line does.
+      const bool is_downlink_at_fault =
+          !is_in_time || session.repair_bucket.get_token_count(now) < stripe_count;
+      (is_downlink_at_fault && has_queue_room(context, session, mask)
+           ? session.downlink_refusal_time
+           : session.capacity_refusal_time) = now;
     }
   }
   // An empty refusal tells a player on a new channel that its lease is adopted.

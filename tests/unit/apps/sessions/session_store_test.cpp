@@ -63,6 +63,14 @@ TEST_F(SessionStoreTest, NamesTheTimeAndTheCauseOfSkips) {
   EXPECT_TRUE(find_records(2)[0]["causes"].empty());
 }
 
+TEST_F(SessionStoreTest, DoesNotBlameTheEdgeForRefusalsDueToTheDownlink) {
+  const PlayerUpdate update{.is_home = true, .skipped_count = 2, .refused_count = 2};
+  store->record_sample(
+      start_time, {1, Transport::udp, Bitrate::from_mbps(4), update, {.is_admitted = true}, true});
+  EXPECT_EQ(find_records(1).at(0)["causes"].dump(),
+            R"(["the viewer's connection was too slow for the rendition"])");
+}
+
 TEST_F(SessionStoreTest, KeepsBothPartsOfAMinuteWithARestart) {
   for (const Duration offset : {10s, 20s}) {
     store.emplace(directory, StoreLimits{});
