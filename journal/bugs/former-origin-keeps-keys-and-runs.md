@@ -17,3 +17,6 @@ skip a file of equal size and time.
 The cost is that moving a lone origin interrupts the stream from `deploy` until the edges restart.
 
 `test_moved_origin_stops_and_its_machine_loses_its_keys` shows it.
+
+The first script passes. The second waits for ready edges before it restarts them, which needed the old origin, so it now stops at that
+precondition. With the edges restarted right after `deploy`, it shows one active origin, and all six viewers play through the reboot.
