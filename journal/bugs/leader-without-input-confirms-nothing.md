@@ -11,9 +11,10 @@ for every stripe.
 **Fix.** The answer also counts if the leader has inherited no chunk, or if its epoch is older than any chunk that could
 be played.
 
-My first version took that shortcut for a leader with input too, which its first chunk makes unnecessary. That changed
-the timing of every live failover, and two saved schedules then failed: `random-7` with `no_edge_asked` for a player that
-was admitted during the outage, and `ladder-99` with `below_entitlement`. The shortcut now applies only without input, and
-both pass again. I did not trace those two failures, which may be latent faults of the player.
+**A wrong guess.** The fix changes the timing of every failover, and two saved schedules then failed: `random-7` with
+`no_edge_asked`, for a player that was admitted during the outage, and `ladder-99` with `below_entitlement`. I limited the shortcut to
+leaders without input. Both passed, but `random-50594` failed with `direct_stripe_stopped`. After unrelated changes to the edge, all
+three passed without that limit, so it had only redrawn the timing, and I removed it. None of the three failures has been traced.
+They are probably latent faults of the player and the edge.
 
 **Test.** `PublishedChainTest.NewLeaderWithoutInputConfirmsAnEdgesLatestChunk`. The script passes.

@@ -131,8 +131,7 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   // them with its first own. Without input, they soon become too old to play.
   const bool has_no_playable_inheritance =
       status.published_sequence.get_epoch() == epoch_ || now - epoch_time_ > history_duration_ ||
-      (status.input_count == 0 && status.chain_end &&
-       status.chain_end->sequence == status.published_sequence);
+      (status.chain_end && status.chain_end->sequence == status.published_sequence);
   if (status.role == OriginRole::leader && status.epoch == epoch_ && has_no_playable_inheritance) {
     confirmation_time_ = std::max(confirmation_time_, quorum_time);
   }
