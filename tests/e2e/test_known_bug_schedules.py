@@ -1,0 +1,67 @@
+"""Saved schedules that break a rule because of an open bug.
+
+Each file of scenarios/known-bugs/ has the line `# Breaks: RULE`. An optional line
+`# Also breaks: RULE...` lists the other rules that it may break. Any other failure fails the test.
+Move a file that breaks no rule any more to scenarios/random/.
+"""
+
+import re
+import sys
+
+import pytest
+from processes import FOGRELAY, REPOSITORY, run_command
+from test_bench import RANDOM_TOOL, write_scenario
+
+SCHEDULE_PATHS = sorted((REPOSITORY / "scenarios" / "known-bugs").glob("*.toml"))
+RUN_FAILURES = {"assertion", "crash", "invalid", "nobody_admitted", "timeout"}
+
+
+class ExpectedViolationError(Exception):
+    """The schedule broke the rule that it names, and failed in no unlisted way."""
+
+
+def read_rules(path, label):
+    return " ".join(re.findall(rf"^# {label}: (.*)", path.read_text(), re.M)).split()
+
+
+def format_test_id(path):
+    return "-".join([*read_rules(path, "Breaks"), path.stem])
+
+
+def check_schedule(path, binary=FOGRELAY):
+    (rule,) = read_rules(path, "Breaks")
+    other_rules = read_rules(path, "Also breaks")
+    command = [sys.executable, RANDOM_TOOL, "--binary", binary, path]
+    result = run_command(*command, check=False, timeout_s=900)
+    output = result.stdout + result.stderr
+    failures = set(re.findall(r"^  (\w+) fails 1: ", result.stdout, re.M))
+    assert result.returncode == (1 if failures else 0), output
+    assert failures <= {rule, *other_rules} - RUN_FAILURES, output
+    if rule in failures:
+        raise ExpectedViolationError(output)
+
+
+@pytest.mark.parametrize("path", SCHEDULE_PATHS, ids=format_test_id)
+@pytest.mark.xfail(strict=True, raises=ExpectedViolationError, reason="README.md, Known issues")
+def test_schedule_keeps_its_rule(path):
+    check_schedule(path)
+
+
+@pytest.mark.parametrize(
+    ("rule", "expected_error"),
+    [("window_p99_over_3_s", ExpectedViolationError), ("skip_not_logged", AssertionError)],
+)
+def test_only_the_named_rule_is_an_expected_failure(tmp_path, rule, expected_error):
+    event = 'at_s = 3\nkind = "kill"\nrole = "edge"\nfraction = 1\n'
+    text = write_scenario(tmp_path, event).read_text().replace('"small"', '"transient"')
+    path = tmp_path / "transient.toml"
+    path.write_text(f"# Breaks: {rule}\n# Also breaks: run_p99_over_3_s\n" + text)
+    with pytest.raises(expected_error, match="window_p99_over_3_s"):
+        check_schedule(path)
+
+
+def test_crash_is_never_an_expected_failure(tmp_path):
+    path = write_scenario(tmp_path)
+    path.write_text("# Breaks: crash\n" + path.read_text())
+    with pytest.raises(AssertionError, match="crash exit status 1"):
+        check_schedule(path, binary="/bin/false")
