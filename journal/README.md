@@ -165,6 +165,197 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
 
+## Bugs
+
+Each bug that was found after commit `93ab6606` has a file in `bugs/`: who found it, how it showed, its cause, its fix and
+its test. A bug is fixed unless its line says otherwise. Names such as *origin 8* and *K3* are from the list of bugs that
+model testers and a code review made at that commit.
+
+### Origin
+
+- [deposed-leader-commits-with-replaced-origin](bugs/deposed-leader-commits-with-replaced-origin.md): A deposed leader committed chunks with a replaced origin, and the stream forked.
+- [distant-origins-form-no-quorum](bugs/distant-origins-form-no-quorum.md): Origins with a round trip of 800 ms never formed a quorum.
+- [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
+- [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
+- [failover-loses-input](bugs/failover-loses-input.md): The input that arrives during a failover is lost, although the standbys received it. *Open.*
+- [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
+- [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
+- [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
+- [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
+- [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
+- [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
+- [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
+- [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
+- [player-waits-for-expired-predecessor](bugs/player-waits-for-expired-predecessor.md): Players waited for an epoch's long-expired predecessor, and then skipped a delivered chunk.
+- [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
+- [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
+- [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
+- [stale-edge-abandons-played-chunks](bugs/stale-edge-abandons-played-chunks.md): After the origins restarted, a stale edge made them abandon 20 s of played chunks.
+- [track-id-follows-position](bugs/track-id-follows-position.md): Removing or reordering `[[tracks]]` gave logs, keys and controls to other tracks.
+- [unpublished-chunks-expire-published-ones](bugs/unpublished-chunks-expire-published-ones.md): Chunks that were never published expired the published minute.
+- [unreadable-segment-prevents-start](bugs/unreadable-segment-prevents-start.md): One unreadable log segment prevented every start of the origin.
+- [upgrade-splits-the-election](bugs/upgrade-splits-the-election.md): A rolling upgrade after a key rotation could give two active origins.
+
+### Delivery
+
+- [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
+- [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
+- [distant-player-declines-every-switch](bugs/distant-player-declines-every-switch.md): A player with a long round trip declined every switch, even while it had no video.
+- [drain-never-ends-in-break](bugs/drain-never-ends-in-break.md): While the encoder was off, a drain never ended, and every fog node held two feeds.
+- [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
+- [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): Edges may admit viewers while players that reach only fog nodes skip. *Open.*
+- [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
+- [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
+- [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
+- [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
+- [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
+- [player-stays-with-edge-behind-mtu-black-hole](bugs/player-stays-with-edge-behind-mtu-black-hole.md): Players stayed with an edge whose large packets were lost, and skipped although another edge was idle.
+- [players-leave-working-fog-nodes](bugs/players-leave-working-fog-nodes.md): If UDP was blocked only to the edges, players left their working fog nodes and starved.
+- [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
+- [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
+- [repeated-timestamps-keep-stopped-rendition](bugs/repeated-timestamps-keep-stopped-rendition.md): After an encoder restart, viewers stayed on a stopped rendition for up to 32 keyframes.
+- [restart-in-break-admits-joins](bugs/restart-in-break-admits-joins.md): A restart of the origin and the edges during a break admitted joins into admitted players' bandwidth.
+- [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
+- [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.
+- [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
+- [restarted-edge-forgets-default-stream](bugs/restarted-edge-forgets-default-stream.md): After `end-match`, an edge that restarted without an origin told viewers to wait.
+- [restarted-edge-forgets-entitlements](bugs/restarted-edge-forgets-entitlements.md): An edge that restarted while the highest rendition was stopped forgot the entitlements to it.
+- [returning-viewer-blocks-all-joins](bugs/returning-viewer-blocks-all-joins.md): A returning viewer of a track without input blocked every join, and stayed on that track.
+- [silent-fog-node-never-demoted](bugs/silent-fog-node-never-demoted.md): A fog node that answered but lost its stripes was never demoted.
+- [single-remaining-rendition-strands-viewers](bugs/single-remaining-rendition-strands-viewers.md): Viewers of a removed rendition were stranded if their stream was left with one rendition.
+- [skips-unlogged-at-match-end](bugs/skips-unlogged-at-match-end.md): A player that was offline at `end-match` never logged the chunks that it had missed.
+- [small-edge-never-raises](bugs/small-edge-never-raises.md): On a nearly empty cluster with small edges, viewers stayed on lower renditions.
+- [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
+- [viewers-stay-on-rendition-without-video](bugs/viewers-stay-on-rendition-without-video.md): Viewers never left a rendition that had lost its video while its audio or tables continued.
+- [waiting-device-ends-admitted-session](bugs/waiting-device-ends-admitted-session.md): An account's waiting device took the bandwidth of its admitted one in a short outage.
+- [waiting-viewer-blocks-all-joins](bugs/waiting-viewer-blocks-all-joins.md): One waiting viewer of a stream without input blocked the viewers behind it.
+
+### Access
+
+- [bracketed-name-revokes-another-account](bugs/bracketed-name-revokes-another-account.md): `revoke-accounts "[alice]"` revoked the account `alice`.
+- [content-key-decrypts-next-match](bugs/content-key-decrypts-next-match.md): The content keys of one match decrypted the start of the next.
+- [edge-without-catalog-refuses-restricted-lease](bugs/edge-without-catalog-refuses-restricted-lease.md): An edge without a catalog did not adopt the lease of a token that lists streams.
+- [errors-quote-secrets](bugs/errors-quote-secrets.md): Configuration errors quoted a misspelled key's secret, and a URL's password.
+- [expired-token-joins-stream-with-new-name](bugs/expired-token-joins-stream-with-new-name.md): An expired token joined the next match if its stream had a new name.
+- [expired-token-plays-next-match-from-fog](bugs/expired-token-plays-next-match-from-fog.md): A player with an expired token watched the next match from its fog nodes.
+- [expired-tokens-block-shared-address](bugs/expired-tokens-block-shared-address.md): Players with expired tokens kept valid viewers of their address out.
+- [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
+- [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
+- [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
+- [overflow-url-outlasts-revocation](bugs/overflow-url-outlasts-revocation.md): An overflow URL served a revoked account for up to 4 hours.
+- [overflow-url-serves-next-match](bugs/overflow-url-serves-next-match.md): An overflow URL of one match played the next from the CDN.
+- [packager-serves-unsigned-paths](bugs/packager-serves-unsigned-paths.md): The packager served paths without a signature by default.
+- [players-figures-unchecked](bugs/players-figures-unchecked.md): A few clients could make status show millions of skips.
+- [queued-viewer-denied-after-restart](bugs/queued-viewer-denied-after-restart.md): A queued viewer whose token had expired was denied after a rolling restart.
+- [removed-login-key-joins-next-match](bugs/removed-login-key-joins-next-match.md): A token whose login key was removed joined the next match.
+- [repeated-start-match-stops-viewers](bugs/repeated-start-match-stops-viewers.md): A repeated start-match stopped viewers in the middle of the match.
+- [strangers-hold-all-tcp-connections](bugs/strangers-hold-all-tcp-connections.md): Sixteen addresses without a token could hold all of an edge's TCP connections.
+- [stream-limit-off-while-scheduler-is-down](bugs/stream-limit-off-while-scheduler-is-down.md): The stream limit was not enforced while the account's scheduler was down.
+- [stream-limit-stops-earlier-stream](bugs/stream-limit-stops-earlier-stream.md): After a scheduler's outage, the stream limit stopped the earlier stream.
+- [stream-limit-stops-only-stream](bugs/stream-limit-stops-only-stream.md): After a server's pause, the stream limit stopped an account's only stream.
+- [timeout-counted-as-catch-up](bugs/timeout-counted-as-catch-up.md): A server that heard no peer for 2 s admitted viewers under its old controls.
+- [token-of-another-account-ignored](bugs/token-of-another-account-ignored.md): A running player ignored the token of another account.
+- [token-plays-renamed-stream](bugs/token-plays-renamed-stream.md): A token for one stream played another after the origin renamed the track's stream.
+- [unknown-track-gets-later-keys](bugs/unknown-track-gets-later-keys.md): An update with an unknown track id got the content keys of later matches.
+- [valid-account-stopped-as-revoked](bugs/valid-account-stopped-as-revoked.md): A valid account was stopped as revoked.
+- [waiting-page-stays-denied](bugs/waiting-page-stays-denied.md): A waiting page stayed denied after its new token was accepted.
+
+### Operation
+
+- [arguments-read-as-octal-or-zero](bugs/arguments-read-as-octal-or-zero.md): `--site 010` selected site 8, and an empty value selected 0.
+- [audit-entry-lost-after-full-disk](bugs/audit-entry-lost-after-full-disk.md): After a full disk, the next confirmed control was missing from the audit log.
+- [audit-omits-site-and-older-entries](bugs/audit-omits-site-and-older-entries.md): `fogrelay audit` named no drained site, and read only the last 512 KiB of each log.
+- [catch-up-never-ends-during-changes](bugs/catch-up-never-ends-during-changes.md): A restarted edge was ready, but admitted nobody while a script revoked accounts.
+- [concurrent-drains-empty-the-cluster](bugs/concurrent-drains-empty-the-cluster.md): Two concurrent drains took the last ready edge out of service.
+- [concurrent-rotations-split-keys](bugs/concurrent-rotations-split-keys.md): Two simultaneous rotations both exited with 0, and left key files that the servers did not use.
+- [delayed-control-reverts-its-undo](bugs/delayed-control-reverts-its-undo.md): A control that had timed out arrived late, and reverted its own undo on every server.
+- [deploy-overwrites-running-keys](bugs/deploy-overwrites-running-keys.md): `configure` without `keys/` created new keys, and `deploy` overwrote those of the running cluster.
+- [enrolled-node-ignores-service-after-restore](bugs/enrolled-node-ignores-service-after-restore.md): An enrolled node ignored the enrolment service after the servers were restored from a backup.
+- [etcd-membership-not-maintained](bugs/etcd-membership-not-maintained.md): A moved, replaced or restored origin left etcd without redundancy, and nothing reported it.
+- [etcd-not-restarted](bugs/etcd-not-restarted.md): etcd kept its old certificates, and stayed down after a boot with a late address.
+- [evicted-undo-lets-old-control-return](bugs/evicted-undo-lets-old-control-return.md): After 60,000 undone controls, a returning edge ended the running match everywhere.
+- [failed-configure-is-deployed](bugs/failed-configure-is-deployed.md): `deploy` copied the invalid file that a failed `configure` had left.
+- [fleet-wakes-late-after-outage](bugs/fleet-wakes-late-after-outage.md): The fleet needed 45 s to wake if all schedulers had been stopped and one stayed down.
+- [former-origin-keeps-keys-and-runs](bugs/former-origin-keeps-keys-and-runs.md): A machine that had lost a role kept running it, and received its new keys.
+- [idle-fleet-accepted-during-match](bugs/idle-fleet-accepted-during-match.md): `idle-fleet` was accepted during a match while no origin answered.
+- [limit-of-accounts-cannot-be-revoked](bugs/limit-of-accounts-cannot-be-revoked.md): `revoke-accounts` refused the documented 10,000 accounts if they were UUIDs.
+- [new-cluster-file-discards-renewed-token](bugs/new-cluster-file-discards-renewed-token.md): A new `cluster.toml` made a fog node discard its renewed token.
+- [no-start-without-ipv6](bugs/no-start-without-ipv6.md): On a kernel without IPv6, a site with a host name ended each fog node and player at its start.
+- [nodes-counted-twice-after-new-site](bugs/nodes-counted-twice-after-new-site.md): Fog nodes that were off while a site was added counted twice in `status`.
+- [old-operator-file-gives-partial-totals](bugs/old-operator-file-gives-partial-totals.md): `status` and `fleet export` silently omitted a site that the operator file lacked.
+- [one-stopped-stream-raises-no-alert](bugs/one-stopped-stream-raises-no-alert.md): No alert fired if one of several streams stopped.
+- [overflow-url-in-public-cluster-file](bugs/overflow-url-in-public-cluster-file.md): `configure` put `overflow_url` into the public `cluster.toml`.
+- [overwritten-prefix-database-kills-scheduler](bugs/overwritten-prefix-database-kills-scheduler.md): Overwriting an `.mmdb` prefix file during a reload killed the scheduler.
+- [own-host-name-unreachable](bugs/own-host-name-unreachable.md): A server could not reach another on its own machine by the machine's name.
+- [plan-errs-by-13-percent](bugs/plan-errs-by-13-percent.md): `fogrelay plan` errs by up to 13% in random scenarios. *Open.*
+- [refused-node-listed-offline](bugs/refused-node-listed-offline.md): A running fog node with a retired token was listed as offline.
+- [renewed-token-lost-on-full-disk](bugs/renewed-token-lost-on-full-disk.md): A fog node whose disk was full during a rotation never stored its renewed token.
+- [repeated-switch-encoder-switches-back](bugs/repeated-switch-encoder-switches-back.md): A repeated `switch-encoder` switched back to the first encoder.
+- [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
+- [rollback-cannot-read-controls](bugs/rollback-cannot-read-controls.md): After a rollback, no server started once `controls.json` exceeded 1 MiB.
+- [rotation-fails-while-machine-is-off](bugs/rotation-fails-while-machine-is-off.md): With one machine off, keys could not be rotated, and nothing could be deployed.
+- [second-upgrade-restores-old-controls](bugs/second-upgrade-restores-old-controls.md): A second upgrade after a rollback ended the running match, and undid revocations.
+- [short-overlap-locks-out-idle-nodes](bugs/short-overlap-locks-out-idle-nodes.md): `rotate --retire-fog-tokens` with a short overlap locked out running nodes that idled.
+- [site-list-rejected-after-rotation](bugs/site-list-rejected-after-rotation.md): A fog node that restarted during a download kept rejecting a site list from before a rotation.
+- [status-hides-control-difference](bugs/status-hides-control-difference.md): `status` hid a lasting difference of controls while any other control changed.
+- [status-misses-skips-and-full-disks](bugs/status-misses-skips-and-full-disks.md): `status` missed skipping viewers and full disks, and `fleet list` did not say that it was incomplete.
+- [status-shows-unknown-as-started](bugs/status-shows-unknown-as-started.md): `status` reported a started match and an awake fleet when no server could tell.
+- [status-times-out-with-many-revocations](bugs/status-times-out-with-many-revocations.md): With 10,000 revoked accounts, `status` reported healthy servers as unreachable at 300 sites.
+- [test-overwrites-system-configuration](bugs/test-overwrites-system-configuration.md): `make test` as root overwrote the files in `/etc/fogrelay`.
+- [two-signatures-of-one-site-list](bugs/two-signatures-of-one-site-list.md): `set-sites` repeated after a rotation left the edges with different controls for good.
+- [unattended-update-stops-at-prompt](bugs/unattended-update-stops-at-prompt.md): The manual's update script stopped at dpkg's question about a changed configuration file.
+- [unknown-operator-revoked](bugs/unknown-operator-revoked.md): `revoke-operator` confirmed a name that no operator has.
+
+### Accounting
+
+- [bytes-to-wrong-match](bugs/bytes-to-wrong-match.md): An ended match received another stream's bytes, and simultaneous matches shared one name.
+- [credit-lost-for-excluded-nodes](bugs/credit-lost-for-excluded-nodes.md): Excluded fog nodes kept the viewers that nobody else could take, and earned nothing.
+- [credit-lost-when-node-changes-scheduler](bugs/credit-lost-when-node-changes-scheduler.md): Subscriptions earned nothing once their fog node had changed its scheduler.
+- [credit-lost-when-site-is-removed](bugs/credit-lost-when-site-is-removed.md): Removing a site ended the credit of its nodes' running subscriptions.
+- [credit-lost-with-lost-report-or-old-receipt](bugs/credit-lost-with-lost-report-or-old-receipt.md): Credit was lost with a lost report, and after 12 hours of one subscription.
+- [credit-lost-with-short-receipt-interval](bugs/credit-lost-with-short-receipt-interval.md): A `receipt_interval_ms` below 2,000 discarded a share of all credit.
+- [credit-to-unknown-isp-in-drain](bugs/credit-to-unknown-isp-in-drain.md): A restart during a drain credited the site's bytes to the ISP `(unknown)`.
+- [delivery-write-failure-not-reported](bugs/delivery-write-failure-not-reported.md): A scheduler's full disk showed nowhere, and a restart then lost all credit since it filled.
+- [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
+- [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
+- [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.
+- [session-records-lost-with-subdirectory](bugs/session-records-lost-with-subdirectory.md): A subdirectory in `sessions/` made an edge lose every minute of records.
+- [sessions-blame-edge-for-slow-line](bugs/sessions-blame-edge-for-slow-line.md): `sessions` said that an idle edge lacked capacity when the viewer's own line was slow.
+- [sessions-lose-skips-while-waiting](bugs/sessions-lose-skips-while-waiting.md): `sessions` lost about 80% of the skips of a viewer who waited for readmission.
+- [sessions-omit-players-beyond-16](bugs/sessions-omit-players-beyond-16.md): `sessions` silently omitted an account's players beyond 16.
+
+### Ingest and players
+
+- [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase. *Open.*
+- [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
+- [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.
+- [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
+- [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
+- [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *Open.*
+- [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
+- [library-omits-video-silently](bugs/library-omits-video-silently.md): When a rendition stopped, the library omitted video without a callback.
+- [library-starts-threads](bugs/library-starts-threads.md): The library started threads, which crashed an application that unloaded it.
+- [match-boundary-has-broken-frames](bugs/match-boundary-has-broken-frames.md): A match ended inside a frame, and the next one started before its keyframe.
+- [missing-video-not-explained](bugs/missing-video-not-explained.md): Missing video was not explained while the audio continued.
+- [multichannel-opus-becomes-noise](bugs/multichannel-opus-becomes-noise.md): Opus with more than two channels was converted to noise.
+- [ninth-language-without-aac](bugs/ninth-language-without-aac.md): `add_aac_audio` omitted the ninth language.
+- [nonblocking-pipe-ends-player](bugs/nonblocking-pipe-ends-player.md): The player exited when its standard output was a full non-blocking pipe.
+- [origin-pause-replaces-primary](bugs/origin-pause-replaces-primary.md): A pause of the origin replaced a healthy primary encoder.
+- [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` is low by 10 ms or more. *Open.*
+- [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
+- [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
+- [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
+- [rtmp-backup-closed-at-start](bugs/rtmp-backup-closed-at-start.md): An RTMP backup with lookahead was closed before its first frame.
+- [rtmp-key-not-checked](bugs/rtmp-key-not-checked.md): With a final slash in the input URL, RTMP accepted every key.
+- [rtmp-open-gop-never-plays](bugs/rtmp-open-gop-never-plays.md): H.264 over RTMP that had no IDR picture never played.
+- [sequence-numbers-rounded-in-json](bugs/sequence-numbers-rounded-in-json.md): JavaScript and jq rounded the sequence numbers of events and manifests.
+- [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
+- [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
+- [takeover-repeats-and-corrupts-frames](bugs/takeover-repeats-and-corrupts-frames.md): A takeover repeated 0.5 s, and began with frames that could not be decoded.
+- [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
+- [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
+- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Open GOPs and unaligned PES packets give wrong frames at a switch or a skip. *Open.*
+
 ## Reports of past runs
 
 - [scenarios](reports/scenarios.md): Scenarios in the simulator and on sockets.
