@@ -25,6 +25,12 @@ std::shared_ptr<TlsContext> load_tls_context(const TlsPaths& paths) {
             [&](const auto& path) { context->use_certificate_chain_file(path); });
   load_file(paths.key_path,
             [&](const auto& path) { context->use_private_key_file(path, TlsContext::pem); });
+  // OpenSSL stores each key type separately, so loading compares only keys of the same type.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    ERR_clear_error();
+    throw std::runtime_error{fmt::format("the key in {} does not match the certificate in {}",
+                                         paths.key_path.string(), paths.certificate_path.string())};
+  }
   return context;
 }
 
