@@ -82,7 +82,10 @@ void Gossip::add_merged_digest(std::uint64_t digest) {
 
 void Gossip::finish_merge(TimePoint now, bool is_merged) {
   if (!transfer_) return;
-  if (is_merged) add_merged_digest(transfer_->digest);
+  if (is_merged) {
+    add_merged_digest(transfer_->digest);
+    confirmation_time_ = std::max(confirmation_time_, transfer_->confirmation_time);
+  }
   if (is_merged && catch_up_ && catch_up_->answers.contains(transfer_->peer_index)) {
     catch_up_->answers[transfer_->peer_index].is_merged = true;
   }
@@ -179,6 +182,8 @@ void Gossip::handle_digest(TimePoint now, const Message& reply) {
   if (needs_merge && !catch_up_ && (is_isolated(now) || is_origin_back)) start_catch_up(now);
   answer_time_ = now;
   if (is_origin) origin_answer_time_ = now;
+  const TimePoint confirmation_time = is_origin ? TimePoint{reply.request_time} : infinite_past;
+  if (!needs_merge) confirmation_time_ = std::max(confirmation_time_, confirmation_time);
   if (catch_up_) {
     auto& answers = catch_up_->answers;
     if (answers.empty() && !has_quorum({})) catch_up_->start_time = now;
@@ -192,6 +197,7 @@ void Gossip::handle_digest(TimePoint now, const Message& reply) {
   if (needs_merge && !transfer_ && reply.peer_address) {
     transfer_ =
         Transfer{*reply.peer_address, reply.peer_index, reply.digest, reply.page_count, now};
+    transfer_->confirmation_time = confirmation_time;
     request_pages(now, page_window_size);
   }
   update_catch_up(now);

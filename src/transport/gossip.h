@@ -52,6 +52,8 @@ class Gossip {
   [[nodiscard]] bool is_catching_up() const { return catch_up_.has_value(); }
   // True if no peer has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
+  // The snapshot includes the state that an origin had at this time or later.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
 
  private:
   struct Message;
@@ -70,6 +72,7 @@ class Gossip {
     std::uint32_t next_page_index = 0;
     std::map<std::uint32_t, Bytes> pages;
     bool is_merging = false;
+    TimePoint confirmation_time = infinite_past;  // Once it is merged.
   };
   struct PeerState {
     std::uint64_t digest = 0;
@@ -109,6 +112,7 @@ class Gossip {
   TimePoint answer_time_ = infinite_past;
   std::uint64_t origin_poll_count_ = 0;
   TimePoint origin_answer_time_ = infinite_past;
+  TimePoint confirmation_time_ = infinite_past;
   std::deque<Snapshot> snapshots_;  // The latest first. The others complete running transfers.
   std::deque<std::uint64_t> merged_digests_;
   std::optional<Transfer> transfer_;

@@ -72,6 +72,11 @@ bool is_of_earlier_match(const SignedPath& path, std::uint32_t match_serial) {
   return distance > 0 && distance < match_tag_count - 1 && distance <= match_serial / 2;
 }
 
+bool is_of_next_match(const SignedPath& path, std::uint32_t match_serial) {
+  // Without any match control, the tag can be that of a released edge, which is arbitrary.
+  return match_serial > 0 && get_tag_distance(path.expiry_s, match_serial) == match_tag_count - 1;
+}
+
 bool verify_signed_path(const SignedPath& path, const KeyRing& keys, Duration wall_time) {
   return wall_time < std::chrono::seconds{path.expiry_s} &&
          std::ranges::any_of(keys.get_accepted_generations(), [&](const KeyGeneration& generation) {

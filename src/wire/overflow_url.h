@@ -45,5 +45,7 @@ struct SignedPath {
                                       Duration wall_time);
 // True if `path` is from one of the last few matches before that of `match_serial`.
 [[nodiscard]] bool is_of_earlier_match(const SignedPath& path, std::uint32_t match_serial);
+// True if `path` is from the match after that of `match_serial`.
+[[nodiscard]] bool is_of_next_match(const SignedPath& path, std::uint32_t match_serial);
 
 }  // namespace fogrelay::inline wire

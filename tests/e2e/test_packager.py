@@ -267,6 +267,54 @@ def test_packager_without_an_origin_refuses_requests_until_it_returns(start_clus
     assert first_uri in get_playlist().body and fetch_url(url + "readyz").status == 200
 
 
+def test_stalled_packager_judges_neither_a_signature_nor_the_match(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    url = start_packager(cluster).url
+    secret = ["-H", f"X-Pull-Secret: {read_pull_secret(cluster)}"]
+    playlist_url = url + "main/0/media.m3u8"
+    access_url = url + f"signed/4000000000-{'0' * 32}/main/access"
+    Operator(cluster).send_control("end-match")
+    wait_until(lambda: b"ENDLIST" in fetch_url(playlist_url, *secret).body, "the end")
+    assert fetch_url(access_url, *secret).status == 403
+    cluster.kill_member(*cluster.get_members("origin"))
+    wait_until(lambda: fetch_url(url + "readyz").status == 503, "the end of readiness")
+    assert [fetch_url(item, *secret).status for item in (playlist_url, access_url)] == [502, 502]
+
+
+def test_cache_uses_a_restarted_packager_as_soon_as_the_other_one_fails(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    packagers = [start_packager(cluster, find_free_address()) for _ in range(2)]
+    send_viewers_to_cache(cluster, start_cache(cluster, *packagers))
+    url = wait_for_overflow_url(start_http_player(cluster))
+    # The cache stores no 400, so each request needs a packager.
+    url = url.replace("index.m3u8", "0/media.m3u8?_HLS_msn=invalid")
+    for packager in packagers:
+        stop_process(packager, signal.SIGKILL)
+        assert fetch_url(url).status == 400
+        start_packager(cluster, packager.address)
+
+
+def test_cache_asks_the_other_packager_for_the_verdict_of_a_stopped_one(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    primary, backup = (start_packager(cluster) for _ in range(2))
+    url = start_cache(cluster, primary, backup) + f"signed/4000000000-{'0' * 32}/main/index.m3u8"
+    primary.send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
+    status = fetch_url(url).status
+    duration_s = time.monotonic() - start_time
+    primary.send_signal(signal.SIGCONT)
+    assert status == 403 and duration_s < 12
+
+
+def test_key_of_another_type_than_the_certificate_is_refused(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    enable_tls(cluster)
+    run_command("openssl", "genrsa", "-out", cluster.directory / "packager.key")
+    path = cluster.directory / "packager.toml"
+    result = run_fogrelay("packager", "--config", path, "--check", check=False)
+    assert result.returncode == 1 and "does not match the certificate" in result.stderr
+
+
 @pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
 def test_browser_player_passes_a_cookie_check_and_returns_to_live(start_cluster, browser):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)

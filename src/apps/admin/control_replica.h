@@ -38,6 +38,8 @@ class ControlReplica final : public NodeProxy {
 
   // The controls of all roles.
   [[nodiscard]] const Controls& get_controls() const { return controls_->state.controls; }
+  // They include those that an origin had at this time.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return gossip_.get_confirmation_time(); }
   // Adds what depends on the cluster's controls, and on the catch-up.
   void extend_status(ServerStatus& status) const;
   // These three are thread-safe.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "wire/coding/chunk.h"
+#include "wire/trusted_keys.h"
 
 namespace fogrelay::packager {
 
@@ -11,8 +12,11 @@ struct SequencedChunk {
   ChunkHeader header;
   Bytes sealed_chunk;
   TimePoint origin_time;
+  TimePoint arrival_time = infinite_past;
   TimePoint deadline;  // Until then it waits for its predecessor and its period.
   bool follows_skip = false;
+  // The origin omits a key id at the start and at the end of a match, and at its own start.
+  bool can_change_match = false;
 };
 
 class ChunkSequencer {
@@ -27,6 +31,9 @@ class ChunkSequencer {
   void confirm_periods(SequenceNumber sequence) {
     confirmed_sequence_ = std::max(confirmed_sequence_, sequence);
   }
+  // The controls include those that an origin had at `time`. A chunk that can change the match
+  // waits for controls that are newer than itself.
+  void confirm_controls(TimePoint time) { control_time_ = time; }
   // True while the first chunk waits for its predecessors.
   [[nodiscard]] bool is_starting() const {
     return !released_sequence_.is_set() && !chunks_.empty();
@@ -39,6 +46,9 @@ class ChunkSequencer {
         chunk.header.predecessor > released_sequence_ ||
         (chunk.header.random_access_offset && chunk.header.sequence > confirmed_sequence_);
     if (must_wait && now < chunk.deadline) return std::nullopt;
+    chunk.can_change_match = !key_id_ || chunk.header.key_id > increment_key_id(*key_id_);
+    if (chunk.can_change_match && chunk.arrival_time > control_time_) return std::nullopt;
+    key_id_ = chunk.header.key_id;
     chunk.follows_skip = chunk.header.predecessor != released_sequence_;
     released_sequence_ = chunk.header.sequence;
     return std::move(chunks_.extract(chunks_.begin()).mapped());
@@ -48,6 +58,8 @@ class ChunkSequencer {
   std::map<SequenceNumber, SequencedChunk> chunks_;
   SequenceNumber released_sequence_;
   SequenceNumber confirmed_sequence_;
+  std::optional<std::uint32_t> key_id_;  // Of the last released chunk.
+  TimePoint control_time_ = infinite_past;
 };
 
 }  // namespace fogrelay::packager

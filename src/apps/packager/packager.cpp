@@ -18,8 +18,8 @@ constexpr Duration tick_interval = 100ms;
 constexpr Duration min_reordering_delay = 300ms;
 // A start fetches this much from the origin's log, and so has the playlists of any other packager.
 constexpr Duration history_duration = 20s;
-// Exceeds an origin's failover.
-constexpr Duration stall_timeout = 3s;
+// Older controls can lack an end-match or a start-match.
+constexpr Duration max_control_age = 2s;
 constexpr Duration leader_timeout = 500ms;
 
 class PackagerNode final : public Packager, private edge::ChunkListener {
@@ -53,19 +53,17 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     if (std::exchange(key_version_, config_.keys->get_version()) != config_.keys->get_version()) {
       server_.set_keys(*config_.keys);
     }
-    if (match_serials_ != *config_.match_serials) {
-      match_serials_ = *config_.match_serials;
-      server_.set_match_serials(match_serials_);
-    }
     for (auto& [track_id, sequencer] : sequencers_) package_chunks(now, sequencer);
     update_state(now);
     report_ = server_.get_report();
   }
 
-  void set_ended_streams(std::set<std::string> stream_names) override {
-    if (ended_stream_names_ == stream_names) return;
-    ended_stream_names_ = stream_names;
-    server_.set_ended_streams(std::move(stream_names));
+  void set_matches(TimePoint now, playback::MatchStates matches,
+                   TimePoint confirmation_time) override {
+    control_time_ = confirmation_time;
+    if (matches_ == matches) return;
+    matches_ = matches;
+    server_.set_matches(now.time_since_epoch() + origin_clock_offset_, std::move(matches));
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
@@ -91,6 +89,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
         {.header = header,
          .sealed_chunk = std::move(sealed_chunk),
          .origin_time = origin_time,
+         .arrival_time = now,
          .deadline = std::max(origin_time + config_.cluster->settings.playout_deadline,
                               now + min_reordering_delay)});
     package_chunks(now, sequencer);
@@ -122,7 +121,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   }
 
   void package_chunks(TimePoint now, ChunkSequencer& sequencer) {
-    if (!ended_stream_names_) return;
+    sequencer.confirm_controls(control_time_);
     while (const std::optional<SequencedChunk> chunk = sequencer.release_chunk(now)) {
       const ChunkHeader& header = chunk->header;
       const ContentKey key = config_.keys->derive_content_key(header.track_id, header.key_id);
@@ -142,19 +141,19 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
                          .is_discontinuity = header.is_discontinuity,
                          .delay = now - chunk->origin_time,
                          .track_id = header.track_id},
-                        chunk->follows_skip);
+                        chunk->follows_skip, chunk->can_change_match);
     }
   }
 
   void update_state(TimePoint now) {
-    const bool is_healthy = follower_.is_current(now) && ended_stream_names_ && !lacks_timeline_ &&
-                            std::ranges::none_of(sequencers_, [](const auto& entry) {
-                              return entry.second.is_starting();
-                            });
+    const bool is_healthy =
+        follower_.is_current(now) && control_time_ > now - max_control_age && !lacks_timeline_ &&
+        std::ranges::none_of(sequencers_,
+                             [](const auto& entry) { return entry.second.is_starting(); });
     if (is_healthy) {
       healthy_time_ = now;
       state_ = PullState::serving;
-    } else if (now - healthy_time_ > stall_timeout && state_ != PullState::stalled) {
+    } else if (now - healthy_time_ > playback::stall_timeout && state_ != PullState::stalled) {
       state_ = PullState::stalled;
       spdlog::error("the packager refuses requests: {}",
                     lacks_timeline_ ? "the origin is an incompatible peer; upgrade it to 0.2.0"
@@ -174,9 +173,9 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   std::uint32_t key_version_;
   TimePoint tick_time_;
   TimePoint healthy_time_;
-  TimePoint leader_time_ = infinite_past;  // Of its latest status.
-  std::optional<std::set<std::string>> ended_stream_names_;
-  MatchSerials match_serials_;  // As last given to server_.
+  TimePoint leader_time_ = infinite_past;         // Of its latest status.
+  std::optional<playback::MatchStates> matches_;  // As last given to server_.
+  TimePoint control_time_ = infinite_past;        // When an origin last confirmed them.
   bool lacks_timeline_ = false;
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;

@@ -1,9 +1,8 @@
 // The packager: follows the origins as an edge does, and serves every track to a CDN.
 #pragma once
 
-#include <set>
-
 #include "base/node.h"
+#include "media/playback/cdn/match_state.h"
 #include "media/playback/cdn/pull_server_config.h"
 #include "wire/cluster.h"
 
@@ -17,9 +16,10 @@ struct PackagerConfig : ServerConfig {
 // is_ready(): it is current with an origin.
 class Packager : public Node {
  public:
-  // The playlists of these streams end, and get no further video. Until the first call, the
-  // packager serves nothing.
-  virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
+  // `matches` are at least as new as those of an origin at `confirmation_time`. The packager serves
+  // nothing unless that time is recent.
+  virtual void set_matches(TimePoint now, playback::MatchStates matches,
+                           TimePoint confirmation_time) = 0;
 };
 
 // `network` must outlive the result. Throws std::runtime_error if it cannot listen.

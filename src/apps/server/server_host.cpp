@@ -35,6 +35,14 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+playback::MatchStates list_matches(const admin::Controls& controls) {
+  playback::MatchStates matches;
+  for (const auto& [name, serial] : controls.match_serials) matches[name].serial = serial;
+  for (const auto& [name, time] : controls.match_start_times) matches[name].start_wall_time = time;
+  for (const std::string& name : controls.ended_streams) matches[name].has_ended = true;
+  return matches;
+}
+
 void apply_match_serials(const ServerConfig& config, const admin::Controls& controls) {
   for (const auto& [stream_name, serial] : controls.match_serials) {
     (*config.match_serials)[derive_stream_id(stream_name)] = serial;
@@ -329,16 +337,16 @@ void run_packager(const PackagerFile& file) {
   KeyWatcher key_watcher{file.keys, loop};
   const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
-  admin::ControlReplica replica{
-      {.server = file.config,
-       .name = {Role::packager, file.index},
-       .origins = file.config.origins,
-       .apply_controls = std::bind_front(apply_match_serials, std::cref(file.config))},
-      *packager,
-      loop};
-  loop.add_periodic_task(gossip_tick_interval, [&](TimePoint) {
-    if (!replica.is_catching_up())
-      packager->set_ended_streams(replica.get_controls().ended_streams);
+  admin::ControlReplica replica{{.server = file.config,
+                                 .name = {Role::packager, file.index},
+                                 .origins = file.config.origins,
+                                 .apply_controls = [](const admin::Controls&) {}},
+                                *packager,
+                                loop};
+  loop.add_periodic_task(gossip_tick_interval, [&](TimePoint now) {
+    if (replica.is_catching_up()) return;
+    packager->set_matches(now, list_matches(replica.get_controls()),
+                          replica.get_confirmation_time());
   });
   const std::unique_ptr<admin::AdminServer> admin_server =
       file.admin_address ? admin::start_admin_server(

@@ -96,6 +96,23 @@ TEST_F(GossipTest, ChangeAtOneOfManyServersReachesAll) {
   EXPECT_EQ(count_servers_with("b"), 100);
 }
 
+TEST_F(GossipTest, OnlyTheMergedStateOfAnOriginIsAConfirmation) {
+  start_cluster(3, "a");
+  const Gossip& gossip = *servers[0].gossip;
+  EXPECT_GT(gossip.get_confirmation_time(), now - 500ms);
+  servers[2].is_reachable = false;
+  const TimePoint change_time = now;
+  set_state(2, "b");
+  run_for(3s);
+  EXPECT_LT(gossip.get_confirmation_time(), change_time);
+  servers[2].is_reachable = true;
+  for (int round = 0; round < 20; ++round) {
+    run_for(50ms);
+    EXPECT_TRUE(servers[0].state == "b" || gossip.get_confirmation_time() < change_time);
+  }
+  EXPECT_GT(gossip.get_confirmation_time(), now - 500ms);
+}
+
 TEST_F(GossipTest, TwoEmptyServersGetALargeStateThroughLossBeforeTheyServe) {
   std::string state(500'000, 0);
   for (char& character : state) character = static_cast<char>(random.generate_integer());

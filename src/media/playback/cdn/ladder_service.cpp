@@ -5,28 +5,51 @@
 namespace fogrelay::playback {
 namespace {
 
+// Servers replace the time of a control that is further from their own.
+constexpr Duration max_operator_clock_error = 10s;
+
 std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id.value); }
 
 }  // namespace
 
 void LadderService::add_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods) {
-  if (!has_ended_) get_track(track_id).grid.add_periods(periods);
+  periods_[track_id] = periods;
+  if (!has_ended()) get_track(track_id).grid.add_periods(periods);
 }
 
-void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk) {
-  if (has_ended_) return;
-  Track& track = get_track(chunk.get_view().track_id);
+void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
+                              bool can_change_match) {
+  const TrackId track_id = chunk.get_view().track_id;
+  const Duration origin_wall_time = wall_time - chunk.get_view().delay;
+  if (has_ended() || origin_wall_time < min_start_wall_time_) return;
+  if (can_change_match && origin_wall_time < max_start_wall_time_) {
+    get_track(track_id).service.reject_blocked_requests(get_unavailable_response());
+    tracks_.erase(get_directory(track_id));
+  }
+  Track& track = get_track(track_id);
+  if (chunk.follows_skip()) track.service.truncate_segment();
   track.source.add_chunk(now, wall_time, chunk);
   track.service.answer_blocked_requests(now);
 }
 
-void LadderService::set_ended(TimePoint now, bool has_ended) {
-  if (std::exchange(has_ended_, has_ended) == has_ended) return;
-  if (!has_ended) return tracks_.clear();
+void LadderService::set_match(TimePoint now, Duration wall_time, const MatchState& match) {
+  const std::optional<MatchState> previous = std::exchange(match_, match);
+  if (!previous || previous->serial / 2 != match.serial / 2 ||
+      (previous->has_ended && !match.has_ended)) {
+    min_start_wall_time_ = std::min(match.start_wall_time, wall_time);
+    max_start_wall_time_ = std::min(match.start_wall_time + max_operator_clock_error, wall_time);
+    reject_blocked_requests(get_unavailable_response());
+    tracks_.clear();
+  }
+  if (!match.has_ended) return;
   for (auto& [directory, track] : tracks_) {
-    track.source.handle_timeout(infinite_future);
+    track.service.truncate_segment();
     track.service.end_playlist(now);
   }
+}
+
+void LadderService::reject_blocked_requests(const http::HttpResponse& response) {
+  for (auto& [directory, track] : tracks_) track.service.reject_blocked_requests(response);
 }
 
 std::optional<TimelineCursor> LadderService::get_cursor(TrackId track_id) const {
@@ -35,7 +58,7 @@ std::optional<TimelineCursor> LadderService::get_cursor(TrackId track_id) const 
 }
 
 http::HttpResponse LadderService::get_unavailable_response() const {
-  if (has_ended_) return {.status = 410, .body = "the match has ended\n"};
+  if (has_ended()) return {.status = 410, .body = "the match has ended\n"};
   return {.status = 503, .body = "the stream has no video yet\n"};
 }
 
@@ -44,14 +67,14 @@ LadderService::Track& LadderService::get_track(TrackId track_id) {
   const auto format_reports = [this, directory](const RenditionName& name) {
     return format_rendition_reports(directory + name);
   };
-  return tracks_.try_emplace(directory, format_reports).first->second;
+  const auto [entry, is_new] = tracks_.try_emplace(directory, format_reports);
+  if (is_new) entry->second.grid.add_periods(periods_[track_id]);
+  return entry->second;
 }
 
+// It flushes no frames, because another packager need not have seen a pause.
 void LadderService::handle_timeout(TimePoint now) {
-  for (auto& [directory, track] : tracks_) {
-    track.source.handle_timeout(now);
-    track.service.answer_blocked_requests(now);
-  }
+  for (auto& [directory, track] : tracks_) track.service.answer_blocked_requests(now);
 }
 
 std::optional<std::string> LadderService::get_multivariant_playlist(
@@ -98,7 +121,8 @@ std::string LadderService::format_rendition_reports(const std::string& own_direc
   for (const CatalogTrack& rendition : renditions_) {
     const HlsService* service = find_listed_service(rendition);
     if (service == nullptr) continue;
-    for (const auto& [name, selection] : service->get_variant("").presentation->list_renditions()) {
+    for (const auto& [name, selection] :
+         service->get_variant("").presentation->list_current_renditions()) {
       const std::string directory = get_directory(rendition.id) + name;
       if (directory == own_directory) continue;
       text += service->get_playlist().format_rendition_report(

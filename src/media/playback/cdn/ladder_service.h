@@ -1,6 +1,7 @@
 // Serves every rendition of one stream as Low-Latency HLS, aligned so that clients can switch.
 #pragma once
 
+#include "media/playback/cdn/match_state.h"
 #include "media/playback/hls/hls_service.h"
 #include "wire/catalog.h"
 
@@ -14,14 +15,18 @@ class LadderService {
   // A period must be added before the chunk with its first keyframe.
   void add_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods);
   // The chunks of each track must be in order. `wall_time` is the present time since the Unix
-  // epoch, on the origin's clock.
-  void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk);
+  // epoch, on the origin's clock. Without `can_change_match`, the origin has sealed the chunk for
+  // the same match as its predecessor.
+  void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
+                 bool can_change_match = false);
   void handle_timeout(TimePoint now);  // Call it several times a second.
   // The end of the match ends the playlists, and later chunks are discarded. The next match starts
-  // with empty playlists.
-  void set_ended(TimePoint now, bool has_ended);
+  // with empty playlists, and gets no chunk from before its start. `wall_time` is when the packager
+  // has learned of `match`.
+  void set_match(TimePoint now, Duration wall_time, const MatchState& match);
+  void reject_blocked_requests(const http::HttpResponse& response);
 
-  [[nodiscard]] bool has_ended() const { return has_ended_; }
+  [[nodiscard]] bool has_ended() const { return match_ && match_->has_ended; }
   [[nodiscard]] std::optional<TimelineCursor> get_cursor(TrackId track_id) const;
   // Returns nullopt until a rendition has a segment. `uri_prefix` leads to the stream's directory.
   [[nodiscard]] std::optional<std::string> get_multivariant_playlist(
@@ -46,7 +51,11 @@ class LadderService {
   [[nodiscard]] const HlsService* find_listed_service(const CatalogTrack& rendition) const;
   [[nodiscard]] std::string format_rendition_reports(const std::string& own_directory) const;
 
-  bool has_ended_ = false;
+  std::optional<MatchState> match_;
+  // The origin has started the match between these two.
+  Duration min_start_wall_time_{};
+  Duration max_start_wall_time_{};
+  std::map<TrackId, std::vector<TimelinePeriod>> periods_;  // The latest, for a new Track.
   std::vector<CatalogTrack> renditions_;
   std::map<std::string, Track, std::less<>> tracks_;  // By directory, with the final slash.
 };

@@ -4,13 +4,17 @@
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
 #include "wire/overflow_url.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::playback {
 namespace {
 
 // A CDN that uses HTTP/1.1 holds one connection for each blocked request.
 constexpr std::size_t max_connection_count = 8192;
+
+// The CDN then tries another packager.
+http::HttpResponse create_stall_response() {
+  return {.status = 502, .body = "the packager is not current with an origin\n"};
+}
 
 }  // namespace
 
@@ -46,7 +50,7 @@ void PullServer::set_catalog(Catalog catalog) {
       streams_[stream.name].set_renditions(stream.renditions);
       for (const CatalogTrack& track : stream.renditions) stream_names_[track.id] = stream.name;
     }
-    apply_ended_streams();
+    apply_matches();
   });
 }
 
@@ -54,14 +58,11 @@ void PullServer::set_keys(KeyRing keys) {
   server_.post([this, keys = std::move(keys)] { keys_ = keys; });
 }
 
-void PullServer::set_match_serials(MatchSerials serials) {
-  server_.post([this, serials = std::move(serials)] { match_serials_ = serials; });
-}
-
-void PullServer::set_ended_streams(std::set<std::string> stream_names) {
-  server_.post([this, stream_names = std::move(stream_names)] {
-    ended_stream_names_ = stream_names;
-    apply_ended_streams();
+void PullServer::set_matches(Duration wall_time, MatchStates matches) {
+  server_.post([this, wall_time, matches = std::move(matches)] {
+    matches_ = matches;
+    matches_wall_time_ = wall_time;
+    apply_matches();
   });
 }
 
@@ -71,21 +72,26 @@ void PullServer::add_periods(TrackId track_id, std::vector<TimelinePeriod> perio
   });
 }
 
-void PullServer::add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip) {
-  server_.post(
-      [this, wall_time, owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
-        if (LadderService* stream = find_track_stream(owned_chunk->get_view().track_id)) {
-          stream->add_chunk(posix::get_monotonic_time(), wall_time, *owned_chunk);
-        }
-      });
+void PullServer::add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
+                           bool can_change_match) {
+  server_.post([this, wall_time, can_change_match,
+                owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
+    if (LadderService* stream = find_track_stream(owned_chunk->get_view().track_id)) {
+      stream->add_chunk(posix::get_monotonic_time(), wall_time, *owned_chunk, can_change_match);
+    }
+  });
 }
 
 void PullServer::update_state(PullState state) {
   server_.post([this, state] {
     state_ = state;
-    for (auto& [name, stream] : streams_) stream.handle_timeout(posix::get_monotonic_time());
-    for (auto& [request, responder] : std::exchange(pending_requests_, {})) {
-      serve_resource(request, std::move(responder));
+    state_time_ = posix::get_monotonic_time();
+    for (auto& [name, stream] : streams_) {
+      if (state == PullState::stalled) stream.reject_blocked_requests(create_stall_response());
+      stream.handle_timeout(state_time_);
+    }
+    for (auto& [arrival_time, request, responder] : std::exchange(pending_requests_, {})) {
+      authorize_request(arrival_time, request, std::move(responder));
     }
     PullReport report{.is_ready = is_ready()};
     for (const auto& [track_id, name] : stream_names_) {
@@ -111,6 +117,16 @@ void PullServer::handle_request(const http::HttpRequest& request,
     return responder->send(
         {.status = 403, .body = "the header X-Pull-Secret is missing or wrong\n"});
   }
+  authorize_request(posix::get_monotonic_time(), request, std::move(responder));
+}
+
+void PullServer::authorize_request(TimePoint arrival_time, const http::HttpRequest& request,
+                                   std::shared_ptr<http::HttpResponder> responder) {
+  if (state_ == PullState::starting && pending_requests_.size() < max_connection_count) {
+    return pending_requests_.push_back({arrival_time, request, std::move(responder)});
+  }
+  // Its keys and matches can be outdated too, so it must not judge a signature.
+  if (!is_serving()) return responder->send(create_stall_response());
   // A cache key need have only these parameters, so no other may change the response.
   http::HttpRequest resource{.path = request.path, .query = request.query};
   std::erase_if(resource.query, [](const auto& item) { return !item.first.starts_with("_HLS_"); });
@@ -119,35 +135,30 @@ void PullServer::handle_request(const http::HttpRequest& request,
       return responder->send(
           {.status = 403, .body = "the URL has expired, or its signature is wrong\n"});
     }
-    const auto* serial = find_value(match_serials_, derive_stream_id(signed_path->stream_name));
-    if (serial != nullptr && is_of_earlier_match(*signed_path, *serial)) {
+    const std::uint32_t serial = get_match(signed_path->stream_name).serial;
+    if (is_of_earlier_match(*signed_path, serial)) {
       return responder->send({.status = 403, .body = "the URL is for an earlier match\n"});
     }
     resource.path = signed_path->resource_path;
     if (resource.path.substr(signed_path->stream_name.size() + 2) == "access") {
       return responder->send({.status = 204});
     }
+    if (is_of_next_match(*signed_path, serial)) return responder->send(create_stall_response());
   } else if (!config_.allows_unsigned_paths || request.path.ends_with("/access")) {
     // For /access, nginx would take 404 for a failure.
     return responder->send({.status = 403, .body = "the URL has no signature\n"});
   }
-  serve_resource(resource, std::move(responder));
+  serve_resource(arrival_time, resource, std::move(responder));
 }
 
-void PullServer::serve_resource(const http::HttpRequest& request,
+void PullServer::serve_resource(TimePoint arrival_time, const http::HttpRequest& request,
                                 std::shared_ptr<http::HttpResponder> responder) {
-  if (state_ == PullState::starting && pending_requests_.size() < max_connection_count) {
-    return pending_requests_.push_back({request, std::move(responder)});
-  }
   const bool is_default = request.path == "/index.m3u8";
   const std::string_view full_path = std::string_view{request.path}.substr(1);
   const std::size_t slash_index = full_path.find('/');
   const std::string_view path = full_path.substr(slash_index + 1);
   const auto entry =
       streams_.find(is_default ? default_stream_name_ : full_path.substr(0, slash_index));
-  if (state_ != PullState::serving && (entry == streams_.end() || !entry->second.has_ended())) {
-    return responder->send({.status = 502, .body = "the packager is not current with an origin\n"});
-  }
   if (entry == streams_.end()) return responder->send({.status = 404, .body = "no such stream\n"});
   auto& [name, stream] = *entry;
   if (path == "index.m3u8") {
@@ -155,13 +166,24 @@ void PullServer::serve_resource(const http::HttpRequest& request,
     return responder->send(playlist ? create_playlist_response(*playlist)
                                     : stream.get_unavailable_response());
   }
-  stream.handle_media_request(posix::get_monotonic_time(), path, request, std::move(responder));
+  stream.handle_media_request(arrival_time, path, request, std::move(responder));
 }
 
-void PullServer::apply_ended_streams() {
+void PullServer::apply_matches() {
+  if (!matches_) return;
   for (auto& [name, stream] : streams_) {
-    stream.set_ended(posix::get_monotonic_time(), ended_stream_names_.contains(name));
+    stream.set_match(posix::get_monotonic_time(), matches_wall_time_, get_match(name));
   }
+}
+
+MatchState PullServer::get_match(std::string_view stream_name) const {
+  const MatchState* match = matches_ ? find_value(*matches_, std::string{stream_name}) : nullptr;
+  return match != nullptr ? *match : MatchState{};
+}
+
+// After a pause of the process, requests can precede the next update_state().
+bool PullServer::is_serving() const {
+  return state_ == PullState::serving && posix::get_monotonic_time() - state_time_ < stall_timeout;
 }
 
 LadderService* PullServer::find_track_stream(TrackId track_id) {
@@ -170,7 +192,7 @@ LadderService* PullServer::find_track_stream(TrackId track_id) {
 }
 
 bool PullServer::is_ready() const {
-  return state_ == PullState::serving && std::ranges::any_of(streams_, [](const auto& entry) {
+  return is_serving() && std::ranges::any_of(streams_, [](const auto& entry) {
            return entry.second.has_ended() || entry.second.get_multivariant_playlist("");
          });
 }

@@ -2,13 +2,15 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 
 #include "media/playback/cdn/ladder_service.h"
 #include "media/playback/cdn/pull_server_config.h"
 #include "wire/cluster.h"
 
 namespace fogrelay::playback {
+
+// A packager is stalled once it has not been current for this long. Exceeds an origin's failover.
+inline constexpr Duration stall_timeout = 3s;
 
 enum class PullState : std::uint8_t {
   starting,  // The recent chunks are being fetched. Requests wait.
@@ -30,11 +32,11 @@ class PullServer {
 
   void set_catalog(Catalog catalog);
   void set_keys(KeyRing keys);
-  void set_match_serials(MatchSerials serials);
-  void set_ended_streams(std::set<std::string> stream_names);
-  // These two have the preconditions of LadderService.
+  // These three have the preconditions of LadderService.
+  void set_matches(Duration wall_time, MatchStates matches);
   void add_periods(TrackId track_id, std::vector<TimelinePeriod> periods);
-  void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip);
+  void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
+                 bool can_change_match);
   // Also answers the requests that have timed out. Call it several times a second.
   void update_state(PullState state);
   // As of the last update_state() that the server's thread has run.
@@ -43,15 +45,20 @@ class PullServer {
 
  private:
   struct PendingRequest {
+    TimePoint arrival_time;
     http::HttpRequest request;
     std::shared_ptr<http::HttpResponder> responder;
   };
 
   void handle_request(const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
-  void serve_resource(const http::HttpRequest& request,
+  void authorize_request(TimePoint arrival_time, const http::HttpRequest& request,
+                         std::shared_ptr<http::HttpResponder> responder);
+  void serve_resource(TimePoint arrival_time, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
-  void apply_ended_streams();
+  void apply_matches();
+  [[nodiscard]] MatchState get_match(std::string_view stream_name) const;
+  [[nodiscard]] bool is_serving() const;
   [[nodiscard]] LadderService* find_track_stream(TrackId track_id);
   [[nodiscard]] bool is_ready() const;
 
@@ -61,10 +68,11 @@ class PullServer {
   PullReport report_;
   // For the server's thread.
   KeyRing keys_;
-  MatchSerials match_serials_;
+  std::optional<MatchStates> matches_;
+  Duration matches_wall_time_{};  // When they arrived.
   PullState state_ = PullState::starting;
+  TimePoint state_time_ = infinite_past;
   std::vector<PendingRequest> pending_requests_;
-  std::set<std::string> ended_stream_names_;
   std::string default_stream_name_;
   std::map<std::string, LadderService, std::less<>> streams_;
   std::map<TrackId, std::string> stream_names_;  // Of every track that a catalog has listed.

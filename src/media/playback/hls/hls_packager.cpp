@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "media/containers/ts/program_tracker.h"
+#include "wire/coding/chunk.h"
+
 namespace fogrelay::playback {
 namespace {
 
@@ -15,6 +18,13 @@ http::SharedBytes share_bytes(Bytes bytes) {
 }
 
 }  // namespace
+
+HlsPackager::HlsPackager(HlsPlaylist& playlist, SegmentGrid* grid)
+    : playlist_(playlist), grid_(grid) {
+  // A client can have its multivariant playlist from a packager that has seen more audio tracks.
+  if (grid_ != nullptr)
+    presentation_.max_audio_track_count = containers::max_carried_audio_stream_count;
+}
 
 void HlsPackager::FilteredPart::add_frames(containers::FrameGroup group) {
   is_modified = filter.filter_frame(group.video) || is_modified;
@@ -38,22 +48,31 @@ void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
         {MediaVariant::strict, {containers::StrictDecoderFilter(tracks.video->format.codec)}});
   }
   presentation_.set_tracks(tracks);
-  fragmenters_.clear();
+  writers_.clear();
   if (tracks == containers::TrackSet{}) {
     return;
   }
   std::map<RenditionName, http::SharedBytes> initializations;
   for (const auto& [name, selection] : presentation_.list_renditions()) {
-    const containers::Mp4Fragmenter& fragmenter =
-        fragmenters_.try_emplace(name, tracks, selection).first->second;
-    initializations[name] = share_bytes(fragmenter.write_initialization());
+    RenditionWriter& writer = writers_
+                                  .try_emplace({selection.has_video, selection.audio_index},
+                                               RenditionWriter{{tracks, selection}})
+                                  .first->second;
+    initializations[name] = writer.names.empty()
+                                ? share_bytes(writer.fragmenter.write_initialization())
+                                : initializations.at(writer.names.front());
+    writer.names.push_back(name);
   }
-  playlist_.start_period(std::move(initializations));
+  std::uint64_t hash = 0;
+  for (const auto& [name, selection] : presentation_.list_current_renditions()) {
+    hash = (hash * 31) + hash_stripe(*initializations.at(name));
+  }
+  playlist_.start_period(std::move(initializations), hash);
   is_period_start_ = true;
 }
 
 void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
-  if (fragmenters_.empty() || (grid_ != nullptr && !follow_grid(source_group))) {
+  if (writers_.empty() || (grid_ != nullptr && !follow_grid(source_group))) {
     return;
   }
   const containers::FrameGroup group = shift_times(source_group);
@@ -84,7 +103,7 @@ void HlsPackager::add_cue(const containers::SpliceCue& cue) {
                              containers::to_duration(*cue.pts + time_shift_ - composition_offset_));
 }
 
-// A pause must not change the numbers of a grid, because a packager that starts later sees none.
+// Only the grid ends its segments.
 void HlsPackager::flush_frames() { grid_ != nullptr ? end_part() : end_segment(); }
 
 void HlsPackager::end_segment() {
@@ -158,10 +177,11 @@ void HlsPackager::end_part() {
       variants[variant] = std::move(groups);
     }
   }
-  for (const auto& [name, fragmenter] : fragmenters_) {
+  for (const auto& [selection, writer] : writers_) {
     for (const auto& [variant, groups] : variants) {
-      part.bytes[name][variant] =
-          share_bytes(fragmenter.write_fragment(groups, playlist_.get_part_count()));
+      const http::SharedBytes bytes = share_bytes(
+          writer.fragmenter.write_fragment(groups, playlist_.get_next_fragment_number()));
+      for (const RenditionName& name : writer.names) part.bytes[name][variant] = bytes;
     }
   }
   playlist_.add_part(std::move(part), wall_time);

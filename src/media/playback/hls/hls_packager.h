@@ -12,8 +12,7 @@ namespace fogrelay::playback {
 class HlsPackager final : public containers::FrameSink {
  public:
   // Without `grid`, segments are as short as keyframes allow. Both must outlive *this.
-  explicit HlsPackager(HlsPlaylist& playlist, SegmentGrid* grid = nullptr)
-      : playlist_(playlist), grid_(grid) {}
+  explicit HlsPackager(HlsPlaylist& playlist, SegmentGrid* grid = nullptr);
 
   void start_period(const containers::TrackSet& source_tracks) override;
   void add_frames(const containers::FrameGroup& source_group) override;
@@ -32,6 +31,11 @@ class HlsPackager final : public containers::FrameSink {
     bool is_modified = false;
   };
 
+  struct RenditionWriter {
+    containers::Mp4Fragmenter fragmenter;
+    std::vector<RenditionName> names;
+  };
+
   [[nodiscard]] bool follow_grid(const containers::FrameGroup& group);
   [[nodiscard]] containers::FrameGroup shift_times(containers::FrameGroup group) const;
   void start_segment(const containers::FrameGroup& group);
@@ -44,7 +48,8 @@ class HlsPackager final : public containers::FrameSink {
   SegmentGrid* grid_;
   std::int64_t time_shift_ = 0;  // The time of the grid minus that of the frames, in ticks.
   Presentation presentation_;
-  std::map<RenditionName, containers::Mp4Fragmenter> fragmenters_;
+  // By the selection's `has_video` and `audio_index`, since renditions can have the same media.
+  std::map<std::pair<bool, std::optional<std::size_t>>, RenditionWriter> writers_;
   std::vector<containers::FrameGroup> groups_;  // Of the incomplete part.
   std::map<MediaVariant, FilteredPart> filtered_parts_;
   std::int64_t segment_duration_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "media/playback/hls/segment_grid.h"
 #include "wire/coding/chunk.h"
@@ -18,6 +19,8 @@ constexpr std::int64_t max_segment_list_age = 3;
 constexpr std::uint64_t min_listed_segment_count = 6;
 // With a grid, the parts of a segment after its first count from its index times this.
 constexpr std::uint64_t part_index_stride = 100;
+// Separates the indexes that are hashes from those that count.
+constexpr std::uint64_t hashed_index_flag = std::uint64_t{1} << 63;
 // A shorter part must be independent, or the last of its segment.
 constexpr std::int64_t min_part_percentage = 85;
 constexpr std::int64_t max_target_duration = 10;  // In seconds. Bounds memory.
@@ -36,18 +39,13 @@ HlsPlaylist::HlsPlaylist(bool follows_grid) : follows_grid_(follows_grid) {
   if (follows_grid) target_duration_ = grid_target_duration / 1s;
 }
 
-void HlsPlaylist::start_period(Initializations initializations) {
+void HlsPlaylist::start_period(Initializations initializations, std::uint64_t content_hash) {
   end_segment();
   if (!segments_.empty()) {
     next_discontinuity_sequence_ = segments_.back().discontinuity_sequence + 1;
     next_period_index_ = segments_.back().period_index + 1;
   }
-  if (follows_grid_) {
-    next_period_index_ = 0;
-    for (const auto& [name, bytes] : initializations) {
-      next_period_index_ = (next_period_index_ * 31) + hash_stripe(*bytes);
-    }
-  }
+  if (follows_grid_) next_period_index_ = content_hash;
   next_initializations_ = std::make_shared<const Initializations>(std::move(initializations));
 }
 
@@ -57,7 +55,9 @@ void HlsPlaylist::number_next_segment(std::uint64_t index, std::uint64_t discont
       discontinuity_sequence - segments_.back().discontinuity_sequence > 1) {
     first_listed_index_ = complete_segment_count_ = index;
   }
-  if (segments_.empty()) part_count_ = index * part_index_stride;
+  // No playlist that has the previous segment uses this index.
+  if (std::exchange(is_hint_void_, false))
+    part_count_ = std::max(part_count_, index * part_index_stride);
   next_discontinuity_sequence_ = discontinuity_sequence;
 }
 
@@ -92,7 +92,13 @@ void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
                             (frame_interval + millisecond - 1) / millisecond * millisecond);
   }
   last_part_duration_ = part.duration;
-  segments_.back().parts.push_back({std::move(part), part_count_++});
+  std::uint64_t index = part_count_++;
+  if (is_truncating_) {
+    index =
+        hashed_index_flag | hash_stripe(*part.bytes.at(main_rendition).at(MediaVariant::normal));
+    segments_.back().truncation_tag = segments_.back().truncation_tag.value_or(0) + index;
+  }
+  segments_.back().parts.push_back({std::move(part), index});
   if (follows_grid_) {
     part_count_ = std::max(part_count_, (segments_.back().index * part_index_stride) + 1);
   }
@@ -112,6 +118,21 @@ void HlsPlaylist::end_segment() {
   complete_segment_count_ += is_segment_open_ ? 1 : 0;
   complete_end_time_ = end_time_;
   is_segment_open_ = false;
+}
+
+void HlsPlaylist::truncate_segment(const std::function<void()>& add_last_parts) {
+  if (is_segment_open_) segments_.back().truncation_tag = segments_.back().parts.size();
+  is_truncating_ = true;
+  add_last_parts();
+  is_truncating_ = false;
+  is_hint_void_ = true;
+  end_segment();
+}
+
+std::uint64_t HlsPlaylist::get_next_fragment_number() const {
+  // The index of a segment's first part depends on whether the playlist has the previous segment.
+  return follows_grid_ && !is_segment_open_ ? complete_segment_count_ * part_index_stride
+                                            : part_count_;
 }
 
 bool HlsPlaylist::can_extend_segment(std::int64_t duration_ticks) const {
@@ -201,9 +222,10 @@ void HlsPlaylist::format_segment(std::string& text, const Segment& segment,
     }
   }
   if (segment.index < complete_segment_count_) {
-    text += fmt::format("#EXTINF:{:.5f},\n{}segment/{}.m4s\n",
+    text += fmt::format("#EXTINF:{:.5f},\n{}segment/{}{}.m4s\n",
                         ticks_to_seconds(segment.end_time - segment.start_time), uri_prefix,
-                        segment.index);
+                        segment.index,
+                        segment.truncation_tag ? fmt::format("_{}", *segment.truncation_tag) : "");
   }
 }
 
@@ -263,15 +285,17 @@ std::vector<http::SharedBytes> HlsPlaylist::find_initialization(const RenditionN
   return {segment->initializations->at(rendition)};
 }
 
-std::vector<http::SharedBytes> HlsPlaylist::find_segment(const RenditionName& rendition,
-                                                         std::uint64_t segment_index,
-                                                         MediaVariant variant) const {
+std::vector<http::SharedBytes> HlsPlaylist::find_segment(
+    const RenditionName& rendition, std::uint64_t segment_index, MediaVariant variant,
+    std::optional<std::uint64_t> truncation_tag) const {
   const auto segment = std::ranges::find(segments_, segment_index, &Segment::index);
+  if (segment == segments_.end() || segment_index >= complete_segment_count_ ||
+      segment->truncation_tag != truncation_tag) {
+    return {};
+  }
   std::vector<http::SharedBytes> blocks;
-  if (segment != segments_.end() && segment_index < complete_segment_count_) {
-    for (const Part& part : segment->parts) {
-      part.append_block(blocks, rendition, variant);
-    }
+  for (const Part& part : segment->parts) {
+    part.append_block(blocks, rendition, variant);
   }
   return blocks;
 }

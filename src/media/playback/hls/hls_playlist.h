@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -53,8 +54,9 @@ class HlsPlaylist {
   // not depend on when the playlist started.
   explicit HlsPlaylist(bool follows_grid = false);
 
-  // Ends the current segment. The next one starts a discontinuity and has these renditions.
-  void start_period(Initializations initializations);
+  // Ends the current segment. The next one starts a discontinuity and has these renditions. With a
+  // grid, `content_hash` names them.
+  void start_period(Initializations initializations, std::uint64_t content_hash = 0);
   // The first part after end_segment() or start_period() starts a segment. So does one that would
   // break a duration rule in the current one.
   void add_part(HlsPart part, Duration start_wall_time);
@@ -62,6 +64,10 @@ class HlsPlaylist {
     date_ranges_.add_cue(cue, wall_time);
   }
   void end_segment();
+  // Ends a segment that another playlist of the grid may continue. The parts that `add_last_parts`
+  // adds are named by their content, the segment is segment/<index>_<tag>.m4s, and the hinted part
+  // is never added.
+  void truncate_segment(const std::function<void()>& add_last_parts);
   // If a number does not continue the playlist, the earlier segments are no longer listed. Call it
   // between segments, after any start_period(). `index` must exceed that of the last segment.
   void number_next_segment(std::uint64_t index, std::uint64_t discontinuity_sequence);
@@ -88,6 +94,8 @@ class HlsPlaylist {
   }
   // The index of the next part.
   [[nodiscard]] std::uint64_t get_part_count() const { return part_count_; }
+  // The sequence number in the MP4 fragment of the next part.
+  [[nodiscard]] std::uint64_t get_next_fragment_number() const;
   // True for the hinted part, and for what another packager that is slightly ahead can have listed.
   [[nodiscard]] bool is_part_expected(std::uint64_t part_index) const;
   [[nodiscard]] bool is_segment_expected(std::uint64_t segment_index) const;
@@ -100,9 +108,9 @@ class HlsPlaylist {
   // Each returns no block if the resource does not exist yet, or no longer exists.
   [[nodiscard]] std::vector<http::SharedBytes> find_initialization(
       const RenditionName& rendition, std::uint64_t period_index) const;
-  [[nodiscard]] std::vector<http::SharedBytes> find_segment(const RenditionName& rendition,
-                                                            std::uint64_t segment_index,
-                                                            MediaVariant variant) const;
+  [[nodiscard]] std::vector<http::SharedBytes> find_segment(
+      const RenditionName& rendition, std::uint64_t segment_index, MediaVariant variant,
+      std::optional<std::uint64_t> truncation_tag = std::nullopt) const;
   [[nodiscard]] std::vector<http::SharedBytes> find_part(const RenditionName& rendition,
                                                          std::uint64_t part_index,
                                                          MediaVariant variant) const;
@@ -128,6 +136,7 @@ class HlsPlaylist {
     std::vector<Part> parts;
     // The end of the playlist from which it is no longer available. Set once it is unlisted.
     std::optional<std::int64_t> expiry_time;
+    std::optional<std::uint64_t> truncation_tag;  // Identifies the parts of a truncated segment.
   };
 
   [[nodiscard]] bool can_extend_segment(std::int64_t duration_ticks) const;
@@ -152,6 +161,8 @@ class HlsPlaylist {
   std::int64_t last_part_duration_ = 0;
   bool are_targets_fixed_ = false;
   bool is_segment_open_ = false;
+  bool is_hint_void_ = true;  // Other playlists of the grid can have other media under its name.
+  bool is_truncating_ = false;
   bool has_ended_ = false;
 };
 

@@ -24,6 +24,16 @@ std::optional<std::uint64_t> parse_index(std::string_view text, std::string_view
   return is_valid ? std::optional(index) : std::nullopt;
 }
 
+// Parses "segment/<index>_<tag>.m4s".
+std::optional<std::pair<std::uint64_t, std::uint64_t>> parse_truncated_segment(
+    std::string_view name) {
+  const std::size_t offset = std::min(name.find('_'), name.size());
+  const auto index = parse_index(name.substr(0, offset), "segment/");
+  const auto tag = parse_index(name.substr(offset), "_", ".m4s");
+  if (!index || !tag) return std::nullopt;
+  return std::pair{*index, *tag};
+}
+
 http::HttpResponse create_media_response(std::vector<http::SharedBytes> blocks) {
   if (blocks.empty()) {
     return {.status = 404, .body = "the HLS resource does not exist, or has expired\n"};
@@ -88,6 +98,9 @@ void HlsService::handle_media_request(TimePoint now, std::string_view path,
       }
       return create_media_response(playlist_.find_segment(rendition, *segment_index, variant));
     });
+  } else if (const auto truncated = parse_truncated_segment(name)) {
+    responder->send(create_media_response(
+        playlist_.find_segment(rendition, truncated->first, variant, truncated->second)));
   } else {
     const auto period_index = parse_index(name, "init/", ".mp4");
     responder->send(
@@ -157,6 +170,11 @@ Variant HlsService::get_variant(std::string uri_prefix) const {
   return {statistics, &packager_.get_presentation(), std::move(uri_prefix)};
 }
 
+void HlsService::truncate_segment() {
+  playlist_.truncate_segment([this] { source_.handle_timeout(infinite_future); });
+  ladder_.grid->truncate_segment();
+}
+
 void HlsService::end_playlist(TimePoint now) {
   playlist_.end_playlist();
   answer_blocked_requests(now);
@@ -176,6 +194,12 @@ void HlsService::answer_blocked_requests(TimePoint now) {
                 [&](const BlockedRequest& request) { return try_answer_request(now, request); });
 }
 
+void HlsService::reject_blocked_requests(const http::HttpResponse& response) {
+  for (const BlockedRequest& request : std::exchange(blocked_requests_, {})) {
+    request.responder->send(response);
+  }
+}
+
 bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request) const {
   auto response = request.get_response();
   if (!response && admission_wait_ && now >= request.start_time + admission_wait_timeout) {
@@ -192,10 +216,13 @@ bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request
 
 void HlsService::block_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder,
                                ResponseGetter get_response) {
+  // A CDN takes a packager that holds a request any longer for a failed one.
+  const Duration max_timeout =
+      ladder_.grid != nullptr ? 3 * grid_target_duration : max_blocking_timeout;
   const Duration timeout =
       !playlist_.has_complete_segment()
-          ? max_blocking_timeout
-          : std::min<Duration>(3s * playlist_.get_target_duration(), max_blocking_timeout);
+          ? max_timeout
+          : std::min<Duration>(3s * playlist_.get_target_duration(), max_timeout);
   BlockedRequest request{.start_time = now,
                          .deadline = now + timeout,
                          .get_response = std::move(get_response),

@@ -42,6 +42,10 @@ class HlsService {
   // Answers the blocked requests that are ready or have timed out. Call it after each chunk, and
   // periodically.
   void answer_blocked_requests(TimePoint now);
+  void reject_blocked_requests(const http::HttpResponse& response);
+  // Publishes the retained frames and ends the segment, which another packager may continue.
+  // Requires a grid. Frames can follow only in a new period.
+  void truncate_segment();
   // No frame may follow.
   void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.
@@ -71,7 +75,7 @@ class HlsService {
   [[nodiscard]] std::optional<http::HttpResponse> get_multivariant_playlist(
       std::string_view uri_prefix) const;
 
-  const FrameSource& source_;
+  FrameSource& source_;
   LadderMembership ladder_;
   std::optional<AdmissionWait> admission_wait_;
   HlsPlaylist playlist_{/*follows_grid=*/ladder_.grid != nullptr};

@@ -84,6 +84,10 @@ std::map<RenditionName, containers::TrackSelection> Presentation::list_rendition
   return renditions;
 }
 
+std::map<RenditionName, containers::TrackSelection> Presentation::list_current_renditions() const {
+  return Presentation{tracks, tracks.audio.size()}.list_renditions();
+}
+
 RenditionName find_rendition(std::string_view path) {
   for (std::size_t index = 0; index < containers::max_carried_audio_stream_count; ++index) {
     if (path.starts_with(get_audio_rendition(index))) {

@@ -11,6 +11,8 @@ namespace fogrelay::playback {
 struct Presentation {
   void set_tracks(const containers::TrackSet& new_tracks);
   [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_renditions() const;
+  // Omits those that only earlier tracks have needed.
+  [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_current_renditions() const;
 
   containers::TrackSet tracks;
   std::size_t max_audio_track_count = 0;

@@ -22,6 +22,12 @@ void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
   }
 }
 
+void SegmentGrid::truncate_segment() {
+  is_segment_open_ = false;
+  is_truncated_ = true;
+  partial_index_.reset();
+}
+
 SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) {
   const std::optional<KeyframePosition> position =
       group.video.is_keyframe ? locate_keyframe(group) : std::nullopt;
@@ -61,11 +67,13 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
                                     const KeyframePosition& position) {
   const auto& [period, distance] = position;
   std::uint64_t index = period.get_segment_index(distance);
-  if (segment_) {
-    // After a loss or a change of format, the index can be one too low or too high. Clients need
+  if (segment_ && (!is_truncated_ || period != period_)) {
+    // After an outage or a change of format, the index can be one too low or too high. Clients need
     // consecutive ones, and the length of the segment then makes up the difference.
     if (index < segment_->index) return false;
     if (index <= segment_->index + 2) index = segment_->index + 1;
+  } else if (segment_ && index <= segment_->index) {
+    return false;
   } else if ((distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew) {
     partial_index_ = partial_index_.value_or(index);
     if (index == partial_index_) return false;
@@ -73,6 +81,7 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
   const containers::VideoFrame& video = keyframe.video;
   const std::int64_t pts = static_cast<std::int64_t>(period.timeline_pts) + distance.count();
   period_ = period;
+  is_truncated_ = false;
   composition_offset_ = video.pts - video.dts;
   time_offset_ = containers::to_duration(pts) - keyframe.capture_time;
   segment_ = {.index = index,

@@ -28,6 +28,8 @@ class SegmentGrid {
   void add_periods(const std::vector<TimelinePeriod>& periods);
   // The next frame is a keyframe that cannot extend the current segment.
   void end_segment() { is_segment_open_ = false; }
+  // Frames are missing that other packagers may have.
+  void truncate_segment();
   // Call it for each frame, whose capture time must be on the origin's wall clock.
   [[nodiscard]] Action add_frame(const containers::FrameGroup& group);
 
@@ -52,6 +54,7 @@ class SegmentGrid {
   std::optional<SegmentStart> segment_;
   TimelinePeriod period_;  // Of `segment_`.
   bool is_segment_open_ = false;
+  bool is_truncated_ = false;  // Concerns `segment_`.
   std::int64_t segment_dts_ = 0;
   std::int64_t composition_offset_ =
       0;  // The PTS minus the DTS of the keyframe that set the shift.

@@ -39,5 +39,24 @@ TEST(ChunkSequencerTest, AKeyframeWaitsUntilItsPeriodIsKnown) {
   EXPECT_TRUE(sequencer.release_chunk(TimePoint{1s}));
 }
 
+TEST(ChunkSequencerTest, AChunkThatCanChangeTheMatchWaitsForNewerControls) {
+  ChunkSequencer sequencer;
+  std::uint64_t sequence = 0;
+  for (const std::uint32_t key_id : {70, 71, 73}) {
+    sequencer.add_chunk(
+        {.header = {.sequence = {sequence + 1}, .predecessor = {sequence}, .key_id = key_id},
+         .arrival_time = TimePoint{key_id * 1s}});
+    ++sequence;
+  }
+  const TimePoint now{100s};
+  EXPECT_FALSE(sequencer.release_chunk(now));
+  sequencer.confirm_controls(TimePoint{70s});
+  EXPECT_TRUE(sequencer.release_chunk(now).value().can_change_match);
+  EXPECT_FALSE(sequencer.release_chunk(now).value().can_change_match);
+  EXPECT_FALSE(sequencer.release_chunk(now));
+  sequencer.confirm_controls(TimePoint{73s});
+  EXPECT_TRUE(sequencer.release_chunk(now).value().can_change_match);
+}
+
 }  // namespace
 }  // namespace fogrelay::packager

@@ -2,7 +2,9 @@
 #include "media/playback/cdn/ladder_service.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <regex>
 #include <sstream>
 
 #include "roles/origin/timeline_sequencer.h"
@@ -26,7 +28,18 @@ struct Encoder {
   int scene_cut_interval = 1'000'000;  // In frames.
   std::int64_t pts_offset = 0;
   bool is_running = true;
-  bool has_stopped = false;  // Since its last frame.
+  bool has_stopped = false;  // These two concern the time since its last frame.
+  bool changes_match = false;
+};
+
+// What the origin has published.
+struct LoggedChunk {
+  Duration wall_time;
+  TrackId track_id;
+  Bytes packets;
+  bool is_keyframe = false;
+  bool follows_gap = false;
+  bool can_change_match = false;
 };
 
 struct SegmentPosition {
@@ -45,9 +58,10 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   }
 
   // The packager gets only the later chunks.
-  void start_packager() {
+  void start_packager(const MatchState& match = {}) {
     packagers.emplace_back().set_renditions({{.id = {0}, .mean_rate = Bitrate::from_mbps(4)},
                                              {.id = {1}, .mean_rate = Bitrate::from_mbps(1)}});
+    packagers.back().set_match(get_time(), get_wall_time(), match);
   }
 
   void run_for(Duration duration) {
@@ -79,15 +93,63 @@ class LadderServiceTest : public testing::TestWithParam<int> {
                      {.is_discontinuity = follows_gap || index == 0,
                       .keyframe_pts = is_keyframe ? std::optional<std::uint32_t>(pts & 0x7fff'ffff)
                                                   : std::nullopt});
-    const PlayedChunk chunk{.payload = packets,
-                            .random_access_offset = is_keyframe ? std::optional(0U) : std::nullopt,
-                            .track_id = track_id};
-    Duration clock_error{};
-    for (LadderService& packager : packagers) {
-      packager.add_periods(track_id, origin.list_periods(track_id));
-      packager.add_chunk(get_time(), wall_time + (clock_error += 17ms),
-                         OwnedChunk(chunk, follows_gap));
+    log.push_back({wall_time, track_id, std::move(packets), is_keyframe, follows_gap,
+                   std::exchange(encoder.changes_match, false)});
+    for (std::size_t packager_index = 0; packager_index < packagers.size(); ++packager_index) {
+      if (packager_index != isolated_index) deliver_chunk(packager_index, log.back(), follows_gap);
     }
+  }
+
+  void deliver_chunk(std::size_t packager_index, const LoggedChunk& chunk, bool follows_skip) {
+    const PlayedChunk view{
+        .payload = chunk.packets,
+        .random_access_offset = chunk.is_keyframe ? std::optional(0U) : std::nullopt,
+        .delay = get_wall_time() - chunk.wall_time,
+        .track_id = chunk.track_id};
+    const Duration clock_error = static_cast<int>(packager_index + 1) * 17ms;
+    LadderService& packager = packagers.at(packager_index);
+    packager.add_periods(chunk.track_id, origin.list_periods(chunk.track_id));
+    packager.add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
+                       chunk.can_change_match);
+  }
+
+  // Delivers the chunks of the last `duration`. With `has_loss`, earlier ones are missing.
+  void replay_log(std::size_t packager_index, Duration duration, bool has_loss = false) {
+    std::set<TrackId> track_ids;
+    for (const LoggedChunk& chunk : log) {
+      if (chunk.wall_time < get_wall_time() - duration) continue;
+      const bool is_first = track_ids.insert(chunk.track_id).second;
+      deliver_chunk(packager_index, chunk, chunk.follows_gap || (is_first && has_loss));
+    }
+  }
+
+  // The second packager gets no chunk for `duration`, and then all but those of `lost_duration`.
+  void isolate_packager(Duration duration, Duration lost_duration = 0s) {
+    isolated_index = 1;
+    run_for(duration);
+    isolated_index.reset();
+    replay_log(1, duration - lost_duration, lost_duration > 0s);
+  }
+
+  // Returns the names that any packager lists, and that two packagers serve with different bytes.
+  std::set<std::string> find_conflicting_names(const std::string& directory) {
+    std::set<std::string> names;
+    std::string text;
+    for (std::size_t index = 0; index < packagers.size(); ++index) {
+      text += get_resource(directory + "media.m3u8", index);
+    }
+    const std::regex pattern{R"((part|segment)/\w+\.m4s)"};
+    for (std::sregex_iterator match{text.begin(), text.end(), pattern}, end; match != end;
+         ++match) {
+      std::set<std::string> contents;
+      for (std::size_t index = 0; index < packagers.size(); ++index) {
+        const auto responder = request_resource(directory + match->str(), index);
+        if (responder->response && responder->response->status == 200)
+          contents.insert(responder->get_body());
+      }
+      if (contents.size() > 1) names.insert(match->str());
+    }
+    return names;
   }
 
   void interrupt_encoders(Duration duration) {
@@ -160,7 +222,9 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   }
 
   origin::TimelineSequencer origin;
+  std::vector<LoggedChunk> log;
   std::deque<LadderService> packagers;
+  std::optional<std::size_t> isolated_index;
   std::array<Encoder, 2> encoders;
   int frame_index = 5 * frames_per_second + 3;
   int keyframe_interval = frames_per_second;
@@ -312,7 +376,9 @@ TEST_P(LadderServiceTest, TheEndOfTheMatchEndsThePlaylistAndTheNextMatchHasNoneO
   const auto hint = request_resource(
       "0/" + playlist.substr(hint_offset, playlist.find('"', hint_offset) - hint_offset));
   start_packager();
-  for (LadderService& packager : packagers) packager.set_ended(get_time(), true);
+  for (LadderService& packager : packagers) {
+    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  }
   EXPECT_TRUE(hint->response);
   const std::string last_playlist = get_resource("0/media.m3u8");
   EXPECT_THAT(last_playlist, testing::AllOf(HasSubstr("#EXT-X-ENDLIST"), Not(HasSubstr("HINT"))));
@@ -321,9 +387,74 @@ TEST_P(LadderServiceTest, TheEndOfTheMatchEndsThePlaylistAndTheNextMatchHasNoneO
   EXPECT_EQ(get_resource("0/media.m3u8"), last_playlist);
   EXPECT_EQ(request_resource("0/media.m3u8", 1)->response.value().status, 410);
 
-  packagers[0].set_ended(get_time(), false);
+  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 2});
   run_for(6s);
   EXPECT_GT(read_positions("0/").begin()->first, last_number + 3);
+}
+
+TEST_P(LadderServiceTest, APackagerThatHasMissedTheBreakServesNothingFromBeforeTheStart) {
+  run_for(10s);
+  const Duration start_time = get_wall_time() + 3s;
+  isolated_index = 0;
+  run_for(10s);
+  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 2, .start_wall_time = start_time});
+  replay_log(0, 10s);
+  EXPECT_GT(read_positions("0/").begin()->second.date, format_hls_date(start_time - 300ms));
+}
+
+TEST_P(LadderServiceTest, ARestartedPackagerServesNothingFromBeforeTheStart) {
+  for (const Duration operator_clock_error : {0s, -9s}) {
+    run_for(25s);
+    const Duration start_time = get_wall_time();
+    for (Encoder& encoder : encoders) encoder.changes_match = operator_clock_error != 0s;
+    run_for(7s);
+    packagers.resize(1);
+    start_packager({.serial = 2, .start_wall_time = start_time + operator_clock_error});
+    replay_log(1, 20s);
+    EXPECT_THAT(read_positions("0/", 1).begin()->second.date,
+                testing::AllOf(testing::Gt(format_hls_date(start_time - 300ms)),
+                               testing::Lt(format_hls_date(start_time + 3s))));
+  }
+}
+
+TEST_P(LadderServiceTest, AnOutageOfOnePackagerGivesNoNameOtherMedia) {
+  start_packager();
+  for (const Duration lost_duration : {0ms, 40ms, 600ms, 1520ms, 3000ms}) {
+    run_for(20s + 120ms);
+    isolate_packager(4s, lost_duration);
+    run_for(5s);
+    EXPECT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty()) << lost_duration.count();
+    EXPECT_EQ(read_positions("0/", 1).rbegin()->first, read_positions("0/").rbegin()->first);
+  }
+}
+
+TEST_P(LadderServiceTest, PackagersThatEndAtDifferentFramesGiveNoNameOtherMedia) {
+  start_packager();
+  run_for(11s);
+  for (LadderService& packager : packagers) {
+    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+    run_for(400ms);
+  }
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+  const std::string playlist = get_resource("0/media.m3u8");
+  const std::size_t offset = playlist.rfind("segment/");
+  const std::string path = "0/" + playlist.substr(offset, playlist.find('\n', offset) - offset);
+  EXPECT_EQ(request_resource(path)->response.value().status, 200);
+}
+
+TEST_P(LadderServiceTest, ARequestIsHeldForAtMostTwelveSecondsWithoutACompleteSegment) {
+  while (request_resource("0/media.m3u8")->response) run_for(40ms);
+  const auto responder = request_resource("0/media.m3u8");
+  interrupt_encoders(12s + 40ms);
+  EXPECT_EQ(responder->response.value().status, 503);
+}
+
+TEST_P(LadderServiceTest, ThePlaylistsOfAnEarlierEncodersAudioTracksExistInEveryPackager) {
+  run_for(8s);
+  for (const char* directory : {"0/video/", "0/audio0/", "0/audio7/"}) {
+    EXPECT_EQ(read_positions(directory).size(), read_positions("0/").size());
+  }
+  EXPECT_THAT(get_resource("0/media.m3u8"), Not(HasSubstr("audio")));
 }
 
 }  // namespace
