@@ -37,13 +37,19 @@ SiteSelector::Update SiteSelector::update_sites(TimePoint now, bool have_edges_f
 }
 
 void SiteSelector::follow_referral(TimePoint now, std::uint32_t site_id) {
-  if (now - referral_time_ < min_referral_interval ||
-      get_cluster().sites.size() <= max_site_link_count ||
+  if (now - referral_time_ < min_referral_interval || !has_unselected_sites() ||
       std::ranges::count(edges_.sites, site_id, &Site::id) > 0) {
     return;
   }
   referral_time_ = now;
   edges_.referral_site_id = site_id;
+  edges_.is_outdated = true;
+}
+
+void SiteSelector::replace_standby_edges() {
+  if (!has_unselected_sites()) return;
+  edges_.referral_site_id.reset();
+  ++edges_.fallback_round;
   edges_.is_outdated = true;
 }
 
@@ -106,8 +112,7 @@ std::optional<std::vector<Site>> SiteSelector::update_selection(TimePoint now, S
     selection.fallback_round = 0;
   } else if (selection.is_outdated) {
     selection.is_outdated = false;
-  } else if (has_failed &&
-             (has_other_address || get_cluster().sites.size() > max_site_link_count)) {
+  } else if (has_failed && (has_other_address || has_unselected_sites())) {
     selection.referral_site_id.reset();
     ++selection.fallback_round;
     selection.address_round += has_other_address ? 1 : 0;

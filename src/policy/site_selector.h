@@ -32,6 +32,11 @@ class SiteSelector {
   // Call if none of the current edges can serve the node. The next update replaces the last edge
   // site, unless an earlier referral has not had time to answer.
   void follow_referral(TimePoint now, std::uint32_t site_id);
+  // Call if only the first edge answers. The next update replaces the others, if there are more.
+  void replace_standby_edges();
+  [[nodiscard]] bool has_unselected_sites() const {
+    return get_cluster().sites.size() > max_site_link_count;
+  }
   // Makes `site` the first edge site for as long as it is listed.
   void pin_edge_site(const Site& site) { pinned_edge_id_ = site.id; }
   // Returns the site whose edge has, or lately had, the IP address and port of `source`.

@@ -55,6 +55,9 @@ void StreamInfo::handle_match_end(const EdgeStatus& status) {
 
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
   verified_sequence_ = std::max(verified_sequence_, header.sequence);
+  // An earlier chunk may hold this one back until it is too late to ask for its key.
+  if (!missing_key_id_ && std::ranges::count(keys_, header.key_id, &ContentKey::id) == 0)
+    missing_key_id_ = header.key_id;
   if (header.sequence.get_index() == 0) {
     epochs_.add_start({header.sequence.get_epoch(), header.predecessor});
   }

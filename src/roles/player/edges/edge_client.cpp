@@ -35,6 +35,7 @@ EdgeClient::EdgeClient(const PlayerConfig& config, SiteSelector& sites, Random& 
 void EdgeClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
   const bool is_fallback = edges_.have_all_timed_out(now) ||
                            (lease_.is_active() && timeline_.get_current().is_position_stale(now));
+  const bool lacks_standby = edges_.find_standby_failure_time(now).has_value();
   // A removed site would otherwise hold the session for the grace period.
   for (EdgeConnection& edge : edges_) {
     const bool is_listed = std::ranges::count(sites_.get_cluster().sites, edge.site.id, &Site::id);
@@ -51,7 +52,7 @@ void EdgeClient::set_sites(TimePoint now, const std::vector<Site>& sites) {
     send_update(now, edge);
   }
   edges_.connect_sites(now, new_sites);
-  if (is_fallback) probe_all_edges(now);
+  if (is_fallback || lacks_standby) probe_all_edges(now);
 }
 
 // Whichever answers first will do, so all are asked together.
@@ -130,6 +131,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     return;
   const Duration rtt = is_reply ? now - edge.get_departure_time(send_time) : rtt_estimate;
   if (is_reply) edge.add_rtt_sample(rtt);
+  if (is_reply) edge.last_rtt = rtt;
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
   if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
   if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
@@ -346,12 +348,19 @@ void EdgeClient::connect_second_edge(TimePoint now) {
   const bool has_failure =
       std::ranges::any_of(edges_, [&](const EdgeConnection& edge) { return edge.is_silent(now); });
   const EdgeConnection& second_edge = edges_[edges_.find_second_edge(now)];
+  const bool needs_all =
+      !second_edge.is_open() && (has_failure || edges_.is_handshake_overdue(now, second_edge));
   for (EdgeConnection& edge : edges_) {
-    if (&edge != &second_edge && (!has_failure || second_edge.is_open())) continue;
+    if (&edge != &second_edge && !needs_all) continue;
     edge.use_time = now;
     if (!edge.is_established() || now - edge.get_request_time() > renewal_interval)
       probe_edge(now, edge);
   }
+  const std::optional<TimePoint> failure_time = edges_.find_standby_failure_time(now);
+  if (!failure_time) return;
+  // Until the first edge answers a later request, a queue on the player's link may be the cause.
+  if (edges_.front().echo_time >= *failure_time) return sites_.replace_standby_edges();
+  if (sites_.has_unselected_sites()) probe_edge(now, edges_.front());
 }
 
 SupplyCounts EdgeClient::count_supply() const {

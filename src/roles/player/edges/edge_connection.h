@@ -27,6 +27,7 @@ struct EdgeConnection : SiteConnection {
   TimePoint echo_time = infinite_past;       // When the latest answered update was sent.
   bool is_lease_confirmed = false;
   Duration min_rtt = Duration::max();
+  Duration last_rtt{};
   Duration queue_delay{};
   std::uint32_t free_stripe_count = 0;
 

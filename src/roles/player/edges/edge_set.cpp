@@ -157,6 +157,26 @@ bool EdgeSet::have_all_timed_out(TimePoint now) const {
          });
 }
 
+bool EdgeSet::is_handshake_overdue(TimePoint now, const EdgeConnection& edge) const {
+  if (edge.is_open() || !edge.is_awaiting_response()) return false;
+  // A server that has failed does not answer a browser's first ICE check either.
+  const bool may_answer =
+      edge.get_path().is_reliable() || edge.get_network().is_reachable(edge.get_server_address());
+  const std::int64_t count = may_answer ? count_handshake_round_trips(edge, transport_) : 1;
+  return edge.get_silence(now) > count * (get_loaded_rtt() + usual_rtt_excess) + max_rtt_excess;
+}
+
+std::optional<TimePoint> EdgeSet::find_standby_failure_time(TimePoint now) const {
+  if (!lease_.is_active() || !front().has_keys() || front().is_silent(now)) return std::nullopt;
+  std::optional<TimePoint> time;
+  for (const EdgeConnection& edge : std::span{begin() + 1, end()}) {
+    if (edge.is_open() ? !has_timed_out(now, edge) : !is_handshake_overdue(now, edge))
+      return std::nullopt;
+    time = std::max(time.value_or(infinite_past), now - edge.get_silence(now));
+  }
+  return time;
+}
+
 std::size_t EdgeSet::find_second_edge(TimePoint now) const {
   const auto get_readiness = [&](std::size_t step) {
     const EdgeConnection& edge = (*this)[(get_current_index() + step) % size()];
@@ -198,11 +218,17 @@ TimePoint EdgeSet::get_request_horizon(TimePoint now) const {
   return now + std::clamp(rtt - timeline_.get_stream().get_min_rtt(), 0us, max_rtt_excess);
 }
 
-// The handshake passes the same queues as the home edge's replies.
+// A handshake passes the same queues as the home edge's replies.
+Duration EdgeSet::get_loaded_rtt() const {
+  return std::max(
+      {timeline_.get_stream().get_min_rtt(), get_current().get_rtt(), get_current().last_rtt});
+}
+
+// The first round trip shows whether the second edge has failed, and the handshake is with another.
 TimePoint EdgeSet::get_connect_horizon(TimePoint now) const {
-  const Duration rtt = std::max(timeline_.get_stream().get_min_rtt(), get_current().get_rtt());
-  return now + count_handshake_round_trips(front(), transport_) * (rtt + usual_rtt_excess) +
-         max_rtt_excess;
+  return now + max_rtt_excess +
+         (1 + count_handshake_round_trips(front(), transport_)) *
+             (get_loaded_rtt() + usual_rtt_excess);
 }
 
 }  // namespace fogrelay::player

@@ -36,6 +36,10 @@ class EdgeSet : public ServerSet<EdgeConnection> {
 
   // True if the first edge is silent, and each other one has had time to answer and has not.
   [[nodiscard]] bool have_all_timed_out(TimePoint now) const;
+  // True if `edge` would be open by now, had it answered the first hello.
+  [[nodiscard]] bool is_handshake_overdue(TimePoint now, const EdgeConnection& edge) const;
+  // If only the first edge answers, returns since when all others have left a request unanswered.
+  [[nodiscard]] std::optional<TimePoint> find_standby_failure_time(TimePoint now) const;
   // True if `datagram` is the cookie for a connection that the player has replaced, and no current
   // edge is responsive.
   [[nodiscard]] bool is_late_cookie(TimePoint now, const Address& source, ByteView datagram) const;
@@ -60,6 +64,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
  private:
   [[nodiscard]] std::vector<Site> list_sites() const;
   [[nodiscard]] bool has_timed_out(TimePoint now, const EdgeConnection& edge) const;
+  [[nodiscard]] Duration get_loaded_rtt() const;
 
   const PlayerLease& lease_;
   const Timeline& timeline_;
