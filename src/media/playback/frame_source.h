@@ -10,6 +10,9 @@ namespace fogrelay::playback {
 // If a sink throws std::runtime_error, all sinks continue at the next keyframe, in a new period.
 class FrameSource final : private containers::FrameSink {
  public:
+  FrameSource() = default;
+  explicit FrameSource(containers::AudioTiming audio_timing) : timeline_(*this, audio_timing) {}
+
   void add_sink(containers::FrameSink& sink) { sinks_.push_back(&sink); }
 
   // With several renditions, `chunk` must come from a RenditionSplicer.

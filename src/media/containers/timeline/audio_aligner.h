@@ -14,11 +14,16 @@ namespace fogrelay::containers {
 // delay that ISO/IEC 13818-1 allows for H.264.
 inline constexpr std::int64_t max_multiplex_skew = to_ticks(10s);
 
+enum class AudioTiming : std::uint8_t {
+  contiguous,  // Frames follow each other from the first keyframe on, across periods.
+  encoder,     // Frames keep their offset from the video, whichever keyframe was the first.
+};
+
 // Missing audio becomes silence, because a browser stops the video at a gap in the audio. Times are
 // in ticks on the timeline.
 class AudioAligner {
  public:
-  explicit AudioAligner(const VideoClock& clock);  // `clock` must outlive *this.
+  AudioAligner(const VideoClock& clock, AudioTiming timing);  // `clock` must outlive *this.
   ~AudioAligner();
 
   void add_frame(CodedAudioFrame frame);
@@ -35,6 +40,8 @@ class AudioAligner {
 
   // Input with another configuration is transcoded. The first call starts the output at `time`.
   void set_output_config(AudioConfig config, std::int64_t time);
+  // With AudioTiming::encoder, the output restarts with the first input frame from `time` on.
+  void restart_output(std::int64_t time);
   // Extends the output to `end_time`. Returns false if that needs further input and `can_wait`.
   [[nodiscard]] bool align_frames(std::int64_t end_time, bool can_wait);
   [[nodiscard]] std::vector<AudioFrame> take_frames();
@@ -51,8 +58,10 @@ class AudioAligner {
   [[nodiscard]] bool has_video_time_base(const CodedAudioFrame& frame) const;
   [[nodiscard]] std::int64_t get_max_video_distance() const;
   [[nodiscard]] std::int64_t get_end_time() const;
+  [[nodiscard]] std::int64_t get_output_pts(const CodedAudioFrame& frame) const;
 
   const VideoClock& clock_;
+  AudioTiming timing_;
   std::deque<QueuedFrame> queue_;
   AudioConfig last_config_;
   std::optional<AudioConfig> repeated_config_;  // A single frame can have a damaged header.
@@ -66,10 +75,13 @@ class AudioAligner {
   FrameConverter transcoder_;
   AudioConfig transcoder_config_;  // Of its input.
   std::vector<AudioFrame> output_;
-  std::int64_t end_sample_index_ = 0;
-  std::int64_t offset_ = 0;  // The timeline's time minus the stream's.
-  bool is_aligned_ = false;  // The last action was to output a frame.
-  bool is_playing_ = false;  // The output ends with an input frame, and not with silence.
+  std::int64_t start_time_ = 0;
+  std::int64_t end_sample_index_ = 0;  // Counts from `start_time_`.
+  std::int64_t rounding_error_ = 0;    // The last frame's end by its `pts`, minus get_end_time().
+  bool is_start_pending_ = false;      // The next input frame that is output adjusts `start_time_`.
+  std::int64_t offset_ = 0;            // The timeline's time minus the stream's.
+  bool is_aligned_ = false;            // The last action was to output a frame.
+  bool is_playing_ = false;            // The output ends with an input frame, and not with silence.
 };
 
 }  // namespace fogrelay::containers

@@ -38,7 +38,8 @@ void Timeline::handle_streams(const DemuxedStreams& streams) {
   });
   for (const ElementaryStream& description : streams.audio) {
     AudioStream& stream =
-        audio_streams_.try_emplace(description.pid, description.codec, clock_).first->second;
+        audio_streams_.try_emplace(description.pid, description.codec, clock_, audio_timing_)
+            .first->second;
     if (std::exchange(stream.codec, description.codec) != description.codec) {
       stream.converter.emplace(description.codec);
     }
@@ -167,7 +168,10 @@ void Timeline::queue_frame(AssembledFrame frame) {
   }
   const bool is_encoder_restart = is_jump && frame.track && !video.is_open_gop;
   const bool starts_period = video.follows_gap || is_encoder_restart || frame.starts_rendition;
-  queue_.push_back({std::move(frame), starts_period, map_cues(cues_), map_cues(metadata_)});
+  has_jumped_ = has_jumped_ || is_jump;
+  const bool follows_jump = video.is_keyframe && std::exchange(has_jumped_, false);
+  queue_.push_back(
+      {std::move(frame), starts_period, follows_jump, map_cues(cues_), map_cues(metadata_)});
 }
 
 // Frames that the estimator releases together count once, since audio can have arrived among them.
@@ -223,7 +227,8 @@ bool Timeline::update_tracks(QueuedFrame& keyframe, bool can_wait) {
     tracks.audio.push_back(
         {.pid = stream.pid, .config = aligner.get_input_config(), .language = stream.language});
   }
-  if (keyframe.starts_period || tracks != tracks_) {
+  const bool starts_period = keyframe.starts_period || tracks != tracks_;
+  if (starts_period) {
     std::erase_if(audio_streams_,
                   [&](const auto& entry) { return !contains_pid(tracks.audio, entry.first); });
     tracks_ = std::move(tracks);
@@ -231,6 +236,11 @@ bool Timeline::update_tracks(QueuedFrame& keyframe, bool can_wait) {
       audio_streams_.at(track.pid).aligner.set_output_config(track.config, video.dts);
     }
     sink_.start_period(*tracks_);
+  }
+  if (starts_period || keyframe.follows_jump) {
+    for (const AudioTrack& track : tracks_->audio) {
+      audio_streams_.at(track.pid).aligner.restart_output(video.dts + audio_lead);
+    }
   }
   audio_lead_ = audio_lead;
   keyframe.has_tracks = true;

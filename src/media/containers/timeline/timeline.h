@@ -16,7 +16,9 @@ namespace fogrelay::containers {
 // of FFmpeg throw std::runtime_error.
 class Timeline final : public DemuxerOutput {
  public:
-  explicit Timeline(FrameSink& sink) : sink_(sink) {}  // `sink` must outlive *this.
+  // `sink` must outlive *this.
+  explicit Timeline(FrameSink& sink, AudioTiming audio_timing = AudioTiming::contiguous)
+      : sink_(sink), audio_timing_(audio_timing) {}
 
   void handle_streams(const DemuxedStreams& streams) override;
   void handle_video_frame(const ParsedFrame& frame) override;
@@ -36,8 +38,8 @@ class Timeline final : public DemuxerOutput {
 
  private:
   struct AudioStream {
-    AudioStream(Codec stream_codec, const VideoClock& clock)
-        : codec(stream_codec), converter(codec), aligner(clock) {}
+    AudioStream(Codec stream_codec, const VideoClock& clock, AudioTiming timing)
+        : codec(stream_codec), converter(codec), aligner(clock, timing) {}
 
     Codec codec;
     std::optional<AudioConverter> converter;
@@ -46,6 +48,7 @@ class Timeline final : public DemuxerOutput {
   };
   struct QueuedFrame : AssembledFrame {
     bool starts_period;
+    bool follows_jump;  // The first keyframe since a timestamp jump.
     std::vector<SpliceCue> cues;
     std::vector<TimedMetadata> metadata;
     bool has_tracks = false;  // update_tracks() has succeeded.
@@ -64,6 +67,7 @@ class Timeline final : public DemuxerOutput {
   [[nodiscard]] bool align_audio(std::int64_t end_time, bool can_wait);
 
   FrameSink& sink_;
+  AudioTiming audio_timing_;
   DemuxedStreams streams_;
   Duration capture_time_{};
 
@@ -71,6 +75,7 @@ class Timeline final : public DemuxerOutput {
   Mpeg2Assembler mpeg2_assembler_;
   bool has_keyframe_ = false;
   bool is_switch_pending_ = false;
+  bool has_jumped_ = false;  // Since the last queued keyframe.
   TimestampEstimator estimator_;
   VideoClock clock_;
   std::optional<std::uint16_t> clock_pid_;  // The audio stream that replaces the video.

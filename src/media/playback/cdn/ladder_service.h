@@ -43,7 +43,7 @@ class LadderService {
         : service(source, {&grid, std::move(format_reports)}) {}
 
     SegmentGrid grid;
-    FrameSource source;
+    FrameSource source{containers::AudioTiming::encoder};
     HlsService service;
   };
 

@@ -128,13 +128,14 @@ bool HlsPackager::follow_grid(const containers::FrameGroup& group) {
 }
 
 containers::FrameGroup HlsPackager::shift_times(containers::FrameGroup group) const {
+  if (grid_ == nullptr) return group;
   group.video.dts += time_shift_;
   group.video.pts += time_shift_;
-  const auto [seconds, ticks] = std::div(time_shift_, containers::ticks_per_second);
   for (std::size_t index = 0; index < group.audio.size(); ++index) {
     const int sample_rate = presentation_.tracks.audio[index].config.get_sample_rate();
     for (containers::AudioFrame& frame : group.audio[index]) {
-      frame.sample_index +=
+      const auto [seconds, ticks] = std::div(frame.pts + time_shift_, containers::ticks_per_second);
+      frame.sample_index =
           (seconds * sample_rate) + (ticks * sample_rate / containers::ticks_per_second);
     }
   }

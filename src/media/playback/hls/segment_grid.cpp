@@ -25,7 +25,6 @@ void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
 void SegmentGrid::truncate_segment() {
   is_segment_open_ = false;
   is_truncated_ = true;
-  partial_index_.reset();
 }
 
 SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) {
@@ -37,10 +36,10 @@ SegmentGrid::Action SegmentGrid::add_frame(const containers::FrameGroup& group) 
   } else if (is_segment_open_ && is_segment_overdue(group.video)) {
     ++segment_->index;
   } else {
-    return is_segment_open_ ? Action::extend_segment : Action::discard_frame;
+    return is_segment_open_ && !is_segment_hidden_ ? Action::extend_segment : Action::discard_frame;
   }
   segment_dts_ = group.video.dts;
-  return is_segment_open_ ? Action::start_segment : Action::discard_frame;
+  return is_segment_open_ && !is_segment_hidden_ ? Action::start_segment : Action::discard_frame;
 }
 
 std::optional<TimelineCursor> SegmentGrid::get_cursor() const {
@@ -72,11 +71,13 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
     // consecutive ones, and the length of the segment then makes up the difference.
     if (index < segment_->index) return false;
     if (index <= segment_->index + 2) index = segment_->index + 1;
+    is_segment_hidden_ = false;
   } else if (segment_ && index <= segment_->index) {
     return false;
-  } else if ((distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew) {
-    partial_index_ = partial_index_.value_or(index);
-    if (index == partial_index_) return false;
+  } else {
+    is_segment_hidden_ =
+        (distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew ||
+        (!segment_ && is_truncated_);
   }
   const containers::VideoFrame& video = keyframe.video;
   const std::int64_t pts = static_cast<std::int64_t>(period.timeline_pts) + distance.count();

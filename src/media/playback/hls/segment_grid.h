@@ -59,8 +59,9 @@ class SegmentGrid {
   std::int64_t composition_offset_ =
       0;  // The PTS minus the DTS of the keyframe that set the shift.
   Duration time_offset_{};
-  // The interval of the first keyframe, which can have had an earlier one.
-  std::optional<std::uint64_t> partial_index_;
+  // `segment_` is counted but not published: in another packager, earlier frames can have changed
+  // its start, index or audio.
+  bool is_segment_hidden_ = false;
 };
 
 }  // namespace fogrelay::playback

@@ -80,9 +80,10 @@ class LadderServiceTest : public testing::TestWithParam<int> {
         index % keyframe_interval == 0 || index % encoder.scene_cut_interval == 0;
     const std::int64_t pts = (index * frame_ticks) + encoder.pts_offset;
     Bytes packets = encoder.builder.build_tables();
-    for (auto audio_pts = (pts + 1919) / 1920 * 1920; audio_pts < pts + frame_ticks;
-         audio_pts += 1920) {
-      containers::append_bytes(packets, encoder.builder.build_audio(audio_pts));
+    for (auto audio_pts = (pts + audio_frame_ticks - 1) / audio_frame_ticks * audio_frame_ticks;
+         audio_pts < pts + frame_ticks; audio_pts += audio_frame_ticks) {
+      containers::append_bytes(
+          packets, encoder.builder.build_audio(audio_pts - (audio_pts % audio_pts_resolution)));
     }
     containers::append_bytes(
         packets, encoder.builder.build_video(pts, is_keyframe ? containers::h264_keyframe
@@ -93,10 +94,11 @@ class LadderServiceTest : public testing::TestWithParam<int> {
                      {.is_discontinuity = follows_gap || index == 0,
                       .keyframe_pts = is_keyframe ? std::optional<std::uint32_t>(pts & 0x7fff'ffff)
                                                   : std::nullopt});
-    log.push_back({wall_time, track_id, std::move(packets), is_keyframe, follows_gap,
-                   std::exchange(encoder.changes_match, false)});
+    log.push_back({wall_time, track_id, std::move(packets), is_keyframe,
+                   follows_gap && are_gaps_skips, std::exchange(encoder.changes_match, false)});
     for (std::size_t packager_index = 0; packager_index < packagers.size(); ++packager_index) {
-      if (packager_index != isolated_index) deliver_chunk(packager_index, log.back(), follows_gap);
+      if (packager_index != isolated_index)
+        deliver_chunk(packager_index, log.back(), log.back().follows_gap);
     }
   }
 
@@ -230,6 +232,9 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   int keyframe_interval = frames_per_second;
   Duration wall_frame_interval = 40ms;
   int loop_frame_count = 1'000'000;
+  std::int64_t audio_frame_ticks = 1920;
+  std::int64_t audio_pts_resolution = 1;
+  bool are_gaps_skips = true;  // Otherwise the chunks are consecutive across an encoder's outage.
 };
 
 INSTANTIATE_TEST_SUITE_P(LaggingTrack, LadderServiceTest, testing::Values(0, 1));
@@ -442,6 +447,42 @@ TEST_P(LadderServiceTest, PackagersThatEndAtDifferentFramesGiveNoNameOtherMedia)
   EXPECT_EQ(request_resource(path)->response.value().status, 200);
 }
 
+TEST_P(LadderServiceTest, AudioDoesNotDependOnThePackagersStart) {
+  for (const int resolution : {1, 90}) {
+    audio_pts_resolution = resolution;
+    for (const int frame_count : {1'000'000, 175}) {
+      loop_frame_count = frame_count;
+      run_for(3s);
+      packagers.resize(1);
+      start_packager();
+      run_for(12s);
+      EXPECT_GE(read_positions("0/", 1).size(), 3);
+      EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty())
+          << resolution << " " << frame_count;
+    }
+  }
+}
+
+TEST_P(LadderServiceTest, APackagerThatStartsNearAnInputLossGivesNoNameOtherMedia) {
+  are_gaps_skips = false;
+  for (const Duration outage : {200ms, 1000ms, 2520ms, 3400ms, 4600ms, 6200ms}) {
+    for (const Duration history : {12s, 10s, 8s, 6s, 5s}) {
+      packagers.resize(1);
+      run_for(10s + 360ms);
+      encoders[1].is_running = false;
+      run_for(outage);
+      encoders[1].is_running = true;
+      run_for(7s);
+      start_packager();
+      replay_log(1, history, /*has_loss=*/true);
+      run_for(2s);
+      EXPECT_FALSE(read_positions("1/", 1).empty());
+      EXPECT_THAT(find_conflicting_names("1/"), testing::IsEmpty())
+          << outage / 1ms << " ms of outage, " << history / 1s << " s of history";
+    }
+  }
+}
+
 TEST_P(LadderServiceTest, ARequestIsHeldForAtMostTwelveSecondsWithoutACompleteSegment) {
   while (request_resource("0/media.m3u8")->response) run_for(40ms);
   const auto responder = request_resource("0/media.m3u8");
@@ -455,6 +496,52 @@ TEST_P(LadderServiceTest, ThePlaylistsOfAnEarlierEncodersAudioTracksExistInEvery
     EXPECT_EQ(read_positions(directory).size(), read_positions("0/").size());
   }
   EXPECT_THAT(get_resource("0/media.m3u8"), Not(HasSubstr("audio")));
+}
+
+// The last expectation of each following test is expected to fail.
+
+// journal/bugs/irregular-audio-differs-between-packagers.md
+TEST_P(LadderServiceTest, OpenBugDriftingAudioDoesNotDependOnThePackagersStart) {
+  audio_frame_ticks = 1921;
+  run_for(10s);
+  start_packager();
+  run_for(10s);
+  ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
+}
+
+// journal/bugs/hls-part-exceeds-target.md
+TEST_P(LadderServiceTest, OpenBugAPartBeforeMissingFramesIsWithinTheTarget) {
+  are_gaps_skips = false;
+  run_for(8s);
+  encoders[1].is_running = false;
+  run_for(400ms);
+  encoders[1].is_running = true;
+  run_for(4s);
+  const std::string playlist = get_resource("1/media.m3u8");
+  ASSERT_THAT(playlist, HasSubstr("PART-TARGET=0.334"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(playlist, Not(HasSubstr("PART:DURATION=0.4"))), "playlist");
+}
+
+// journal/bugs/restarted-packager-lacks-earlier-segments.md
+TEST_P(LadderServiceTest, OpenBugARestartedPackagerListsThePreviousLeadersSegments) {
+  run_for(20s);
+  interrupt_encoders(1s);
+  origin.start_term();
+  run_for(7s);
+  start_packager();
+  replay_log(1, 20s);
+  ASSERT_GE(read_positions("0/").size(), 6);
+  const std::size_t segment_count = read_positions("0/", 1).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(segment_count, 6), "segment_count");
+}
+
+TEST_P(LadderServiceTest, OpenBugARestartedPackagerServesTheEndOfTheMatch) {
+  run_for(20s);
+  start_packager({.serial = 1, .has_ended = true});
+  replay_log(1, 20s);
+  const auto status = request_resource("0/media.m3u8", 1)->response.value().status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "410");
 }
 
 }  // namespace
