@@ -120,6 +120,13 @@ std::optional<SiteListProgress> SiteListClient::get_progress() const {
   return SiteListProgress{version_, static_cast<std::uint32_t>(pending_bytes_.size())};
 }
 
+void SiteListClient::set_sites(const ClusterInfo& cluster) {
+  if (cluster.site_list_version < version_ || cluster.sites.empty()) return;
+  update_ = std::make_unique<ClusterInfo>(cluster_);
+  update_->site_list_version = version_ = cluster.site_list_version;
+  update_->sites = cluster.sites;
+}
+
 void SiteListClient::handle_page(TimePoint now, const SiteListPage& page,
                                  std::span<const Key256> other_keys) {
   if (page.version <= version_) return;

@@ -54,6 +54,8 @@ class SiteListClient {
   [[nodiscard]] std::optional<SiteListProgress> get_progress() const;
   void handle_page(TimePoint now, const SiteListPage& page,
                    std::span<const Key256> other_keys = {});
+  // Takes the sites of a trusted `cluster` without a signature, unless their version is outdated.
+  void set_sites(const ClusterInfo& cluster);
   // Returns the cluster with its new sites, once for each list that has arrived.
   [[nodiscard]] std::unique_ptr<ClusterInfo> take_update() { return std::move(update_); }
 

@@ -36,7 +36,7 @@ class MatchFollower final : public Player, PlayerOutput {
       follows_other_match_ |= has_played_;
     }
     if (now < restart_time_) return;
-    if (std::exchange(restart_time_, std::nullopt)) session_ = create_session_(config_, *this, now);
+    if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
     if (denial_time_ && now >= *denial_time_) {
       denial_time_.reset();
@@ -78,8 +78,20 @@ class MatchFollower final : public Player, PlayerOutput {
     session_->set_max_rate(max_rate);
   }
   [[nodiscard]] const Catalog& get_catalog() const override { return session_->get_catalog(); }
+  [[nodiscard]] const ClusterInfo& get_cluster() const override { return session_->get_cluster(); }
+  void set_sites(const ClusterInfo& cluster) override { session_->set_sites(cluster); }
+  [[nodiscard]] bool are_servers_unreachable() const override {
+    return session_->are_servers_unreachable();
+  }
 
  private:
+  void start_session(TimePoint now) {
+    // The configured sites may all have been replaced since the first session.
+    if (&get_cluster() != config_.cluster.get())
+      config_.cluster = std::make_shared<ClusterInfo>(get_cluster());
+    session_ = create_session_(config_, *this, now);
+  }
+
   void end_session(TimePoint now) {
     session_->shut_down(now);
     resume_sequences_ = played_sequences_;

@@ -189,6 +189,11 @@ class PlayerImpl final : public Player {
   }
   void set_max_rate(Bitrate max_rate) override { config_.max_rate = max_rate; }
   [[nodiscard]] const Catalog& get_catalog() const override { return client_.get_catalog(); }
+  [[nodiscard]] const ClusterInfo& get_cluster() const override { return sites_.get_cluster(); }
+  void set_sites(const ClusterInfo& cluster) override {
+    if (cluster.sites != get_cluster().sites) sites_.get_site_list().set_sites(cluster);
+  }
+  [[nodiscard]] bool are_servers_unreachable() const override { return are_servers_unreachable_; }
 
   void collect_metrics(MetricSink& sink) const override {
     const PlaybackCounters counters = timeline_.get_counters();

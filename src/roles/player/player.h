@@ -43,6 +43,13 @@ class Player : public Node {
   virtual void set_max_rate(Bitrate max_rate) = 0;
   // The cluster's streams and renditions. It is empty until an edge has answered.
   [[nodiscard]] virtual const Catalog& get_catalog() const = 0;
+  // PlayerConfig::cluster with the latest site list. The next timeout can invalidate the result.
+  [[nodiscard]] virtual const ClusterInfo& get_cluster() const = 0;
+  // Takes the sites of `cluster`, which must be as trusted as PlayerConfig::cluster, unless its
+  // site_list_version is lower than that of the present list.
+  virtual void set_sites(const ClusterInfo& cluster) = 0;
+  // Also holds between two matches, when PlayerNotice::servers_unreachable is not reported.
+  [[nodiscard]] virtual bool are_servers_unreachable() const = 0;
 };
 
 // Starts to join at its first timeout. is_ready(): it has played a chunk.

@@ -3,6 +3,7 @@
 
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/scheduler.h"
+#include "transport/site_list.h"
 #include "unit/roles/player/small_cluster.h"
 #include "wire/channel_packet.h"
 #include "wire/stripe_packet.h"
@@ -44,6 +45,61 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(SiteCounts, MatchEndTest, testing::Values(1, 2, 6));
+
+// Returns a player that knows only the first of two sites.
+Player& add_player_of_first_site(SmallCluster& cluster, TestNode& node, ClusterInfo& both_sites) {
+  both_sites = dynamic_cast<Player&>(*node.node).get_cluster();
+  both_sites.site_list_version = 2;
+  auto first_site = std::make_shared<ClusterInfo>(both_sites);
+  first_site->site_list_version = 1;
+  first_site->sites.pop_back();
+  PlayerConfig config;
+  config.cluster = first_site;
+  config.token = "viewer";
+  node.node = create_player(config, node, node, cluster.get_time());
+  return dynamic_cast<Player&>(*node.node);
+}
+
+TEST(NextMatchTest, PlayerKeepsTheSitesThatItHasLearned) {
+  SmallCluster cluster({}, 40, 0, 2);
+  TestNode& node = cluster.add_player();
+  ClusterInfo both_sites;
+  add_player_of_first_site(cluster, node, both_sites);
+  const Bytes signed_list = sign_site_list(both_sites, derive_signing_key(expand_test_seed(1000)));
+  dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node).set_site_list(signed_list);
+  cluster.run_for(5s);
+  cluster.get_edges()[0]->is_frozen = true;
+  set_ended_streams(cluster.get_edges(), {"main"});
+  cluster.run_for(30s);
+  ASSERT_TRUE(node.notices.contains(PlayerNotice::ended));
+  node.played_count = 0;
+  set_ended_streams(cluster.get_edges(), {});
+  cluster.run_for(15s);
+  EXPECT_GT(node.played_count, 50);
+}
+
+TEST(NextMatchTest, PlayerReportsUnreachableServersAndTakesNewSitesBetweenMatches) {
+  SmallCluster cluster({}, 40, 0, 2);
+  TestNode& node = cluster.add_player();
+  ClusterInfo both_sites;
+  Player& player = add_player_of_first_site(cluster, node, both_sites);
+  cluster.run_for(3s);
+  set_ended_streams(cluster.get_edges(), {"main"});
+  cluster.run_for(15s);
+  EXPECT_FALSE(player.are_servers_unreachable());
+  cluster.get_edges()[0]->is_frozen = true;
+  set_ended_streams(cluster.get_edges(), {});
+  node.played_count = 0;
+  both_sites.site_list_version = 0;
+  player.set_sites(both_sites);
+  cluster.run_for(30s);
+  EXPECT_TRUE(player.are_servers_unreachable());
+  EXPECT_EQ(node.played_count, 0);
+  both_sites.site_list_version = 2;
+  player.set_sites(both_sites);
+  cluster.run_for(15s);
+  EXPECT_GT(node.played_count, 50);
+}
 
 TEST(WaitingPlayerTest, IsNotAdmittedAfterTheEndOfTheMatch) {
   SmallCluster cluster({}, 40, 0);
