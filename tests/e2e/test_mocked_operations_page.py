@@ -87,6 +87,8 @@ def test_tracks_show_what_their_input_needs(mocks, page):
 def test_page_withdraws_its_figures_until_the_dashboard_returns(pool, dashboard, page):
     stop_process(dashboard)
     page.wait_for_text("headline", "No contact with the dashboard")
+    assert "Check that it is running" in page.get_text("problems")
+    assert "Error" not in page.get_text("problems")
     assert set(page.browser.execute_script(GET_VALUES)) == {"–"}
     assert re.fullmatch("Last update:" + CLOCK_TIME, page.get_text("updated"))
     pool.start_process("dashboard", dashboard.args)

@@ -226,3 +226,13 @@ def test_page_recovers_from_a_missing_worker_and_token_under_the_documented_poli
         browser.get(f"{url}#token={sign_token(key, sub='other')}")
         wait_for_state(browser, "failed")
         assert "media-src blob:" in call_player(browser, "getState().detail")
+
+
+@only_chromium
+def test_quality_limit_outlasts_a_reload(cluster, browser):
+    start_playback(browser, cluster.url)
+    select_option(browser, "0.6 Mbps")
+    start_playback(browser, browser.current_url)
+    assert call_player(browser, "getStatistics().bitrateKbps") == 600
+    select_option(browser, "automatic")
+    assert browser.current_url == cluster.url

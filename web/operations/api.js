@@ -87,7 +87,10 @@ const REQUEST_TIMEOUT_MS = 3000;
  * @returns {Promise<Response>}
  */
 async function sendRequest(path, method) {
-  const response = await fetch(path, { method, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(path, { method, signal }).catch((cause) => {
+    throw new Error("Check that it is running. This page reconnects automatically.", { cause });
+  });
   if (!response.ok) throw new Error(`${path} answered with HTTP ${response.status}`);
   return response;
 }

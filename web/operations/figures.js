@@ -58,7 +58,7 @@ const PANELS = [
     role: "edge",
     formatValue: (sample) => formatCount(sample.waiting),
     formatDetail: (sample) =>
-      sample.denied ? `${formatCount(sample.denied)} or more refused` : "until an edge has room",
+      sample.denied ? `${formatCount(sample.denied)} or more refused` : "until an edge admits them",
   },
   {
     id: "stream",
@@ -81,7 +81,7 @@ const PANELS = [
     title: "Skipped chunks",
     role: "edge",
     formatValue: (sample) => formatCount(sample.skipped_chunks),
-    formatDetail: (sample) => `${formatCount(sample.skips_per_s)} per second now`,
+    formatDetail: (sample) => `across edge restarts; ${formatCount(sample.skips_per_s)}/s now`,
   },
   {
     id: "loss",

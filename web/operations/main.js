@@ -14,9 +14,8 @@ const POLL_INTERVAL_MS = 1000;
 /** @param {unknown} error */
 function showError(error) {
   document.body.classList.add("stale");
-  showProblems([
-    { severity: "critical", title: "No contact with the dashboard", detail: String(error) },
-  ]);
+  const detail = error instanceof Error ? error.message : String(error);
+  showProblems([{ severity: "critical", title: "No contact with the dashboard", detail }]);
   showUnknownFigures("the dashboard does not answer");
 }
 

@@ -3,7 +3,7 @@ import { createElement, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { updateChildren } from "./patch.js";
 
-/** @typedef {import("./api.js").Track} Track */
+/** @typedef {Omit<import("./api.js").Track, "viewers"> & {viewers: number | null}} Track */
 
 /** @type {{label: string, createContent: (track: Track) => string | Node}[]} */
 const COLUMNS = [
@@ -55,11 +55,13 @@ function createTrackRow(track) {
 }
 
 /** @param {import("./api.js").Cluster} cluster */
-export function showTracks({ tracks }) {
+export function showTracks({ tracks, samples }) {
   getElement("track-panel").hidden = tracks.length === 0;
   updateChildren(
     "track-columns",
     [{ label: "Track" }, ...COLUMNS].map(({ label }) => createElement("th", "", label)),
   );
-  updateChildren("tracks", tracks.map(createTrackRow));
+  const hasEdgeAnswer = samples.at(-1)?.playing !== null;
+  const rows = tracks.map((track) => (hasEdgeAnswer ? track : { ...track, viewers: null }));
+  updateChildren("tracks", rows.map(createTrackRow));
 }

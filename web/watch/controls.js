@@ -62,7 +62,14 @@ export function connectMatchMenu(player, requestedName) {
  */
 export function connectQualityMenu(player, maxBitrateKbps) {
   const menu = getMenu("quality");
-  menu.onchange = () => player.setMaxBitrate((maxBitrateKbps = Number(menu.value)));
+  menu.onchange = () => {
+    player.setMaxBitrate((maxBitrateKbps = Number(menu.value)));
+    // The limit then also holds after a reload, and for another match.
+    const url = new URL(location.href);
+    if (maxBitrateKbps) url.searchParams.set("max_bitrate_kbps", menu.value);
+    else url.searchParams.delete("max_bitrate_kbps");
+    history.replaceState(history.state, "", url);
+  };
   const updateMenu = () => {
     const rates = player.getRenditions().map(({ bitrateKbps }) => bitrateKbps);
     const selectedRate = maxBitrateKbps && (rates.find((rate) => rate <= maxBitrateKbps) ?? rates.at(-1));

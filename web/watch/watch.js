@@ -28,6 +28,7 @@ function takeViewerId() {
     id = sessionStorage.getItem(VIEWER_ID_KEY) ?? id;
     sessionStorage.removeItem(VIEWER_ID_KEY);
     addEventListener("pagehide", () => sessionStorage.setItem(VIEWER_ID_KEY, id));
+    addEventListener("pageshow", () => sessionStorage.removeItem(VIEWER_ID_KEY));
   } catch (error) {
     console.warn(`fogrelay: a reload will join as a new viewer: ${describeError(error)}`);
   }

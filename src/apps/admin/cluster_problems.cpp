@@ -349,7 +349,8 @@ class ProblemFinder {
   }
 
   void check_supply() {
-    if (summary_.spare_egress < summary_.reserve_needed) {
+    if (!is_stream_stopped(summary_.stream_state) &&
+        summary_.spare_egress < summary_.reserve_needed) {
       problems_.push_back({warning, "reserve", "Edge reserve too low",
                            "A power cut of the configured size would starve viewers."});
     }

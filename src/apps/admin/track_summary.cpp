@@ -32,10 +32,12 @@ std::vector<TrackSummary> summarize_tracks(const ServerStatus& origin_status) {
 }
 
 void count_viewers(std::vector<TrackSummary>& tracks, const ServerStatus& status) {
-  for (const TrackStatus& track : status.tracks) {
-    const auto summary = std::ranges::find(tracks, track.id, &TrackSummary::id);
-    if (summary != tracks.end())
-      summary->viewer_count += get_metric_value(track.metrics, "edge_track_players");
+  if (status.name.role != Role::edge) return;
+  for (TrackSummary& summary : tracks) {
+    const auto track = std::ranges::find(status.tracks, summary.id, &TrackStatus::id);
+    const double player_count =
+        track == status.tracks.end() ? 0 : get_metric_value(track->metrics, "edge_track_players");
+    summary.viewer_count = summary.viewer_count.value_or(0) + player_count;
   }
 }
 
@@ -51,13 +53,14 @@ std::string describe_track(const TrackSummary& track) {
   return fmt::format(
       "{} {}: now {} kbps; declared {} kbps and {}; planned for {} kbps; {}; {} viewers", track.id,
       track.name, track.input_kbps, track.declared_kbps, buffer, track.planning_kbps,
-      track.required_kbps > 0 ? describe_requirement(track) : "not measured", track.viewer_count);
+      track.required_kbps > 0 ? describe_requirement(track) : "not measured",
+      track.viewer_count ? fmt::to_string(*track.viewer_count) : "-");
 }
 
 void to_json(nlohmann::json& json, const TrackSummary& track) {
   json = {{"id", track.id},
           {"name", track.name},
-          {"viewers", std::llround(track.viewer_count)},
+          {"viewers", std::llround(track.viewer_count.value_or(0))},
           {"input_kbps", track.input_kbps},
           {"declared_kbps", track.declared_kbps},
           {"declared_buffer_kbit", track.declared_buffer_kbit},

@@ -18,7 +18,7 @@ struct TrackSummary {
   bool is_stopped = false;
   bool is_misaligned = false;
   std::vector<std::string> browser_limits;
-  double viewer_count = 0;  // At the edges that answer.
+  std::optional<double> viewer_count;  // At the edges that answer, if any does.
 };
 
 [[nodiscard]] std::vector<TrackSummary> summarize_tracks(const ServerStatus& origin_status);

@@ -105,11 +105,13 @@ void print_status(const std::vector<admin::ServerReply>& replies) {
   }
   fmt::print("Delay     {} ms at p99 on the worst edge\n",
              format_figure(summary.delay_p99_seconds, 1000));
-  fmt::print("Chunks    {} played, {} skipped\n", format_figure(summary.played_chunk_count),
-             format_figure(summary.skipped_chunk_count));
-  fmt::print("Fog       {}% of stripes, from {} nodes ({} demoted, {} banned)\n",
-             format_figure(summary.fog_share, 100), format_figure(summary.fog_node_count),
-             format_figure(summary.demoted_node_count), format_figure(summary.banned_node_count));
+  fmt::print("Chunks    {} played, {} skipped, since each edge's last start\n",
+             format_figure(summary.played_chunk_count), format_figure(summary.skipped_chunk_count));
+  fmt::print("Fog       {} {} nodes ({} demoted, {} banned)\n",
+             summary.fog_share ? format_figure(summary.fog_share, 100) + "% of stripes, from"
+                               : "no playback reported;",
+             format_figure(summary.fog_node_count), format_figure(summary.demoted_node_count),
+             format_figure(summary.banned_node_count));
   fmt::print("Reserve   {} Mbps spare, {} Mbps needed\n",
              format_figure(summary.spare_egress, 1e-6, 1),
              format_figure(summary.reserve_needed, 1e-6, 1));

@@ -13,6 +13,8 @@ namespace fogrelay::wasm_player {
 namespace {
 
 constexpr Duration status_interval = 250ms;
+// No stream can have this name, and it fits into a request, whose answer lists the streams.
+constexpr std::string_view unknown_stream_name = "?";
 
 class JsonMetrics final : public MetricSink {
  public:
@@ -76,7 +78,8 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
   config.is_edge_only = options.at("isEdgeOnly");
   config.stream_name = options.at("stream");
   if (!config.stream_name.empty() && !is_valid_track_name(config.stream_name)) {
-    throw std::invalid_argument(fmt::format("\"{:.64}\" is not a stream name", config.stream_name));
+    stream_name_error_ = fmt::format("\"{:.64}\" is not a stream name", config.stream_name);
+    config.stream_name = unknown_stream_name;
   }
   config.max_rate = read_max_rate(options);
   set_decodable_audio(options.at("audioCodecs"));
@@ -131,8 +134,8 @@ TimePoint PageSession::get_next_timeout() const {
 void PageSession::open_connection(wasm::ConnectionId id, const Address& peer,
                                   const std::optional<wasm::IntroductionRoute>& introduction) {
   if (peer.transport == Transport::tcp) {
-    return post_message(
-        {{"type", "openWebSocket"}, {"id", id}, {"host", description_->find_host_port(peer)}});
+    const std::string host = description_->find_host_port(peer, player_->get_cluster().sites);
+    return post_message({{"type", "openWebSocket"}, {"id", id}, {"host", host}});
   }
   std::vector addresses{format_address(peer)};
   if (introduction) addresses.push_back(format_address(introduction->scheduler));
@@ -164,12 +167,14 @@ std::vector<Address> PageSession::resolve_host(const std::string& host_port) {
   return addresses;
 }
 
-// Keys and site lists reach a running player in signed messages, and not from this document.
+// Keys reach a running player only in signed messages. So do site lists, but only from a listed
+// site.
 void PageSession::update_addresses(std::string_view description_text) {
   try {
-    auto addresses = wasm::parse_cluster_description(description_text).addresses;
+    auto [cluster, addresses] = wasm::parse_cluster_description(description_text);
     addresses.merge(description_->addresses);
     description_->addresses = std::move(addresses);
+    player_->set_sites(cluster);
   } catch (const std::invalid_argument& error) {
     log_warning(fmt::format("{}; the previous addresses stay in use", error.what()));
   }
@@ -178,8 +183,11 @@ void PageSession::update_addresses(std::string_view description_text) {
 void PageSession::post_status() {
   nlohmann::json status = output_.describe_status();
   status["type"] = "status";
+  if (!stream_name_error_.empty() && status.at("interruptionCause") == "waiting")
+    status["interruption"] = stream_name_error_;
   status["streams"] = describe_streams(player_->get_catalog());
   status["hasUnknownHost"] = std::exchange(has_unknown_host_, false);
+  status["areServersUnreachable"] = player_->are_servers_unreachable();
   status["connectionCount"] = network_.get_open_count();
   status["connectionAttemptCount"] = network_.get_attempt_count();
   JsonMetrics metrics(status["metrics"]);

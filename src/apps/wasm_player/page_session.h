@@ -36,6 +36,7 @@ class PageSession final : private wasm::ConnectionHost {
   TimePoint now_;
   TimePoint status_time_;
   std::shared_ptr<wasm::ClusterDescription> description_;
+  std::string stream_name_error_;
   bool has_unknown_host_ = false;  // Since the last status.
   wasm::BrowserNetwork network_;
   PageOutput output_;

@@ -11,7 +11,8 @@ namespace fogrelay::inline base {
 inline std::string_view get_notice_sentence(PlayerNotice notice) {
   switch (notice) {
     case PlayerNotice::waiting:
-      return "Waiting for admission: the service is full, or the stream has not started.";
+      return "Waiting for admission: the service is full or admits no viewers now, or the stream "
+             "has not started.";
     case PlayerNotice::admitted:
       return "Admitted.";
     case PlayerNotice::access_denied:

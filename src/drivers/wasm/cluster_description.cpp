@@ -65,11 +65,14 @@ std::vector<Address> ClusterDescription::find_addresses(const std::string& host_
   return addresses.contains(host_port) ? addresses.at(host_port) : std::vector<Address>{};
 }
 
-std::string ClusterDescription::find_host_port(const Address& edge) const {
-  for (const auto& [host_port, candidates] : addresses) {
-    if (!parse_address(host_port) &&
-        std::ranges::count(candidates, Address{edge.ip, edge.port}) > 0) {
-      return host_port;
+std::string ClusterDescription::find_host_port(const Address& edge,
+                                               std::span<const Site> sites) const {
+  for (const Site& site : sites) {
+    for (const std::string& host_port : site.edge_hosts) {
+      if (!parse_address(host_port) &&
+          std::ranges::count(find_addresses(host_port), Address{edge.ip, edge.port}) > 0) {
+        return host_port;
+      }
     }
   }
   return format_address(edge);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "wire/cluster.h"
 
@@ -13,8 +14,9 @@ struct ClusterDescription {
   std::map<std::string, std::vector<Address>> addresses;
 
   [[nodiscard]] std::vector<Address> find_addresses(const std::string& host_port) const;
-  // The "HOST:PORT" that an edge's TLS certificate would name.
-  [[nodiscard]] std::string find_host_port(const Address& edge) const;
+  // The "HOST:PORT" that an edge's TLS certificate would name. `sites` is the current list, since
+  // `addresses` also has the earlier names of a site.
+  [[nodiscard]] std::string find_host_port(const Address& edge, std::span<const Site> sites) const;
 };
 
 [[nodiscard]] std::string format_cluster_description(const ClusterDescription& description);

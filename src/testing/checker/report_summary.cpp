@@ -63,7 +63,8 @@ std::string render_summary(const Json& report) {
                       format_delay(join["answer_p99"]), format_delay(join["wait_p99"]),
                       format_delay(join["first_play_p99"]));
   text += fmt::format(
-      "  edge     peak {:.1f}% of its cap, {:.1f}% of played bytes; origin gap {}\n",
+      "  edge     busiest one peaked at {:.1f}% of its cap; all sent {:.1f}% of played bytes; "
+      "origin gap {}\n",
       get_percentage(report["edge"]["peak_utilization"]),
       get_percentage(report["edge"]["egress_share"]), format_delay(report["origin_gap_ms"]));
   return text + format_rules(rules) + format_rules(report["liveness"]["violation_details"]);

@@ -3,6 +3,8 @@ import { describeError, fetchResource, getRetryDelay } from "./resource_loading.
 
 /** @import {Status} from "./messages.js" */
 
+const BACKOFF_RESET_MS = 30000;
+
 export class AddressRefresh {
   #clusterUrl;
   #retryTime = 0;
@@ -22,8 +24,9 @@ export class AddressRefresh {
    * @param {Status} status
    */
   async refreshDescription(status) {
-    const mayBeOutdated = status.hasUnknownHost || status.interruptionCause === "unreachable";
+    const mayBeOutdated = status.hasUnknownHost || status.areServersUnreachable;
     if (!mayBeOutdated || performance.now() < this.#retryTime) return undefined;
+    if (performance.now() - this.#retryTime > BACKOFF_RESET_MS) this.#attemptCount = 0;
     this.#retryTime = performance.now() + getRetryDelay(this.#attemptCount++);
     return this.fetchDescription().catch((error) => {
       console.warn(`fogrelay: the previous addresses stay in use: ${describeError(error)}`);

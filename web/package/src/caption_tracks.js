@@ -54,16 +54,15 @@ class CaptionChannel {
 
 export class CaptionTracks {
   #channels;
-  #fieldParsers;
+  /** @type {any[]} */
+  #fieldParsers = [];
   /** @type {CaptionData[]} In presentation order, which is that of the captions. */
   #queue = [];
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
     this.#channels = ["CC1", "CC2", "CC3", "CC4"].map((name) => new CaptionChannel(video, name));
-    this.#fieldParsers = [1, 3].map(
-      (number) => new Cta608Parser(number, ...this.#channels.slice(number - 1)),
-    );
+    this.clearCaptions();
   }
 
   /** @param {CaptionData} data */
@@ -77,8 +76,13 @@ export class CaptionTracks {
     }
   }
 
-  destroy() {
+  /** Call it when the video's timeline ends. The tracks and the viewer's choice stay. */
+  clearCaptions() {
     for (const channel of this.#channels) channel.removeCues(Infinity);
+    this.#queue = [];
+    this.#fieldParsers = [1, 3].map(
+      (number) => new Cta608Parser(number, ...this.#channels.slice(number - 1)),
+    );
   }
 
   /** @param {CaptionData} frame */

@@ -49,7 +49,10 @@ export class FogrelayPlayer extends EventTarget {
   /** @type {api.Stream[]} */
   #streams = [];
   #audioIndex = 0;
+  /** @type {string[]} */
+  #languages = [];
   #hasStarted = false;
+  #isInPageCache = false;
   /** @type {Worker | undefined} */
   #worker;
   /** @type {PeerConnections | undefined} */
@@ -72,10 +75,11 @@ export class FogrelayPlayer extends EventTarget {
     this.#streamName = stream;
     this.#tokens = new TokenRenewal(getToken);
     this.#addresses = new AddressRefresh(clusterUrl);
-    this.#media = new MediaElement(video, () => this.#postMessage({ type: "restartMedia" }));
     this.#captions = new CaptionTracks(video);
+    this.#media = new MediaElement(video, this.#captions, () => this.#postMessage({ type: "restartMedia" }));
     this.#counters = new PlaybackCounters(video, this.#lifetime.signal);
     addEventListener("pagehide", (event) => this.#handlePageHide(event), this.#lifetime);
+    addEventListener("pageshow", () => this.#handlePageShow(edgeOnly), this.#lifetime);
     addEventListener("securitypolicyviolation", (event) => this.#handleViolation(event), this.#lifetime);
     this.#startPlayer(edgeOnly).catch((error) => this.#reportError(error));
   }
@@ -103,8 +107,7 @@ export class FogrelayPlayer extends EventTarget {
   }
 
   getRenditions() {
-    const stream = this.getStreams().find(({ name }) => !this.#streamName || name === this.#streamName);
-    return this.#ceiling.selectDecodable(stream?.renditions ?? []);
+    return this.#ceiling.selectDecodable(this.#getAllRenditions());
   }
 
   /** @param {number} maxBitrateKbps */
@@ -135,6 +138,11 @@ export class FogrelayPlayer extends EventTarget {
 
   destroy() {
     this.#stopPlayer(states.createState("destroyed"));
+  }
+
+  #getAllRenditions() {
+    const stream = this.getStreams().find(({ name }) => !this.#streamName || name === this.#streamName);
+    return stream?.renditions ?? [];
   }
 
   /** @param {boolean} isEdgeOnly */
@@ -184,7 +192,7 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {ModuleMessage} message */
   #handleMessage(message) {
-    if (this.#lifetime.signal.aborted) return;
+    if (this.#lifetime.signal.aborted || this.#isInPageCache) return;
     switch (message.type) {
       case "openPeer":
         return this.#peers?.openConnection(message);
@@ -195,7 +203,7 @@ export class FogrelayPlayer extends EventTarget {
       case "segment":
         return this.#media.appendSegment(message);
       case "captionData":
-        return this.#captions.addFrame(message);
+        return this.#media.hasOverflowSource ? undefined : this.#captions.addFrame(message);
       case "cue":
         return this.#emitEvent("cue", { ...message.detail, bytes: message.bytes });
       case "event":
@@ -221,8 +229,6 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {Status} status */
   #handleStatus(status) {
-    const languages = status.audioLanguages;
-    const previousLanguages = this.#status?.audioLanguages ?? [];
     this.#status = status;
     this.#counters.handleStatus(status);
     // After admission the overflow continues until the player's own first segment.
@@ -231,14 +237,20 @@ export class FogrelayPlayer extends EventTarget {
     } else if (status.interruption && status.overflowUrl !== null) {
       this.#media.setOverflowUrl(status.overflowUrl);
     }
-    this.#media.checkProgress();
+    this.#media.checkProgress({
+      audioIndex: this.#audioIndex,
+      maxBitrateKbps: this.#ceiling.maxBitrateKbps,
+      bitratesKbps: this.#getAllRenditions().map(({ bitrateKbps }) => bitrateKbps),
+    });
     this.#tokens.renewToken(status.metrics.player_access_denied === 1).then((token) => {
       if (token) this.#postMessage({ type: "setToken", token });
     });
     this.#addresses.refreshDescription(status).then((cluster) => {
       if (cluster) this.#postMessage({ type: "updateAddresses", cluster });
     });
-    if (JSON.stringify(languages) !== JSON.stringify(previousLanguages)) {
+    const languages = this.#media.overflowLanguages ?? status.audioLanguages;
+    if (JSON.stringify(languages) !== JSON.stringify(this.#languages)) {
+      this.#languages = [...languages];
       this.#emitEvent("audiotracks", { languages });
     }
     // Between two matches the module has no catalog.
@@ -275,11 +287,33 @@ export class FogrelayPlayer extends EventTarget {
 
   /** @param {PageTransitionEvent} event */
   #handlePageHide(event) {
-    if (event.persisted) return;
-    this.destroy();
-    // The worker ends with this task. If it has not left by then, the viewer's bandwidth stays
+    if (!event.persisted) {
+      this.destroy();
+    } else if (this.#hasStarted) {
+      this.#postMessage({ type: "stop" });
+      this.#isInPageCache = true;
+    }
+    // The worker ends or freezes with this task. If it has not left by then, the viewer's bandwidth stays
     // reserved for the grace period.
     for (const endTime = performance.now() + UNLOAD_DELAY_MS; performance.now() < endTime;);
+  }
+
+  /**
+   * Joins again after a return from the back/forward cache.
+   * @param {boolean} isEdgeOnly
+   */
+  #handlePageShow(isEdgeOnly) {
+    if (!this.#isInPageCache) return;
+    this.#isInPageCache = this.#hasStarted = false;
+    this.#closeWorker();
+    this.#media.clearMedia();
+    this.#setState(states.CONNECTING_STATE);
+    this.#startPlayer(isEdgeOnly).catch((error) => this.#reportError(error));
+  }
+
+  #closeWorker() {
+    this.#peers?.closeConnections();
+    this.#worker?.terminate();
   }
 
   /**
@@ -319,11 +353,7 @@ export class FogrelayPlayer extends EventTarget {
     this.#lifetime.abort();
     this.#postMessage({ type: "stop" });
     this.#media.destroy();
-    this.#captions.destroy();
-    setTimeout(() => {
-      this.#peers?.closeConnections();
-      this.#worker?.terminate();
-    }, CLOSE_DELAY_MS);
+    setTimeout(() => this.#closeWorker(), CLOSE_DELAY_MS);
     this.#setState(state);
   }
 }

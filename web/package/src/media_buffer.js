@@ -91,8 +91,24 @@ export class MediaBuffer {
     const { currentTime } = this.#video;
     if (Math.abs(currentTime - this.#seekSeconds) < SEEK_TOLERANCE_SECONDS) return;
     this.#seekSeconds = currentTime;
-    this.isLive = this.#endSeconds - currentTime < MIN_REPLAY_DELAY_SECONDS;
+    this.isLive = this.#isNearEnd;
     this.#video.playbackRate = 1;
+  }
+
+  /** Seeks at once, because no further segment may arrive. */
+  seekToLive() {
+    if (this.isLive) return;
+    this.isLive = true;
+    this.#video.currentTime = this.#endSeconds - MIN_TARGET_SECONDS;
+  }
+
+  /** A replay that reaches the live position ends there. */
+  checkReplay() {
+    if (!this.#video.seeking) this.isLive ||= this.#isNearEnd;
+  }
+
+  get #isNearEnd() {
+    return this.#endSeconds - this.#video.currentTime < MIN_REPLAY_DELAY_SECONDS;
   }
 
   get #endSeconds() {

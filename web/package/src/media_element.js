@@ -5,10 +5,15 @@ import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
 import { StallDetector } from "./stall_detector.js";
 
+/** @import {CaptionTracks} from "./caption_tracks.js" */
 /** @import {Segment} from "./messages.js" */
+/** @import {Selection} from "./overflow_playback.js" */
 
 const PROGRESS_TIMEOUT_MS = 1000;
 const OVERFLOW_RETRY_INTERVAL_MS = 5000;
+// Without progress. It doubles with each restart, so that a slow connection can still start.
+const MIN_OVERFLOW_TIMEOUT_MS = 6000;
+const MAX_OVERFLOW_TIMEOUT_MS = 24000;
 
 export class MediaElement {
   /** By the viewer or the autoplay policy. */
@@ -18,7 +23,10 @@ export class MediaElement {
   unsupportedCodecs = "";
   /** Since playback last advanced. */
   decodingErrorCount = 0;
+  /** @type {string[] | undefined} Set from the overflow's first playlist to the player's own video. */
+  overflowLanguages;
   #video;
+  #captions;
   #originalPoster;
   #requestInitialization;
   #listeners = new AbortController();
@@ -28,15 +36,20 @@ export class MediaElement {
   #overflow;
   #overflowUrl = "";
   #overflowStartTime = -Infinity;
+  #overflowProgressTime = 0;
+  #overflowTimeoutMs = MIN_OVERFLOW_TIMEOUT_MS;
+  #exhaustedPlaylistId = "";
   #mediaTime = 0;
   #progressTime = -Infinity;
   #stallDetector = new StallDetector();
 
   /**
    * @param {HTMLVideoElement} video
+   * @param {CaptionTracks} captions
    * @param {() => void} requestInitialization Asks for an initialization segment.
    */
-  constructor(video, requestInitialization) {
+  constructor(video, captions, requestInitialization) {
+    this.#captions = captions;
     this.#video = video;
     this.#originalPoster = video.poster;
     this.#requestInitialization = requestInitialization;
@@ -81,7 +94,7 @@ export class MediaElement {
   }
 
   seekToLive() {
-    if (this.#buffer) this.#buffer.isLive = true;
+    this.#buffer?.seekToLive();
     this.isPaused = false;
     this.#playVideo();
   }
@@ -96,26 +109,35 @@ export class MediaElement {
     return this.#buffer?.getOriginTime();
   }
 
-  /** Call it several times a second. */
-  checkProgress() {
+  /**
+   * Call it several times a second.
+   * @param {Selection} selection For the overflow.
+   */
+  checkProgress(selection) {
     const video = this.#video;
     if (video.currentTime !== this.#mediaTime && !video.seeking && video.played.length > 0) {
-      this.#progressTime = performance.now();
+      this.#progressTime = this.#overflowProgressTime = performance.now();
+      this.#overflowTimeoutMs = MIN_OVERFLOW_TIMEOUT_MS;
       this.decodingErrorCount = 0;
       this.hasPlayed = true;
       this.#stallDetector.resetDuration();
     }
     this.#mediaTime = video.currentTime;
+    this.#buffer?.checkReplay();
+    this.#checkOverflow();
     const canRetry = performance.now() - this.#overflowStartTime > OVERFLOW_RETRY_INTERVAL_MS;
     if (this.#overflowUrl && !this.#overflow && canRetry) {
       this.#handleFailure();
-      this.#overflowStartTime = performance.now();
-      this.#overflow = new OverflowPlayback(
-        video,
-        () => this.#overflowUrl,
-        () => this.#handleFailure(),
-      );
+      this.#captions.clearCaptions();
+      this.#overflowStartTime = this.#overflowProgressTime = performance.now();
+      this.#overflow = new OverflowPlayback(video, {
+        getUrl: () => this.#overflowUrl,
+        handleFailure: () => this.#handleFailure(),
+        captions: this.#captions,
+        exhaustedPlaylistId: this.#exhaustedPlaylistId,
+      });
     }
+    this.#overflow?.setSelection(selection);
   }
 
   /** @param {string} url Plays until the next segment, unless it is empty. */
@@ -125,6 +147,7 @@ export class MediaElement {
     if (isRenewal) return;
     if (this.#overflow) this.#removeSource();
     this.#overflowStartTime = -Infinity;
+    this.#exhaustedPlaylistId = "";
   }
 
   /** @param {Segment} segment */
@@ -138,15 +161,40 @@ export class MediaElement {
         this.#buffer ??= new MediaBuffer(this.#video, segment, () => this.#handleFailure());
       }
     }
-    if (!this.#overflow) this.#overflowUrl = "";
+    if (!this.#overflow) {
+      this.#overflowUrl = "";
+      this.overflowLanguages = undefined;
+    }
     this.#buffer?.appendSegment(segment);
     if (this.#buffer && !mimeType) this.#detectStall(segment.timeSeconds);
   }
 
+  /** The next segment may be on another timeline. */
+  clearMedia() {
+    this.#overflowUrl = "";
+    this.#removeSource();
+    this.#captions.clearCaptions();
+  }
+
   destroy() {
     this.#listeners.abort();
-    this.#removeSource();
+    this.clearMedia();
     this.#video.poster = this.#originalPoster;
+  }
+
+  /** hls.js reports no error at the end of a playlist, or if it seeks without end. */
+  #checkOverflow() {
+    if (!this.#overflow) return;
+    this.overflowLanguages = this.#overflow.languages ?? this.overflowLanguages;
+    this.#overflow.followLivePosition();
+    const isSuspended = this.isSuspended && this.#video.readyState >= this.#video.HAVE_FUTURE_DATA;
+    if (this.isPaused || isSuspended) this.#overflowProgressTime = performance.now();
+    if (this.#video.ended) {
+      this.#removeSource();
+    } else if (performance.now() - this.#overflowProgressTime > this.#overflowTimeoutMs) {
+      this.#overflowTimeoutMs = Math.min(2 * this.#overflowTimeoutMs, MAX_OVERFLOW_TIMEOUT_MS);
+      this.#removeSource();
+    }
   }
 
   /**
@@ -175,7 +223,11 @@ export class MediaElement {
   #removeSource() {
     if (!this.#buffer && !this.#overflow) return;
     copyPictureToPoster(this.#video);
-    this.#overflow?.destroy();
+    if (this.#overflow) {
+      this.#exhaustedPlaylistId = this.#overflow.exhaustedPlaylistId;
+      this.#overflow.destroy();
+      this.#captions.clearCaptions();
+    }
     this.#buffer = this.#overflow = undefined;
     this.#stallDetector.resetDuration();
     this.#progressTime = -Infinity;

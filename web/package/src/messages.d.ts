@@ -65,6 +65,8 @@ export interface Status {
   streams: Stream[];
   // A site has a host name for which the cluster description has no address.
   hasUnknownHost: boolean;
+  // Also between two matches, when it is not the cause of the interruption.
+  areServersUnreachable: boolean;
   connectionCount: number;
   connectionAttemptCount: number;
   metrics: Record<string, number>;

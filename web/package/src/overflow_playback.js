@@ -1,20 +1,73 @@
 // Plays the operator's overflow URL, a Low-Latency HLS playlist, while the viewer waits.
 import { CdnCredentials } from "../../player/cdn_source.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
+import { importHls } from "./hls_loading.js";
+
+/** @import {CaptionTracks} from "./caption_tracks.js" */
+
+/**
+ * @typedef {object} Selection The viewer's choices.
+ * @property {number} audioIndex
+ * @property {number} maxBitrateKbps 0 means no limit.
+ * @property {number[]} bitratesKbps The declared mean rates of the stream's renditions.
+ */
+
+/**
+ * @typedef {object} OverflowOptions
+ * @property {() => string} getUrl
+ * @property {() => void} handleFailure
+ * @property {CaptionTracks} captions
+ * @property {string} exhaustedPlaylistId That of the previous playback.
+ */
+
+const MAX_LAG_SECONDS = 4; // hls.js removes a smaller excess delay by playing faster.
+const MAX_PLAYLIST_AGE_MS = 3000;
+const MAX_REORDERING_SECONDS = 0.25;
+const CAPTION_HEADER_SIZE = 2;
 
 export class OverflowPlayback {
+  /** @type {string[] | undefined} One for each audio track, once a playlist has loaded. */
+  languages;
+  #video;
+  #options;
   #listeners = new AbortController();
-  /** @type {{destroy(): void} | undefined} */
+  /** @type {any} */
   #player;
+  /** @type {Selection | undefined} */
+  #selection;
+  /** @type {{id: string, changeTime: number, hasEnded: boolean} | undefined} */
+  #playlist;
+  #captionSeconds = -Infinity;
 
   /**
    * @param {HTMLVideoElement} video
-   * @param {() => string} getUrl
-   * @param {() => void} handleFailure
+   * @param {OverflowOptions} options
    */
-  constructor(video, getUrl, handleFailure) {
-    const { signal } = this.#listeners;
-    this.#loadPlaylist(video, getUrl, handleFailure).catch(() => signal.aborted || handleFailure());
+  constructor(video, options) {
+    this.#video = video;
+    this.#options = options;
+    this.#loadPlaylist().catch(() => this.#reportFailure());
+  }
+
+  /** Identifies a playlist that has stopped growing, whose end a restart would only repeat. */
+  get exhaustedPlaylistId() {
+    if (!this.#playlist) return this.#options.exhaustedPlaylistId;
+    const { id, changeTime, hasEnded } = this.#playlist;
+    return hasEnded || performance.now() - changeTime > MAX_PLAYLIST_AGE_MS ? id : "";
+  }
+
+  /** @param {Selection} selection */
+  setSelection(selection) {
+    if (JSON.stringify(selection) === JSON.stringify(this.#selection)) return;
+    this.#selection = selection;
+    this.#limitBitrate();
+    this.#selectAudioTrack();
+  }
+
+  /** Call it several times a second. */
+  followLivePosition() {
+    const { paused, played, seeking } = this.#video;
+    if (!paused && !seeking && played.length > 0) this.#limitLag(MAX_LAG_SECONDS);
   }
 
   destroy() {
@@ -22,34 +75,92 @@ export class OverflowPlayback {
     this.#player?.destroy();
   }
 
-  /**
-   * @param {HTMLVideoElement} video
-   * @param {() => string} getUrl
-   * @param {() => void} handleFailure
-   */
-  async #loadPlaylist(video, getUrl, handleFailure) {
-    const { default: Hls } = await import("hls.js");
+  async #loadPlaylist() {
+    const Hls = await importHls();
     const { signal } = this.#listeners;
     if (signal.aborted) return;
-    const credentials = new CdnCredentials(getUrl);
+    const credentials = new CdnCredentials(this.#options.getUrl);
     /** @type {any} */
     const player = new Hls({
       pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player),
       xhrSetup: credentials.prepareRequest,
       maxLiveSyncPlaybackRate: 1.2,
       backBufferLength: 30,
+      enableCEA708Captions: false, // They would get text tracks that the viewer has not chosen.
     });
     this.#player = player;
-    /** @type {(event: string, error: {fatal: boolean, response?: {code: number}}) => void} */
-    const handleError = (_event, error) => {
-      if (!credentials.retryAfterRefusal(player, error) && error.fatal) queueMicrotask(handleFailure);
-    };
-    player.on(Hls.Events.ERROR, handleError);
-    const returnToLive = () => {
-      if (player.liveSyncPosition > video.currentTime) video.currentTime = player.liveSyncPosition;
-    };
-    video.addEventListener("play", returnToLive, { signal });
-    player.loadSource(getUrl());
-    player.attachMedia(video);
+    /** @type {(event: string, listener: (data: any) => void) => void} */
+    const addListener = (event, listener) =>
+      player.on(event, (/** @type {string} */ _event, /** @type {unknown} */ data) => listener(data));
+    addListener(Hls.Events.ERROR, (error) => {
+      if (!credentials.retryAfterRefusal(player, error) && error.fatal) this.#reportFailure();
+    });
+    addListener(Hls.Events.MANIFEST_PARSED, () => this.#limitBitrate());
+    addListener(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#selectAudioTrack());
+    addListener(Hls.Events.LEVEL_LOADED, ({ details }) => this.#handlePlaylist(details));
+    addListener(Hls.Events.FRAG_PARSING_USERDATA, ({ samples }) => this.#decodeCaptions(samples));
+    this.#video.addEventListener("play", () => this.#limitLag(0), { signal });
+    player.loadSource(this.#options.getUrl());
+    player.attachMedia(this.#video);
+  }
+
+  #reportFailure() {
+    // The handler destroys hls.js, whose callback must return first.
+    queueMicrotask(() => this.#listeners.signal.aborted || this.#options.handleFailure());
+  }
+
+  /** @param {{live: boolean, partTarget: number, endSN: number, lastPartSn: number, lastPartIndex: number}} details */
+  #handlePlaylist({ live, partTarget, endSN, lastPartSn, lastPartIndex }) {
+    const id = [endSN, lastPartSn, lastPartIndex].join();
+    // Only a live playlist has parts, so this one has the video of an earlier match.
+    const isOfEndedMatch = !live && partTarget > 0;
+    if (!this.#playlist && (isOfEndedMatch || id === this.#options.exhaustedPlaylistId)) {
+      return this.#reportFailure();
+    }
+    const changeTime = id === this.#playlist?.id ? this.#playlist.changeTime : performance.now();
+    this.#playlist = { id, changeTime, hasEnded: !live };
+    /** @type {{lang?: string}[]} Empty if the only audio track is in the video's segments. */
+    const tracks = this.#player.audioTracks;
+    this.languages = tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : [""];
+  }
+
+  /** @param {number} maxLagSeconds */
+  #limitLag(maxLagSeconds) {
+    const { latestLevelDetails: details, liveSyncPosition: position } = this.#player ?? {};
+    const isBroadcast = details?.live || details?.partTarget > 0;
+    if (isBroadcast && position - this.#video.currentTime > maxLagSeconds) this.#video.currentTime = position;
+  }
+
+  #limitBitrate() {
+    /** @type {{averageBitrate: number}[]} In ascending order. */
+    const levels = this.#player?.levels ?? [];
+    if (!this.#selection || levels.length === 0) return;
+    const { maxBitrateKbps, bitratesKbps } = this.#selection;
+    // The ceiling refers to declared rates, and a playlist has measured ones.
+    const rates =
+      bitratesKbps.length === levels.length ? bitratesKbps : levels.map((level) => level.averageBitrate / 1000);
+    const allowedCount = rates.filter((rate) => rate <= maxBitrateKbps).length;
+    this.#player.autoLevelCapping = maxBitrateKbps ? Math.max(0, allowedCount - 1) : -1;
+  }
+
+  #selectAudioTrack() {
+    const trackCount = this.#player?.audioTracks.length;
+    if (!this.#selection || !trackCount) return;
+    const { audioIndex } = this.#selection;
+    this.#player.audioTrack = audioIndex < trackCount ? audioIndex : 0;
+  }
+
+  /** @param {{pts: number, bytes?: Uint8Array<ArrayBuffer>}[]} samples The SEI messages of one part. */
+  #decodeCaptions(samples) {
+    for (const { pts, bytes } of samples) {
+      if (!bytes || pts < this.#captionSeconds) continue; // hls.js can load a part twice.
+      this.#captionSeconds = Math.max(this.#captionSeconds, pts - MAX_REORDERING_SECONDS);
+      this.#options.captions.addFrame({
+        type: "captionData",
+        bytes: bytes.subarray(CAPTION_HEADER_SIZE),
+        timeSeconds: pts,
+        nextDecodingSeconds: this.#captionSeconds,
+      });
+    }
   }
 }

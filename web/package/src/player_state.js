@@ -13,7 +13,7 @@ const BROWSER_ADVICE = "Try another browser or device.";
 const INTERRUPTIONS = {
   waiting: [
     "waiting",
-    `Waiting for admission: the service is full, or the match has not started. ${WAITING_ADVICE}`,
+    `Waiting for admission: the service is full or admits no viewers now, or the match has not started. ${WAITING_ADVICE}`,
   ],
   ended: ["ended", "The match has ended. Keep this page open for the next one."],
   unreachable: [
@@ -102,7 +102,7 @@ function explainUnsupportedMedia(status, media) {
 function explainPlayback(status, media) {
   if (media.hasOverflowSource) {
     const message =
-      "The service is full, so this video is a few seconds behind. It catches up when there is room.";
+      "This video is a few seconds behind while you wait for admission. It then catches up by itself.";
     return createState("overflow", message);
   }
   if (!media.hasPicture)

@@ -1,5 +1,6 @@
 // The worker, which browsers do not throttle in a hidden tab. No datagram passes through the page.
 import { PlayerModule } from "./module.js";
+import { createWebSocket, probeHost } from "./websocket_opening.js";
 
 /** @import {ModuleMessage} from "./messages.js" */
 
@@ -7,7 +8,7 @@ const MAX_BUFFERED_SIZE = 16384;
 
 /** @type {PlayerModule} */
 let player;
-/** @type {Map<number, WebSocket | RTCDataChannel | null>} Null until the page has created it. */
+/** @type {Map<number, WebSocket | RTCDataChannel | null>} Null until it is created. */
 const sockets = new Map();
 /** @type {Map<number, ReadableStreamDefaultReader>} */
 const readers = new Map();
@@ -35,9 +36,12 @@ function addSocket(id, socket) {
 }
 
 /** @param {{id: number, host: string}} request */
-function openWebSocket({ id, host }) {
-  const socket = new WebSocket(`${origin.startsWith("https:") ? "wss" : "ws"}://${host}/`);
-  socket.binaryType = "arraybuffer";
+async function openWebSocket({ id, host }) {
+  sockets.set(id, null);
+  const isReachable = await probeHost(host);
+  if (!sockets.has(id)) return;
+  if (!isReachable) return player.handlePageMessage({ type: "failed", id });
+  const socket = createWebSocket(host);
   socket.onmessage = ({ data }) => player.handleNetworkMessage(id, data);
   addSocket(id, socket);
 }
@@ -45,7 +49,7 @@ function openWebSocket({ id, host }) {
 /** @param {ModuleMessage} message */
 function handleModuleMessage(message) {
   if (message.type === "openWebSocket") {
-    openWebSocket(message);
+    openWebSocket(message).catch((error) => postToPage({ type: "error", message: String(error) }));
   } else if (message.type === "openPeer") {
     sockets.set(message.id, null);
     postToPage(message);

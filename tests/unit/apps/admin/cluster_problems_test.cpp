@@ -71,6 +71,19 @@ TEST_F(ClusterProblemsTest, WarnsWhileAViewerWaits) {
   EXPECT_THAT(get_titles(), ElementsAre("New viewers wait"));
 }
 
+TEST_F(ClusterProblemsTest, StoppedStreamNeedsNoReserve) {
+  set_edge_metrics("edge_spare_bytes_per_second", 0);
+  set_edge_metrics("edge_origin_current", 0);
+  EXPECT_THAT(get_titles(), testing::Not(testing::Contains("Edge reserve too low")));
+}
+
+TEST_F(ClusterProblemsTest, ViewersOfATrackAreUnknownWithoutEdges) {
+  get_reply(Role::origin, 0).status->tracks.emplace_back();
+  EXPECT_THAT(describe_track(get_summary().tracks.at(0)), testing::EndsWith("; 0 viewers"));
+  for (std::uint32_t id = 0; id < site_count; ++id) fail_server(Role::edge, id);
+  EXPECT_THAT(describe_track(get_summary().tracks.at(0)), testing::EndsWith("; - viewers"));
+}
+
 TEST_F(ClusterProblemsTest, TheFogShareIsUnknownWithoutViewers) {
   set_metric(Role::edge, 0, "edge_player_fog_stripes", 20);
   EXPECT_EQ(get_summary().fog_share, 1);

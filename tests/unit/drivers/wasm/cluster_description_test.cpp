@@ -48,9 +48,22 @@ TEST(ClusterDescriptionTest, ResolvesAHostNameAndFindsItAgainForAWebSocket) {
   const ClusterDescription description = parse_with_patch("{}");
   EXPECT_THAT(description.find_addresses("edge.example.com:7000"),
               testing::ElementsAre(named_edge));
-  EXPECT_EQ(description.find_host_port({named_edge.ip, 7000, Transport::tcp}),
-            "edge.example.com:7000");
-  EXPECT_EQ(description.find_host_port(description.cluster.sites[0].edge), "[2001:db8::1]:1");
+  EXPECT_EQ(
+      description.find_host_port({named_edge.ip, 7000, Transport::tcp}, description.cluster.sites),
+      "edge.example.com:7000");
+  EXPECT_EQ(
+      description.find_host_port(description.cluster.sites[0].edge, description.cluster.sites),
+      "[2001:db8::1]:1");
+}
+
+TEST(ClusterDescriptionTest, NamesARenamedEdgeAsTheCurrentSiteListDoes) {
+  ClusterDescription description = create_description();
+  description.addresses["site.example.com:7000"] = {named_edge};
+  std::vector<Site> sites = description.cluster.sites;
+  sites[1].edge_hosts = {"site.example.com:7000"};
+  EXPECT_EQ(description.find_host_port(named_edge, sites), "site.example.com:7000");
+  sites[1] = {.id = 5, .edge = named_edge};
+  EXPECT_EQ(description.find_host_port(named_edge, sites), format_address(named_edge));
 }
 
 TEST(ClusterDescriptionTest, NamesTheCauseOfAnError) {
