@@ -70,3 +70,10 @@ assigned, with an answer p99 of 2,009 ms. The run is invalid: one machine was 4.
 
 Three of the checker's rules took time quadratic in the audience, or proportional to sessions times edges. They were found by
 reading, and rewritten with the same results. Merging 64,000 players takes 5 to 7 s; a million were not merged.
+
+## Sixteen full sites after the admission fixes
+
+One simulated run of 16 sites with 4,000 players each admitted all 64,000, with a wait p99 of 1.3 s, and carried 62,513 at a
+played share of 81.1%. Of the 1,280 viewers on slow lines, 3 were carried. Every other group had over 99.998% of its chunks on
+time. The run broke `no_second_edge_asked` 239 times, `join_overtook_lowered_player` 352 times, and `below_entitlement` and
+`player_not_playing` 3 times each. All listed examples are viewers on slow lines, which are above the lowest rendition.

@@ -233,6 +233,8 @@ void CapacityEstimator::update_dedicated_link(double elapsed_seconds) {
                               std::max(measurements_.back().queue_delay,
                                        measurements_.end()[-2].queue_delay) <= empty_queue_delay;
   if (!is_queue_empty) queue_time_ = now_;
+  // The confirmed queue is gone. Without a new test, a step below min_step would count as one.
+  if (now_ - std::max(queue_time_, result_time_) > response_timeout) confirmation_end_time_ = now_;
   const double delivery_rate = measure_delivery_rate();
   if (is_congested() || delivery_rate > link_rate_) {
     link_rate_ = delivery_rate;

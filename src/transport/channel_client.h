@@ -46,6 +46,9 @@ class ChannelClient {
   [[nodiscard]] bool has_keys() const { return state_ >= State::connecting; }
   [[nodiscard]] bool is_established() const { return state_ >= State::established; }
   [[nodiscard]] const ChannelKeys& get_keys() const { return keys_; }
+  [[nodiscard]] bool is_input_stale(TimePoint now) const {
+    return now < identity_->stale_input_end_time;
+  }
   [[nodiscard]] const TrustedKeys& get_trusted_keys() const { return identity_->keys; }
   // Increases when the channel is lost or closed: the server has then forgotten the client.
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }

@@ -21,6 +21,8 @@ struct ClientIdentity {
   void replace_token(std::string new_token) const;
   // Returns the answer to the server.
   [[nodiscard]] KeyReport apply_key_update(const KeyUpdate& update) const;
+  // Call when the client's process resumes after a pause.
+  void record_pause(TimePoint now) { stale_input_end_time = now + 20ms; }
 
   PeerRole role;
   mutable std::string token;                // May change at any time.
@@ -30,6 +32,7 @@ struct ClientIdentity {
   mutable TrustedKeys keys;
   Key128 nonce_key;
   mutable noise::KeyPairGenerator ephemeral_keys;
+  TimePoint stale_input_end_time = infinite_past;  // Earlier input may have queued during a pause.
 
  private:
   std::shared_ptr<const KeyRing> ring_;

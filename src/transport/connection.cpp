@@ -36,7 +36,9 @@ Reception Connection::receive_datagram(TimePoint now, ByteView datagram) {
   if (!message) return {is_cookie ? ChannelEvent::new_keys : ChannelEvent::none};
   Reception reception{.message = decode_control_message(*message)};
   if (const auto* probe = reception.find_message<DelayProbe>()) {
-    send_notification(now, DelayProbe{probe->send_time, now.time_since_epoch()});
+    // The edge would count the time for which this process was paused as a queue on its own link.
+    if (!is_input_stale(now))
+      send_notification(now, DelayProbe{probe->send_time, now.time_since_epoch()});
     return {};  // It is unsolicited, so it does not show that requests arrive.
   }
   record_response();

@@ -73,6 +73,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
     context_.server.handle_resume(now, pause_duration);
+    identity_.record_pause(now);
     if (pause_duration > stall_threshold)
       context_.stale_input_end_time = now + stale_input_duration;
     advance_time(now);

@@ -107,6 +107,7 @@ class FogNodeImpl final : public FogNode {
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
     estimator_.record_pause(now);
+    identity_.record_pause(now);
     // Stripes that queued up during a freeze have been repaired elsewhere.
     if (pause_duration > pause_threshold) fresh_input_time_ = now + stale_input_duration;
   }

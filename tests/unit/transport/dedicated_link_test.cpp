@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/bottleneck_link.h"
@@ -50,6 +51,26 @@ TEST_F(DedicatedLinkTest, FindsAReducedCapacityWithoutUndershoot) {
   EXPECT_GT(to_mbps(min_capacity), 27);
   EXPECT_TRUE(estimator.is_congested());
   EXPECT_LT(link.queue_delay, 80ms);
+}
+
+TEST_F(DedicatedLinkTest, ASmallDelayStepAfterADrainedQueueKeepsTheCapacity) {
+  run_link(100, 2s);
+  run_link(80, 1s);
+  demand = Bitrate::from_mbps(2);
+  run_link(100, 1500ms);
+  path_delay = 50ms;
+  run_link(100, 4s);
+  EXPECT_GT(to_mbps(min_capacity), 70);
+}
+
+// Expected to fail: journal/bugs/false-capacity-estimates-remain.md
+TEST_F(DedicatedLinkTest, OpenBugASmallDelayStepRightAfterAQueueKeepsTheCapacity) {
+  run_link(100, 2s);
+  run_link(80, 1s);
+  demand = Bitrate::from_mbps(2);
+  path_delay = 50ms;
+  run_link(100, 8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(to_mbps(min_capacity), 70), "min_capacity");
 }
 
 TEST_F(DedicatedLinkTest, RecoversWithinSecondsUnderLoad) {

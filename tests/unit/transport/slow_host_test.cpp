@@ -1,5 +1,6 @@
 // A paced sender with an intact link, on a host that deschedules it or has too slow a CPU.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <functional>
@@ -104,6 +105,13 @@ TEST(SlowHostTest, FindsTheDeliveredRateDrainsItsQueueAndRecovers) {
     EXPECT_EQ(sender.get_capacity_mbps(), LoadedSender::cap_mbps);
     EXPECT_FALSE(sender.estimator.is_saturated());
   }
+}
+
+// Expected to fail: journal/bugs/overload-is-detected-late.md
+TEST(OpenSlowHostBugTest, DetectsAShortfallOf20PercentWithinThreeSeconds) {
+  LoadedSender sender;
+  sender.run_sender(3s, make_quota(0.8, 250ms), 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sender.estimator.is_saturated()), "is_saturated");
 }
 
 TEST(SlowHostTest, ReturnsToItsCapAsSoonAsItsBacklogLeavesOnTime) {

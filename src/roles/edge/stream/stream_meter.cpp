@@ -15,6 +15,8 @@ constexpr Duration recent_window = 2s;
 constexpr Duration mean_tolerance = 250ms;
 constexpr Duration peak_tolerance = 400ms;
 constexpr Duration keyframe_tolerance = 50ms;
+constexpr Duration min_stall_duration = 1s;  // Beyond Settings::max_chunk_duration.
+constexpr Duration max_burst_duration = 1s;
 // A header's rate is rounded, and a restarted origin does not yet know whether it can pack the
 // input.
 constexpr double declaration_tolerance = 0.03;
@@ -22,14 +24,17 @@ constexpr double declaration_tolerance = 0.03;
 }  // namespace
 
 void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) {
+  const std::size_t size = sealed_size - chunk_overhead;
+  const Bitrate declared_rate = std::max(header.declared_mean_rate, header.planning_rate);
+  const Duration send_duration =
+      from_seconds(static_cast<double>(size) / std::max(1.0, declared_rate.get_bytes_per_second()));
   // Each epoch has its own clock, and starts with an additional keyframe.
   const Duration interval = header.sequence == sequence_.get_next()
-                                ? std::max(0us, header.origin_time - origin_time_)
+                                ? measure_interval(header.origin_time, send_duration)
                                 : chunk_interval_ + mean_tolerance;
   sequence_ = header.sequence;
   origin_time_ = header.origin_time;
   const Duration time = samples_.empty() ? 0us : samples_.back().time + interval;
-  const std::size_t size = sealed_size - chunk_overhead;
   samples_.push_back({time, byte_count_});
   byte_count_ += size;
   while (time - samples_.front().time > mean_window) samples_.pop_front();
@@ -37,7 +42,6 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
   const auto find_window_start = [&](Duration window) {
     return std::ranges::lower_bound(samples_, time - window, {}, &Sample::time);
   };
-  const Bitrate declared_rate = std::max(header.declared_mean_rate, header.planning_rate);
   declared_rate_ = declared_rate;
   // The plan falls back as soon as the stream does. If that was only a dip, it waits longer next
   // time.
@@ -56,9 +60,7 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
   const Duration span = time - samples_.front().time;
   // The planning rate keeps the stream's peaks within this backlog, so only more counts.
   const Duration max_backlog = get_max_backlog(settings_) + keyframe_tolerance;
-  backlog_ += from_seconds(static_cast<double>(size) /
-                           std::max(1.0, declared_rate.get_bytes_per_second())) -
-              interval;
+  backlog_ += send_duration - interval;
   backlog_ = std::clamp(backlog_, 0us, 2 * max_backlog);
   Bitrate rate = declared_rate;
   if (backlog_ >= max_backlog) {
@@ -87,6 +89,22 @@ void StreamMeter::add_chunk(const ChunkHeader& header, std::size_t sealed_size) 
   const Duration measured_interval =
       paced_duration / std::max<std::int64_t>(samples_.end() - peak_start - 1, 1);
   chunk_interval_ = std::max(planning_cost_.chunk_interval, measured_interval);
+}
+
+// The burst that makes up for a stall of the input is no higher rate. It counts as paced at the
+// declared rate, for at most the duration of the stall.
+Duration StreamMeter::measure_interval(Duration origin_time, Duration send_duration) {
+  const Duration interval = std::max(0us, origin_time - origin_time_);
+  if (interval > settings_.max_chunk_duration + min_stall_duration) {
+    stall_credit_ = interval;
+    burst_duration_ = 0us;
+    return interval;
+  }
+  burst_duration_ += interval;
+  if (burst_duration_ > max_burst_duration) return interval;
+  const Duration credit = std::clamp(send_duration - interval, 0us, stall_credit_);
+  stall_credit_ -= credit;
+  return interval + credit;
 }
 
 void StreamMeter::set_declared_rate(Bitrate rate) {

@@ -33,8 +33,12 @@ class StreamMeter {
     std::uint64_t preceding_byte_count = 0;
   };
   [[nodiscard]] Bitrate measure_rate(const Sample& first, Duration tolerance) const;
+  // The time since the previous chunk. `send_duration`: of the new chunk, at the declared rate.
+  [[nodiscard]] Duration measure_interval(Duration origin_time, Duration send_duration);
 
   const Settings& settings_;
+  Duration stall_credit_{};    // The part of the last stall that no burst has made up for.
+  Duration burst_duration_{};  // Since that stall ended.
   std::deque<Sample> samples_;
   std::uint64_t byte_count_ = 0;
   SequenceNumber sequence_;  // These two are of the newest chunk.

@@ -1,8 +1,10 @@
 #include "roles/edge/players/direct_allocator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "edge_fixture.h"
+#include "roles/edge/players/repair_service.h"
 #include "support/recording_network.h"
 
 namespace fogrelay::edge {
@@ -100,6 +102,29 @@ TEST_F(DirectAllocatorTest, RepairsOvertakeDirectStripesOnlyUntilThoseAreAboutTo
   repair_oldest_chunk();
   EXPECT_EQ(counters.repair_count, 1);
   EXPECT_GT(counters.direct_count, direct_count);
+}
+
+// Expected to fail: journal/bugs/repairs-delay-direct-stripes.md
+TEST_F(DirectAllocatorTest, OpenBugRequestsForLateDirectStripesDoNotDelayTheDirectStripes) {
+  const EgressCounters& counters = context.queue.get_counters();
+  sessions.get_session(0).is_home = true;
+  accumulate_backlog(1s);
+  // The 60 direct stripes take 75% of what the feeds leave, so the backlog is about 0.7 s.
+  context.ledger.set_capacity(stripe_rate * 980);
+  const SequenceNumber oldest = context.tracks.add_track({}).store.get_chunks().begin()->first;
+  ASSERT_EQ(context.queue.get_queued_mask(0, {{}, oldest}), 0);
+  int call_count = 0;
+  const auto request_repair = [&](std::uint32_t stripe_count) {
+    handle_repair_request(context, sessions, now, 0,
+                          {.requests = {{oldest, make_mask(stripe_count)}}});
+    context.paced_network.advance_time(TimePoint{1s} + 1ms * ++call_count);
+    context.queue.send_stripes(now);
+  };
+  request_repair(small_repair_count);
+  EXPECT_EQ(counters.repair_count, small_repair_count);
+  const std::uint64_t direct_count = counters.direct_count;
+  request_repair(data_stripe_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counters.direct_count, direct_count), "direct_count");
 }
 
 TEST_F(DirectAllocatorTest, GrantsReleasedSlotsAndEndsTheRefusal) {

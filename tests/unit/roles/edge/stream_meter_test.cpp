@@ -44,6 +44,20 @@ TEST_F(StreamMeterTest, FallsBackSoonAfterAPeakAndLaterAfterEachFurtherOne) {
   }
 }
 
+TEST_F(StreamMeterTest, TheBurstAfterAnInputStallIsNoHigherRate) {
+  run_stream(4, 12s);
+  header.origin_time += 8s;
+  EXPECT_FALSE(run_stream(320, 100ms));
+  EXPECT_FALSE(run_stream(4, 10s));
+  EXPECT_TRUE(run_stream(8, 5s));
+}
+
+TEST_F(StreamMeterTest, AnInputStallDoesNotHideAHigherRate) {
+  run_stream(4, 12s);
+  header.origin_time += 60s;
+  EXPECT_TRUE(run_stream(8, 6s));
+}
+
 TEST_F(StreamMeterTest, KeepsAMeasuredRateAcrossAnEpochChange) {
   ASSERT_TRUE(run_stream(6, 15s));
   header.sequence = SequenceNumber::from_parts(2, 0);

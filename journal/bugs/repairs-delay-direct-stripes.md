@@ -1,0 +1,30 @@
+# A repair storm can outlast its fault
+
+Status: open. Area: Delivery.
+
+**Found by** the simulator. After a fault of full edges, their backlog can stay near 1 s for 17 s or more, although feeds
+and grants fit. Starved viewers stay refused, and lowered ones are not restored. A pause of all edges alone leaves such a
+backlog for 7 to 13 s.
+
+**Cause.** Players request a late direct stripe again, from two edges. Those requests are for the oldest chunks, so they
+precede the direct stripes, take all spare egress, and make the next stripes late too.
+
+**Fix.** None is in use. These are sums over 12 failing schedules and 6 pauses; the last three rows have a later base.
+A *likely duplicate* is a request for several stripes that is from another edge's player, or from a player with direct
+stripes and either covers those or exceeds a small repair.
+
+| Option | Seconds with over 0.6 s of backlog after the fault | Skips | `fog-short-of-cpu`, viewers without a skip |
+|---|---|---|---|
+| No change | 260 | 29,559 | 76.8% (10 seeds) |
+| Direct stripes older than 0.8 s go first | 197 | 30,920 | |
+| Direct stripes have a lead of 1 s | 164 | 31,064 | |
+| All large repairs go last, above 0.5 or 0.25 s of backlog | 218, 162 | 29,514, 30,341 | |
+| Likely duplicates go last, above 0.5 s | 183 | 29,624 | 71.1% (10 seeds) |
+| The same after 2 s above 0.5 s without a break | 261 | 29,819 | 75.9% (10 seeds) |
+| The same from 2 s after the backlog first exceeded 0.5 s | 209 | 29,624 | 76.4% (6 seeds) |
+
+Each option only shortens the storm. The edge cannot tell a duplicate from a real loss, so the option that acts at once
+costs skips in a shortage of fog nodes, and the last one breaks as many rules as no change. A flag by which the player marks
+a repeated request was not tried. Grants may also fill 99.7% of the capacity during a backlog, which leaves little to drain it.
+
+**Test.** `DirectAllocatorTest.OpenBugRequestsForLateDirectStripesDoNotDelayTheDirectStripes`, expected to fail.
