@@ -203,7 +203,11 @@ bool ChunkCatalog::has_gap(Period period) const {
 bool is_track_stopped(const RunDescription& description, const Record& record,
                       const ChunkCatalog& catalog, Period period) {
   // The track resumes at a keyframe.
-  const Period input_period{period.start - description.keyframe_interval, period.end};
+  Period input_period{period.start - description.keyframe_interval, period.end};
+  // Frames that are captured during an encoder stall reach the origins at its end.
+  for (const Outage& stall : description.encoder_stalls) {
+    if (stall.start <= period.end) input_period.end = std::max(input_period.end, stall.end);
+  }
   const auto is_cause = [&](const InputOutage& entry) {
     return entry.track == catalog.track && entry.overlaps_period(input_period);
   };

@@ -13,6 +13,15 @@ constexpr Duration packet_history_duration = 10s;
 // A skip is logged within this many playout deadlines of t0, unless the next is logged with it.
 constexpr int max_skip_age = 3;
 
+// The delay that `delay_spike` events add to the node's link at `time`.
+Duration get_link_delay(const NodeDescription& node, RunTime time) {
+  Duration delay{};
+  for (const DelaySpike& spike : node.delay_spikes) {
+    if (!spike.is_cpu_limit && spike.start <= time && time < spike.end) delay += spike.delay;
+  }
+  return delay;
+}
+
 }  // namespace
 
 void EdgeContacts::add_packet(const ControlPacket& packet) {
@@ -57,7 +66,7 @@ bool EdgeContacts::add_status(RunTime now, NodeIndex edge, const EdgeStatus& sta
   if (contact_time_ == never) contact_time_ = now;
   // An announcement or an old reply may have waited in the socket of a frozen player.
   if (status.echoed_send_time != 0us) {
-    add_round_trip(std::min(now, status.echoed_send_time + clock_offset_), now, grace_period);
+    add_round_trip(std::min(now, get_request_time(status)), now, grace_period);
   }
   Contact& contact = get_contact(edge);
   const bool is_refusal = status.is_admitted && status.retry_after > 0us && !contact.is_optional &&
@@ -108,7 +117,11 @@ SkipRecord EdgeContacts::describe_skip(const RunDescription& description, NodeIn
   }
   SkipRecord skip{.sequence = sequence, .time = now};
   for (const Contact& contact : contacts_) {
-    skip.path_rtt = std::max(skip.path_rtt, description.get_path_rtt(player, contact.edge));
+    const Duration rtt = description.get_path_rtt(player, contact.edge);
+    skip.path_rtt = std::max(skip.path_rtt, rtt);
+    skip.current_path_rtt =
+        std::max(skip.current_path_rtt, rtt + get_link_delay(description.nodes[player], now) +
+                                            get_link_delay(description.nodes[contact.edge], now));
   }
   for (const auto& [other_track, other, request, heard_sequence, message_count] : requests_) {
     if (other_track == track && (other.is_set() ? other == sequence : heard_sequence < sequence)) {

@@ -28,6 +28,10 @@ class EdgeContacts {
   [[nodiscard]] StripeMask get_requested_mask(NodeIndex edge) {
     return get_contact(edge).requested_mask;
   }
+  // When the player sent the update that `status` answers; `never` for an announcement.
+  [[nodiscard]] RunTime get_request_time(const EdgeStatus& status) const {
+    return status.echoed_send_time == 0us ? never : status.echoed_send_time + clock_offset_;
+  }
   // A time of over `grace_period` without an answered update that lasts, or has just ended.
   [[nodiscard]] std::optional<Period> find_absence(RunTime now, Duration grace_period) const;
   // When the player sent the update whose answer ended the last such absence.

@@ -95,10 +95,10 @@ RunTime find_next_link_change(const RunDescription& description, const SessionRe
   return next_time;
 }
 
-bool has_slow_line(const RunDescription& description, NodeIndex player) {
+bool has_slow_line(const RunDescription& description, NodeIndex player, TrackId track) {
   return static_cast<double>(description.nodes[player].true_cap.bits_per_second) <
          max_draw_ratio *
-             get_peak_wire_rate(description, {-never, -never}, description.get_lowest_track());
+             get_peak_wire_rate(description, {-never, -never}, track);
 }
 
 bool is_supply_intact(const RunDescription& description, Period period) {

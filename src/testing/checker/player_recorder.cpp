@@ -16,6 +16,9 @@
 namespace fogrelay::checker {
 namespace {
 
+// A browser that was suspended this long closes its connections without reading them.
+constexpr Duration max_browser_suspension = 20s;
+
 struct PlayerTrack {
   SequenceTracker chunks;
   std::map<NodeIndex, SequenceNumber> edge_sequences;  // The highest that each edge has named.
@@ -24,6 +27,17 @@ struct PlayerTrack {
   EpochHistory named_epochs;
   SequenceNumber played_sequence;   // The highest.
   SequenceNumber earlier_sequence;  // The highest that a finished session released.
+  std::vector<SequenceRange> earlier_ranges;  // All that finished sessions released.
+
+  void add_earlier_range(SequenceRange range) {
+    earlier_sequence = std::max(earlier_sequence, range.last);
+    earlier_ranges.push_back(range);
+  }
+  [[nodiscard]] bool is_released_earlier(SequenceNumber sequence) const {
+    return std::ranges::any_of(earlier_ranges, [&](const SequenceRange& range) {
+      return range.first <= sequence && sequence <= range.last;
+    });
+  }
 };
 
 // The state of a running player.
@@ -163,7 +177,10 @@ class PlayerRecorder final : public SenderRecorder {
                  .size = count_stripes(skip.delivered.data_mask) + skip.delivered.parity_count,
                  .value = static_cast<std::uint64_t>(reason)});
     ++shard_.progress.skipped_count;
-    if (sequence <= process_->tracks[track].earlier_sequence) {
+    // After a rejoin, a second edge may name a part of the gap that the first did not know.
+    const PlayerTrack& history = process_->tracks[track];
+    if (sequence <= history.earlier_sequence &&
+        (!process_->session.is_rejoin || history.is_released_earlier(sequence))) {
       shard_.record.violations.add_violation(
           Promise::skip, "skip_logged_twice",
           {now, node_, sequence, "released in an earlier session", track});
@@ -320,9 +337,18 @@ class PlayerRecorder final : public SenderRecorder {
       supply.confirm_subscription(now, stripe.session_id);
     }
     // Fog nodes are untrusted: their stripes prove a chunk only once its signature can be verified.
-    if (has_key && (is_from_edge || count == data_stripe_count)) {
+    if (has_key && (is_from_edge || (count == data_stripe_count && !is_input_discarded(now)))) {
       record_named_chunk(now, stripe.track_id, sequence);
     }
+  }
+
+  // True at the end of a browser's long pause, when the harness hands over its socket buffer.
+  [[nodiscard]] bool is_input_discarded(RunTime now) const {
+    return description_.is_browser &&
+           std::ranges::any_of(description_.outages, [&](const Outage& outage) {
+             return outage.kind == OutageKind::pause && outage.end == now &&
+                    now - outage.start >= max_browser_suspension;
+           });
   }
 
   void record_latest_sequence(RunTime now, NodeIndex edge, const EdgeStatus& status) {
@@ -351,9 +377,9 @@ class PlayerRecorder final : public SenderRecorder {
   void store_session(SessionRecord session) {
     for (const Segment& segment : session.segments) {
       PlayerTrack& track = process_->tracks[segment.track];
-      track.earlier_sequence = std::max(track.earlier_sequence, track.played_sequence);
+      for (const SequenceRange& range : segment.played_ranges) track.add_earlier_range(range);
       for (const SkipRecord& skip : segment.skips) {
-        track.earlier_sequence = std::max(track.earlier_sequence, skip.sequence);
+        track.add_earlier_range({skip.sequence, skip.sequence});
       }
     }
     session.stray_stream = stray_stream_;
@@ -486,7 +512,10 @@ class PlayerRecorder final : public SenderRecorder {
 
   void check_rejection(RunTime now, const EdgeStatus& status) {
     RunTime& rejection_time = process_->rejection_time;
-    const bool is_rejected = !status.is_admitted && process_->session.admission_time;
+    const std::optional<RunTime> admission_time = process_->session.admission_time;
+    const bool is_rejected = !status.is_admitted && admission_time;
+    // A delayed answer to the join says nothing about the session that has begun since.
+    if (is_rejected && process_->contacts.get_request_time(status) < admission_time) return;
     rejection_time = is_rejected ? std::min(rejection_time, now) : never;
     if (now - rejection_time <= shard_.description.playout_deadline) return;
     rejection_time = never;
@@ -568,7 +597,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   std::unique_ptr<Process> process_;
   std::optional<StrayStream> stray_stream_;
-  bool has_slow_line_ = has_slow_line(shard_.description, node_);
+  bool has_slow_line_ = has_slow_line(shard_.description, node_, shard_.description.get_lowest_track());
 };
 
 }  // namespace

@@ -59,6 +59,8 @@ void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
       std::ranges::find(subscriptions_, update.session_id, &Subscription::session_id);
   if (known != subscriptions_.end()) {
     if (update.ticket && known->fog == fog && known->serial == update.ticket->serial) return;
+    // A node that gave notice long ago may still be sending, and misses a leave that is lost.
+    if (update.is_leaving) known->has_ended = false;
     end_subscription(now, *known);
     subscriptions_.erase(known);
   }

@@ -41,6 +41,7 @@ struct DelaySpike {
   RunTime start{};
   RunTime end = never;
   Duration delay{};
+  bool is_cpu_limit = false;  // The node's pauses cause the delay, and not its link.
 };
 
 struct NodeDescription {

@@ -231,6 +231,38 @@ class SessionChecker {
     longest_gap = std::max(longest_gap, gap_);
   }
 
+  // The lowest track, down from the segment's, that no rendition outage has stopped in `span`.
+  [[nodiscard]] TrackId find_lowest_live_track(Period span) const {
+    TrackId track = description_.get_lowest_track();
+    while (track > segment_->track &&
+           is_track_stopped(description_, record_, catalogs_[track.value], span)) {
+      --track.value;
+    }
+    return track;
+  }
+
+  // True if `session` played the chunk of the current track, or logged its skip by `time`.
+  [[nodiscard]] bool has_released(const SessionRecord& session, SequenceNumber sequence,
+                                  RunTime time) const {
+    return std::ranges::any_of(session.segments, [&](const Segment& segment) {
+      if (segment.track != segment_->track) return false;
+      const auto skip = std::ranges::find(segment.skips, sequence, &SkipRecord::sequence);
+      return segment.has_played(sequence) || (skip != segment.skips.end() && skip->time <= time);
+    });
+  }
+
+  // A player that is readmitted at once releases a part of its gap in each of the two sessions.
+  [[nodiscard]] bool is_released_across_rejoin(const SessionRecord& session,
+                                               const CatalogChunk& chunk) const {
+    const std::vector<SessionRecord>& sessions = record_.sessions;  // By node and join time.
+    const std::size_t index = &session - sessions.data();
+    if (session.is_rejoin && has_released(sessions[index - 1], chunk.sequence, never)) return true;
+    if (index + 1 == sessions.size() || !sessions[index + 1].is_rejoin) return false;
+    const SessionRecord& next = sessions[index + 1];
+    return has_released(next, chunk.sequence,
+                        next.admission_time.value_or(never) + skip_logging_timeout);
+  }
+
   void count_skip(const SessionRecord& session, const CatalogChunk& chunk) {
     if (chunk.t0 >= session.end_time) return;  // Logged while the player waited to rejoin.
     if (!is_counted(session, chunk)) {
@@ -242,7 +274,9 @@ class SessionChecker {
     extend_gap(chunk.span);
     SecondRecord& second = record_.seconds[chunk.t0 / 1s];
     ++second.delays_ms.infinite_count;
-    if (has_slow_line(description_, session.node)) ++second.slow_line_delays_ms.infinite_count;
+    if (has_slow_line(description_, session.node, find_lowest_live_track(chunk.span))) {
+      ++second.slow_line_delays_ms.infinite_count;
+    }
     if (is_impaired(description_, session.node, {chunk.t0, get_deadline(chunk)})) {
       ++results_.impaired_skip_count;
     }
@@ -285,6 +319,7 @@ class SessionChecker {
   // The player released a later chunk, after `range_count` played ranges.
   void check_omitted_chunk(const SessionRecord& session, const CatalogChunk& chunk,
                            std::size_t range_count) {
+    if (is_released_across_rejoin(session, chunk)) return;
     const bool has_origin_failed =
         std::ranges::any_of(record_.origin_outages,
                             [&](const OriginOutage& entry) { return entry.outage.end > chunk.t0; });
@@ -310,7 +345,7 @@ class SessionChecker {
     const RunTime logging_deadline =
         std::max(get_deadline(chunk), chunk.edge_time + description_.playout_deadline) +
         skip_logging_timeout;
-    if (session.end_time <= logging_deadline) return;
+    if (session.end_time <= logging_deadline || is_released_across_rejoin(session, chunk)) return;
     const std::string_view fault = find_logging_fault(session, chunk);
     if (fault.empty()) return;
     add_violation("skip_not_logged", session, get_deadline(chunk), chunk.sequence,

@@ -83,6 +83,7 @@ struct SkipRecord {
   std::vector<EdgeRefusal> refusals;
   std::vector<EdgeRequest> requests;
   DeliveredStripes delivered;
+  Duration current_path_rtt{};  // path_rtt with the delay spikes in force at `time`.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.sequence);
@@ -91,6 +92,7 @@ struct SkipRecord {
     visit(4, self.refusals);
     visit(5, self.requests);
     visit(6, self.delivered);
+    visit(7, self.current_path_rtt);
   }
 };
 

@@ -47,10 +47,10 @@ class SkipChecker {
         deadline_(skip.chunk.t0 + description.playout_deadline) {}
 
   bool check_skip() {
-    if (chunk_.is_t0_exact && skip_.time < deadline_ - skip_.path_rtt) {
+    if (chunk_.is_t0_exact && skip_.time < deadline_ - skip_.current_path_rtt) {
       add_violation({"skip_before_deadline", fmt::format("{} ms early; the path RTT is {} ms",
                                                          to_milliseconds(deadline_ - skip_.time),
-                                                         to_milliseconds(skip_.path_rtt))});
+                                                         to_milliseconds(skip_.current_path_rtt))});
       return true;
     }
     std::optional<SkipFault> fault = find_fault(false);

@@ -77,7 +77,10 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
              std::min(1.0, faults.max_rate_mbps / plan.world.get_node(action.node).rate_mbps));
   const Duration delay =
       faults.extra_delay + scale_duration(faults.cpu_period, 1 - faults.run_fraction);
-  if (delay > 0us) node.delay_spikes.push_back({action.time, plan.get_event_end(action), delay});
+  if (delay > 0us) {
+    node.delay_spikes.push_back(
+        {action.time, plan.get_event_end(action), delay, faults.run_fraction < 1});
+  }
   if (faults.run_fraction < 1) {
     node.cpu_limits.push_back(
         {action.time, plan.get_event_end(action), checker::OutageKind::pause});

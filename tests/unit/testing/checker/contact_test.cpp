@@ -181,6 +181,67 @@ TEST_F(GracePeriodTest, AReturningPlayerMustSayThatItWaits) {
   EXPECT_EQ(find_violations("admission"), (RuleCounts{{"wait_not_reported", 1}}));
 }
 
+TEST_F(GracePeriodTest, OnlyRejectionsOfRequestsAfterTheAdmissionMustBeReported) {
+  for (const RunTime send_time : {-1ms, 1ms}) {
+    freeze_player(11s);
+    trace_message(player, 4s, Direction::received, second_edge,
+                  EdgeStatus{.echoed_send_time = send_time + 1h});
+    exchange_update(11s, false);
+    EXPECT_EQ(find_violations("admission")["wait_not_reported"], send_time < 0s ? 0 : 1);
+  }
+}
+
+TEST_F(GracePeriodTest, AReadmittedPlayerMustReleaseEachChunkOfItsGapOnceAndPromptly) {
+  // Chunks 60 to 89 are logged before the readmission, and those from 48 to `end` after it.
+  const auto log_gap = [&](Duration delay, std::uint32_t end) {
+    const RunTime now = 11s + path_rtt;
+    freeze_player(11s);
+    exchange_update(11s, true);
+    for (std::uint32_t index = 60; index < 90; ++index) {
+      get_node(player).record_skip(now, get_sequence(index), SkipReason::deadline);
+    }
+    get_node(player).record_notice(now, PlayerNotice::admitted);
+    skip_chunks(now + delay, end);
+    play_chunks(player, 90, end_index, 200ms, now + delay);
+    return find_violations("skip");
+  };
+  EXPECT_THAT(log_gap(1s, 60), IsEmpty());
+  EXPECT_EQ(log_gap(1001ms, 60), (RuleCounts{{"skip_not_logged", 12}}));
+  EXPECT_GT(log_gap(1s, 59)["skip_not_logged"], 0);
+  EXPECT_EQ(log_gap(1s, 61), (RuleCounts{{"skip_logged_twice", 1}}));
+}
+
+TEST_F(GracePeriodTest, AChunkOfTheGapThatPlaysAfterTheReadmissionNeedsNoLogEntry) {
+  for (const std::uint32_t first_index : {48, 49}) {
+    freeze_player(11s);
+    exchange_update(11s, true);
+    get_node(player).record_notice(11s + path_rtt, PlayerNotice::admitted);
+    play_chunks(player, first_index, end_index, 200ms, 11s + path_rtt);
+    EXPECT_EQ(find_violations("skip")["skip_not_logged"], first_index - 48);
+  }
+}
+
+TEST_F(ScriptedRun, BufferedFogStripesNameAChunkUnlessABrowserWasSuspendedFor20Seconds) {
+  description.duration = 40s;
+  description.nodes[edge].outages = description.nodes[second_edge].outages = {{20s}};
+  const auto count_unlogged = [&](bool is_browser, RunTime resume_time, RunTime receive_time) {
+    description.nodes[player].is_browser = is_browser;
+    description.nodes[player].outages = {{10s, resume_time, OutageKind::pause}};
+    publish_chunks();
+    admit_player(player);
+    play_chunks(player, 0, 98);
+    for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
+      get_node(player).record_receive(receive_time, fog, create_fog_stripe(98, id));
+    }
+    get_node(player).record_notice(receive_time, PlayerNotice::gap);
+    return find_violations("skip")["skip_not_logged"];
+  };
+  EXPECT_EQ(count_unlogged(true, 30s, 30s), 0);
+  EXPECT_EQ(count_unlogged(false, 30s, 30s), 1);
+  EXPECT_EQ(count_unlogged(true, 29999ms, 29999ms), 1);
+  EXPECT_EQ(count_unlogged(true, 30s, 30001ms), 1);
+}
+
 TEST_F(GracePeriodTest, OnlyAChunkAfterTheReturnImpliesAReadmission) {
   for (const std::uint32_t index : {109, 110}) {
     freeze_player(11s);

@@ -41,10 +41,10 @@ class RenditionTest : public ScriptedRun {
   }
 
   // The input of the high track is missing in `outage`.
-  void start_run(Period outage = {}) {
+  void start_run(Period outage = {}, Duration input_delay = {}) {
     outage_ = outage;
     if (outage.end > outage.start)
-      get_recorder().record_input_outage(origin, high, outage.start, outage.end);
+      get_recorder().record_input_outage(origin, high, outage.start + input_delay, outage.end);
     for (const TrackId track : {high, low}) {
       for (RunTime time{}; time < end_time; time += get_interval(track)) {
         if (track == high && outage.start <= time && time < outage.end) continue;
@@ -386,6 +386,29 @@ TEST_F(RenditionTest, DetectsLoweringForAnInputOutageThatLeftNoGap) {
   play_track(low, 10s, 14s);
   play_track(high, 14s, end_time);
   EXPECT_EQ(find_violations(), (RuleCounts{{"rendition_lowered", 1}}));
+}
+
+TEST_F(RenditionTest, AnOutageStopsTheOfferedTrackEarlierOnlyWithinAnEncoderStall) {
+  for (const RunTime stall_end : {2900ms, 3100ms}) {
+    description.encoder_stalls = {{200ms, stall_end}};
+    start_run({200ms, 20s}, 2800ms);
+    play_track(low, 5s, end_time);
+    EXPECT_EQ(find_violations("skip").empty(), stall_end > 3s);
+  }
+}
+
+TEST_F(RenditionTest, ALineIsSlowIfItCarriesOnlyATrackThatHasStopped) {
+  const auto are_others_timely = [&](Bitrate downlink, bool has_outage) {
+    description.nodes[player].true_cap = downlink;
+    if (has_outage) get_recorder().record_input_outage(origin, low, 0s, never);
+    join_second_player(high, 0s);
+    admit_player(player);
+    play_track(high, 0s, 10s);
+    return !finish_run()["delay_ms"]["worst_window_p99_without_slow_lines"].is_null();
+  };
+  EXPECT_TRUE(are_others_timely({70'000}, true));
+  EXPECT_FALSE(are_others_timely({70'000}, false));
+  EXPECT_FALSE(are_others_timely({120'000}, true));
 }
 
 TEST_F(RenditionTest, DetectsAJoinAheadOfALoweredPlayer) {

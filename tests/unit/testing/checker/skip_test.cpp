@@ -80,6 +80,19 @@ TEST_F(SkipTest, DetectsAnEarlierSkip) {
   EXPECT_EQ(skip_chunk(12s - path_rtt - 1us), (RuleCounts{{"skip_before_deadline", 1}}));
 }
 
+TEST_F(SkipTest, OnlyALinksDelaySpikeInForceLengthensTheRttOfAnEarlySkip) {
+  const auto count_early_skips = [&](DelaySpike spike) {
+    finish_run();
+    description.nodes[player].delay_spikes = {spike};
+    SetUp();
+    return skip_chunk(11800ms - path_rtt)["skip_before_deadline"];
+  };
+  EXPECT_EQ(count_early_skips({9s, 13s, 200ms}), 0);
+  EXPECT_EQ(count_early_skips({9s, 13s, 199ms}), 1);
+  EXPECT_EQ(count_early_skips({9s, 11s, 200ms}), 1);
+  EXPECT_EQ(count_early_skips({.start = 9s, .end = 13s, .delay = 200ms, .is_cpu_limit = true}), 1);
+}
+
 TEST_F(SkipTest, DetectsThatTheRequestCameTooLate) {
   request_repair(edge, 12s - path_rtt + 1us);
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"no_edge_asked", 1}}));

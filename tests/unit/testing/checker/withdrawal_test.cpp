@@ -11,6 +11,8 @@ class WithdrawalTest : public ScriptedRun {
  protected:
   static constexpr std::size_t stripe_wire_size = 52;
 
+  WithdrawalTest() { description.nodes[player].true_cap = {1'000'000}; }
+
   // The player holds all 20 stripes until 15 s. The edge sends those of the first `sent_count`
   // chunks, and those from `resume_index` on.
   void grant_direct_stripes(std::uint32_t sent_count = 150, std::uint32_t resume_index = 150) {
@@ -156,6 +158,34 @@ TEST_F(WithdrawalTest, AnExcusedWithdrawalFreesNoRoomForAJoin) {
     accept_join(16s);
     EXPECT_EQ(find_violations("admission"),
               (is_restored ? RuleCounts{} : RuleCounts{{"join_took_withdrawn_room", 1}}));
+  }
+}
+
+TEST_F(WithdrawalTest, NoRoomIsOwedToAPlayerWhoseLinkStaysBelowTheLowestTrack) {
+  description.nodes[edge].slowdowns = {{10s, never, 0.005}};
+  description.nodes[player].true_cap = {160'000};
+  const auto count_violations = [&](RateChange slowdown) {
+    description.nodes[player].slowdowns = {slowdown};
+    grant_direct_stripes(145);
+    withdraw_direct_stripes();
+    accept_join(16s);
+    return find_violations("admission")["join_took_withdrawn_room"];
+  };
+  EXPECT_EQ(count_violations({15s, never, 0.49}), 0);
+  EXPECT_EQ(count_violations({15s, never, 0.5}), 1);
+  EXPECT_EQ(count_violations({15s, 19s, 0.49}), 1);
+}
+
+TEST_F(WithdrawalTest, ASubscriptionThatThePlayerHasLeftIsNeededOnlyWithoutAReplacement) {
+  for (const bool is_replaced : {false, true}) {
+    stop_subscription(std::nullopt);
+    trace_message(player, 1s, Direction::received, fog,
+                  SubscriptionStatus{.state = SubscriptionState::ending, .session_id = 1});
+    if (is_replaced) replace_stripes(2s);
+    // The node has resumed the subscription, and does not receive the leave.
+    trace_message(player, 9s, Direction::sent, fog,
+                  SubscriptionUpdate{.session_id = 1, .is_leaving = true});
+    EXPECT_EQ(find_violations("admission")["fog_stripe_stopped"], is_replaced ? 0 : 1);
   }
 }
 
