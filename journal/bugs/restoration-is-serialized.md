@@ -9,4 +9,4 @@ without room.
 
 **Fix.** None was tried. A viewer needs that stream until it has found fog nodes, so a smaller reservation risks skips.
 
-**Test.** `scenarios/known-bugs/random-9602659.toml`, expected to fail.
+**Test.** `scenarios/known-bugs/transient-9602659.toml`, expected to fail.

@@ -7,6 +7,7 @@ import time
 import pytest
 from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
 from media_streams import FFMPEG, SMALL_CLUSTER, UdpEncoder, read_frames, start_http_player
+from open_bugs import OpenBugError
 from operator_commands import Operator, find_free_port
 from page_streams import encode_multilingual_stream
 from processes import wait_until
@@ -14,10 +15,6 @@ from test_packager import send_viewers_to_cache
 from test_player_page import select_option, wait_for_frames, wait_for_text
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 500".split()
-
-
-class OpenBugError(Exception):
-    """The expected failure, as opposed to a failure of the test's setup."""
 
 
 @pytest.mark.xfail(raises=OpenBugError, reason="hung-packager-stops-clients.md")

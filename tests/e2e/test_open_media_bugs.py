@@ -9,26 +9,30 @@ from media_streams import (
     read_frames,
     remove_repeated_headers,
 )
+from open_bugs import OpenBugError
 from operator_commands import find_free_port
 from repackaging import RelayOutput, decode_hashes
 from test_contribution import get_origin_metric
 from test_rendition_splicing import encode_rendition
 
 
-@pytest.mark.xfail(reason="journal/bugs/wrong-frames-in-unusual-streams.md")
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="wrong-frames-in-unusual-streams.md")
 def test_switch_between_open_gops_shows_only_source_pictures(tmp_path):
     renditions = [encode_rendition("h264_open_gop", options) for options in ("", "-crf 35")]
     output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
-    assert set(decode_hashes(output.transport_stream)) <= set(decode_hashes(*renditions))
+    wrong_hashes = set(decode_hashes(output.transport_stream)) - set(decode_hashes(*renditions))
+    if wrong_hashes:
+        raise OpenBugError(f"{len(wrong_hashes)} decoded pictures are in no source")
 
 
-@pytest.mark.xfail(reason="journal/bugs/input-state-unknown-to-origin.md")
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="input-state-unknown-to-origin.md")
 def test_origin_that_starts_after_the_only_codec_headers_plays(tmp_path):
     frames = remove_repeated_headers(read_frames(encode_stream(tmp_path / "source.ts")), H264)
-    assert RelayOutput(tmp_path, b"".join(frames[KEYFRAME_INTERVAL:])).transport_stream
+    if not RelayOutput(tmp_path, b"".join(frames[KEYFRAME_INTERVAL:])).transport_stream:
+        raise OpenBugError("the output is empty")
 
 
-@pytest.mark.xfail(reason="journal/bugs/any-udp-sender-becomes-backup.md")
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="any-udp-sender-becomes-backup.md")
 def test_stray_udp_sender_does_not_replace_a_paused_encoder(start_cluster, tmp_path):
     frames = read_frames(encode_stream(tmp_path / "source.ts"))[:25]
     port = find_free_port()
@@ -39,4 +43,7 @@ def test_stray_udp_sender_does_not_replace_a_paused_encoder(start_cluster, tmp_p
     stray_encoder = UdpEncoder(port)
     stray_encoder.sockets[0].bind(("127.0.0.2", 0))
     stray_encoder.send_frames(frames)
-    assert get_origin_metric(cluster, "ingest_sender_changes_total") == 1
+    change_count = get_origin_metric(cluster, "ingest_sender_changes_total")
+    if change_count > 1:
+        raise OpenBugError("the stray sender became active")
+    assert change_count == 1
