@@ -15,6 +15,7 @@ TEST(RepairServiceTest, PromotesQueuedCatchUpThatIsRequestedAgainAsARepairOfItsT
   EdgeContext context{make_edge_config(), network, listener, now};
   PlayerSessions sessions{context};
   const PeerIndex peer = 0;
+  open_viewer_channel(now, context, network, peer);
   sessions.get_session(peer).state = SessionState::streaming;
   sessions.get_session(peer).track = context.tracks.find_track({});
   const auto sequence = SequenceNumber::from_parts(1, 5);
