@@ -41,15 +41,11 @@ def generate_severe_event(generator: random.Random, bitrate_mbps: float) -> Tabl
             "delay_ms": generator.choice([50, 200, 800]),
         },
     ]
-    event = generator.choices(variants, weights=[3, 3, 1, 1])[0] | {
+    return generator.choices(variants, weights=[3, 3, 1, 1])[0] | {
         "at_s": draw_number(generator, 6, 20),
         "fraction": draw_number(generator, 0.1, 0.7),
         "duration_s": generator.choice([0, 2, 8]),
     }
-    # Origins that stay 800 ms apart have no quorum, so a spike must end.
-    if event["kind"] == "delay_spike" and event["duration_s"] == 0:
-        event["duration_s"] = 8
-    return event
 
 
 def add_ladder(scenario: Table, severe: bool) -> None:

@@ -47,6 +47,26 @@ def test_scenario_meets_its_floors(tmp_path, name):
         assert mean(report[key] for report in reports.values()) >= floors[key], key
 
 
+class MissedFloorError(Exception):
+    """A valid run's figure is below its floor."""
+
+
+# The mark is not strict: any change of a role moves these figures to either side of their floors.
+@pytest.mark.xfail(raises=MissedFloorError, reason="journal/bugs/tests-miss-strict-limits.md")
+@pytest.mark.parametrize(
+    ("name", "min_carried_count", "min_skip_free_fraction"),
+    [("fog-short-of-cpu", 90, 0.75), ("many-sites-down", 87, 0.96)],
+)
+def test_first_seed_meets_the_strict_floors(
+    tmp_path, name, min_carried_count, min_skip_free_fraction
+):
+    _, report = run_stress(tmp_path, name, "--seed", 1)
+    assert report["valid"]
+    carried_count, skip_free_fraction = report["players"]["carried"], report["skip_free_fraction"]
+    if carried_count < min_carried_count or skip_free_fraction < min_skip_free_fraction:
+        raise MissedFloorError(f"{carried_count=}, {skip_free_fraction=}")
+
+
 @pytest.mark.parametrize("seed", [1, 101])
 def test_nodes_find_sites_beyond_their_first_four(tmp_path, seed):
     exit_code, report = run_stress(tmp_path, "many-sites-down", "--seed", seed)

@@ -1,5 +1,6 @@
 #include "roles/player/renditions/rendition_policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace fogrelay::player {
@@ -69,6 +70,15 @@ TEST(RenditionPolicyTest, AnswersAnOffer) {
         .current_rate = from_kbps(2400), .admitted_rate = admitted, .rtt = 100ms};
     EXPECT_EQ(choose_answer(state, test.limit, test.offer, 2s), test.expected_answer) << test.name;
   }
+}
+
+// Expected to fail: journal/bugs/tests-miss-strict-limits.md
+TEST(RenditionPolicyTest, PlayerThatIs1800MsLateReturnsToItsEntitlement) {
+  const RenditionState state{
+      .current_rate = from_kbps(500), .admitted_rate = from_kbps(2400), .playback_delay = 1800ms};
+  const OfferState offer{.target_rate = from_kbps(2400), .is_usable = true, .wait_duration = 700ms};
+  const OfferAnswer answer = choose_answer(state, get_rate_limit(state, 2s), offer, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, OfferAnswer::take), "OfferAnswer::take");
 }
 
 TEST(RenditionPolicyTest, LatePlayerReturnsToItsEntitlementOnceItsTrackHasStarted) {
