@@ -97,8 +97,7 @@ RunTime find_next_link_change(const RunDescription& description, const SessionRe
 
 bool has_slow_line(const RunDescription& description, NodeIndex player, TrackId track) {
   return static_cast<double>(description.nodes[player].true_cap.bits_per_second) <
-         max_draw_ratio *
-             get_peak_wire_rate(description, {-never, -never}, track);
+         max_draw_ratio * get_peak_wire_rate(description, {-never, -never}, track);
 }
 
 bool is_supply_intact(const RunDescription& description, Period period) {

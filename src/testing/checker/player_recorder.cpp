@@ -25,8 +25,8 @@ struct PlayerTrack {
   // When the highest named chunk rose. Only the first entry may be older than the playout deadline.
   std::vector<std::pair<RunTime, SequenceNumber>> naming_times{{-never, {}}};
   EpochHistory named_epochs;
-  SequenceNumber played_sequence;   // The highest.
-  SequenceNumber earlier_sequence;  // The highest that a finished session released.
+  SequenceNumber played_sequence;             // The highest.
+  SequenceNumber earlier_sequence;            // The highest that a finished session released.
   std::vector<SequenceRange> earlier_ranges;  // All that finished sessions released.
 
   void add_earlier_range(SequenceRange range) {
@@ -597,7 +597,8 @@ class PlayerRecorder final : public SenderRecorder {
 
   std::unique_ptr<Process> process_;
   std::optional<StrayStream> stray_stream_;
-  bool has_slow_line_ = has_slow_line(shard_.description, node_, shard_.description.get_lowest_track());
+  bool has_slow_line_ =
+      has_slow_line(shard_.description, node_, shard_.description.get_lowest_track());
 };
 
 }  // namespace
