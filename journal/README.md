@@ -164,6 +164,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
 - [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
+- [unmerged](unmerged.md): Fixes that are written, but not merged.
 
 ## Bugs
 
@@ -199,20 +200,29 @@ model testers and a code review made at that commit.
 ### Delivery
 
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
+- [burst-after-stall-counts-as-rate](bugs/burst-after-stall-counts-as-rate.md): The burst after an encoder stall counted as 70 times the stream's rate.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
+- [cut-within-reserve-causes-skips](bugs/cut-within-reserve-causes-skips.md): A cut of 5% can cause skips although the reserve covers it. *Open.*
+- [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stops all joins for 12 s if a few viewers skip. *Open.*
+- [delay-step-after-queue-lowers-capacity](bugs/delay-step-after-queue-lowers-capacity.md): A delay step of 50 ms soon after a queue lowered an edge's capacity to 1%.
 - [distant-player-declines-every-switch](bugs/distant-player-declines-every-switch.md): A player with a long round trip declined every switch, even while it had no video.
 - [drain-never-ends-in-break](bugs/drain-never-ends-in-break.md): While the encoder was off, a drain never ended, and every fog node held two feeds.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
+- [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
+- [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A delay spike can still lower a capacity estimate or a viewer. *Open.*
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): Edges may admit viewers while players that reach only fog nodes skip. *Open.*
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
 - [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
+- [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge can admit viewers for seconds after it has become overloaded. *Open.*
+- [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
 - [player-stays-with-edge-behind-mtu-black-hole](bugs/player-stays-with-edge-behind-mtu-black-hole.md): Players stayed with an edge whose large packets were lost, and skipped although another edge was idle.
 - [players-leave-working-fog-nodes](bugs/players-leave-working-fog-nodes.md): If UDP was blocked only to the edges, players left their working fog nodes and starved.
 - [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
+- [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm can outlast its fault. *Open.*
 - [repeated-timestamps-keep-stopped-rendition](bugs/repeated-timestamps-keep-stopped-rendition.md): After an encoder restart, viewers stayed on a stopped rendition for up to 32 keyframes.
 - [restart-in-break-admits-joins](bugs/restart-in-break-admits-joins.md): A restart of the origin and the edges during a break admitted joins into admitted players' bandwidth.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
@@ -220,7 +230,9 @@ model testers and a code review made at that commit.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
 - [restarted-edge-forgets-default-stream](bugs/restarted-edge-forgets-default-stream.md): After `end-match`, an edge that restarted without an origin told viewers to wait.
 - [restarted-edge-forgets-entitlements](bugs/restarted-edge-forgets-entitlements.md): An edge that restarted while the highest rendition was stopped forgot the entitlements to it.
+- [restoration-is-serialized](bugs/restoration-is-serialized.md): Small edges restore only one or two lowered viewers per keyframe. *Open.*
 - [returning-viewer-blocks-all-joins](bugs/returning-viewer-blocks-all-joins.md): A returning viewer of a track without input blocked every join, and stayed on that track.
+- [short-faults-on-full-ladder](bugs/short-faults-on-full-ladder.md): Short faults make the viewers of a full ladder skip. *Open.*
 - [silent-fog-node-never-demoted](bugs/silent-fog-node-never-demoted.md): A fog node that answered but lost its stripes was never demoted.
 - [single-remaining-rendition-strands-viewers](bugs/single-remaining-rendition-strands-viewers.md): Viewers of a removed rendition were stranded if their stream was left with one rendition.
 - [skips-unlogged-at-match-end](bugs/skips-unlogged-at-match-end.md): A player that was offline at `end-match` never logged the chunks that it had missed.
@@ -284,6 +296,7 @@ model testers and a code review made at that commit.
 - [nodes-counted-twice-after-new-site](bugs/nodes-counted-twice-after-new-site.md): Fog nodes that were off while a site was added counted twice in `status`.
 - [old-operator-file-gives-partial-totals](bugs/old-operator-file-gives-partial-totals.md): `status` and `fleet export` silently omitted a site that the operator file lacked.
 - [one-stopped-stream-raises-no-alert](bugs/one-stopped-stream-raises-no-alert.md): No alert fired if one of several streams stopped.
+- [operator-figures-mislead](bugs/operator-figures-mislead.md): The operations page, `status` and the bench summary had misleading figures.
 - [overflow-url-in-public-cluster-file](bugs/overflow-url-in-public-cluster-file.md): `configure` put `overflow_url` into the public `cluster.toml`.
 - [overwritten-prefix-database-kills-scheduler](bugs/overwritten-prefix-database-kills-scheduler.md): Overwriting an `.mmdb` prefix file during a reload killed the scheduler.
 - [own-host-name-unreachable](bugs/own-host-name-unreachable.md): A server could not reach another on its own machine by the machine's name.
@@ -330,6 +343,7 @@ model testers and a code review made at that commit.
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
 - [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.
 - [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
+- [dead-standby-edges](bugs/dead-standby-edges.md): A player whose standby edges were dead skipped chunks without having asked a second live edge.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *Open.*
 - [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
@@ -355,6 +369,41 @@ model testers and a code review made at that commit.
 - [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Open GOPs and unaligned PES packets give wrong frames at a switch or a skip. *Open.*
+
+### Page and packager
+
+- [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
+- [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
+- [ended-page-never-reloads-addresses](bugs/ended-page-never-reloads-addresses.md): A page between two matches never reloaded cluster.json.
+- [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): Under CPU starvation, the HLS page in Firefox steps back or shows a wrong delay. *Open.*
+- [firefox-never-retries-hls-download](bugs/firefox-never-retries-hls-download.md): In Firefox, one failed download of hls.js stopped the overflow permanently.
+- [firefox-websocket-keeps-bandwidth](bugs/firefox-websocket-keeps-bandwidth.md): Firefox over a WebSocket keeps its bandwidth for 18 s after a navigation. *Open.*
+- [hls-part-exceeds-target](bugs/hls-part-exceeds-target.md): An HLS part is longer than the part target if frames are missing after it. *Open.*
+- [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hangs delays the requests that reach it by 13 s. *Open.*
+- [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifts, has lost frames or is converted differs between two packagers under one name. *Open.*
+- [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
+- [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions. *Open.*
+- [overflow-never-restarts](bugs/overflow-never-restarts.md): A waiting page never restarted the overflow after an ended playlist or a CDN outage.
+- [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
+- [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
+- [packager-outage-reuses-part-names](bugs/packager-outage-reuses-part-names.md): After a short outage of one packager, an immutable name had different video in two packagers.
+- [page-controls-show-wrong-state](bugs/page-controls-show-wrong-state.md): The page's controls and messages were wrong in six cases.
+- [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
+- [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
+- [restarted-packager-lacks-audio-playlists](bugs/restarted-packager-lacks-audio-playlists.md): FFmpeg stopped at a packager's restart if the encoder now had fewer audio tracks.
+- [restarted-packager-lacks-earlier-segments](bugs/restarted-packager-lacks-earlier-segments.md): A packager that restarts after an origin failover or after `end-match` lacks the segments from before it. *Open.*
+- [restarted-packager-serves-break](bugs/restarted-packager-serves-break.md): A restarted packager served the video from between two matches.
+- [rolling-packager-restart-stops-cdn](bugs/rolling-packager-restart-stops-cdn.md): A rolling restart of two packagers took the CDN down for 7 s.
+- [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and a second language, the page of `fogrelay play` freezes again after a pause of the encoder. *Open.*
+- [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
+- [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
+- [websocket-resumes-late](bugs/websocket-resumes-late.md): A page on wss:// resumed late after an outage. *Open.*
+- [websocket-uses-old-host-name](bugs/websocket-uses-old-host-name.md): A page on wss:// never reached a site whose host name had changed.
+
+### Tests
+
+- [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
+- [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Several tests and checker rules are looser than they first were. *Open.*
 
 ## Reports of past runs
 

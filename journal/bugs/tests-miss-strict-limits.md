@@ -11,13 +11,13 @@ Status: open. Area: Tests.
 | Check | State |
 |---|---|
 | Delay spikes of random schedules | Restored: they may be permanent. 7 of 30 schedules with such a spike break a rule, and are not traced |
-| The tests' `Encoder` | It catches up after any delay but a measured host stall |
-| Lateness on sockets, the displayed delay, the household's delay, `find_contiguous_run` and the skip counters | The looser assertions remain. A run that may have needed one is an expected failure (`strict_limits.py`). Excused losses are still not tied to the stall's position |
-| The smoke scenario with the default thread count | Runs again; an expected failure if it is late |
+| The tests' `Encoder` | Not restored. [A patch](../unmerged.md) is untested |
+| Lateness on sockets, the displayed delay, the household's delay, `find_contiguous_run` and the skip counters | Not restored. [A patch](../unmerged.md) is untested |
+| The smoke scenario with the default thread count | Not restored. [A patch](../unmerged.md) is untested |
 | `fog-short-of-cpu` (0.75) and `many-sites-down` (87) on seed 1 | Both hold now. Any change of a role moves them, so a miss is an expected failure |
 | A player that is 1.8 s late | Still declines its restoration: an expected failure |
 | Chromium's priority | Not restored |
 | `delivered_chunk_skipped` for fog stripes, the three excuses of [rare-failures.md](../rare-failures.md), and the edge's stated entitlement | Not restored, and without a test |
 
-**Test.** `test_smoke_scenario_is_valid_on_sockets_with_the_default_thread_count`, `test_first_seed_meets_the_strict_floors` and
+**Test.** `test_first_seed_meets_the_strict_floors` and
 `PlayerThatIs1800MsLateReturnsToItsEntitlement`.
