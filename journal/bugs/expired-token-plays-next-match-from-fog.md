@@ -34,8 +34,7 @@ a stopped rendition. The catalog now names those too.
 
 ## Costs and limits
 
-- A released edge's leases count as those of serial 0. If a match changes in the middle of an upgrade, that edge's viewers
-  need a valid token once more when they move to an upgraded edge.
+- A released edge's leases have no serial, and are [judged by their time](released-edge-lease-ends-running-match.md).
 - A valid viewer whose channel was opened by a lease sees `ended` after an immediate change, and joins again within 5 s.
 - Fog nodes know no matches, and schedulers no catalog. A modified player can still get ciphertext that it cannot decrypt.
 

@@ -70,6 +70,20 @@ Authentication compare_token(const Credential& credential, const KeyRing& ring,
   return Denial{DenialCause::wrong_key};
 }
 
+// The leases of earlier releases have no serial. Assigns `match` to the holder of such a lease if
+// an edge has accepted its token since the start of `match`.
+void infer_lease_match(const ServerConfig& config, Principal& holder, const MatchId& match) {
+  if (holder.token_expiry != Duration::min() || !holder.match || holder.match->serial != 0 ||
+      !holder.match->covers_match({.stream_id = match.stream_id})) {
+    return;
+  }
+  const auto start = config.match_start_times->find(match.stream_id);
+  if (start != config.match_start_times->end() &&
+      config.get_wall_time(holder.access_expiry) - lease_access_duration >= start->second) {
+    holder.match = match;
+  }
+}
+
 }  // namespace
 
 Authentication authenticate_peer(const ServerConfig& config, TimePoint now, PeerRole role,
@@ -104,11 +118,16 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
   const auto has_joined = [&](const Principal& principal) {
     return principal.match && principal.match->covers_match(match);
   };
+  infer_lease_match(config, viewer, match);
   if (!has_joined(viewer)) {
-    const std::optional<Principal> holder = authenticate_lease(config, now, lease);
+    std::optional<Principal> holder = authenticate_lease(config, now, lease);
+    if (holder) infer_lease_match(config, *holder, match);
     if (holder && holder->id == viewer.id && (has_joined(*holder) || !viewer.match)) {
       viewer.match = holder->match;
-      viewer.access_expiry = std::max(viewer.access_expiry, holder->access_expiry);
+      // A token for other streams does not extend the lease.
+      viewer.access_expiry = viewer.stream_access.allows_stream(holder->match->stream_id)
+                                 ? std::max(viewer.access_expiry, holder->access_expiry)
+                                 : holder->access_expiry;
     }
   }
   if (has_joined(viewer)) {

@@ -420,8 +420,12 @@ void ChannelServer::renew_access(TimePoint now, Channel& channel, const Credenti
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal != nullptr && principal->id == channel.peer.id) {
     const std::optional<MatchId> match = channel.peer.match;
+    const TimePoint access_expiry = channel.peer.access_expiry;
     static_cast<Principal&>(channel.peer) = *principal;
     if (match) channel.peer.match = match;
+    // A token for other streams does not extend the lease.
+    if (match && !principal->stream_access.allows_stream(match->stream_id))
+      channel.peer.access_expiry = access_expiry;
   } else {
     ++refused_renewal_count_;
   }

@@ -421,6 +421,55 @@ TEST_F(ChannelTest, EachMatchNeedsAValidToken) {
   EXPECT_EQ(client->get_denial_cause(), DenialCause::expired);
 }
 
+TEST_F(ChannelTest, LeaseWithoutASerialCoversAMatchThatStartedBeforeItsTokenWasAccepted) {
+  const std::uint64_t stream_id = derive_stream_id("main");
+  now = TimePoint{300s};
+  const Duration start_time = config.get_wall_time(now) - 100s;
+  (*config.match_serials)[stream_id] = 2;
+  (*config.match_start_times)[stream_id] = start_time;
+  const auto expect_access = [&](MatchId match, Duration token_time, MatchAccess expected) {
+    const Bytes lease = issue_lease(
+        config.keys->get_secret(),
+        {.viewer_id = 1, .access_expiry = token_time + lease_access_duration, .match = match});
+    Credential credential;
+    credential.kind = CredentialKind::lease;
+    credential.bytes = lease;
+    auto holder = std::get<Principal>(authenticate_peer(config, now, PeerRole::viewer, credential));
+    EXPECT_EQ(authorize_viewer(config, now, holder, stream_id, {}), expected);
+    Principal expired_viewer{.id = 1, .token_expiry = start_time};
+    EXPECT_EQ(authorize_viewer(config, now, expired_viewer, stream_id, lease), expected);
+  };
+  expect_access({}, start_time + 5s, MatchAccess::granted);
+  expect_access({stream_id, 0}, start_time + 5s, MatchAccess::granted);
+  expect_access({}, start_time - 5s, MatchAccess::needs_token);
+  expect_access({stream_id, 1}, start_time + 5s, MatchAccess::needs_token);
+  expect_access({derive_stream_id("other"), 0}, start_time + 5s, MatchAccess::needs_token);
+}
+
+TEST_F(ChannelTest, TokenForOtherStreamsDoesNotExtendALease) {
+  const std::uint64_t stream_id = derive_stream_id("main");
+  config.verify_viewer_token = [](std::string_view token, Duration) -> TokenVerdict {
+    return RestrictedViewer{"viewer", {std::string{token}}};
+  };
+  create_client(PeerRole::viewer, "main");
+  exchange_message("first");
+  ASSERT_EQ(server->authorize_peer(now, 0, stream_id), MatchAccess::granted);
+  const TimePoint expected_expiry = server->get_peer(0).access_expiry;
+  const Bytes lease = issue_current_lease();
+
+  now += 1s;
+  identity->replace_token("other");
+  exchange_message("second");
+  ASSERT_FALSE(server->get_peer(0).stream_access.allows_stream(stream_id));
+  EXPECT_EQ(server->get_peer(0).access_expiry, expected_expiry);
+
+  Principal reconnected{.id = server->get_peer(0).id,
+                        .access_expiry = now + lease_access_duration,
+                        .stream_access = server->get_peer(0).stream_access};
+  EXPECT_EQ(authorize_viewer(config, now, reconnected, stream_id, lease), MatchAccess::granted);
+  EXPECT_EQ(reconnected.access_expiry, expected_expiry);
+}
+
 TEST_F(ChannelTest, TokenOfEarlierLoginKeysJoinsNoMatchAndEndsNone) {
   const std::uint64_t stream_id = derive_stream_id("next");
   create_client(PeerRole::viewer, valid_token);

@@ -1,5 +1,6 @@
 // Which viewers play when tokens, accounts, matches and stream names change.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "transport/connection.h"
 #include "unit/roles/player/small_cluster.h"
@@ -235,6 +236,22 @@ TEST(ViewerAccessTest, TokenOfAnotherAccountStartsASessionOfThatAccount) {
   EXPECT_GT(count_played_chunks(cluster, player, 4s), 30);
 }
 
+// journal/bugs/account-change-drops-chunks-unlogged.md
+TEST(ViewerAccessTest, OpenBugEachChunkIsPlayedOrSkippedAcrossAnAccountChange) {
+  SmallCluster cluster({}, 40, 0);
+  TestNode& player = cluster.add_viewer("", make_jwt("alice"));
+  cluster.run_for(3500ms);
+  const SequenceNumber first_sequence = player.last_sequence;
+  player.played_count = player.skipped_count = 0;
+  for (const char* subject : {"bob", "carol", "dave"}) {
+    set_token(player, make_jwt(subject));
+    ASSERT_GT(count_played_chunks(cluster, player, 4300ms), 30);
+  }
+  const auto due_count = static_cast<int>(player.last_sequence.value - first_sequence.value);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.played_count + player.skipped_count, due_count),
+                          "due_count");
+}
+
 class StreamLimitFaultTest : public testing::Test {
  protected:
   TestNode& add_stream() { return cluster.add_viewer("", "account"); }
@@ -258,6 +275,25 @@ TEST_F(StreamLimitFaultTest, StopsTheLaterStreamAfterAnOutageOfAllSchedulers) {
     EXPECT_THAT(later.notices[PlayerNotice::access_denied], HasSubstr("too many streams"));
     cluster.remove_player(earlier);
   }
+}
+
+// journal/bugs/stream-limit-after-edge-outage.md
+TEST_F(StreamLimitFaultTest, OpenBugEarlierStreamContinuesAfterAnOutageOfAllEdges) {
+  TestNode& earlier = add_stream();
+  cluster.run_for(10s);
+  const TestNode& later = add_stream();
+  cluster.run_for(3s);
+  ASSERT_GT(later.played_count, 0);
+  for (TestNode* edge : cluster.get_edges()) edge->is_frozen = true;
+  cluster.run_for(35s);
+  for (TestNode* edge : cluster.get_edges()) edge->is_frozen = false;
+  // `later` is readmitted first.
+  earlier.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(5s);
+  earlier.filter_datagram = nullptr;
+  cluster.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.notices.contains(PlayerNotice::access_denied)),
+                          "access_denied");
 }
 
 TEST_F(StreamLimitFaultTest, HoldsWhileTheAccountsSchedulerIsDown) {
