@@ -88,7 +88,10 @@ void InputPipeline::set_preferred_encoder(const std::string& address) {
 
 void InputPipeline::set_chosen_program(std::uint16_t program_number) {
   const std::scoped_lock lock(mutex_);
-  choose_program(program_number);
+  chosen_program_number_ = program_number;
+  std::erase(preferred_program_numbers_, program_number);
+  preferred_program_numbers_.insert(preferred_program_numbers_.begin(), program_number);
+  for (auto& [name, sender] : senders_) apply_program_choice(sender);
 }
 
 std::optional<std::uint16_t> InputPipeline::get_chosen_program() const {
@@ -140,6 +143,7 @@ void InputPipeline::add_input(TimePoint now, const std::string& sender_name,
   now = clock_.advance_time(now);
   NamedSender& named_sender = find_or_add_sender(now, sender_name);
   std::invoke(add_to_sender, named_sender.second, now, bytes);
+  apply_program_choice(named_sender.second);  // `bytes` may have changed its PAT.
   report_invalid_input(now, named_sender);
   process_queue(now, named_sender);
 }
@@ -199,9 +203,10 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
   scan_packets(now, sender.take_queued_packets());
 }
 
-void InputPipeline::choose_program(std::uint16_t program_number) {
-  chosen_program_number_ = program_number;
-  for (auto& [name, sender] : senders_) sender.set_preferred_program(program_number);
+void InputPipeline::apply_program_choice(InputSender& sender) const {
+  const std::vector<std::uint16_t> listed_numbers = sender.get_filter().get_listed_numbers();
+  const auto number = std::ranges::find_first_of(preferred_program_numbers_, listed_numbers);
+  if (number != preferred_program_numbers_.end()) sender.set_preferred_program(*number);
 }
 
 // A stream with one program is no choice among channels, and may be only a test signal.
@@ -209,7 +214,15 @@ void InputPipeline::follow_active_program() {
   const containers::ProgramFilter& filter = active_sender_->second.get_filter();
   const std::optional<std::uint16_t> number = filter.get_selected_number();
   if (program_number_ || !number || !filter.is_multiplex()) return;
-  if (number != chosen_program_number_) choose_program(*number);
+  if (std::ranges::count(preferred_program_numbers_, *number) == 0) {
+    preferred_program_numbers_.push_back(*number);
+  }
+  chosen_program_number_ = *std::ranges::find_if(preferred_program_numbers_, [&](auto candidate) {
+    return candidate == *number || std::ranges::any_of(senders_, [&](const NamedSender& sender) {
+             return std::ranges::count(sender.second.get_filter().get_listed_numbers(), candidate) >
+                    0;
+           });
+  });
   if (std::exchange(logged_program_number_, number) != number) {
     spdlog::info("relaying program {} of the programs {}; input_program selects another", *number,
                  fmt::join(filter.get_listed_numbers(), ", "));

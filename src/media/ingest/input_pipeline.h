@@ -43,8 +43,9 @@ class InputPipeline {
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
   // The program that each sender relays if its PAT lists it. An active sender of a multiplex that
-  // does not list it replaces the choice. With the constructor's `program_number`, there is none.
+  // does not list it adds a fallback. With the constructor's `program_number`, there is no choice.
   void set_chosen_program(std::uint16_t program_number);
+  // Returns a fallback only while no sender lists an earlier choice.
   [[nodiscard]] std::optional<std::uint16_t> get_chosen_program() const;
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;
   [[nodiscard]] std::vector<std::string> describe_browser_limits()
@@ -61,7 +62,7 @@ class InputPipeline {
   NamedSender& find_or_add_sender(TimePoint now, const std::string& sender_name);
   void report_invalid_input(TimePoint now, NamedSender& named_sender);
   void process_queue(TimePoint now, NamedSender& named_sender);
-  void choose_program(std::uint16_t program_number);
+  void apply_program_choice(InputSender& sender) const;
   [[nodiscard]] bool can_take_over(TimePoint now, const InputSender& standby) const;
   [[nodiscard]] bool is_switch_due(TimePoint now, const NamedSender& standby);
   void record_standby_resumption(TimePoint now, const InputSender& standby);
@@ -77,6 +78,7 @@ class InputPipeline {
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
   std::optional<std::uint16_t> chosen_program_number_;
+  std::vector<std::uint16_t> preferred_program_numbers_;  // All choices, by descending priority.
   std::optional<std::uint16_t> logged_program_number_;
   ReadingClock clock_;  // Of all times below, and of the senders.
   std::optional<AacInserter> aac_inserter_;

@@ -1,5 +1,6 @@
 // What several senders of one input relay: which sender, which program, and with which headers.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <set>
@@ -94,6 +95,46 @@ TEST_F(SenderSelectionTest, FollowsAnEarlierChoiceUnlessThePatOmitsIt) {
   output = {};
   send_multiplex("encoder", 1s, 0);
   EXPECT_THAT(list_output_pids(), ElementsAre(containers::pat_pid, 0x300, 0x1000));
+}
+
+TEST_F(SenderSelectionTest, ABackupWithOtherProgramNumbersKeepsTheProgramOfThePrimary) {
+  std::vector<TsBuilder> other_programs{create_program(2, {2, 3}), create_program(3, {2, 3})};
+  send_multiplex("primary", 2s, 0);
+  for (const bool is_disconnected : {false, true}) {
+    if (is_disconnected) pipeline.remove_sender("primary");
+    programs.swap(other_programs);
+    send_multiplex("backup", 2s, 0);
+    EXPECT_THAT(list_output_pids(), Contains(0x200));
+    EXPECT_EQ(pipeline.get_chosen_program(), is_disconnected ? 2 : 1);
+
+    programs.swap(other_programs);
+    pipeline.remove_sender("backup");
+    output = {};
+    send_multiplex("primary", 2s, 0);
+    EXPECT_THAT(list_output_pids(), Contains(0x100));
+    EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
+    EXPECT_EQ(pipeline.get_chosen_program(), 1);
+  }
+}
+
+// Expected to fail: journal/bugs/restart-on-backup-changes-channel.md
+TEST_F(SenderSelectionTest, ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfThePrimary) {
+  std::vector<TsBuilder> other_programs{create_program(2, {2, 3}), create_program(3, {2, 3})};
+  send_multiplex("primary", 2s, 0);
+  pipeline.remove_sender("primary");
+  programs.swap(other_programs);
+  send_multiplex("backup", 2s, 0);
+
+  InputPipeline restarted_pipeline{output.get_handler()};
+  restarted_pipeline.set_chosen_program(pipeline.get_chosen_program().value());
+  run_for(2s, [&] {
+    for (TsBuilder& program : other_programs) {
+      restarted_pipeline.add_bytes(now, "primary", program.build_tables());
+      restarted_pipeline.add_bytes(now, "primary", build_frame(program));
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted_pipeline.get_chosen_program(), 1),
+                          "get_chosen_program");
 }
 
 TEST_F(SenderSelectionTest, SelectsTheFirstProgramAtEachPhaseOfSlowTablesEvenIfOnePmtIsLost) {
