@@ -35,5 +35,21 @@ TEST(OpenOriginBugTest, FailoverPublishesTheInputThatTheStandbysReceived) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.get_longest_gap(), 130ms), "get_longest_gap");
 }
 
+// journal/bugs/fetch-refused-without-input.md
+TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown) {
+  TestCluster cluster{{.origin_count = 3}};
+  cluster.run_for(4s);
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.read_log(0).error, "");
+  cluster.kill_origin(1, fakes::DiskState::empty);
+  cluster.kill_origin(2, fakes::DiskState::kept);
+  cluster.run_for(3s);
+  cluster.start_node(1);
+  cluster.run_for(100s);
+  const std::string copy_error = cluster.read_log(0).error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_error, ""), "caught up");
+}
+
 }  // namespace
 }  // namespace fogrelay::origin
