@@ -12,6 +12,7 @@ constexpr Duration min_retry_interval = 1s;
 constexpr Duration max_retry_interval = 4s;
 constexpr std::size_t max_header_size = 64;
 constexpr std::size_t max_entry_size = 25;
+constexpr std::uint32_t min_ignored_request_count = 2;
 
 void add_saturated(std::uint32_t& total, std::uint32_t count) {
   total += std::min(count, UINT32_MAX - total);
@@ -70,11 +71,25 @@ void CreditReporter::send_requests(TimePoint now, const Sender& send_request) {
     request.message.age = now - *request.first_send_time;
     request.next_send_time =
         now + std::clamp(request.message.age, min_retry_interval, max_retry_interval);
+    if (std::uint32_t* count = find_value(unanswered_counts_, request.site_id)) ++*count;
     send_request(request.site_id, request.message);
   }
 }
 
+void CreditReporter::record_handshake(TimePoint now, std::uint32_t site_id) {
+  unanswered_counts_.try_emplace(site_id, 0);
+  for (OpenRequest& request : requests_) {
+    if (request.site_id == site_id) request.next_send_time = now;
+  }
+}
+
+bool CreditReporter::ignores_requests(std::uint32_t site_id) const {
+  const std::uint32_t* count = find_value(unanswered_counts_, site_id);
+  return count != nullptr && *count >= min_ignored_request_count;
+}
+
 void CreditReporter::handle_reply(std::uint32_t site_id, const CreditReply& reply) {
+  record_request_support(site_id);
   const auto is_answered = [&](const OpenRequest& request) {
     return request.site_id == site_id && request.message.serial == reply.serial;
   };

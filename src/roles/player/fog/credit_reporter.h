@@ -24,6 +24,14 @@ class CreditReporter {
   // Call several times a second. Sends the new requests, and repeats the unanswered ones.
   void send_requests(TimePoint now, const Sender& send_request);
   void handle_reply(std::uint32_t site_id, const CreditReply& reply);
+  // The scheduler of `site_id` has answered a handshake, and may now run another version.
+  // Its open requests are repeated at once.
+  void record_handshake(TimePoint now, std::uint32_t site_id);
+  // The scheduler of `site_id` has sent a CreditReply or a FogGrant::cluster_receipt.
+  void record_request_support(std::uint32_t site_id) { unanswered_counts_.erase(site_id); }
+  // True if the scheduler of `site_id` has answered a handshake but none of several requests since,
+  // as one of 0.2.0 does. Only FogGrant::receipt then earns credit.
+  [[nodiscard]] bool ignores_requests(std::uint32_t site_id) const;
 
  private:
   struct Balance {
@@ -39,8 +47,9 @@ class CreditReporter {
   };
   [[nodiscard]] OpenRequest* find_open_request(std::uint32_t site_id);
 
-  std::map<std::uint64_t, Balance> balances_;  // By node id.
-  std::vector<OpenRequest> requests_;          // In the order of their serials.
+  std::map<std::uint64_t, Balance> balances_;                 // By node id.
+  std::vector<OpenRequest> requests_;                         // In the order of their serials.
+  std::map<std::uint32_t, std::uint32_t> unanswered_counts_;  // Since a handshake, by site id.
   std::uint32_t last_serial_ = 0;
 };
 

@@ -33,8 +33,12 @@ void FogHistory::record_failure(TimePoint now, const FogSource& source) {
 
 SourceReport FogHistory::take_bytes(FogSource& source) {
   const std::uint32_t byte_count = std::exchange(source.byte_count, 0);
-  credits.add_bytes(source.grant, source.scheduler_site_id, byte_count);
-  const bool needs_receipt = byte_count > 0 && source.grant.cluster_receipt == 0;
+  // Each byte is reported with one of the two receipts, so that it cannot count twice.
+  const bool uses_issuer_receipt =
+      source.grant.cluster_receipt == 0 || (source.scheduler_site_id == source.issuer_site_id &&
+                                            credits.ignores_requests(source.issuer_site_id));
+  credits.add_bytes(source.grant, source.scheduler_site_id, uses_issuer_receipt ? 0 : byte_count);
+  const bool needs_receipt = byte_count > 0 && uses_issuer_receipt;
   return {.node_id = source.grant.node_id,
           .byte_count = byte_count,
           .receipt = needs_receipt ? source.grant.receipt : 0};

@@ -54,6 +54,7 @@ struct FogSource {
   StripeReceiver receiver;
   Address ticket_address;
   std::size_t scheduler_index = 0;      // Of the scheduler that has issued the ticket.
+  std::uint32_t issuer_site_id = 0;     // Of the same scheduler.
   std::uint32_t scheduler_site_id = 0;  // Of the one that the node uses now.
   std::uint32_t counter = 0;
   std::uint64_t challenge = 0;

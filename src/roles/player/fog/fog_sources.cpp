@@ -50,6 +50,7 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
                       .grant = grant,
                       .ticket_address = own_address,
                       .scheduler_index = scheduler_index,
+                      .issuer_site_id = scheduler_site_id,
                       .scheduler_site_id = scheduler_site_id});
   update_supply(now);
 }
@@ -307,6 +308,7 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
                         .grant = source.grant,
                         .ticket_address = source.ticket_address,
                         .scheduler_index = source.scheduler_index,
+                        .issuer_site_id = source.issuer_site_id,
                         .scheduler_site_id = source.scheduler_site_id,
                         .counter = source.counter});
     remove_source(index);

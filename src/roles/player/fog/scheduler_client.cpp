@@ -57,6 +57,9 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
                           request_->scheduler_index == schedulers_.get_index(*scheduler);
   if (is_pending && reception.event == ChannelEvent::reset) request_->state = RequestState::lost;
 
+  if (reception.event == ChannelEvent::new_keys) {
+    fog_.get_credits().record_handshake(now, scheduler->site.id);
+  }
   if (const auto* reply = reception.find_message<CreditReply>()) {
     fog_.get_credits().handle_reply(scheduler->site.id, *reply);
   }
@@ -77,6 +80,7 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   for (FogGrant grant : assignment.grants) {
     grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
     scheduler.request_introduction(grant);
+    if (grant.cluster_receipt != 0) fog_.get_credits().record_request_support(scheduler.site.id);
     fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address(),
                     scheduler.site.id);
     scheduler.use_time = now;
