@@ -9,6 +9,7 @@ import time
 
 import pytest
 from media_streams import FFMPEG, encode_stream
+from operator_commands import Operator
 from page_streams import CAPTION_TEXT, TONE_FREQUENCIES
 from processes import run_command, wait_until
 from test_player_page import (
@@ -221,6 +222,7 @@ def test_ended_page_takes_the_sites_of_a_new_cluster_description(site, browser):
     config_path = site.cluster.directory / "edge-0.toml"
     config_path.write_text(config_path.read_text().replace(address, new_address))
     site.cluster.restart_member(edge)
+    Operator(site.cluster).wait_until_ready(edge)
     description["sites"][0]["edge"] = [new_address]
     path.write_text(json.dumps(description))
     send_control(site.cluster, "start-match")
