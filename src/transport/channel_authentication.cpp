@@ -70,16 +70,20 @@ Authentication compare_token(const Credential& credential, const KeyRing& ring,
   return Denial{DenialCause::wrong_key};
 }
 
-// The leases of earlier releases have no serial. Assigns `match` to the holder of such a lease if
-// an edge has accepted its token since the start of `match`.
-void infer_lease_match(const ServerConfig& config, Principal& holder, const MatchId& match) {
-  if (holder.token_expiry != Duration::min() || !holder.match || holder.match->serial != 0 ||
-      !holder.match->covers_match({.stream_id = match.stream_id})) {
-    return;
-  }
+// The leases of earlier releases have no serial. True if such a lease covers `match`, because an
+// edge has accepted its holder's token since the start of `match`.
+bool is_lease_dated_in_match(const ServerConfig& config, const MatchId& lease_match,
+                             Duration access_expiry, const MatchId& match) {
   const auto start = config.match_start_times->find(match.stream_id);
-  if (start != config.match_start_times->end() &&
-      config.get_wall_time(holder.access_expiry) - lease_access_duration >= start->second) {
+  return lease_match.serial == 0 && lease_match.covers_match({.stream_id = match.stream_id}) &&
+         start != config.match_start_times->end() &&
+         access_expiry - lease_access_duration >= start->second;
+}
+
+void infer_lease_match(const ServerConfig& config, Principal& holder, const MatchId& match) {
+  if (holder.token_expiry == Duration::min() && holder.match &&
+      is_lease_dated_in_match(config, *holder.match, config.get_wall_time(holder.access_expiry),
+                              match)) {
     holder.match = match;
   }
 }
@@ -107,9 +111,12 @@ Authentication authenticate_peer(const ServerConfig& config, TimePoint now, Peer
 bool is_admitted_to_current_match(const ServerConfig& config, TimePoint now,
                                   std::uint64_t viewer_id, ByteView lease) {
   const std::optional<Lease> content = config.keys->open_lease(lease);
-  return content && content->viewer_id == viewer_id &&
-         config.get_wall_time(now) < content->expiry &&
-         content->match.covers_match(config.get_current_match(content->match.stream_id));
+  if (!content || content->viewer_id != viewer_id || config.get_wall_time(now) >= content->expiry) {
+    return false;
+  }
+  const MatchId match = config.get_current_match(content->match.stream_id);
+  return content->match.covers_match(match) ||
+         is_lease_dated_in_match(config, content->match, content->access_expiry, match);
 }
 
 MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principal& viewer,

@@ -121,7 +121,8 @@ Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
   write_big_endian(bytes.data(), lease.viewer_id);
   const auto encode_time = [&](Duration time, std::int64_t low_bits) -> std::int64_t {
     if (lease.match.serial == 0) return time.count();
-    return (time.count() & ~serial_mask) | (low_bits & serial_mask);
+    // Rounds up, because 0.2.0 takes a token from before `start-match` for an earlier match.
+    return time.count() + ((low_bits - time.count()) & serial_mask);
   };
   write_big_endian(&bytes[8], encode_time(lease.expiry, lease.match.serial));
   write_big_endian(&bytes[16], encode_time(lease.access_expiry, serial_marker));

@@ -55,7 +55,7 @@ struct MatchId {
 };
 
 // What an edge gives an admitted or queued viewer. Every edge and scheduler honours it. Both times
-// are since the Unix epoch, and are rounded by up to 1.05 s unless match.serial is zero.
+// are since the Unix epoch, and are rounded up by under 1.05 s unless match.serial is zero.
 struct Lease {
   std::uint64_t viewer_id = 0;
   Duration expiry{};         // Until then it proves admission. Zero for a queued viewer.

@@ -33,11 +33,18 @@ BoxIdentity IdentityStore::read_identity() {
     if (!std::filesystem::exists(path_)) return base_;
     const auto table = config_file::ConfigTable::read_file(path_);
     const std::string token = table.get_string("token");
-    if (table.get_string("base") != hash_base()) {
-      return {table.find_string("base_token") == hash_base_token() ? token : base_.token,
-              base_.cluster};
-    }
     ClusterInfo cluster = config::read_fetched_cluster_info(table);
+    if (table.get_string("base") != hash_base()) {
+      // Without base_token, which 0.2.0 lacks, the token applies to the same node and keys.
+      const bool keeps_token =
+          table.has_key("base_token")
+              ? table.get_string("base_token") == hash_base_token()
+              : parse_fog_token(token) == parse_fog_token(base_.token) &&
+                    cluster.server_public_key == base_.cluster->server_public_key;
+      if (!keeps_token) return base_;
+      store_update(*base_.cluster, token);  // After a rollback, 0.2.0 needs the new base.
+      return {token, base_.cluster};
+    }
     cluster.settings = base_.cluster->settings;
     for (const config_file::ConfigTable& key : table.get_tables("earlier_keys"))
       cluster.earlier_origin_keys.push_back(config::read_key(key, "origin_public_key"));

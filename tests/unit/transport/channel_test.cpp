@@ -428,9 +428,15 @@ TEST_F(ChannelTest, LeaseWithoutASerialCoversAMatchThatStartedBeforeItsTokenWasA
   (*config.match_serials)[stream_id] = 2;
   (*config.match_start_times)[stream_id] = start_time;
   const auto expect_access = [&](MatchId match, Duration token_time, MatchAccess expected) {
-    const Bytes lease = issue_lease(
-        config.keys->get_secret(),
-        {.viewer_id = 1, .access_expiry = token_time + lease_access_duration, .match = match});
+    const Bytes lease =
+        issue_lease(config.keys->get_secret(), {.viewer_id = 1,
+                                                .expiry = start_time + 200s,
+                                                .access_expiry = token_time + lease_access_duration,
+                                                .match = match});
+    if (match.stream_id == stream_id) {
+      EXPECT_EQ(is_admitted_to_current_match(config, now, 1, lease),
+                expected == MatchAccess::granted);
+    }
     Credential credential;
     credential.kind = CredentialKind::lease;
     credential.bytes = lease;
@@ -444,6 +450,16 @@ TEST_F(ChannelTest, LeaseWithoutASerialCoversAMatchThatStartedBeforeItsTokenWasA
   expect_access({}, start_time - 5s, MatchAccess::needs_token);
   expect_access({stream_id, 1}, start_time + 5s, MatchAccess::needs_token);
   expect_access({derive_stream_id("other"), 0}, start_time + 5s, MatchAccess::needs_token);
+}
+
+TEST_F(ChannelTest, SerialNeverDatesALeaseBeforeItsToken) {
+  const Key256& secret = config.keys->get_secret();
+  for (Duration expiry = 1h; expiry < 1h + 2s; expiry += 100ms) {
+    const Bytes lease = issue_lease(secret, {.access_expiry = expiry, .match = {1, 2}});
+    const Duration error = open_lease(secret, lease).value().access_expiry - expiry;
+    EXPECT_GE(error, 0s);
+    EXPECT_LT(error, 1050ms);
+  }
 }
 
 TEST_F(ChannelTest, TokenForOtherStreamsDoesNotExtendALease) {

@@ -25,6 +25,13 @@ class IdentityStoreTest : public testing::Test {
   IdentityStore open_store(const std::string& token = "1.first", std::uint8_t key_byte = 1) {
     return {directory, {token, std::make_shared<ClusterInfo>(make_cluster(key_byte))}};
   }
+  void convert_to_released_format() {
+    const std::filesystem::path path = directory / "updated_identity.toml";
+    posix::write_text_file(
+        path,
+        std::regex_replace(posix::read_text_file(path, 4096), std::regex{"base_token.*\n"}, ""),
+        posix::FileAccess::owner_only);
+  }
 
   const std::filesystem::path directory =
       testing::TempDir() + "identity-" + std::to_string(getpid());
@@ -40,11 +47,26 @@ TEST_F(IdentityStoreTest, RenewedTokenOutlastsANewClusterFileButNotANewToken) {
 
 TEST_F(IdentityStoreTest, MigratesTheUpdateOfAnEarlierRelease) {
   open_store().store_update(make_cluster(2), "1.renewed");
-  const std::filesystem::path path = directory / "updated_identity.toml";
-  posix::write_text_file(
-      path, std::regex_replace(posix::read_text_file(path, 4096), std::regex{"base_token.*\n"}, ""),
-      posix::FileAccess::owner_only);
+  convert_to_released_format();
   EXPECT_EQ(open_store().read_identity().cluster->server_public_key, Key256{2});
+  EXPECT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
+}
+
+TEST_F(IdentityStoreTest, TokenThatAnEarlierReleaseRenewedOutlastsANewClusterFile) {
+  const auto read_token = [&](const std::string& base_token, std::uint8_t key_byte) {
+    open_store().store_update(make_cluster(2), issue_fog_token({2}, 1));
+    convert_to_released_format();
+    return open_store(base_token, key_byte).read_identity().token;
+  };
+  EXPECT_EQ(read_token(issue_fog_token({1}, 1), 2), issue_fog_token({2}, 1));
+  EXPECT_EQ(read_token(issue_fog_token({2}, 7), 2), issue_fog_token({2}, 7));
+  EXPECT_EQ(read_token(issue_fog_token({3}, 1), 3), issue_fog_token({3}, 1));
+}
+
+TEST_F(IdentityStoreTest, StoresANewClusterFileAsTheBaseForARollback) {
+  open_store().store_update(make_cluster(2), "1.renewed");
+  ASSERT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
+  convert_to_released_format();
   EXPECT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
 }
 
