@@ -40,7 +40,7 @@ audio was misplaced by the length of the pause, and the picture froze for 2 s sh
 |---|---|
 | Restart hls.js after each pause | A wrong guess: the same freeze. |
 | Remove the dates from the audio playlist | Worse: freezes of up to 4.6 s, and one without a pause. |
-| Play the first language from the main playlist, which has both tracks | Chosen. Other languages keep the freeze. |
+| Play the first language from the main playlist, which has both tracks | Chosen. Other languages got [a later fix](bugs/second-language-freezes-after-pause.md). |
 
 ## A decoding error that the page did not see
 

@@ -1,18 +1,15 @@
 """Each test here is expected to fail. journal/bugs/ describes the bugs."""
 
-import itertools
 import signal
 import time
 
 import pytest
 from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
-from media_streams import FFMPEG, SMALL_CLUSTER, UdpEncoder, read_frames, start_http_player
+from media_streams import FFMPEG, start_http_player
 from open_bugs import OpenBugError
-from operator_commands import Operator, find_free_port
-from page_streams import encode_multilingual_stream
+from operator_commands import Operator
 from processes import wait_until
 from test_packager import send_viewers_to_cache
-from test_player_page import select_option, wait_for_frames, wait_for_text
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 500".split()
 
@@ -53,28 +50,3 @@ def test_redirected_client_leaves_the_cdn_after_the_admission(start_cluster):
     assert ffmpeg.poll() is None
     if log_path.stat().st_size > log_size:
         raise OpenBugError("FFmpeg still sends requests to the CDN")
-
-
-@pytest.mark.xfail(raises=OpenBugError, reason="second-language-freezes-after-pause.md")
-@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
-def test_second_language_plays_on_after_a_pause_of_the_encoder(start_cluster, browser, tmp_path):
-    frames = read_frames(encode_multilingual_stream(tmp_path / "input.ts"))
-    encoder = UdpEncoder(find_free_port())
-    cluster = start_cluster(*SMALL_CLUSTER, "--input", f"udp://127.0.0.1:{encoder.port}")
-    try:
-        encoder.start_sending(frames * 10)
-        browser.open_player_page(f"{start_http_player(cluster).url}?format=hls")
-        wait_for_text(browser, "audio", "German")
-        select_option(browser, "German")
-        browser.take_frames()
-        wait_for_frames(browser, 50)
-        encoder.stop_sending()
-        wait_for_text(browser, "message", "interrupted at its source")
-        browser.take_frames()
-        encoder.start_sending(frames * 10)
-        times_ms = [frame["displayTime"] for frame in wait_for_frames(browser, 150)[5:]]
-    finally:
-        encoder.stop_event.set()
-    freeze_ms = max(later - earlier for earlier, later in itertools.pairwise(times_ms))
-    if freeze_ms > 1500:
-        raise OpenBugError(f"the picture froze for {freeze_ms:.0f} ms after it had resumed")

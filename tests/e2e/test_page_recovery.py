@@ -1,4 +1,6 @@
-"""The page's position controller and stall detector, in Node.js."""
+"""The page's modules, in Node.js."""
+
+import re
 
 import pytest
 from processes import REPOSITORY, run_command
@@ -15,11 +17,67 @@ STALL_SCRIPT = """
     let index = 1;
     while (index < 20 && !detector.addSegment(index / 4, 5 + index * process.argv[1])) index++;
     console.log(index < 20);"""
+LOADER_SCRIPT = """
+    const inFlightFragments = {main: {state: "IDLE"}, audio: {state: "PARSED"}};
+    class BaseLoader {
+        load(context, config, {onSuccess}) { onSuccess({data: ""}); }
+        abort() {}
+    }
+    const loader = new (createPlaylistLoader(BaseLoader, () => ({inFlightFragments})))();
+    loader.load({type: process.argv[1]}, {}, {onSuccess: () => console.log("delivered")});
+    loader.abort();"""
+DATES_SCRIPT = r"""
+    const dates = new ContinuousDates();
+    const formatSegment = (seconds) =>
+        `#EXT-X-PROGRAM-DATE-TIME:${new Date(1000 * seconds).toISOString()}\n#EXTINF:2.0,\na\n`;
+    for (const [sequence, times] of [[1, [10, 12, 18]], [3, [18, 20]]]) {
+        const playlist = `#EXT-X-MEDIA-SEQUENCE:${sequence}\n${times.map(formatSegment).join("")}`;
+        console.log(...dates.rewritePlaylist(playlist).match(/\d+(?=\.000Z)/g));
+    }
+    console.log(dates.getOriginalDate(16500));"""
+LIVE_SEEK_SCRIPT = """
+    const sourceBuffer = {addEventListener() {}, appendBuffer() {}, buffered: []};
+    globalThis.MediaSource = class extends Blob {
+        readyState = "open";
+        addEventListener() {}
+        addSourceBuffer() { return sourceBuffer; }
+    };
+    const {MediaBuffer} = await import(process.argv[1]);
+    const video = {buffered: []};
+    const buffer = new MediaBuffer(video, {mimeType: "video/mp4"});
+    buffer.appendSegment({timeSeconds: 20, rawAudioSeconds: null});
+    const [start, end] = process.argv.slice(2).map(Number);
+    video.buffered = {length: 1, start: () => start, end: () => end};
+    buffer.isLive = false;
+    buffer.seekToLive();
+    console.log(video.currentTime);"""
+CAPTIONS_SCRIPT = """
+    const listeners = {};
+    const importHls = () => class {
+        static DefaultConfig = {};
+        static Events = new Proxy({}, {get: (target, name) => name});
+        on(name, listener) { listeners[name] = listener; }
+        loadSource() {}
+        attachMedia() {}
+    };
+    const createPlaylistLoader = () => {};
+    class CdnCredentials {}
+    const captions = {addFrame: (frame) => console.log(frame.timeSeconds), clearCaptions() {}};
+    await new OverflowPlayback(new EventTarget(), {captions, getUrl() {}});
+    for (const pts of process.argv.slice(1)) {
+        const samples = [{pts: Number(pts), bytes: new Uint8Array(5)}];
+        listeners[pts === "reload" ? "MANIFEST_LOADING" : "FRAG_PARSING_USERDATA"]("", {samples});
+    }"""
 
 
-def run_module(path, script, argument):
-    source = (REPOSITORY / path).read_text() + script
-    return run_command("node", "--input-type=module", "--eval", source, argument).stdout.strip()
+def run_script(source, *arguments):
+    return run_command("node", "--input-type=module", "--eval", source, *arguments).stdout.strip()
+
+
+def run_module(path, script, *arguments):
+    """`script` must define what the module imports."""
+    source = re.sub(r"(?m)^import .*", "", (REPOSITORY / path).read_text())
+    return run_script(source + script, *arguments)
 
 
 @pytest.mark.parametrize(("interval_s", "expected_output"), [(0.25, "true"), (0.01, "false")])
@@ -32,3 +90,27 @@ def test_a_burst_of_segments_after_an_outage_is_no_stall(interval_s, expected_ou
 def test_seeks_back_if_the_media_clock_has_passed_the_buffer(position_s, expected_position_s):
     output = run_module("web/player/live_position.js", POSITION_SCRIPT, position_s)
     assert float(output) == pytest.approx(expected_position_s)
+
+
+@pytest.mark.parametrize(("kind", "expected_output"), [("level", "delivered"), ("audioTrack", "")])
+def test_an_audio_part_defers_only_the_audio_playlist(kind, expected_output):
+    assert run_module("web/player/playlist_loader.js", LOADER_SCRIPT, kind) == expected_output
+
+
+def test_playlist_dates_follow_the_media_time_across_a_pause():
+    output = run_module("web/player/continuous_dates.js", DATES_SCRIPT)
+    assert output.splitlines() == ["10 12 14", "14 16", "20500"]
+
+
+@pytest.mark.parametrize(
+    ("range_s", "expected_position_s"), [((1, 20), 19.7), ((19.9, 20), 19.9), ((1, 19), 18.7)]
+)
+def test_live_button_seeks_to_buffered_media(range_s, expected_position_s):
+    url = (REPOSITORY / "web/package/src/media_buffer.js").as_uri()
+    assert float(run_script(LIVE_SEEK_SCRIPT, url, *range_s)) == pytest.approx(expected_position_s)
+
+
+def test_overflow_captions_omit_a_repeated_part_and_restart_with_the_timeline():
+    events = "40 41 40 5 reload 1".split()
+    output = run_module("web/package/src/overflow_playback.js", CAPTIONS_SCRIPT, *events)
+    assert output.split() == ["40", "41", "5", "1"]

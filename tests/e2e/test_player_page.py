@@ -1,6 +1,7 @@
 """The page of `fogrelay play --listen`, in Chromium and Firefox."""
 
 import functools
+import itertools
 import json
 import signal
 import statistics
@@ -8,6 +9,7 @@ import time
 
 import pytest
 from browser import wait_for_substring
+from host_stalls import measure_excused_duration_s
 from media_streams import (
     H264,
     HEVC,
@@ -312,3 +314,27 @@ def test_page_starts_in_an_open_gop(udp_relay, browser, tmp_path, format_name):
     hls_path = tmp_path / "hls.mp4"
     hls_path.write_bytes(b"".join(open_url(f"{player.url}hls/{name}").read() for name in names))
     assert_frame_run(hash_frames(hls_path), hash_frames(path))
+
+
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_second_language_plays_on_after_a_pause_of_the_encoder(start_cluster, browser, tmp_path):
+    frames = read_frames(encode_multilingual_stream(tmp_path / "input.ts"))
+    encoder = UdpEncoder(find_free_port())
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", f"udp://127.0.0.1:{encoder.port}")
+    try:
+        encoder.start_sending(frames * 10)
+        browser.open_player_page(f"{start_http_player(cluster).url}?format=hls")
+        wait_for_text(browser, "audio", "German")
+        select_option(browser, "German")
+        browser.take_frames()
+        wait_for_frames(browser, 50)
+        encoder.stop_sending()
+        wait_for_text(browser, "message", "interrupted at its source")
+        wait_until(lambda: evaluate_on_video(browser, "readyState") < 3, "the end of the buffer")
+        browser.take_frames()
+        encoder.start_sending(frames * 10)
+        times_ms = [frame["displayTime"] for frame in wait_for_frames(browser, 150)[5:]]
+    finally:
+        encoder.stop_event.set()
+    freeze_ms = max(later - earlier for earlier, later in itertools.pairwise(times_ms))
+    assert freeze_ms <= 1500 + 1000 * measure_excused_duration_s()

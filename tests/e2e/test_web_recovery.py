@@ -154,6 +154,19 @@ def test_overflow_restarts_after_a_stall_without_an_error(site, browser):
 
 
 @only_chromium
+def test_overflow_restarts_a_recording_after_an_error(site, browser):
+    site.start_match(256)
+    site.end_match()
+    site.enable_overflow()
+    site.open_page(browser)
+    wait_for_width(browser, 256)
+    restart_count = browser.count_restarts()
+    evaluate_on_video(browser, "dispatchEvent(new Event('error'))")
+    wait_until(lambda: browser.count_restarts() > restart_count, "a restart")
+    wait_for_width(browser, 256)
+
+
+@only_chromium
 def test_overflow_returns_to_the_live_position(site, browser):
     play_overflow(site, browser)
     start_s = evaluate_on_video(browser, "currentTime")
@@ -183,7 +196,6 @@ def test_overflow_plays_after_a_failed_download_of_its_library(site, browser):
 
 
 @only_chromium
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overflow-ignores-menus.md")
 def test_overflow_follows_the_menus(site, browser, tmp_path):
     options = """-map 0:v:0 -map 0:v:1 -map 0:a:0 -map 0:a:1 -c:v copy -c:a aac -b:v:0 1000k
         -b:v:1 300k -hls_list_size 0 -hls_segment_type fmp4 -master_pl_name menus.m3u8""".split()

@@ -1,6 +1,7 @@
 // Low-Latency HLS, through hls.js or the browser itself.
 /* global Hls */
 import { CdnCredentials } from "./cdn_source.js";
+import { ContinuousDates } from "./continuous_dates.js";
 import { UnderrunGuard } from "./live_position.js";
 import { createPlaylistLoader } from "./playlist_loader.js";
 
@@ -49,6 +50,7 @@ export class HlsEngine {
   /** @type {any} */
   #player;
   #underrunGuard;
+  #dates;
 
   /**
    * @param {HTMLVideoElement} video
@@ -58,13 +60,14 @@ export class HlsEngine {
   constructor(video, options, getOverflowUrl) {
     const overflowUrl = getOverflowUrl();
     this.#underrunGuard = new UnderrunGuard(video);
+    const dates = (this.#dates = overflowUrl ? undefined : new ContinuousDates());
     const credentials = new CdnCredentials(getOverflowUrl);
     const player = (this.#player = new Hls({
       ...(overflowUrl ? { xhrSetup: credentials.prepareRequest } : { fLoader: createSegmentLoader() }),
       pLoader: createPlaylistLoader(
         Hls.DefaultConfig.loader,
         () => this.#player,
-        overflowUrl ? undefined : removeDiscontinuities,
+        dates && ((playlist) => dates.rewritePlaylist(removeDiscontinuities(playlist))),
       ),
       enableWorker: false, // MP4 fragments need no conversion, and its start delays the first one.
       lowLatencyMode: true,
@@ -130,7 +133,8 @@ export class HlsEngine {
   }
 
   getOriginTime() {
-    return this.#player.playingDate?.getTime();
+    const dateMs = this.#player.playingDate?.getTime();
+    return dateMs && this.#dates ? this.#dates.getOriginalDate(dateMs) : dateMs;
   }
 
   stopLoading() {

@@ -99,7 +99,11 @@ export class MediaBuffer {
   seekToLive() {
     if (this.isLive) return;
     this.isLive = true;
-    this.#video.currentTime = this.#endSeconds - MIN_TARGET_SECONDS;
+    const { buffered } = this.#video;
+    if (buffered.length === 0) return;
+    const index = buffered.length - 1;
+    const endSeconds = Math.min(this.#endSeconds, buffered.end(index));
+    this.#video.currentTime = Math.max(endSeconds - MIN_TARGET_SECONDS, buffered.start(index));
   }
 
   /** A replay that reaches the live position ends there. */

@@ -22,8 +22,20 @@ import { importHls } from "./hls_loading.js";
 
 const MAX_LAG_SECONDS = 4; // hls.js removes a smaller excess delay by playing faster.
 const MAX_PLAYLIST_AGE_MS = 3000;
+const END_TOLERANCE_SECONDS = 1; // Playback can stall at the end of the shortest track.
 const MAX_REORDERING_SECONDS = 0.25;
+const MAX_REPETITION_SECONDS = 10; // A longer step back is a seek or a new timeline.
 const CAPTION_HEADER_SIZE = 2;
+
+/**
+ * If only its audio variants list their codecs, hls.js 1.7.5 takes a multivariant playlist for
+ * audio-only, and creates too few source buffers.
+ * @param {string} playlist
+ */
+function removeAudioVariants(playlist) {
+  if (!/^#EXT-X-STREAM-INF:(?!.*CODECS=)/m.test(playlist)) return playlist;
+  return playlist.replace(/^#EXT-X-STREAM-INF:.*CODECS="(mp4a[^,"]*|[ae]c-3)".*\s+\S+/gm, "");
+}
 
 export class OverflowPlayback {
   /** @type {string[] | undefined} One for each audio track, once a playlist has loaded. */
@@ -35,7 +47,7 @@ export class OverflowPlayback {
   #player;
   /** @type {Selection | undefined} */
   #selection;
-  /** @type {{id: string, changeTime: number, hasEnded: boolean} | undefined} */
+  /** @type {{id: string, changeTime: number, hasEnded: boolean, wasLive: boolean} | undefined} */
   #playlist;
   #captionSeconds = -Infinity;
 
@@ -52,8 +64,11 @@ export class OverflowPlayback {
   /** Identifies a playlist that has stopped growing, whose end a restart would only repeat. */
   get exhaustedPlaylistId() {
     if (!this.#playlist) return this.#options.exhaustedPlaylistId;
-    const { id, changeTime, hasEnded } = this.#playlist;
-    return hasEnded || performance.now() - changeTime > MAX_PLAYLIST_AGE_MS ? id : "";
+    const { id, changeTime, hasEnded, wasLive } = this.#playlist;
+    const isExhausted = wasLive
+      ? hasEnded || performance.now() - changeTime > MAX_PLAYLIST_AGE_MS
+      : this.#video.duration - this.#video.currentTime < END_TOLERANCE_SECONDS;
+    return isExhausted ? id : "";
   }
 
   /** @param {Selection} selection */
@@ -82,7 +97,7 @@ export class OverflowPlayback {
     const credentials = new CdnCredentials(this.#options.getUrl);
     /** @type {any} */
     const player = new Hls({
-      pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player),
+      pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player, removeAudioVariants),
       xhrSetup: credentials.prepareRequest,
       maxLiveSyncPlaybackRate: 1.2,
       backBufferLength: 30,
@@ -95,6 +110,7 @@ export class OverflowPlayback {
     addListener(Hls.Events.ERROR, (error) => {
       if (!credentials.retryAfterRefusal(player, error) && error.fatal) this.#reportFailure();
     });
+    addListener(Hls.Events.MANIFEST_LOADING, () => this.#restartCaptions());
     addListener(Hls.Events.MANIFEST_PARSED, () => this.#limitBitrate());
     addListener(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#selectAudioTrack());
     addListener(Hls.Events.LEVEL_LOADED, ({ details }) => this.#handlePlaylist(details));
@@ -118,7 +134,7 @@ export class OverflowPlayback {
       return this.#reportFailure();
     }
     const changeTime = id === this.#playlist?.id ? this.#playlist.changeTime : performance.now();
-    this.#playlist = { id, changeTime, hasEnded: !live };
+    this.#playlist = { id, changeTime, hasEnded: !live, wasLive: live || !!this.#playlist?.wasLive };
     /** @type {{lang?: string}[]} Empty if the only audio track is in the video's segments. */
     const tracks = this.#player.audioTracks;
     this.languages = tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : [""];
@@ -150,9 +166,15 @@ export class OverflowPlayback {
     this.#player.audioTrack = audioIndex < trackCount ? audioIndex : 0;
   }
 
+  #restartCaptions() {
+    this.#captionSeconds = -Infinity;
+    this.#options.captions.clearCaptions();
+  }
+
   /** @param {{pts: number, bytes?: Uint8Array<ArrayBuffer>}[]} samples The SEI messages of one part. */
   #decodeCaptions(samples) {
     for (const { pts, bytes } of samples) {
+      if (pts < this.#captionSeconds - MAX_REPETITION_SECONDS) this.#restartCaptions();
       if (!bytes || pts < this.#captionSeconds) continue; // hls.js can load a part twice.
       this.#captionSeconds = Math.max(this.#captionSeconds, pts - MAX_REORDERING_SECONDS);
       this.#options.captions.addFrame({

@@ -133,10 +133,23 @@ void TsDemuxer::start_pes_packet(PesStream& stream, const PesHeader& header) {
   stream.parser->parse_frames();
   if (header.pts) {
     stream.parser->add_timestamps({.pts = *header.pts, .dts = *header.dts});
+    const std::optional<std::int64_t> last_dts = std::exchange(stream.last_dts, header.dts);
+    if (stream.description.codec != Codec::timed_metadata && last_dts &&
+        subtract_timestamps(*header.dts, *last_dts) < 0) {
+      reset_metadata_readers();
+    }
   }
   stream.remaining_size = !is_video && header.packet_size >= header.header_size
                               ? std::optional(header.packet_size - header.header_size)
                               : std::nullopt;
+}
+
+// If a looped file has a single tag, its packet recurs with the same continuity counter, like a
+// duplicate.
+void TsDemuxer::reset_metadata_readers() {
+  for (auto& [pid, stream] : pes_streams_) {
+    if (stream.description.codec == Codec::timed_metadata) stream.reader = {};
+  }
 }
 
 }  // namespace fogrelay::containers

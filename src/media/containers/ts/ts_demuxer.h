@@ -46,6 +46,7 @@ class TsDemuxer {
     PesReader reader;
     std::unique_ptr<FrameParser> parser;        // Null until a PES packet starts.
     std::optional<std::size_t> remaining_size;  // Of the PES packet's payload, except for video.
+    std::optional<std::int64_t> last_dts;
   };
 
   void demux_packet(const TsPacket& packet);
@@ -54,6 +55,7 @@ class TsDemuxer {
   [[nodiscard]] FrameParser::FrameHandler create_frame_handler(
       const ElementaryStream& stream) const;
   void start_pes_packet(PesStream& stream, const PesHeader& header);
+  void reset_metadata_readers();
 
   DemuxerOutput* output_;
   std::size_t max_audio_stream_count_;

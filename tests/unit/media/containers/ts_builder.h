@@ -90,6 +90,10 @@ struct TsBuilder {
     return packets;
   }
 
+  Bytes build_metadata(std::uint16_t pid, std::int64_t pts, const Bytes& payload) {
+    return build_pes(pid, 0xbd, pts, payload);
+  }
+
  private:
   static Bytes encode_field(std::uint64_t value) {
     return {static_cast<std::uint8_t>(value >> 8), static_cast<std::uint8_t>(value)};

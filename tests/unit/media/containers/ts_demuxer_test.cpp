@@ -24,6 +24,8 @@ struct RecordedFrames final : DemuxerOutput {
   void handle_audio_frame(std::uint16_t /*pid*/, const ParsedFrame& frame) override {
     audio.push_back(copy_frame(frame));
   }
+  void handle_metadata(const TimedMetadata& /*metadata*/) override { ++tag_count; }
+  int tag_count = 0;
   std::vector<bool> damage_flags;
   std::vector<std::pair<std::int64_t, Bytes>> video, audio;
 };
@@ -63,6 +65,21 @@ TEST(TsDemuxerTest, MarksOnlyTheFrameThatLostAPacket) {
     demuxer.demux_packets(packets);
   }
   EXPECT_THAT(frames.damage_flags, ElementsAre(false, true, false));
+}
+
+TEST(TsDemuxerTest, ReportsTheOnlyTagOfALoopedFileOnceInEachLoop) {
+  TsBuilder builder;
+  RecordedFrames frames;
+  TsDemuxer demuxer(frames);
+  const Bytes tag = builder.build_metadata(0x102, 0, {'I', 'D', '3', 4});
+  const Bytes file = join_bytes(
+      {builder.build_tables({0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x15, 0xe1, 2, 0xf0, 0}),
+       builder.build_video(0, h264_keyframe), tag, builder.build_video(3000, h264_predicted_slice),
+       tag});
+  for (int loop_count = 1; loop_count <= 3; ++loop_count) {
+    demuxer.demux_packets(file);
+    EXPECT_EQ(frames.tag_count, loop_count);
+  }
 }
 
 }  // namespace
