@@ -9,4 +9,5 @@ The fix is that of [credit-lost-when-node-changes-scheduler](credit-lost-when-no
 the node's present scheduler. A player learns of the move with its next renewal, within about 1.5 s. A request in that
 time still counts at the drained site, and is missing from an export that was taken before it.
 
-`CreditTest.ContinuesAfterTheIssuingSchedulerIsRemoved` shows it. The script now gives 99.9%.
+`CreditTest.ContinuesAfterTheIssuingSchedulerIsRemoved` shows it. The script exports one site alone, which now needs
+`--allow-partial` and exits with 1. With that change, it gives 97.8% for the worst node and 99.7% in all.

@@ -118,6 +118,21 @@ def test_only_the_first_of_two_rotations_reaches_the_machines(deployment, tmp_pa
         assert installed_text == (deployment.cluster / "keys" / "cluster_secret").read_text()
 
 
+@pytest.mark.parametrize("name", ["viewer_token_secret", "operators", "input_passphrase"])
+def test_backup_does_not_replace_a_key_file_that_has_changed_since(deployment, tmp_path, name):
+    deployment.deploy_machines(origin_ips=SITE_IPS[:1])
+    backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
+    (deployment.cluster / "keys" / name).write_text("second")
+    deployment.run_script("copy-keys")
+    result = deployment.run_script(cluster=backup, check=False)
+    assert result.returncode == 1 and name in result.stderr
+    assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == "second"
+    for text in ("second", "third"):
+        (backup / "keys" / name).write_text(text)
+        deployment.run_script(cluster=backup)
+        assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == text
+
+
 def test_restored_keys_give_a_higher_site_list_version(deployment):
     def read_version():
         cluster = tomllib.loads((deployment.cluster / "cluster.toml").read_text())
