@@ -13,7 +13,7 @@ had not counted.
 jump. Frames also keep a rounding error of up to 2 ms, so that RTMP's timestamps give equal bytes. Restarting only at periods
 was tried first, and left a permanent offset after a loss in the middle of a keyframe interval. A restarted packager counts
 its first segment, but does not publish it. Skipping that segment without counting it only moved the conflict to the next
-one. The cost is 2 s of the 20 s of history. [Irregular audio](irregular-audio-differs-between-packagers.md) still differs.
+one. The cost is 2 s of the 20 s of history. [Irregular audio](irregular-audio-differs-between-packagers.md) has a later fix.
 
 **Test.** `LadderServiceTest.AudioDoesNotDependOnThePackagersStart` and
 `APackagerThatStartsNearAnInputLossGivesNoNameOtherMedia`.

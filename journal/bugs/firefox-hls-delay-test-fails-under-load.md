@@ -1,13 +1,17 @@
-# Under CPU starvation, the HLS page in Firefox steps back or shows a wrong delay.
+# With a slow encoder, the HLS page showed a delay that was up to 1 s too high.
 
-Status: open. Area: Page and packager.
+Status: fixed. Area: Page and packager.
 
-**Found by** a model tester, in about 1 of 37 runs of the test below. With 5 runs at once on 5 cores, 0 of 40 failed. With
-6 or 8 on 3 cores, 4 of 5 failed: three had a frame 100 to 290 ms out of order, and one showed 2.5 s for a measured 1.5 s.
+**Found by** a model tester, as a failure in about 1 of 37 runs of
+`test_page_shows_the_true_delay_and_recovers_from_a_skip_and_a_hung_player[firefox-hls]`. With 8 runs at once on 3
+cores, 9 of 32 failed.
 
-**Cause.** Not traced. hls.js and `HlsEngine.followLivePosition` both seek, which is a lead for the order.
-`max_wall_time_error` lets a playlist's dates be off by 1 s, which is a lead for the delay.
+**Cause.** In 7 of them, the match clock fell behind real time. The page took the delay from the playlist's dates, which
+follow only in steps of 1 s. The other two were the test's: it parsed the dash that a stalled page shows, and read the
+bar code during a seek, when `drawImage` draws nothing. Frames out of order, which the tester saw, did not recur in 54
+runs. Seeks were a wrong guess for those: none went back, but a starved Firefox reports frames ahead of its clock.
 
-**Fix.** None.
+**Fix.** The playlists of `fogrelay play` have a comment with each part's origin time, which the page uses for the delay
+and the captions. The test omits unreadable frames, and waits for a figure within its unchanged timeout.
 
-**Test.** `test_page_shows_the_true_delay_and_recovers_from_a_skip_and_a_hung_player[firefox-hls]`, unchanged.
+**Test.** `HlsServiceTest.ListsTheOriginTimeOfEachPart` and `test_playlist_dates_follow_the_media_time_across_a_pause`.

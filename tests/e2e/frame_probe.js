@@ -26,6 +26,7 @@ function recordFrame(now, metadata) {
   window.presentedFrames.push({
     displayTime,
     captureTime: readCaptureTime(displayTime),
+    isReadable: video.readyState >= video.HAVE_CURRENT_DATA, // Otherwise drawImage draws nothing.
     width: metadata.width,
   });
   video.requestVideoFrameCallback(recordFrame);

@@ -29,12 +29,14 @@ LOADER_SCRIPT = """
 DATES_SCRIPT = r"""
     const dates = new ContinuousDates();
     const formatSegment = (seconds) =>
-        `#EXT-X-PROGRAM-DATE-TIME:${new Date(1000 * seconds).toISOString()}\n#EXTINF:2.0,\na\n`;
+        `#EXT-X-PROGRAM-DATE-TIME:${new Date(1000 * seconds).toISOString()}\n` +
+        `#EXT-X-PART:DURATION=0.4\n#EXT-X-PART:DURATION=1.6\n#EXTINF:2.0,\na\n`;
     for (const [sequence, times] of [[1, [10, 12, 18]], [3, [18, 20]]]) {
-        const playlist = `#EXT-X-MEDIA-SEQUENCE:${sequence}\n${times.map(formatSegment).join("")}`;
+        const playlist = `#ORIGIN-TIMES-MS:${times.map((s) => ` ${s}000 ${s}900`).join("")}\n` +
+            `#EXT-X-MEDIA-SEQUENCE:${sequence}\n${times.map(formatSegment).join("")}`;
         console.log(...dates.rewritePlaylist(playlist).match(/\d+(?=\.000Z)/g));
     }
-    console.log(dates.getOriginalDate(16500));"""
+    console.log(dates.getOriginTime(16300), dates.getOriginTime(16500));"""
 LIVE_SEEK_SCRIPT = """
     const sourceBuffer = {addEventListener() {}, appendBuffer() {}, buffered: []};
     globalThis.MediaSource = class extends Blob {
@@ -99,7 +101,7 @@ def test_an_audio_part_defers_only_the_audio_playlist(kind, expected_output):
 
 def test_playlist_dates_follow_the_media_time_across_a_pause():
     output = run_module("web/player/continuous_dates.js", DATES_SCRIPT)
-    assert output.splitlines() == ["10 12 14", "14 16", "20500"]
+    assert output.splitlines() == ["10 12 14", "14 16", "20300 21000"]
 
 
 @pytest.mark.parametrize(

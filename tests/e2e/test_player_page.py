@@ -55,6 +55,10 @@ def wait_for_frames(browser, count, predicate=lambda frame: True, timeout_s=30):
     return frames
 
 
+def is_frame_readable(frame):
+    return frame["isReadable"]
+
+
 def wait_for_new_match_clock_frames(browser):
     start_time_ms = time.time() * 1000
     wait_for_frames(browser, 10, lambda frame: (frame["captureTime"] or 0) > start_time_ms)
@@ -102,14 +106,15 @@ def test_page_shows_the_true_delay_and_recovers_from_a_skip_and_a_hung_player(
     cluster = start_cluster(*SMALL_CLUSTER)
     player = start_http_player(cluster)
     browser.open_player_page(f"{player.url}?format={format_name}")
-    frames = wait_for_frames(browser, 60)
+    frames = wait_for_frames(browser, 60, is_frame_readable)
     capture_times = [frame["captureTime"] for frame in frames]
     assert None not in capture_times and capture_times == sorted(capture_times)
 
     def read_delays_ms():
-        recent_frames = wait_for_frames(browser, 15)[-15:]
+        recent_frames = wait_for_frames(browser, 15, is_frame_readable)[-15:]
         delays_ms = [frame["displayTime"] - frame["captureTime"] for frame in recent_frames]
-        return 1000 * float(get_text(browser, "delay").split()[0]), statistics.median(delays_ms)
+        text = get_text(browser, "delay").replace("–", "nan")  # A stalled page shows no figure.
+        return 1000 * float(text.split()[0]), statistics.median(delays_ms)
 
     # The page's figure lags behind a change of the delay.
     wait_for_value(

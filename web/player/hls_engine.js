@@ -134,7 +134,7 @@ export class HlsEngine {
 
   getOriginTime() {
     const dateMs = this.#player.playingDate?.getTime();
-    return dateMs && this.#dates ? this.#dates.getOriginalDate(dateMs) : dateMs;
+    return dateMs && this.#dates ? this.#dates.getOriginTime(dateMs) : dateMs;
   }
 
   stopLoading() {

@@ -17,7 +17,7 @@ constexpr Duration tick_interval = 100ms;
 // Catch-up chunks are old when they arrive, while their predecessors are still in flight.
 constexpr Duration min_reordering_delay = 300ms;
 // A start fetches this much from the origin's log, and so has the playlists of any other packager.
-constexpr Duration history_duration = 20s;
+constexpr Duration history_duration = playback::max_history_age + 12s;
 // Older controls can lack an end-match or a start-match.
 constexpr Duration max_control_age = 2s;
 constexpr Duration leader_timeout = 500ms;

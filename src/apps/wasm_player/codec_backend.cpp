@@ -31,7 +31,8 @@ bool containers::can_carry_audio(Codec audio_codec) {
 
 // AAC becomes silence because, without any output, the video would wait for its audio.
 containers::FrameConverter containers::create_frame_converter(Codec codec, ByteView /*extradata*/,
-                                                              AudioConfig output_config) {
+                                                              AudioConfig output_config,
+                                                              bool /*is_reproducible*/) {
   remux::AudioFrameParser parse_frame = remux::find_audio_format(codec).value().parse_frame;
   if (codec == Codec::aac) {
     parse_frame = [silence = CodedAudioFrame{output_config, encode_silence(output_config)}](

@@ -17,9 +17,10 @@ using FrameConverter =
 [[nodiscard]] bool can_carry_audio(Codec audio_codec);
 // Native programs transcode to `output_config`. A browser turns AAC into silence of that
 // configuration, and keeps other frames in their own. `extradata` configures the decoder if the
-// frames have no headers.
+// frames have no headers. With `is_reproducible`, the output depends only on the last 5 s of input.
 [[nodiscard]] FrameConverter create_frame_converter(Codec codec, ByteView extradata,
-                                                    AudioConfig output_config);
+                                                    AudioConfig output_config,
+                                                    bool is_reproducible = false);
 // Returns one MP4 sample of silence.
 [[nodiscard]] Bytes encode_silence(const AudioConfig& config);
 

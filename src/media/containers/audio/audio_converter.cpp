@@ -48,7 +48,7 @@ std::vector<CodedAudioFrame> AudioConverter::convert_timed_frame(const ParsedFra
   }
   const bool needs_pts = frame.timestamps || !transcoder_;
   if (!transcoder_) {
-    transcoder_ = create_frame_converter(codec_, decoder_config_, AudioConfig{});
+    transcoder_ = create_frame_converter(codec_, decoder_config_, AudioConfig{}, is_reproducible_);
   }
   return transcoder_(frame.bytes, needs_pts ? std::optional(pts) : std::nullopt);
 }

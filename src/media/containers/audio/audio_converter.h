@@ -8,7 +8,8 @@ namespace fogrelay::containers {
 // AAC that MP4 can carry stays unchanged. Other audio goes through create_frame_converter.
 class AudioConverter {
  public:
-  explicit AudioConverter(Codec codec) : codec_(codec) {}
+  explicit AudioConverter(Codec codec, bool is_reproducible = false)
+      : codec_(codec), is_reproducible_(is_reproducible) {}
 
   // Retains the frames before the first timestamp, and derives their times from it.
   [[nodiscard]] std::vector<CodedAudioFrame> convert_frame(const ParsedFrame& frame);
@@ -17,6 +18,7 @@ class AudioConverter {
   [[nodiscard]] std::vector<CodedAudioFrame> convert_timed_frame(const ParsedFrame& frame);
 
   Codec codec_;
+  bool is_reproducible_;  // See create_frame_converter.
   FrameConverter transcoder_;
   Bytes decoder_config_;  // Of `transcoder_`.
   std::optional<std::int64_t> last_pts_;

@@ -1,6 +1,6 @@
 #include "media/containers/audio/audio_transcoder.h"
 
-#include "media/containers/ts/ts_packet.h"
+#include "media/containers/audio/audio_grid.h"
 
 namespace fogrelay::containers {
 namespace {
@@ -42,6 +42,13 @@ FramePointer create_frame(const AVCodecContext& encoder, int sample_count) {
   return frame;
 }
 
+FramePointer create_silent_frame(const AVCodecContext& encoder, int sample_count) {
+  FramePointer frame = create_frame(encoder, sample_count);
+  get_ffmpeg().av_samples_set_silence(frame->extended_data, 0, sample_count,
+                                      encoder.ch_layout.nb_channels, encoder.sample_fmt);
+  return frame;
+}
+
 // Returns nullptr while the encoder fills its lookahead.
 PacketPointer encode_frame(AVCodecContext& encoder, const AVFrame& frame) {
   PacketPointer packet(get_ffmpeg().av_packet_alloc());
@@ -52,8 +59,10 @@ PacketPointer encode_frame(AVCodecContext& encoder, const AVFrame& frame) {
 
 }  // namespace
 
-AudioTranscoder::AudioTranscoder(Codec codec, ByteView extradata, AudioConfig output_config)
+AudioTranscoder::AudioTranscoder(Codec codec, ByteView extradata, AudioConfig output_config,
+                                 bool starts_on_grid)
     : output_config_(output_config),
+      needs_padding_(starts_on_grid),
       decoder_(open_decoder(get_codec_id(codec), {}, extradata)),
       encoder_(open_encoder(output_config)),
       resampler_(get_ffmpeg().swr_alloc()),
@@ -73,7 +82,8 @@ std::vector<CodedAudioFrame> AudioTranscoder::transcode_frame(ByteView bytes,
   ffmpeg.avcodec_send_packet(decoder_.get(), create_packet(bytes, AV_NOPTS_VALUE, 0).get());
   const FramePointer decoded_frame(ffmpeg.av_frame_alloc());
   while (ffmpeg.avcodec_receive_frame(decoder_.get(), decoded_frame.get()) == 0) {
-    resample_frame(*decoded_frame);
+    if (needs_padding_ && pts) pad_to_grid(*pts);
+    if (!needs_padding_) resample_frame(*decoded_frame);
   }
 
   std::vector<CodedAudioFrame> output;
@@ -89,6 +99,15 @@ std::vector<CodedAudioFrame> AudioTranscoder::transcode_frame(ByteView bytes,
     }
   }
   return output;
+}
+
+void AudioTranscoder::pad_to_grid(std::int64_t pts) {
+  start_pts_ = round_to_audio_grid(pts - output_config_.get_frame_duration(), output_config_);
+  const FramePointer frame = create_silent_frame(
+      *encoder_, static_cast<int>((pts - start_pts_) * encoder_->sample_rate / ticks_per_second));
+  get_ffmpeg().av_audio_fifo_write(samples_.get(), reinterpret_cast<void**>(frame->extended_data),
+                                   frame->nb_samples);
+  needs_padding_ = false;
 }
 
 void AudioTranscoder::resample_frame(const AVFrame& input) {
@@ -107,9 +126,7 @@ void AudioTranscoder::resample_frame(const AVFrame& input) {
 
 Bytes encode_silence(const AudioConfig& config) {
   const CodecContextPointer encoder = open_encoder(config);
-  const FramePointer frame = create_frame(*encoder, aac_frame_sample_count);
-  get_ffmpeg().av_samples_set_silence(frame->extended_data, 0, frame->nb_samples,
-                                      config.get_channel_count(), encoder->sample_fmt);
+  const FramePointer frame = create_silent_frame(*encoder, aac_frame_sample_count);
   encode_frame(*encoder, *frame);  // The lookahead.
   const PacketPointer packet = encode_frame(*encoder, *frame);
   check_ffmpeg_result(packet ? 0 : AVERROR(EAGAIN), "encoding silence");

@@ -1,6 +1,7 @@
 #include "media/containers/codec_backend.h"
 
 #include "media/containers/audio/audio_transcoder.h"
+#include "media/containers/ffmpeg/reproducible_transcoder.h"
 
 namespace fogrelay::containers {
 namespace {
@@ -61,7 +62,13 @@ std::unique_ptr<FrameSplitter> create_frame_splitter(Codec codec, ByteView extra
 
 bool can_carry_audio(Codec audio_codec) { return audio_codec != Codec::other_audio; }
 
-FrameConverter create_frame_converter(Codec codec, ByteView extradata, AudioConfig output_config) {
+FrameConverter create_frame_converter(Codec codec, ByteView extradata, AudioConfig output_config,
+                                      bool is_reproducible) {
+  if (is_reproducible) {
+    return std::bind_front(
+        &ReproducibleTranscoder::transcode_frame,
+        std::make_shared<ReproducibleTranscoder>(codec, extradata, output_config));
+  }
   return std::bind_front(&AudioTranscoder::transcode_frame,
                          std::make_shared<AudioTranscoder>(codec, extradata, output_config));
 }

@@ -6,10 +6,6 @@ namespace fogrelay::containers {
 namespace {
 
 constexpr std::size_t max_frame_count = 1024;
-// Timestamp jitter and drift are not corrected below this, since a correction is audible.
-constexpr std::int64_t max_sync_error = to_ticks(40ms);
-// Covers two timestamps that are rounded to milliseconds, as those of RTMP are.
-constexpr std::int64_t max_rounding_error = to_ticks(2ms);
 // Continuous audio that steps further from the video has a time base of its own.
 constexpr std::int64_t max_timestamp_step = to_ticks(3s);
 // A common timestamp jump can show this much later in the video, whose parser retains a frame.
@@ -43,6 +39,7 @@ void AudioAligner::add_frame(CodedAudioFrame frame) {
   if (queue_.size() >= max_frame_count) {
     queue_.pop_front();
   }
+  if (timing_ == AudioTiming::encoder) frame.pts = grid_.add_frame(frame);
   queue_.push_back({std::move(frame), clock_.get_time()});
 }
 
@@ -69,7 +66,7 @@ bool AudioAligner::has_reached(std::int64_t time) const {
 
 bool AudioAligner::has_frame_near(std::int64_t stream_pts) const {
   return std::ranges::any_of(queue_, [stream_pts](const CodedAudioFrame& frame) {
-    return std::abs(subtract_timestamps(frame.pts, stream_pts)) <= 2 * max_sync_error;
+    return std::abs(subtract_timestamps(frame.pts, stream_pts)) <= 2 * max_audio_jitter;
   });
 }
 
@@ -90,14 +87,12 @@ void AudioAligner::set_output_config(AudioConfig config, std::int64_t time) {
 
 void AudioAligner::restart_output(std::int64_t time) {
   if (timing_ != AudioTiming::encoder) return;
-  start_time_ = time;
-  end_sample_index_ = rounding_error_ = 0;
+  set_end_time(round_to_grid(time + ((output_config_->get_frame_duration() - 1) / 2)));
   is_aligned_ = false;
-  is_start_pending_ = true;
 }
 
 bool AudioAligner::align_frames(std::int64_t end_time, bool can_wait) {
-  while (get_end_time() + rounding_error_ < end_time) {
+  while (get_end_time() < end_time) {
     transcode_first_frames();
     const Action action = select_action(can_wait);
     if (action == Action::wait) {
@@ -106,17 +101,18 @@ bool AudioAligner::align_frames(std::int64_t end_time, bool can_wait) {
     is_aligned_ = action == Action::output_frame;
     if (action != Action::discard_frame) {
       is_playing_ = is_aligned_;
-      is_start_pending_ = is_start_pending_ && !is_aligned_;
-      const std::int64_t pts = is_aligned_ ? get_output_pts(queue_.front()) : get_end_time();
+      std::int64_t pts = get_end_time();
+      if (timing_ == AudioTiming::encoder) {
+        pts = is_aligned_ ? pts + subtract_timestamps(queue_.front().pts + offset_, pts)
+                          : round_to_grid(pts);
+        set_end_time(pts);
+      }
       const std::int64_t start_index =
           start_time_ * output_config_->get_sample_rate() / ticks_per_second;
       output_.push_back({.bytes = is_aligned_ ? std::move(queue_.front().bytes) : silence_,
                          .sample_index = start_index + end_sample_index_,
                          .pts = pts});
       end_sample_index_ += output_config_->get_frame_sample_count();
-      if (timing_ == AudioTiming::encoder) {
-        rounding_error_ = pts + output_config_->get_frame_duration() - get_end_time();
-      }
     }
     if (action != Action::output_silence) {
       queue_.pop_front();
@@ -156,15 +152,14 @@ AudioAligner::Action AudioAligner::select_action(bool can_wait) {
   }
   const QueuedFrame& frame = queue_.front();
   const std::int64_t half_frame_duration = (frame.config.get_frame_duration() / 2) + 1;
+  const bool allows_jitter = is_aligned_ && timing_ == AudioTiming::contiguous;
   const std::int64_t tolerance =
-      is_start_pending_ ? 0 : std::max(half_frame_duration, is_aligned_ ? max_sync_error : 0);
+      std::max(half_frame_duration, allows_jitter ? max_audio_jitter : 0);
   // The gap before the frame with the video's offset, and with that of the previous audio frame.
   const std::int64_t gap = subtract_timestamps(frame.pts + clock_.get_offset(), get_end_time());
   const std::int64_t own_gap = subtract_timestamps(frame.pts + offset_, get_end_time());
 
-  const bool is_start = is_start_pending_ && gap >= 0 && gap < 2 * half_frame_duration;
-  if (is_start || std::abs(gap) <= tolerance) {
-    start_time_ += is_start ? gap : 0;
+  if (std::abs(gap) <= tolerance) {
     offset_ = clock_.get_offset();
     return Action::output_frame;
   }
@@ -207,10 +202,13 @@ std::int64_t AudioAligner::get_end_time() const {
   return start_time_ + (end_sample_index_ * ticks_per_second / output_config_->get_sample_rate());
 }
 
-std::int64_t AudioAligner::get_output_pts(const CodedAudioFrame& frame) const {
-  const std::int64_t gap = subtract_timestamps(frame.pts + offset_, get_end_time());
-  const bool keeps_gap = timing_ == AudioTiming::encoder && std::abs(gap) <= max_rounding_error;
-  return get_end_time() + (keeps_gap ? gap : 0);
+void AudioAligner::set_end_time(std::int64_t time) {
+  start_time_ = time;
+  end_sample_index_ = 0;
+}
+
+std::int64_t AudioAligner::round_to_grid(std::int64_t time) const {
+  return clock_.get_offset() + round_to_audio_grid(time - clock_.get_offset(), *output_config_);
 }
 
 }  // namespace fogrelay::containers

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "media/containers/audio/audio_grid.h"
 #include "media/containers/codec_backend.h"
 #include "media/containers/timeline/frame_sink.h"
 #include "media/containers/timeline/video_clock.h"
@@ -16,7 +17,7 @@ inline constexpr std::int64_t max_multiplex_skew = to_ticks(10s);
 
 enum class AudioTiming : std::uint8_t {
   contiguous,  // Frames follow each other from the first keyframe on, across periods.
-  encoder,     // Frames keep their offset from the video, whichever keyframe was the first.
+  encoder,     // Frames are on the encoder's AudioGrid, whichever keyframe was the first.
 };
 
 // Missing audio becomes silence, because a browser stops the video at a gap in the audio. Times are
@@ -40,7 +41,7 @@ class AudioAligner {
 
   // Input with another configuration is transcoded. The first call starts the output at `time`.
   void set_output_config(AudioConfig config, std::int64_t time);
-  // With AudioTiming::encoder, the output restarts with the first input frame from `time` on.
+  // With AudioTiming::encoder, the output restarts on the grid, from `time` on.
   void restart_output(std::int64_t time);
   // Extends the output to `end_time`. Returns false if that needs further input and `can_wait`.
   [[nodiscard]] bool align_frames(std::int64_t end_time, bool can_wait);
@@ -58,10 +59,12 @@ class AudioAligner {
   [[nodiscard]] bool has_video_time_base(const CodedAudioFrame& frame) const;
   [[nodiscard]] std::int64_t get_max_video_distance() const;
   [[nodiscard]] std::int64_t get_end_time() const;
-  [[nodiscard]] std::int64_t get_output_pts(const CodedAudioFrame& frame) const;
+  void set_end_time(std::int64_t time);
+  [[nodiscard]] std::int64_t round_to_grid(std::int64_t time) const;
 
   const VideoClock& clock_;
   AudioTiming timing_;
+  AudioGrid grid_;
   std::deque<QueuedFrame> queue_;
   AudioConfig last_config_;
   std::optional<AudioConfig> repeated_config_;  // A single frame can have a damaged header.
@@ -77,8 +80,6 @@ class AudioAligner {
   std::vector<AudioFrame> output_;
   std::int64_t start_time_ = 0;
   std::int64_t end_sample_index_ = 0;  // Counts from `start_time_`.
-  std::int64_t rounding_error_ = 0;    // The last frame's end by its `pts`, minus get_end_time().
-  bool is_start_pending_ = false;      // The next input frame that is output adjusts `start_time_`.
   std::int64_t offset_ = 0;            // The timeline's time minus the stream's.
   bool is_aligned_ = false;            // The last action was to output a frame.
   bool is_playing_ = false;            // The output ends with an input frame, and not with silence.

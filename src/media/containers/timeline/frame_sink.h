@@ -59,8 +59,7 @@ struct VideoFrame {
 struct AudioFrame {
   Bytes bytes;
   std::int64_t sample_index = 0;  // The presentation time, in units of the track's sample rate.
-  std::int64_t pts =
-      0;  // The same in ticks. With AudioTiming::encoder, it has the input's rounding.
+  std::int64_t pts = 0;           // The same in ticks.
 };
 
 // One video frame and the audio of the same interval. A fragment can end after any group.

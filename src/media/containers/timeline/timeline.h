@@ -39,7 +39,9 @@ class Timeline final : public DemuxerOutput {
  private:
   struct AudioStream {
     AudioStream(Codec stream_codec, const VideoClock& clock, AudioTiming timing)
-        : codec(stream_codec), converter(codec), aligner(clock, timing) {}
+        : codec(stream_codec),
+          converter(std::in_place, codec, timing == AudioTiming::encoder),
+          aligner(clock, timing) {}
 
     Codec codec;
     std::optional<AudioConverter> converter;

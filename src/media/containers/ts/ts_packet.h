@@ -12,6 +12,7 @@ inline constexpr std::uint8_t ts_sync_byte = 0x47;
 inline constexpr std::uint16_t null_pid = 0x1fff;
 // Timestamps count 90 kHz ticks, and wrap around at 2^33.
 inline constexpr std::int64_t ticks_per_second = 90000;
+inline constexpr std::int64_t timestamp_modulus = std::int64_t{1} << 33;
 
 struct TsPacket {
   std::uint16_t pid = 0;

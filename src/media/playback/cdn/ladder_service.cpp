@@ -27,7 +27,10 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
     tracks_.erase(get_directory(track_id));
   }
   Track& track = get_track(track_id);
-  if (chunk.follows_skip()) track.service.truncate_segment();
+  if (chunk.follows_skip()) {
+    track.service.truncate_segment();
+    track.grid.hide_segments_before(wall_time - max_history_age);
+  }
   track.source.add_chunk(now, wall_time, chunk);
   track.service.answer_blocked_requests(now);
 }

@@ -7,6 +7,9 @@
 
 namespace fogrelay::playback {
 
+// Of the video that a starting packager serves. Older chunks only initialize its audio state.
+inline constexpr Duration max_history_age = 20s;
+
 // Runs on the HTTP server's thread. The resources of a track are in the directory "<track id>/".
 class LadderService {
  public:

@@ -167,7 +167,8 @@ void HlsPackager::end_part() {
   HlsPart part{.duration = get_part_duration(),
                .frame_count = std::ssize(groups_),
                .is_independent = first_frame.is_keyframe,
-               .is_open_gop = first_frame.is_open_gop};
+               .is_open_gop = first_frame.is_open_gop,
+               .capture_time = groups_.front().capture_time};
   const Duration wall_time = wall_time_offset_ + containers::to_duration(first_frame.dts);
   // The frames are removed first, so that one which the muxer rejects is not retried.
   std::map<MediaVariant, std::vector<containers::FrameGroup>> variants;

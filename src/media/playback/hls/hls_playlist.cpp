@@ -163,6 +163,7 @@ std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
       "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK={:.3f}\n"
       "#EXT-X-PART-INF:PART-TARGET={:.3f}\n",
       target_duration_, ticks_to_seconds(3 * part_target_), ticks_to_seconds(part_target_));
+  if (!follows_grid_) text += format_origin_times(first->index);
   for (auto segment = first; segment != segments_.end(); ++segment) {
     const bool starts_period =
         segment == first || segment->period_index != std::prev(segment)->period_index;
@@ -183,6 +184,18 @@ std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
   if (has_ended_) return text + "#EXT-X-ENDLIST\n";
   return text + fmt::format("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}part/{}.m4s\"\n", uri_prefix,
                             part_count_);
+}
+
+// A comment with one time for each listed part. Dates follow a slow encoder only in steps, so the
+// page cannot derive the delay from them.
+std::string HlsPlaylist::format_origin_times(std::uint64_t first_segment_index) const {
+  std::string text = "#ORIGIN-TIMES-MS:";
+  for (const Segment& segment : segments_) {
+    if (segment.index < first_segment_index || is_older_than(segment, end_time_, max_part_list_age))
+      continue;
+    for (const Part& part : segment.parts) text += fmt::format(" {}", part.capture_time / 1ms);
+  }
+  return text + "\n";
 }
 
 std::string HlsPlaylist::format_rendition_report(std::string_view uri) const {

@@ -33,6 +33,7 @@ struct HlsPart {
   std::int64_t frame_count = 0;
   bool is_independent = false;
   bool is_open_gop = false;
+  Duration capture_time{};  // Of its first frame.
 };
 
 // Of the retained segments of the main rendition.
@@ -143,6 +144,7 @@ class HlsPlaylist {
   [[nodiscard]] bool is_older_than(const Segment& segment, std::int64_t reference_time,
                                    std::int64_t target_duration_count) const;
   [[nodiscard]] bool is_outside_window(const Segment& segment) const;
+  [[nodiscard]] std::string format_origin_times(std::uint64_t first_segment_index) const;
   void format_segment(std::string& text, const Segment& segment, std::string_view uri_prefix) const;
 
   bool follows_grid_;

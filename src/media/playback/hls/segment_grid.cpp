@@ -79,6 +79,7 @@ bool SegmentGrid::start_at_keyframe(const containers::FrameGroup& keyframe,
         (distance + max_keyframe_skew) % segment_interval > 2 * max_keyframe_skew ||
         (!segment_ && is_truncated_);
   }
+  is_segment_hidden_ |= keyframe.capture_time < min_wall_time_;
   const containers::VideoFrame& video = keyframe.video;
   const std::int64_t pts = static_cast<std::int64_t>(period.timeline_pts) + distance.count();
   period_ = period;

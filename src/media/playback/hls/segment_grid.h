@@ -26,6 +26,8 @@ class SegmentGrid {
 
   // Ignores the periods that it has.
   void add_periods(const std::vector<TimelinePeriod>& periods);
+  // Segments that start at a keyframe with an earlier capture time are only counted.
+  void hide_segments_before(Duration wall_time) { min_wall_time_ = wall_time; }
   // The next frame is a keyframe that cannot extend the current segment.
   void end_segment() { is_segment_open_ = false; }
   // Frames are missing that other packagers may have.
@@ -59,6 +61,7 @@ class SegmentGrid {
   std::int64_t composition_offset_ =
       0;  // The PTS minus the DTS of the keyframe that set the shift.
   Duration time_offset_{};
+  Duration min_wall_time_{};
   // `segment_` is counted but not published: in another packager, earlier frames can have changed
   // its start, index or audio.
   bool is_segment_hidden_ = false;

@@ -112,6 +112,12 @@ TEST_F(HlsServiceTest, AWaitingViewerIsRefusedSoonOrRedirectedUntilAdmission) {
   EXPECT_THAT(get_playlist(), HasSubstr("#EXTINF"));
 }
 
+TEST_F(HlsServiceTest, ListsTheOriginTimeOfEachPart) {
+  add_frames(35);  // All arrive at one time.
+  EXPECT_THAT(get_playlist(),
+              HasSubstr("\n#ORIGIN-TIMES-MS: 1800000000000 1800000000000 1800000000000\n"));
+}
+
 TEST_F(HlsServiceTest, NoSegmentHasMediaSequenceNumberZero) {
   add_frames(45);
   EXPECT_THAT(request_playlist({{"_HLS_msn", "0"}})->get_body(),

@@ -82,8 +82,10 @@ class LadderServiceTest : public testing::TestWithParam<int> {
     Bytes packets = encoder.builder.build_tables();
     for (auto audio_pts = (pts + audio_frame_ticks - 1) / audio_frame_ticks * audio_frame_ticks;
          audio_pts < pts + frame_ticks; audio_pts += audio_frame_ticks) {
-      containers::append_bytes(
-          packets, encoder.builder.build_audio(audio_pts - (audio_pts % audio_pts_resolution)));
+      if (const std::optional<std::int64_t> stream_pts = map_audio_pts(audio_pts)) {
+        containers::append_bytes(packets, encoder.builder.build_audio(
+                                              *stream_pts - (*stream_pts % audio_pts_resolution)));
+      }
     }
     containers::append_bytes(
         packets, encoder.builder.build_video(pts, is_keyframe ? containers::h264_keyframe
@@ -234,6 +236,8 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   int loop_frame_count = 1'000'000;
   std::int64_t audio_frame_ticks = 1920;
   std::int64_t audio_pts_resolution = 1;
+  // nullopt: the frame is lost.
+  std::function<std::optional<std::int64_t>(std::int64_t)> map_audio_pts = std::identity{};
   bool are_gaps_skips = true;  // Otherwise the chunks are consecutive across an encoder's outage.
 };
 
@@ -463,6 +467,41 @@ TEST_P(LadderServiceTest, AudioDoesNotDependOnThePackagersStart) {
   }
 }
 
+TEST_P(LadderServiceTest, IrregularAudioDoesNotDependOnThePackagersStart) {
+  const auto expect_equal_audio = [this](const char* description) {
+    packagers.resize(1);
+    run_for(37s);
+    start_packager();
+    replay_log(1, 32s, /*has_loss=*/true);
+    run_for(2s);
+    EXPECT_GE(read_positions("0/", 1).size(), 6);
+    EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty()) << description;
+  };
+  for (const int ticks : {1921, 1919}) {
+    audio_frame_ticks = ticks;
+    expect_equal_audio("drift");
+  }
+  audio_frame_ticks = 1920;
+  map_audio_pts = [](std::int64_t pts) { return pts + (pts * pts % 2699); };
+  expect_equal_audio("jitter");
+  map_audio_pts = [](std::int64_t pts) {
+    return pts % 331 == 0 ? std::nullopt : std::optional(pts);
+  };
+  expect_equal_audio("loss");
+  map_audio_pts = [](std::int64_t) { return std::nullopt; };
+  expect_equal_audio("absence");
+  map_audio_pts = [](std::int64_t pts) { return pts + 700; };
+  expect_equal_audio("step");
+}
+
+TEST_P(LadderServiceTest, DriftingAudioDoesNotDependOnThePackagersStart) {
+  audio_frame_ticks = 1921;
+  run_for(10s);
+  start_packager();
+  run_for(10s);
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+}
+
 TEST_P(LadderServiceTest, APackagerThatStartsNearAnInputLossGivesNoNameOtherMedia) {
   are_gaps_skips = false;
   for (const Duration outage : {200ms, 1000ms, 2520ms, 3400ms, 4600ms, 6200ms}) {
@@ -500,12 +539,16 @@ TEST_P(LadderServiceTest, ThePlaylistsOfAnEarlierEncodersAudioTracksExistInEvery
 
 // The last expectation of each following test is expected to fail.
 
-// journal/bugs/irregular-audio-differs-between-packagers.md
-TEST_P(LadderServiceTest, OpenBugDriftingAudioDoesNotDependOnThePackagersStart) {
-  audio_frame_ticks = 1921;
-  run_for(10s);
+// journal/bugs/audio-differs-after-packager-loss.md
+TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   start_packager();
   run_for(10s);
+  const std::int64_t lost_pts = (frame_index + 5) * frame_ticks / 1920 * 1920;
+  map_audio_pts = [=](std::int64_t pts) {
+    return pts == lost_pts ? std::nullopt : std::optional(pts);
+  };
+  isolate_packager(2s, 1s);
+  run_for(8s);
   ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
 }
