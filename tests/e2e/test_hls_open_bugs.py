@@ -1,6 +1,5 @@
 """Each test here is expected to fail. journal/bugs/ describes the bugs."""
 
-import signal
 import time
 
 import pytest
@@ -12,24 +11,6 @@ from processes import wait_until
 from test_packager import send_viewers_to_cache
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 500".split()
-
-
-@pytest.mark.xfail(raises=OpenBugError, reason="hung-packager-stops-clients.md")
-def test_cache_fails_over_soon_from_a_stopped_packager(start_cluster):
-    """Passes if the cached verdict on the signature expires between the two requests."""
-    cluster = start_cluster(*CLUSTER_OPTIONS)
-    primary, backup = (start_packager(cluster) for _ in range(2))
-    send_viewers_to_cache(cluster, start_cache(cluster, primary, backup))
-    url = wait_for_overflow_url(start_http_player(cluster))
-    assert fetch_url(url).status == 200
-    primary.send_signal(signal.SIGSTOP)
-    start_time = time.monotonic()
-    status = fetch_url(url.replace("index.m3u8", "0/media.m3u8")).status
-    duration_s = time.monotonic() - start_time
-    primary.send_signal(signal.SIGCONT)
-    assert status == 200
-    if duration_s > 6:
-        raise OpenBugError(f"the playlist took {duration_s:.1f} s")
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBugError, reason="redirected-hls-client-stays-on-cdn.md")

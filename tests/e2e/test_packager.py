@@ -306,6 +306,42 @@ def test_cache_asks_the_other_packager_for_the_verdict_of_a_stopped_one(start_cl
     assert status == 403 and duration_s < 12
 
 
+def test_cache_fails_over_soon_from_a_stopped_packager(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    primary, backup = (start_packager(cluster) for _ in range(2))
+    send_viewers_to_cache(cluster, start_cache(cluster, primary, backup))
+    url = wait_for_overflow_url(start_http_player(cluster))
+    assert fetch_url(url).status == 200  # Caches the verdict on the signature.
+    primary.send_signal(signal.SIGSTOP)
+    start_time = time.monotonic()
+    status = fetch_url(url.replace("index.m3u8", "0/media.m3u8")).status
+    duration_s = time.monotonic() - start_time
+    primary.send_signal(signal.SIGCONT)
+    assert status == 200 and duration_s <= 6
+
+
+def test_cache_holds_a_reload_for_a_later_segment(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
+    url = wait_for_overflow_url(start_http_player(cluster)).replace("index.m3u8", "0/media.m3u8")
+    playlist = fetch_url(url).body.decode()
+    for _ in range(2):  # The second request waits for two whole segments.
+        number = int(re.search(r"MEDIA-SEQUENCE:(\d+)", playlist)[1]) + playlist.count("#EXTINF")
+        playlist = fetch_url(f"{url}?_HLS_msn={number + 1}").body.decode()
+        assert f"segment/{number}.m4s" in playlist
+
+
+def test_cache_serves_the_end_of_the_match_after_a_restart_of_the_primary(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    primary, backup = (start_packager(cluster, find_free_address()) for _ in range(2))
+    send_viewers_to_cache(cluster, start_cache(cluster, primary, backup))
+    url = wait_for_overflow_url(start_http_player(cluster)).replace("index.m3u8", "0/media.m3u8")
+    stop_process(primary)
+    Operator(cluster).send_control("end-match")
+    start_packager(cluster, primary.address)
+    wait_until(lambda: b"ENDLIST" in fetch_url(url).body, "the backup's last playlist")
+
+
 def test_key_of_another_type_than_the_certificate_is_refused(start_cluster):
     cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
     enable_tls(cluster)

@@ -103,6 +103,8 @@ void LadderService::handle_media_request(TimePoint now, std::string_view path,
     return entry->second.service.handle_media_request(now, path.substr(entry->first.size()),
                                                       request, std::move(responder));
   }
+  // A packager that ran during the match has its end, and a CDN asks it after 404.
+  if (has_ended()) return responder->send({.status = 404, .body = "the match has ended\n"});
   const bool is_expected = std::ranges::any_of(renditions_, [&](const CatalogTrack& rendition) {
     return path.starts_with(get_directory(rendition.id));
   });

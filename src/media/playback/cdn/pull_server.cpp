@@ -1,5 +1,7 @@
 #include "media/playback/cdn/pull_server.h"
 
+#include <charconv>
+
 #include "base/map_lookup.h"
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
@@ -10,6 +12,14 @@ namespace {
 
 // A CDN that uses HTTP/1.1 holds one connection for each blocked request.
 constexpr std::size_t max_connection_count = 8192;
+
+// With a short one, a CDN can soon tell a hung packager from a silent stream.
+Duration get_hold_duration(const http::HttpRequest& request) {
+  const std::string text{request.get_header("x-max-hold-seconds").value_or("")};
+  std::uint16_t seconds = max_hold_duration / 1s;
+  std::from_chars(text.data(), text.data() + text.size(), seconds);
+  return std::min<Duration>(seconds * 1s, max_hold_duration);
+}
 
 // The CDN then tries another packager.
 http::HttpResponse create_stall_response() {
@@ -148,6 +158,7 @@ void PullServer::authorize_request(TimePoint arrival_time, const http::HttpReque
     // For /access, nginx would take 404 for a failure.
     return responder->send({.status = 403, .body = "the URL has no signature\n"});
   }
+  arrival_time -= max_hold_duration - get_hold_duration(request);
   serve_resource(arrival_time, resource, std::move(responder));
 }
 

@@ -216,9 +216,7 @@ bool HlsService::try_answer_request(TimePoint now, const BlockedRequest& request
 
 void HlsService::block_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder,
                                ResponseGetter get_response) {
-  // A CDN takes a packager that holds a request any longer for a failed one.
-  const Duration max_timeout =
-      ladder_.grid != nullptr ? 3 * grid_target_duration : max_blocking_timeout;
+  const Duration max_timeout = ladder_.grid != nullptr ? max_hold_duration : max_blocking_timeout;
   const Duration timeout =
       !playlist_.has_complete_segment()
           ? max_timeout

@@ -7,6 +7,9 @@
 
 namespace fogrelay::playback {
 
+// A CDN takes a packager that holds a request any longer for a failed one.
+inline constexpr Duration max_hold_duration = 3 * grid_target_duration;
+
 using RenditionReportFormatter = std::function<std::string(const RenditionName&)>;
 
 // The defaults suit a stream that is served by itself.

@@ -394,7 +394,8 @@ TEST_P(LadderServiceTest, TheEndOfTheMatchEndsThePlaylistAndTheNextMatchHasNoneO
   const std::int64_t last_number = read_positions("0/").rbegin()->first;
   run_for(10s);
   EXPECT_EQ(get_resource("0/media.m3u8"), last_playlist);
-  EXPECT_EQ(request_resource("0/media.m3u8", 1)->response.value().status, 410);
+  EXPECT_EQ(request_resource("0/media.m3u8", 1)->response.value().status, 404);
+  EXPECT_EQ(packagers[1].get_unavailable_response().status, 410);
 
   packagers[0].set_match(get_time(), get_wall_time(), {.serial = 2});
   run_for(6s);
@@ -584,7 +585,7 @@ TEST_P(LadderServiceTest, OpenBugARestartedPackagerServesTheEndOfTheMatch) {
   start_packager({.serial = 1, .has_ended = true});
   replay_log(1, 20s);
   const auto status = request_resource("0/media.m3u8", 1)->response.value().status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "410");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "404");
 }
 
 }  // namespace
