@@ -10,8 +10,8 @@ Status: fixed. Area: Delivery.
 that one which is past its deadline, and the epochs before it. The player logs those before it reports `ended`. The
 status has no `latest_sequence`, so released players ignore the rest.
 
-**Other options.** The edge's present position would include what the encoder sends after the match. Logging the chunks
-that are not yet due would make a healthy viewer report a skip for a chunk that is in flight at the end.
+**Other options.** The edge's present position would include what the encoder sends after the match. The chunks that are
+not yet due needed [a second fix](last-chunks-of-match-unlogged.md).
 
 **Limit.** An edge that starts after the end does not know where it was. A player that hears only such edges logs the
 `gap` alone.

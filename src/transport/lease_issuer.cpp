@@ -24,7 +24,10 @@ Lease describe_access(const ServerConfig& config, TimePoint now, const Peer& vie
 
 Bytes issue_queue_lease(const ServerConfig& config, TimePoint now, const Peer& viewer) {
   const Lease lease = describe_access(config, now, viewer);
-  if (!viewer.match || lease.access_expiry <= viewer.token_expiry) return {};
+  if (!viewer.match || (lease.access_expiry <= viewer.token_expiry &&
+                        viewer.stream_access.allows_stream(viewer.match->stream_id))) {
+    return {};
+  }
   return issue_lease(config.keys->get_secret(), lease);
 }
 

@@ -81,9 +81,10 @@ struct PlayerUpdate {
   std::uint32_t switch_reason = 0;  // The SwitchReason of the current rendition.
   // The wire rate that the player's own line carries. Zero unless it limits the rendition.
   Bitrate downlink_rate;
-  Duration session_age{};  // With is_home: the time since the player's admission, if it has one.
+  Duration session_age{};       // With is_home: the time since the stream began, if it is admitted.
   Duration running_duration{};  // Since the player's start. Only in a first request for admission.
   bool may_restart = false;     // With is_leaving: the account's next player will ask this edge.
+  Bytes queue_lease;  // In a first request for admission. It proves access, and no admission.
 };
 
 struct EpochStart {
@@ -135,6 +136,7 @@ struct EdgeStatus {
   bool is_delayed = false;  // By a queue on the edge's own link, or by a stall of the edge.
   // What the track has taken of a player's link in the last seconds. Zero: the planning rate.
   Bitrate recent_wire_rate;
+  SequenceNumber last_match_sequence;  // With StreamError::ended, if the edge knows it exactly.
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

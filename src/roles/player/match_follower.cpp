@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "base/random.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
 
@@ -32,6 +33,8 @@ class MatchFollower final : public Player, PlayerOutput {
   void handle_timeout(TimePoint now) override {
     if (std::exchange(has_new_account_, false)) {
       if (!restart_time_) end_session(now);
+      if (is_position_due_ && !unlogged_chunk_)
+        unlogged_chunk_ = {track_id_, played_sequences_[track_id_].get_next()};
       restart_time_ = now;
       follows_other_match_ |= has_played_;
     }
@@ -107,13 +110,31 @@ class MatchFollower final : public Player, PlayerOutput {
            sequence.get_epoch() == entry->second.get_epoch();
   }
 
+  // Logs the chunks between the previous account's session and `sequence`, which is not repeated.
+  void log_omitted_chunks(SequenceNumber sequence) {
+    const auto chunk = std::exchange(unlogged_chunk_, std::nullopt);
+    if (!chunk) return;
+    SequenceNumber next = chunk->second;
+    if (next.get_epoch() != sequence.get_epoch()) {
+      output_.report_notice(PlayerNotice::gap, std::to_string(next.value));
+      next = SequenceNumber::from_parts(sequence.get_epoch(), 0);
+    }
+    for (; next < sequence; next = next.get_next()) output_.report_skip(next, SkipReason::deadline);
+  }
+
+  void record_release(SequenceNumber sequence) {
+    log_omitted_chunks(sequence);
+    played_sequences_[track_id_] = std::max(played_sequences_[track_id_], sequence);
+    is_position_due_ = true;
+  }
+
   void play_chunk(const PlayedChunk& chunk) override {
     track_id_ = chunk.track_id;
     seeks_keyframe_ =
         is_repeated(chunk.sequence) || (seeks_keyframe_ && !chunk.random_access_offset);
     if (seeks_keyframe_) return;
     resume_sequences_.clear();
-    played_sequences_[track_id_] = chunk.sequence;
+    record_release(chunk.sequence);
     PlayedChunk marked_chunk = chunk;
     marked_chunk.is_discontinuity |= std::exchange(follows_other_match_, false);
     has_played_ = true;
@@ -121,16 +142,25 @@ class MatchFollower final : public Player, PlayerOutput {
   }
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
     if (is_repeated(sequence)) return;
-    played_sequences_[track_id_] = sequence;
+    record_release(sequence);
     output_.report_skip(sequence, reason);
   }
   void report_rendition(const RenditionChange& change) override {
+    if (unlogged_chunk_ && unlogged_chunk_->first != change.track_id) {
+      // The new session cannot name the chunks of another track.
+      output_.report_notice(PlayerNotice::gap, std::to_string(unlogged_chunk_->second.value));
+      unlogged_chunk_.reset();
+    }
     track_id_ = change.track_id;
     output_.report_rendition(change);
   }
 
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     using enum PlayerNotice;
+    if (notice == ended || notice == access_denied) {
+      is_position_due_ = false;
+      unlogged_chunk_.reset();
+    }
     if (has_ended_ && notice == access_denied && denial_time_) {
       held_denial_ = detail;
       return;
@@ -154,6 +184,9 @@ class MatchFollower final : public Player, PlayerOutput {
   TrackId track_id_;                                    // Of the latest chunks and skips.
   std::map<TrackId, SequenceNumber> played_sequences_;  // The latest played or skipped.
   std::map<TrackId, SequenceNumber> resume_sequences_;  // Their values at the end of a session.
+  // After a change of the account, the first chunk that no session has played or skipped.
+  std::optional<std::pair<TrackId, SequenceNumber>> unlogged_chunk_;
+  bool is_position_due_ = false;  // No denial and no end has followed the latest chunk or skip.
   bool seeks_keyframe_ = false;
   bool has_played_ = false;
   bool has_ended_ = false;  // As last reported.
@@ -166,21 +199,6 @@ class MatchFollower final : public Player, PlayerOutput {
 };
 
 }  // namespace
-
-bool has_match_ended(TimePoint now, const EdgeSet& edges, const PlayerLease& lease) {
-  const TimePoint oldest_time = std::max(
-      now - max_retry_after, lease.is_active() ? lease.get_admission_time() : infinite_past);
-  const auto reports_end = [&](const EdgeConnection& edge) {
-    return edge.match_end_time > oldest_time;
-  };
-  const auto report_count = std::ranges::count_if(edges, reports_end);
-  if (report_count == 0) return false;
-  // An admitted player asks one edge after another, and any other asks all.
-  return (lease.is_active() && report_count > 1) ||
-         std::ranges::all_of(edges, [&](const EdgeConnection& edge) {
-           return reports_end(edge) || !edge.is_usable(now);
-         });
-}
 
 std::unique_ptr<Player> follow_matches(PlayerConfig config, PlayerOutput& output, TimePoint now,
                                        SessionFactory create_session) {

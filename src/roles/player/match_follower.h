@@ -1,13 +1,9 @@
 // Ends a player's session at the end of a match, and joins the next. See journal/match-end.md.
 #pragma once
 
-#include "roles/player/edges/edge_set.h"
 #include "roles/player/player.h"
 
 namespace fogrelay::player {
-
-// True if the edges agree that the match has ended. One edge may have missed its start.
-[[nodiscard]] bool has_match_ended(TimePoint now, const EdgeSet& edges, const PlayerLease& lease);
 
 using SessionFactory = std::function<std::unique_ptr<Player>(PlayerConfig config,
                                                              PlayerOutput& output, TimePoint now)>;

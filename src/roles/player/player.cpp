@@ -6,6 +6,7 @@
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/edges/transport_selector.h"
 #include "roles/player/fog/scheduler_client.h"
+#include "roles/player/match_end.h"
 #include "roles/player/match_follower.h"
 #include "roles/player/renditions/rendition_switcher.h"
 #include "roles/player/repair/deadline_guard.h"
@@ -95,10 +96,7 @@ class PlayerImpl final : public Player {
     if (std::exchange(needs_hello_, false) && !lease_.is_active()) schedulers_.send_hello();
     report_network_state(now);
     report_denial(now);
-    if (std::exchange(has_end_report_, false) && has_match_ended(now, edges_, lease_)) {
-      timeline_.end_match(now);
-      return output_.report_notice(PlayerNotice::ended, {});
-    }
+    if (match_end_.run_tick(now)) return output_.report_notice(PlayerNotice::ended, {});
     if (!client_.is_discovery_complete())
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
     timeline_.run_tick(now);
@@ -173,6 +171,7 @@ class PlayerImpl final : public Player {
   }
 
   void shut_down(TimePoint now) override {
+    timeline_.report_held_skips();
     send_report(now, true);
     fog_.leave_all(now);
     for (EdgeConnection& edge : edges_) client_.leave_edge(now, edge);
@@ -298,10 +297,7 @@ class PlayerImpl final : public Player {
 
   void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
     if (status.stream_error == StreamError::ended) {
-      edge.match_end_time = now;
-      has_end_report_ = true;
-      if (status.track_id == client_.get_track_id())
-        timeline_.get_stream().handle_match_end(status);
+      match_end_.handle_report(now, edge, status);
     } else if (!lease_.is_active()) {
       report_stream_error(status);
     } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
@@ -540,6 +536,7 @@ class PlayerImpl final : public Player {
   FogSources& fog_ = timeline_.get_fog();
   EdgeSet edges_;
   EdgeClient client_{config_, sites_, random_, lease_, edges_, timeline_};
+  MatchEnd match_end_{settings_, timeline_, client_};
   LinkEstimator link_{settings_};
   RenditionSwitcher switcher_{config_, timeline_, client_, link_};
   SchedulerClient schedulers_;
@@ -563,7 +560,6 @@ class PlayerImpl final : public Player {
   TimePoint tick_time_;
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
-  bool has_end_report_ = false;  // Since the last tick.
   std::optional<TimePoint> report_time_;
 };
 

@@ -21,7 +21,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
                        corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age,
-                       running_duration, may_restart))
+                       running_duration, may_restart, queue_lease))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -29,7 +29,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        chunk_interval, keys, overflow_url, epoch_starts, referral_site_id,
                        queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
-                       stream_error, is_delayed, recent_wire_rate))
+                       stream_error, is_delayed, recent_wire_rate, last_match_sequence))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))

@@ -23,7 +23,8 @@ void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlM
   if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
     handle_update(now, peer, *update);
   } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
-    handle_repair_request(context_, sessions_, now, peer, *repair);
+    handle_repair_request(context_, sessions_, now, peer, *repair,
+                          get_last_match_sequence(repair->track_id));
   } else if (const auto* audit = std::get_if<AuditRequest>(&message)) {
     handle_audit_request(context_, sessions_, now, peer, *audit);
   }
@@ -68,7 +69,8 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       refusal = refuse_update(now, peer, update, stream_id, access);
     }
   } else if (track != nullptr) {
-    const MatchAccess access = sessions_.authorize_track(now, peer, *track, update.lease);
+    const MatchAccess access = sessions_.authorize_track(
+        now, peer, *track, update.lease.empty() ? update.queue_lease : update.lease);
     if (access == MatchAccess::granted) {
       if (track->has_stopped_unseen() && update.is_home)
         switcher_.offer_live_track(now, peer, update, track->stream->id);
@@ -84,31 +86,51 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
                     .track_id = update.track_id,
                     .catalog = catalog_.get_update(update.catalog_version),
                     .stream_error = *refusal};
-  if (*refusal == StreamError::ended && !is_first_join(update)) add_match_end(update, status);
+  if (*refusal == StreamError::ended) add_match_end(update, status);
   context_.send_message(peer, status);
   return nullptr;
 }
 
 void PlayerService::set_ended_streams(std::set<std::string> names) {
   for (const auto& [id, track] : context_.tracks.get_tracks()) {
-    if (track.stream != nullptr && names.contains(track.stream->name) &&
-        !ended_streams_.contains(track.stream->name)) {
-      match_end_sequences_[id] = track.store.get_latest_header().sequence;
+    if (track.stream == nullptr) continue;
+    const bool has_ended = names.contains(track.stream->name);
+    if (has_ended == ended_streams_.contains(track.stream->name)) continue;
+    if (!has_ended) {
+      breaks_[id].finish_break(track.store);
+    } else if (context_.ledger.has_been_warm()) {  // Otherwise the end may precede this process.
+      breaks_[id].start_break(track.store, !context_.is_unavailable);
     }
   }
   ended_streams_ = std::move(names);
 }
 
+const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) const {
+  const auto entry = breaks_.find(update.track_id);
+  return entry == breaks_.end() || is_first_join(update)
+             ? nullptr
+             : entry->second.find_next_break(update.newest_key_id);
+}
+
+SequenceNumber PlayerService::get_last_match_sequence(TrackId track_id) const {
+  const EdgeTrack* track = context_.tracks.find_track(track_id);
+  if (track == nullptr || track->stream == nullptr || !ended_streams_.contains(track->stream->name))
+    return {UINT64_MAX};
+  const MatchBreak* open_break = find_next_break({.track_id = track_id});
+  return open_break != nullptr ? open_break->last_match_sequence : SequenceNumber{};
+}
+
 void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status) const {
-  const auto entry = match_end_sequences_.find(update.track_id);
-  if (entry == match_end_sequences_.end()) return;
+  const MatchBreak* next_break = find_next_break(update);
+  if (next_break == nullptr) return;
+  const SequenceNumber last_sequence = next_break->last_match_sequence;
   const EdgeTrack& track = context_.tracks.get_tracks().at(update.track_id);
-  status.expired_sequence = std::min(entry->second, track.store.get_expired_sequence());
+  if (next_break->is_exact) status.last_match_sequence = last_sequence;
+  status.expired_sequence = std::min(last_sequence, track.store.get_expired_sequence());
   status.epoch_starts =
       track.epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
-  std::erase_if(status.epoch_starts, [&](const EpochStart& start) {
-    return start.epoch > status.expired_sequence.get_epoch();
-  });
+  std::erase_if(status.epoch_starts,
+                [&](const EpochStart& start) { return start.epoch > last_sequence.get_epoch(); });
 }
 
 const CatalogStream* PlayerService::find_successor_stream(const PlayerUpdate& update) const {
@@ -153,7 +175,15 @@ bool PlayerService::has_access(TimePoint now, PeerIndex peer) {
 }
 
 bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
-  if (ended_streams_.empty() || update.is_leaving) return false;
+  if (update.is_leaving) return false;
+  // A session that continued into the next match would log the break's expired chunks as skips.
+  if (const MatchBreak* next_break = find_next_break(update);
+      next_break != nullptr && next_break->last_key_id &&
+      next_break->last_match_sequence <
+          context_.tracks.get_tracks().at(update.track_id).store.get_expired_sequence()) {
+    return true;
+  }
+  if (ended_streams_.empty()) return false;
   const Catalog& catalog = catalog_.get_catalog();
   const CatalogStream* stream = is_first_join(update)
                                     ? find_stream(catalog, update.stream_name)
@@ -277,6 +307,8 @@ void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerU
 }
 
 void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
+  // A player logs each chunk that an edge has named, so no edge names one of a break.
+  if (header.sequence > get_last_match_sequence(header.track_id)) return;
   switcher_.push_chunk(now, header);
   if (header.random_access_offset) {
     for (const PeerIndex peer : std::exchange(seeking_peers_[header.track_id], {})) {

@@ -10,6 +10,7 @@
 #include "roles/edge/players/playback_statistics.h"
 #include "roles/edge/players/player_sessions.h"
 #include "roles/edge/renditions/rendition_planner.h"
+#include "roles/edge/stream/match_breaks.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::edge {
@@ -54,6 +55,10 @@ class PlayerService {
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
                                                const PlayerUpdate& update);
+  // The first break after the match of the session of `update`, or nullptr.
+  [[nodiscard]] const MatchBreak* find_next_break(const PlayerUpdate& update) const;
+  // The maximum while the match runs, and not set if the edge did not observe its end.
+  [[nodiscard]] SequenceNumber get_last_match_sequence(TrackId track_id) const;
   // Tells a player the chunks of its match that it can no longer play.
   void add_match_end(const PlayerUpdate& update, EdgeStatus& status) const;
   // The stream that `update` names, if its track has left the catalog. Otherwise nullptr.
@@ -90,7 +95,7 @@ class PlayerService {
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
   std::set<std::string> ended_streams_;
-  std::map<TrackId, SequenceNumber> match_end_sequences_;  // Of the last match that has ended.
+  std::map<TrackId, MatchBreaks> breaks_;
   TimePoint catch_up_end_time_;
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;

@@ -34,20 +34,35 @@ bool try_reserve_repair(EdgeContext& context, EdgeSession& session, TimePoint no
   return true;
 }
 
+// The last chunks of a match stay due to its viewers, even if their tokens have expired.
+EdgeTrack* find_track_of_ended_match(EdgeContext& context, PeerIndex peer, TrackId track_id) {
+  EdgeTrack* track = context.tracks.find_track(track_id);
+  const std::optional<MatchId>& match = context.server.get_peer(peer).match;
+  return track != nullptr && track->stream != nullptr && match &&
+                 context.config.get_current_match(track->stream->id) ==
+                     MatchId{match->stream_id, match->serial + 1}
+             ? track
+             : nullptr;
+}
+
 }  // namespace
 
 void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
-                           PeerIndex peer, const RepairRequest& request) {
+                           PeerIndex peer, const RepairRequest& request,
+                           SequenceNumber last_sequence) {
   EdgeTrack* track = sessions.find_track(now, peer, request.track_id, request.lease);
+  if (track == nullptr && last_sequence.value != UINT64_MAX)
+    track = find_track_of_ended_match(context, peer, request.track_id);
   if (track == nullptr || !sessions.adopt_lease(now, peer, *track, request.lease) ||
       request.requests.size() > max_request_count) {
     return;
   }
   EdgeSession& session = sessions.get_session(peer);
   track->sample_omitted_count += std::min(request.omitted_count, data_stripe_count);
-  RepairRefusal refusal{.retry_after = repair_refusal_duration,
-                        .expired_sequence = track->store.get_expired_sequence(),
-                        .track_id = track->id};
+  RepairRefusal refusal{
+      .retry_after = repair_refusal_duration,
+      .expired_sequence = std::min(last_sequence, track->store.get_expired_sequence()),
+      .track_id = track->id};
   for (const auto& [sequence, requested_mask] : request.requests) {
     if (requested_mask == 0) {
       context.queue.cancel_repair(peer, {track->id, sequence});
@@ -63,7 +78,8 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       }
       continue;
     }
-    const StoredChunk* chunk = track->store.find_chunk(sequence);
+    const StoredChunk* chunk =
+        sequence <= last_sequence ? track->store.find_chunk(sequence) : nullptr;
     const std::uint32_t stripe_count = count_stripes(mask);
     const bool is_in_time = can_arrive_in_time(context, chunk, now, request.downlink_delay);
     if (is_in_time && has_queue_room(context, session, mask) &&

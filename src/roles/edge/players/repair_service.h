@@ -5,8 +5,10 @@
 
 namespace fogrelay::edge {
 
+// It neither sends nor names a chunk after `last_sequence`.
 void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
-                           PeerIndex peer, const RepairRequest& request);
+                           PeerIndex peer, const RepairRequest& request,
+                           SequenceNumber last_sequence = {UINT64_MAX});
 void handle_audit_request(EdgeContext& context, PlayerSessions& sessions, TimePoint now,
                           PeerIndex peer, const AuditRequest& request);
 

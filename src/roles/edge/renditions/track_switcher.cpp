@@ -124,6 +124,10 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
                                                   successor_skew_ratio * max_skew);
   }
   if (!position) return;
+  // A new origin does not publish the last chunks of a stopped track again, so a restarted edge may
+  // lack chunks that the player has played.
+  if (has_gap && position->end_sequence.get_epoch() < position->start_sequence.get_epoch())
+    position->end_sequence = std::max(position->end_sequence, session.playback_sequence);
   send_offer(
       now, peer, target,
       {track.id, position->end_sequence, has_gap, {.start_sequence = position->start_sequence}});

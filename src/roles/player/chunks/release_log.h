@@ -49,6 +49,8 @@ class ReleaseLog {
   // True while the chunks before a random access point are of no use. The first one may have been
   // in a crossed gap.
   [[nodiscard]] bool is_before_start() const { return !has_released() && !has_crossed_gap_; }
+  // True from report_gap until the next played chunk.
+  [[nodiscard]] bool is_in_gap() const { return is_in_gap_; }
   // The first crossed epoch whose end no edge has named.
   [[nodiscard]] std::optional<std::uint32_t> get_open_epoch() const { return open_epoch_; }
   // It has no stripe_count and no corrupt_count.

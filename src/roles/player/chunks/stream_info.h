@@ -59,6 +59,14 @@ class StreamInfo {
   [[nodiscard]] SequenceNumber get_confirmed_sequence() const {
     return std::max({latest_sequence_, edge_sequence_, verified_sequence_});
   }
+  // The highest chunk that is known to precede the end of the match.
+  [[nodiscard]] SequenceNumber get_match_sequence() const {
+    return std::max(latest_sequence_, match_sequence_);
+  }
+  // The highest chunk that an edge's stripe or refusal has named. It may be of a later match.
+  [[nodiscard]] SequenceNumber get_edge_named_sequence() const {
+    return std::max(edge_sequence_, expired_sequence_);
+  }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
   // The first known start of an epoch after `epoch`.
   [[nodiscard]] std::optional<EpochStart> find_epoch_start_after(std::uint32_t epoch) const;
@@ -101,6 +109,8 @@ class StreamInfo {
   SequenceNumber verified_sequence_;  // The highest.
   SequenceNumber edge_sequence_;      // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
+  SequenceNumber match_sequence_;  // These two are of the highest verified chunk of the match.
+  std::uint32_t match_key_id_ = 0;
   EpochHistory epochs_;
   std::uint32_t listed_epoch_ = 0;
   std::vector<ContentKey> keys_;

@@ -39,6 +39,7 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   check_invariant(
       find_previous() == nullptr && get_assembler().get_next_sequence() <= offer.end_sequence,
       "a switch starts at or after the position of the only subscription");
+  report_held_skips();
   has_switched_ = true;
   if (offer.has_gap) current_.gap_sequence = offer.end_sequence;
   const TrackId left_id = get_stream().get_track_id();
@@ -79,14 +80,34 @@ SequenceNumber Timeline::get_discarded_sequence(TrackId track_id) const {
   return entry == left_tracks_.end() ? SequenceNumber{} : entry->second.discarded_sequence;
 }
 
-void Timeline::end_match(TimePoint now) {
-  if (find_previous() != nullptr) finish_previous(now);
+void Timeline::set_match_end(TimePoint now, SequenceNumber end_sequence) {
   // An admitted player may have lost contact before its first keyframe.
   StartSelector& start = get_current().get_start();
   if (start.get_playback_position() <= get_stream().get_expired_sequence())
     start.search_keyframe(now);
+  if (std::exchange(current_.match_end_sequence, end_sequence) == end_sequence) return;
+  held_skips_.erase(held_skips_.lower_bound(end_sequence), held_skips_.end());
+  get_current().set_end_sequence(now, end_sequence);
+}
+
+bool Timeline::has_unreleased_chunks() const {
+  return find_previous() != nullptr ||
+         (get_assembler().is_started() && !get_assembler().is_finished());
+}
+
+void Timeline::end_match(TimePoint now) {
+  if (find_previous() != nullptr) finish_previous(now);
   get_assembler().hold_keyframes({UINT64_MAX});
   get_assembler().release_chunks(now);
+  if (current_.match_end_sequence && has_unreleased_chunks()) get_current().expire_chunks(now);
+  report_held_skips();
+}
+
+void Timeline::report_held_skips(SequenceNumber last_sequence) {
+  while (!held_skips_.empty() && held_skips_.begin()->first <= last_sequence) {
+    const auto skip = held_skips_.extract(held_skips_.begin());
+    output_.report_skip(skip.key(), skip.mapped());
+  }
 }
 
 void Timeline::forget_repairs() {
@@ -97,6 +118,7 @@ void Timeline::forget_repairs() {
 void Timeline::run_tick(TimePoint now) {
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
+  report_held_skips(get_stream().get_match_sequence());
   if (find_previous() == nullptr) get_current().report_gap(now);
   if (!get_assembler().is_started()) start_time_ = now;
 }
@@ -144,13 +166,17 @@ void Timeline::play_chunk(const PlayedChunk& chunk) {
   labeled_chunk.track_id = rendition.track_id;
   labeled_chunk.can_switch = rendition.can_switch;
   has_released_ = true;
+  report_held_skips();
   output_.play_chunk(labeled_chunk);
 }
 
 void Timeline::report_skip(SequenceNumber sequence, SkipReason reason) {
   report_front_rendition();
   has_released_ = true;
-  output_.report_skip(sequence, reason);
+  if (find_previous() != nullptr) return output_.report_skip(sequence, reason);
+  held_skips_.emplace(sequence, reason);
+  report_held_skips(reason == SkipReason::corrupt ? sequence : get_stream().get_match_sequence());
+  if (!held_skips_.empty()) get_assembler().report_gap(held_skips_.begin()->first);
 }
 
 void Timeline::report_notice(PlayerNotice notice, std::string_view detail) {

@@ -29,8 +29,15 @@ class Timeline final : PlayerOutput {
   // Returns the stripe, if `packet` completes one of the current track.
   std::optional<Stripe> handle_edge_stripe(TimePoint now, EdgeConnection& edge,
                                            const StripePacket& packet);
-  // Logs the chunks that the player has missed before the end of its match.
+  // No chunk of the current track from `end_sequence` on is played or logged after this call.
+  void set_match_end(TimePoint now, SequenceNumber end_sequence);
+  // Requires set_match_end.
+  [[nodiscard]] bool has_unreleased_chunks() const;
+  // Logs the remaining chunks of the match as skips.
   void end_match(TimePoint now);
+  // The skip of a chunk that may follow the end of the match is held, unless the chunk was corrupt.
+  // This reports the held skips up to `last_sequence`.
+  void report_held_skips(SequenceNumber last_sequence = {UINT64_MAX});
   // Call when the indices of the edges change.
   void forget_repairs();
   // Plays, skips and logs what is due.
@@ -59,6 +66,7 @@ class Timeline final : PlayerOutput {
     std::optional<RenditionChange> rendition;
     bool is_reported = false;
     std::optional<SequenceNumber> gap_sequence;  // Its track stopped there.
+    std::optional<SequenceNumber> match_end_sequence;
   };
 
   struct LeftTrack {
@@ -81,7 +89,8 @@ class Timeline final : PlayerOutput {
   Segment previous_;
   Segment current_;
   std::map<TrackId, LeftTrack> left_tracks_;
-  FogSources fog_;  // They serve the current subscription.
+  FogSources fog_;                                   // They serve the current subscription.
+  std::map<SequenceNumber, SkipReason> held_skips_;  // Of the current subscription.
   TimePoint switch_time_;
   TimePoint start_time_;  // When the current subscription last lacked its start.
   PlaybackCounters earlier_counters_;

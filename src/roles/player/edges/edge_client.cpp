@@ -416,6 +416,7 @@ bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time
   lease_.record_contact(
       std::min(timeline_.get_assembler().get_played_origin_time(), previous_tick_time) -
       subscription_timeout);
+  lease_.record_suspension(now - previous_tick_time);
   if (!lease_.end_if_expired(now)) return false;
   restart_discovery();
   return true;
@@ -452,7 +453,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.corrupt_count =
         static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
     update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
-    if (lease_.is_active()) update.session_age = now - lease_.get_admission_time();
+    if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
     update.max_delay = timeline_.get_assembler().take_max_delay();
   }
   // An edge that has restarted must grant again what the player relies on.
@@ -460,7 +461,10 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);
   update.is_rejoining = lease_.has_ended();
   start_time_ = std::min(start_time_, now);
-  if (!lease_.is_active() && !lease_.has_ended()) update.running_duration = now - start_time_;
+  if (!lease_.is_active() && !lease_.has_ended()) {
+    update.running_duration = now - start_time_;
+    update.queue_lease = lease_.get_queue_bytes();
+  }
   update.playback_epoch = timeline_.get_assembler().get_log().get_open_epoch().value_or(
       timeline_.get_current().get_start().get_playback_position().get_epoch());
   update.player_id = player_id_;

@@ -30,6 +30,7 @@ class PlayerLease {
     bytes_ = bytes;
     if (std::exchange(state_, LeaseState::active) == LeaseState::active) return;
     admission_time_ = now;
+    stream_start_time_ = std::min(stream_start_time_, now);
     reported_overflow_url_.reset();
     output_.report_notice(PlayerNotice::admitted, {});
   }
@@ -52,6 +53,10 @@ class PlayerLease {
   }
   // Records that an edge or a fog node received a renewal that the player sent at `send_time`.
   void record_contact(TimePoint send_time) { contact_time_ = std::max(contact_time_, send_time); }
+  // The stream of a suspended player has stopped, so its next admission starts a new one.
+  void record_suspension(Duration duration) {
+    if (duration > hold_duration_) stream_start_time_ = infinite_future;
+  }
   // Returns true if this call ended the lease.
   [[nodiscard]] bool end_if_expired(TimePoint now) {
     if (state_ != LeaseState::active || now - contact_time_ <= hold_duration_) return false;
@@ -63,7 +68,15 @@ class PlayerLease {
   [[nodiscard]] bool has_ended() const { return state_ == LeaseState::ended; }
   // Requires an admission.
   [[nodiscard]] TimePoint get_admission_time() const { return admission_time_; }
+  // For PlayerUpdate::session_age, which ranks an account's streams. After an outage the stream
+  // regains its rank, but only after the overlap that a change of device may have.
+  [[nodiscard]] Duration get_stream_age(TimePoint now) const {
+    constexpr Duration allowed_overlap = 6s;  // Below StreamCounter's tolerated_overlap.
+    const Duration age = now - admission_time_;
+    return age <= allowed_overlap ? age : now - std::min(stream_start_time_, admission_time_);
+  }
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
+  [[nodiscard]] const Bytes& get_queue_bytes() const { return queue_bytes_; }
 
  private:
   Duration hold_duration_;
@@ -74,6 +87,7 @@ class PlayerLease {
   std::optional<std::string> reported_overflow_url_;  // Unset until the wait is reported.
   TimePoint overflow_url_time_;
   TimePoint admission_time_;
+  TimePoint stream_start_time_ = infinite_future;
   TimePoint contact_time_ = infinite_past;
 };
 

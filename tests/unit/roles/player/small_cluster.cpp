@@ -95,19 +95,22 @@ TestNode& SmallCluster::add_node() {
                              Address::from_ipv4(static_cast<std::uint32_t>(nodes_.size()), 1));
 }
 
+void SmallCluster::restart_edge(std::size_t index) {
+  auto& [edge, config] = edge_configs_.at(index);
+  config.random_seed = expand_test_seed(++seed_count_);
+  edge->node = edge::create_edge(config, *edge, now_);
+}
+
 void SmallCluster::restart_edges() {
-  for (auto& [edge, config] : edge_configs_) {
-    config.random_seed = expand_test_seed(++seed_count_);
-    edge->node = edge::create_edge(config, *edge, now_);
-  }
+  for (std::size_t index = 0; index < edge_configs_.size(); ++index) restart_edge(index);
 }
 
 void SmallCluster::set_token_lifetime(const std::string& token, Duration lifetime) {
   token_expiries_[token] = now_.time_since_epoch() + wall_clock_offset + lifetime;
 }
 
-void SmallCluster::advance_match(const std::string& stream_name) {
-  (*match_serials_)[derive_stream_id(stream_name)] += 2;
+void SmallCluster::advance_match(const std::string& stream_name, std::uint32_t increment) {
+  (*match_serials_)[derive_stream_id(stream_name)] += increment;
 }
 
 void SmallCluster::start_origin() {

@@ -43,6 +43,7 @@ struct TestNode final : Network, PlayerOutput {
   void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override { ++skipped_count; }
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     notices[notice] = detail;
+    if (notice == PlayerNotice::ended) released_count_at_end = played_count + skipped_count;
   }
   void report_rendition(const RenditionChange& change) override {
     renditions.emplace_back(change.bitrate.bits_per_second / 1000, change.reason);
@@ -67,6 +68,7 @@ struct TestNode final : Network, PlayerOutput {
   int nat_probe_count = 0;               // They are not delivered.
   int played_count = 0;
   int skipped_count = 0;
+  int released_count_at_end = 0;  // Their sum at the latest PlayerNotice::ended.
   SequenceNumber last_sequence;
   TrackId last_track_id;
   std::uint8_t last_frame = 0;  // Each byte of a frame is the low byte of its index.
@@ -93,6 +95,7 @@ class SmallCluster {
                std::uint32_t max_stream_count = 0);
 
   void start_input() { has_input_ = true; }
+  void stop_input() { has_input_ = false; }
   void set_stopped_track(std::optional<TrackId> id) { stopped_track_id_ = id; }
   // Its input continues without video, as audio and tables would.
   void set_track_without_video(std::optional<TrackId> id) { track_id_without_video_ = id; }
@@ -104,6 +107,7 @@ class SmallCluster {
   void set_keyframe_interval(Duration interval) { keyframe_interval_ = interval; }
   void remove_last_track() { tracks_.pop_back(); }  // Call start_origin next.
   void start_origin();                              // Replaces the running one.
+  void restart_edge(std::size_t index);
   void restart_edges();
   // Applies from the next start of the origin.
   void rename_stream(const std::string& name) {
@@ -112,7 +116,7 @@ class SmallCluster {
   // Call before a server has verified `token`.
   void set_token_lifetime(const std::string& token, Duration lifetime);
   // Raises MatchId::serial on all servers.
-  void advance_match(const std::string& stream_name);
+  void advance_match(const std::string& stream_name, std::uint32_t increment = 2);
   // Applies to the nodes that start afterwards.
   void set_initial_track(TrackId id);
   // Applies to the players that start afterwards. nullopt gives each an account of its own.

@@ -238,6 +238,21 @@ TEST(StrandedViewerTest, LeavesAnEdgeWhoseLargePacketsAreLost) {
   EXPECT_LT(player.last_delay, 300ms);
 }
 
+TEST(StrandedViewerTest, LeavesARenditionThatDoesNotResumeAfterAllServersRestart) {
+  SmallCluster cluster = make_two_rendition_cluster();
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  cluster.stop_input();
+  cluster.run_for(3s);
+  cluster.start_origin();
+  cluster.restart_edges();
+  cluster.run_for(4s);
+  cluster.set_stopped_track(high_id);
+  cluster.start_input();
+  cluster.run_for(6s);
+  expect_playback(cluster, player, low_id);
+}
+
 class MissedMatchEndTest : public testing::TestWithParam<Duration> {};
 
 TEST_P(MissedMatchEndTest, EveryChunkUpToTheEndIsPlayedOrLogged) {

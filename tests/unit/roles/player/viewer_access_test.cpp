@@ -1,6 +1,5 @@
 // Which viewers play when tokens, accounts, matches and stream names change.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "transport/connection.h"
 #include "unit/roles/player/small_cluster.h"
@@ -176,6 +175,21 @@ TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
   }
 }
 
+TEST(ViewerAccessTest, QueuedViewerWithATokenForOtherStreamsOutlastsARestartButNotTheMatch) {
+  for (const bool is_same_match : {true, false}) {
+    SmallCluster cluster({}, 40, 0, 2);
+    freeze_joins(cluster, true);
+    TestNode& player = cluster.add_viewer("main", "viewer:main");
+    cluster.run_for(2s);
+    set_token(player, "viewer:other");
+    cluster.run_for(5s);
+    cluster.restart_edges();
+    if (!is_same_match) cluster.advance_match("main");
+    EXPECT_EQ(count_played_chunks(cluster, player, 15s) > 0, is_same_match);
+    EXPECT_EQ(player.notices.contains(PlayerNotice::access_denied), !is_same_match);
+  }
+}
+
 TEST(ViewerAccessTest, NewTokenThatListsTheStreamAppliesAtOnce) {
   SmallCluster cluster({}, 40, 0);
   TestNode& player = cluster.add_viewer("main", "viewer:other");
@@ -236,8 +250,7 @@ TEST(ViewerAccessTest, TokenOfAnotherAccountStartsASessionOfThatAccount) {
   EXPECT_GT(count_played_chunks(cluster, player, 4s), 30);
 }
 
-// journal/bugs/account-change-drops-chunks-unlogged.md
-TEST(ViewerAccessTest, OpenBugEachChunkIsPlayedOrSkippedAcrossAnAccountChange) {
+TEST(ViewerAccessTest, EachChunkIsPlayedOrSkippedAcrossAnAccountChange) {
   SmallCluster cluster({}, 40, 0);
   TestNode& player = cluster.add_viewer("", make_jwt("alice"));
   cluster.run_for(3500ms);
@@ -248,8 +261,20 @@ TEST(ViewerAccessTest, OpenBugEachChunkIsPlayedOrSkippedAcrossAnAccountChange) {
     ASSERT_GT(count_played_chunks(cluster, player, 4300ms), 30);
   }
   const auto due_count = static_cast<int>(player.last_sequence.value - first_sequence.value);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.played_count + player.skipped_count, due_count),
-                          "due_count");
+  EXPECT_EQ(player.played_count + player.skipped_count, due_count);
+}
+
+TEST(ViewerAccessTest, AccountChangeToAnotherRenditionReportsAGap) {
+  SmallCluster cluster({}, 50, 0, 1, true, {SmallCluster::default_track, {TrackId{8}, low_rate}});
+  TestNode& player = cluster.add_viewer("", make_jwt("alice"));
+  cluster.run_for(3500ms);
+  const SequenceNumber next_sequence = player.last_sequence.get_next();
+  set_token(player, make_jwt("bob"));
+  dynamic_cast<Player&>(*player.node).set_max_rate(low_rate.mean_rate);
+  cluster.run_for(3s);
+  ASSERT_EQ(player.last_track_id, TrackId{8});
+  EXPECT_EQ(player.notices[PlayerNotice::gap], std::to_string(next_sequence.value));
+  EXPECT_EQ(player.skipped_count, 0);
 }
 
 class StreamLimitFaultTest : public testing::Test {
@@ -277,8 +302,7 @@ TEST_F(StreamLimitFaultTest, StopsTheLaterStreamAfterAnOutageOfAllSchedulers) {
   }
 }
 
-// journal/bugs/stream-limit-after-edge-outage.md
-TEST_F(StreamLimitFaultTest, OpenBugEarlierStreamContinuesAfterAnOutageOfAllEdges) {
+TEST_F(StreamLimitFaultTest, EarlierStreamContinuesAfterAnOutageOfAllEdges) {
   TestNode& earlier = add_stream();
   cluster.run_for(10s);
   const TestNode& later = add_stream();
@@ -292,8 +316,34 @@ TEST_F(StreamLimitFaultTest, OpenBugEarlierStreamContinuesAfterAnOutageOfAllEdge
   cluster.run_for(5s);
   earlier.filter_datagram = nullptr;
   cluster.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(earlier.notices.contains(PlayerNotice::access_denied)),
-                          "access_denied");
+  EXPECT_FALSE(earlier.notices.contains(PlayerNotice::access_denied));
+  EXPECT_TRUE(later.notices.contains(PlayerNotice::access_denied));
+}
+
+TEST_F(StreamLimitFaultTest, DeviceThatResumesAfterASuspensionHasTheLaterStream) {
+  TestNode& suspended = add_stream();
+  cluster.run_for(10s);
+  suspended.is_frozen = true;
+  const TestNode& running = add_stream();
+  cluster.run_for(40s);
+  suspended.is_frozen = false;
+  cluster.run_for(25s);
+  EXPECT_TRUE(suspended.notices.contains(PlayerNotice::access_denied));
+  EXPECT_FALSE(running.notices.contains(PlayerNotice::access_denied));
+}
+
+TEST_F(StreamLimitFaultTest, DeviceThatIsOnlineAgainForFiveSecondsStopsNoStream) {
+  TestNode& offline = add_stream();
+  cluster.run_for(10s);
+  offline.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(25s);
+  const TestNode& running = add_stream();
+  cluster.run_for(40s);
+  offline.filter_datagram = nullptr;
+  ASSERT_GT(count_played_chunks(cluster, offline, 5s), 0);
+  cluster.remove_player(offline);
+  cluster.run_for(15s);
+  EXPECT_FALSE(running.notices.contains(PlayerNotice::access_denied));
 }
 
 TEST_F(StreamLimitFaultTest, HoldsWhileTheAccountsSchedulerIsDown) {

@@ -1,0 +1,165 @@
+// A player logs every chunk of its match as played or skipped, and no chunk of the break.
+#include <gmock/gmock.h>
+
+#include "small_cluster.h"
+#include "wire/stripe_packet.h"
+
+namespace fogrelay::player {
+namespace {
+
+using testing::AnyOf;
+
+bool drop_datagram(const Address& /*source*/, Bytes& /*datagram*/) { return false; }
+
+void set_ended(TestNode& edge, bool has_ended) {
+  dynamic_cast<edge::Edge&>(*edge.node)
+      .set_ended_streams(has_ended ? std::set<std::string>{"main"} : std::set<std::string>{});
+}
+
+// The parameter is the number of fog nodes.
+class MatchEndLogTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  void SetUp() override {
+    cluster.set_token_lifetime("expiring", 3s);
+    players = {&cluster.add_player(), &cluster.add_player(), &cluster.add_player(),
+               &cluster.add_viewer("", "expiring")};
+    cluster.run_for(8s);
+    for (const TestNode* player : players) ASSERT_EQ(player->played_count, reference.played_count);
+  }
+  void set_filter(const std::function<bool(const Address&, Bytes&)>& filter) {
+    for (TestNode* player : players) player->filter_datagram = filter;
+  }
+  void end_match() {
+    due_count = reference.played_count;
+    cluster.advance_match("main", 1);
+    for (TestNode* edge : edges) set_ended(*edge, true);
+  }
+  void start_match() {
+    cluster.advance_match("main", 1);
+    for (TestNode* edge : edges) set_ended(*edge, false);
+  }
+  void end_match_during_outage() {
+    set_filter(drop_datagram);
+    cluster.run_for(5s);
+    end_match();
+  }
+  // The first edge answers 700 ms before the second.
+  void end_outage() {
+    set_filter([this, end_time = cluster.get_time() + 700ms](const Address& source, Bytes&) {
+      return source.ip == edges[0]->address.ip || cluster.get_time() > end_time;
+    });
+  }
+  void expect_complete_logs() {
+    cluster.run_for(10s);
+    for (const TestNode* player : players) {
+      ASSERT_TRUE(player->notices.contains(PlayerNotice::ended));
+      // One chunk may have been in flight to `reference`.
+      EXPECT_THAT(player->released_count_at_end - due_count, AnyOf(0, 1));
+    }
+  }
+  void expect_no_skips() {
+    for (const TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
+  }
+
+  SmallCluster cluster{{}, 80, GetParam(), 2};
+  std::vector<TestNode*> edges = cluster.get_edges();
+  const TestNode& reference = cluster.add_player();
+  std::array<TestNode*, 4> players{};
+  int due_count = 0;
+};
+
+TEST_P(MatchEndLogTest, OutageEndsBeforeTheDeadlineOfTheLastChunk) {
+  end_match_during_outage();
+  cluster.run_for(100ms);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
+  end_match_during_outage();
+  cluster.restart_edge(0);
+  set_ended(*edges[0], true);
+  cluster.run_for(7s);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, FirstEdgeAppliedTheEndLate) {
+  set_filter(drop_datagram);
+  cluster.run_for(3s);
+  due_count = reference.played_count;
+  cluster.advance_match("main", 1);
+  set_ended(*edges[1], true);
+  cluster.run_for(5s);
+  set_ended(*edges[0], true);
+  cluster.run_for(4s);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, OutageSpansABreak) {
+  end_match_during_outage();
+  cluster.run_for(5s);
+  start_match();
+  cluster.run_for(2s);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, OutageSpansTwoBreaksAndTheGracePeriod) {
+  end_match_during_outage();
+  const int first_due_count = due_count;
+  cluster.run_for(8s);
+  start_match();
+  cluster.run_for(8s);
+  end_match();
+  cluster.run_for(8s);
+  start_match();
+  end_outage();
+  due_count = first_due_count;
+  expect_complete_logs();
+  for (TestNode* player : players) player->played_count = 0;
+  cluster.run_for(5s);
+  for (const TestNode* player : players)
+    EXPECT_EQ(player->played_count > 50, player != players.back());
+}
+
+TEST_P(MatchEndLogTest, PlayerWithoutEdgesSkipsNoChunkOfTheBreak) {
+  end_match();
+  cluster.run_for(60ms);
+  set_filter([&](const Address& source, Bytes&) { return !cluster.is_edge(source); });
+  cluster.run_for(8s);
+  set_filter(nullptr);
+  expect_complete_logs();
+  expect_no_skips();
+}
+
+TEST_P(MatchEndLogTest, LostStripesOfTheLastChunksAreRepaired) {
+  set_filter([](const Address&, Bytes& datagram) { return !parse_stripe_packet(datagram); });
+  cluster.run_for(150ms);
+  end_match();
+  cluster.run_for(500ms);
+  set_filter(nullptr);
+  expect_complete_logs();
+  expect_no_skips();
+}
+
+TEST_P(MatchEndLogTest, OriginAppliedTheEndBeforeTheEdges) {
+  due_count = reference.played_count;
+  cluster.advance_match("main", 1);
+  // No status delivers the key of the break.
+  set_filter([&](const Address& source, Bytes& datagram) {
+    return !cluster.is_edge(source) || parse_stripe_packet(datagram);
+  });
+  cluster.run_for(200ms);
+  for (TestNode* edge : edges) set_ended(*edge, true);
+  cluster.run_for(20ms);
+  set_filter(nullptr);
+  expect_complete_logs();
+  expect_no_skips();
+}
+
+INSTANTIATE_TEST_SUITE_P(FogNodeCounts, MatchEndLogTest, testing::Values(0, 24));
+
+}  // namespace
+}  // namespace fogrelay::player
