@@ -65,7 +65,8 @@ void MatchEnd::release_named_skips(TimePoint now) {
   }
   naming_time_ = now;
   const SequenceNumber sequence = timeline_.get_stream().get_edge_named_sequence();
-  timeline_.report_held_skips(std::min(sequence, std::exchange(named_sequence_, sequence)));
+  timeline_.get_stream().add_match_sequence(
+      std::min(sequence, std::exchange(named_sequence_, sequence)));
 }
 
 bool MatchEnd::is_end_confirmed(TimePoint now) const {

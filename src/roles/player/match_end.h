@@ -17,7 +17,7 @@ class MatchEnd {
   [[nodiscard]] bool run_tick(TimePoint now);
 
  private:
-  // Reports the held skips that an edge has named without reporting an end soon afterwards.
+  // Releases the held skips that an edge has named without reporting an end soon afterwards.
   void release_named_skips(TimePoint now);
   // True if the edges agree that the match has ended. One edge may have missed its start.
   [[nodiscard]] bool is_end_confirmed(TimePoint now) const;

@@ -23,6 +23,9 @@ class StreamInfo {
   void add_edge_sequence(SequenceNumber sequence) {
     edge_sequence_ = std::max(edge_sequence_, sequence);
   }
+  void add_match_sequence(SequenceNumber sequence) {
+    match_sequence_ = std::max(match_sequence_, sequence);
+  }
   void add_verified_chunk(const ChunkHeader& header);
 
   // The chunk's origin time on the player's clock, if that epoch's clock is known.
@@ -109,8 +112,8 @@ class StreamInfo {
   SequenceNumber verified_sequence_;  // The highest.
   SequenceNumber edge_sequence_;      // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
-  SequenceNumber match_sequence_;  // These two are of the highest verified chunk of the match.
-  std::uint32_t match_key_id_ = 0;
+  SequenceNumber match_sequence_;
+  std::uint32_t match_key_id_ = 0;  // Of the verified chunk that last raised match_sequence_.
   EpochHistory epochs_;
   std::uint32_t listed_epoch_ = 0;
   std::vector<ContentKey> keys_;
