@@ -34,6 +34,7 @@ constexpr Duration target_delay = 50ms;
 constexpr Duration fill_duration = 350ms;
 constexpr Duration drain_duration = 150ms;
 constexpr double min_pacing_gain = 0.6;
+constexpr double min_confirmed_rate_ratio = 0.93;
 // Once the queue is gone, the pacing gain grows with time, so that the node is back at its cap soon
 // enough to drain the backlog of a short fault.
 constexpr double recovery_acceleration = 4;  // Per second.
@@ -193,6 +194,7 @@ double CapacityEstimator::measure_delivery_rate() const {
 void CapacityEstimator::handle_test_result(bool is_queue) {
   confirmation_end_time_ = is_queue ? now_ + confirmation_duration : now_;
   result_time_ = now_;
+  confirmed_rate_ = measure_delivery_rate();
   retest_time_ = now_ + response_timeout;
   const std::optional<double> verified_rate = std::exchange(verified_rate_, std::nullopt);
   if (is_queue) return;
@@ -209,11 +211,14 @@ bool CapacityEstimator::confirm_queue(Duration delay, Duration previous_delay) {
                                                delay > previous_delay + shared::min_rapid_growth));
   // A queue that a test has just drained refills in a step.
   const bool is_step = delay > previous_delay + min_step && now_ >= result_time_ + response_timeout;
+  // A lower load also lowers the delivery rate, and a step of the delay may have replaced the queue.
+  const bool has_rate_fallen =
+      !is_shared_ && measure_delivery_rate() < dedicated::min_confirmed_rate_ratio * confirmed_rate_;
   if (has_grown_again) {
     detector_.clear_path_delays();
     refutation_time_ = infinite_past;
     handle_test_result(true);
-  } else if (is_step || now_ >= retest_time_) {
+  } else if (is_step || has_rate_fallen || now_ >= retest_time_) {
     confirmation_end_time_ = now_;
   }
   if (now_ < confirmation_end_time_) {

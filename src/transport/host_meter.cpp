@@ -67,10 +67,10 @@ void HostMeter::measure_rate(TimePoint now) {
   for (const Interval& interval : intervals_) {
     age += interval.get_lost_duration();
     recurring_age += std::min(interval.get_lost_duration(), max_interval_loss);
+    is_saturated_ |= recurring_age >= min_recurring_age;
     // Without the oldest interval, the total covers whole periods of a periodic delay.
     if (age >= min_age_ && recurring_age >= min_recurring_age) {
       rate_ = std::min(max_rate_, total.get_rate());
-      is_saturated_ = true;
       hold_end_time_ = now + hold_duration;
       return;
     }

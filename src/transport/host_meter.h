@@ -27,7 +27,7 @@ class HostMeter {
   void record_pause(TimePoint now);
 
   [[nodiscard]] double get_rate() const { return rate_; }
-  // True while the host keeps the sender's queue from emptying.
+  // True while the host keeps the sender's queue from emptying. It precedes a lower rate.
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
 
  private:

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/bottleneck_link.h"
@@ -63,14 +62,13 @@ TEST_F(DedicatedLinkTest, ASmallDelayStepAfterADrainedQueueKeepsTheCapacity) {
   EXPECT_GT(to_mbps(min_capacity), 70);
 }
 
-// Expected to fail: journal/bugs/false-capacity-estimates-remain.md
-TEST_F(DedicatedLinkTest, OpenBugASmallDelayStepRightAfterAQueueKeepsTheCapacity) {
+TEST_F(DedicatedLinkTest, ASmallDelayStepRightAfterAQueueKeepsTheCapacity) {
   run_link(100, 2s);
   run_link(80, 1s);
   demand = Bitrate::from_mbps(2);
   path_delay = 50ms;
   run_link(100, 8s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(to_mbps(min_capacity), 70), "min_capacity");
+  EXPECT_GT(to_mbps(min_capacity), 70);
 }
 
 TEST_F(DedicatedLinkTest, RecoversWithinSecondsUnderLoad) {

@@ -1,6 +1,5 @@
 // A paced sender with an intact link, on a host that deschedules it or has too slow a CPU.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <functional>
@@ -107,11 +106,13 @@ TEST(SlowHostTest, FindsTheDeliveredRateDrainsItsQueueAndRecovers) {
   }
 }
 
-// Expected to fail: journal/bugs/overload-is-detected-late.md
-TEST(OpenSlowHostBugTest, DetectsAShortfallOf20PercentWithinThreeSeconds) {
+TEST(SlowHostTest, DetectsAShortfallOf20PercentWithinThreeSeconds) {
   LoadedSender sender;
   sender.run_sender(3s, make_quota(0.8, 250ms), 40);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(sender.estimator.is_saturated()), "is_saturated");
+  EXPECT_TRUE(sender.estimator.is_saturated());
+  EXPECT_EQ(sender.min_capacity_mbps, LoadedSender::cap_mbps);
+  sender.run_sender(1s, run_always);
+  EXPECT_FALSE(sender.estimator.is_saturated());
 }
 
 TEST(SlowHostTest, ReturnsToItsCapAsSoonAsItsBacklogLeavesOnTime) {
