@@ -1,13 +1,19 @@
-# An edge's death stops all joins for 12 s if a few viewers skip
+# An edge's death stopped all joins for 12 s if a few viewers skipped
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** a model tester, with one of ten viewers skipping on its own line.
 
-**Cause.** A silent neighbor counts as possibly saturated for 10 s, and the observation lasts 2 s more. Skips on a line
-that the player has measured as slow [no longer combine with it](bursts-and-slow-lines-stop-all-joins.md), but other skips
-of over 0.5% of the viewers do. One starved viewer also still stops the joins at all edges.
+**Cause.** Every silent neighbor counted as possibly saturated for 10 s, because its reports might be lost in its queue.
 
-**Fix.** None. An edge cannot tell a dead neighbor from one whose reports are lost in its queue.
+**Fix.** An edge that loses its packets, or is partitioned, also misses the replies to its own requests. It now counts
+itself as saturated if most of its neighbors (at least two) fall silent, or one neighbor and the origins. The origins
+relay that. A silent neighbor is suspected only if its last report was delayed.
 
-**Test.** `OpenEdgeBugTest.ADeadNeighborAndOneSkippingViewerAreNoOverload`, expected to fail.
+**Cost.** An edge of version 0.2.0 does not report itself so. If it is partitioned and cannot measure its saturation,
+newer edges go on admitting.
+
+A starved viewer still stops the joins at all edges. That is intended: referrals can send it to any edge, and
+`join_overtook_lowered_player` concerns the whole cluster.
+
+**Test.** `HeadroomExchangeTest.ADeadNeighborAndOneSkippingViewerAreNoOverload`.

@@ -296,7 +296,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
     context_.referral_site_id =
         exchange_.choose_referral(now_, context_.is_unavailable, context_.random);
-    exchange_.update_detector(now_, make_report(), overload_);
+    exchange_.update_detector(now_, make_report(), overload_, follower_.are_origins_silent(now_));
     follower_.set_local_overload(overload_.get_history());
     renditions_.set_remote_audience(exchange_.estimate_audience(now_));
     update_conditions();

@@ -9,6 +9,7 @@ constexpr Duration primary_update_interval = 333ms;  // Also samples the uplink'
 constexpr Duration standby_update_interval = 2s;
 constexpr Duration probe_interval = 80ms;
 constexpr Duration min_break_duration = 2s;
+constexpr Duration refusal_duration = 2s;
 
 constexpr Duration min_repair_interval = 30ms;
 constexpr std::size_t max_request_count = 40;  // Fits in one message.
@@ -88,7 +89,7 @@ void FeedClient::handle_stripe(TimePoint now, EdgeState& edge, FeedTrack& track,
   const bool is_highest = sequence > track.gaps.get_highest_sequence();
   const bool has_new_gap =
       track.gaps.add_stripe(now, sequence, header.stripe_index, stripe_indices_);
-  if (has_new_gap) next_timeout_ = std::min(next_timeout_, get_repair_time(edge));
+  if (has_new_gap) next_timeout_ = std::min(next_timeout_, get_repair_time(now, edge));
   if (!header.is_repair) {
     // The first stripe after a stall ends the second feed.
     if (now - edge.data_time > get_stall_timeout()) next_timeout_ = now;
@@ -106,6 +107,8 @@ std::optional<Duration> FeedClient::handle_status(TimePoint now, EdgeState& edge
   edge.add_rtt_sample(now - send_time);
   edge.get_receiver(status.track_id).add_reference(status.latest_sequence);
   edge.set_unavailable(status.is_unavailable);
+  if (edge.is_feeding)
+    edge.refusal_end_time = status.is_unavailable ? now + refusal_duration : infinite_past;
   edge.is_confirmed |= send_time >= edge.change_time;
   if (!status.is_unavailable && (edge.is_feeding || tracks_.get_slot_rate() == 0)) {
     drain_share_ = status.drain_share / 1000.0;
@@ -121,13 +124,17 @@ std::optional<Duration> FeedClient::handle_status(TimePoint now, EdgeState& edge
 
 void FeedClient::handle_timeout(TimePoint now) {
   if (now < next_timeout_) return;
-  const std::size_t first_index = edges_.select_current(now, get_stall_timeout());
+  const bool is_stream_paused = now - tracks_.get_primary().advance_time > min_break_duration;
+  const bool can_wait = is_stream_paused || std::ranges::any_of(edges_, [&](const EdgeState& edge) {
+    return now - edge.data_time < get_stall_timeout();
+  });
+  const std::size_t first_index = edges_.select_current(now, get_stall_timeout(), can_wait);
   const std::size_t second_index = edges_.find_usable(first_index + 1, now, get_stall_timeout());
   const TimePoint stall_time = edges_.get_current().data_time + get_stall_timeout();
   const bool is_delivering = now < stall_time;
   next_timeout_ = is_delivering ? stall_time : infinite_future;
   // An edge that has lost the origin would have said so by now, so the encoder is off.
-  const bool is_break = now - tracks_.get_primary().advance_time > min_break_duration &&
+  const bool is_break = is_stream_paused &&
                         edges_.get_current().is_usable(now, get_stall_timeout());
 
   for (std::size_t index = 0; index < edges_.size(); ++index) {
@@ -153,16 +160,17 @@ void FeedClient::handle_timeout(TimePoint now) {
 TimePoint FeedClient::get_update_time(TimePoint now, const EdgeState& edge) const {
   const bool should_retry = edge.is_awaiting_response() && !edge.is_silent(now);
   return std::min(
-      {edge.next_request_time, get_repair_time(edge),
+      {edge.next_request_time, get_repair_time(now, edge),
        should_retry ? edge.get_request_time() + edge.get_retry_timeout() : infinite_future});
 }
 
-TimePoint FeedClient::get_repair_time(const EdgeState& edge) const {
+TimePoint FeedClient::get_repair_time(TimePoint now, const EdgeState& edge) const {
   TimePoint time = infinite_future;
   for (const auto& [id, track] : tracks_.get_tracks()) {
-    if (track.is_held && edge.is_feeding) time = std::min(time, track.gaps.get_due_time());
+    if (track.is_held && edge.can_repair(now)) time = std::min(time, track.gaps.get_due_time());
   }
-  return std::max(time, edge.get_request_time() + min_repair_interval);
+  // The refused part of a feed leaves a gap in every chunk.
+  return std::max(time, edge.get_request_time() + (edge.is_unavailable(now) ? primary_update_interval : min_repair_interval));
 }
 
 TrackFeed FeedClient::take_request(TimePoint now, const EdgeState& edge, FeedTrack& track) const {
@@ -179,8 +187,9 @@ TrackFeed FeedClient::take_request(TimePoint now, const EdgeState& edge, FeedTra
       .retry_time = now + std::min(primary_update_interval, edge.get_retry_timeout()),
       .max_distance = (deadline * 7 / 8 - std::min(deadline, data_age)) / track.chunk_interval,
       .max_count = max_request_count / static_cast<std::size_t>(held_count)};
-  return {track.id, should_resume ? track.gaps.get_highest_sequence() : SequenceNumber{},
-          track.gaps.take_requests(now, stripe_indices_, limits)};
+  TrackFeed request{track.id, should_resume ? track.gaps.get_highest_sequence() : SequenceNumber{}};
+  if (edge.can_repair(now)) request.missing_stripes = track.gaps.take_requests(now, stripe_indices_, limits);
+  return request;
 }
 
 void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {

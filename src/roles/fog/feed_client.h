@@ -58,13 +58,20 @@ class FeedClient {
     bool is_confirmed = false;  // The edge has answered since the feed last changed.
     TimePoint change_time;
     TimePoint data_time = infinite_past;
+    // After refusing a feed, an edge is selected before this time only in a stall. A full edge
+    // accepts a standby's update, so its status does not show that it has room.
+    TimePoint refusal_end_time = infinite_past;
 
     [[nodiscard]] StripeReceiver& get_receiver(TrackId id) {
       return receivers.try_emplace(id, id).first->second;
     }
+    // A draining edge still serves its feeds, and a full one serves none that it has refused.
+    [[nodiscard]] bool can_repair(TimePoint now) const {
+      return is_feeding && (!is_unavailable(now) || data_time >= change_time);
+    }
     // An edge whose stripes arrive may be silent only because the node's uplink is congested.
-    [[nodiscard]] bool is_usable(TimePoint now, Duration stall_timeout) const {
-      return !is_unavailable(now) && (!is_silent(now) || now - data_time <= stall_timeout);
+    [[nodiscard]] bool is_usable(TimePoint now, Duration stall_timeout, bool can_wait = false) const {
+      return !is_unavailable(now) && !(can_wait && now < refusal_end_time) && (!is_silent(now) || now - data_time <= stall_timeout);
     }
   };
   [[nodiscard]] std::optional<Stripe> receive_stripe(TimePoint now, EdgeState& edge,
@@ -74,7 +81,7 @@ class FeedClient {
                                                       const FeedStatus& status);
   [[nodiscard]] TimePoint get_update_time(TimePoint now, const EdgeState& edge) const;
   // When `edge` is to be asked for lost stripes.
-  [[nodiscard]] TimePoint get_repair_time(const EdgeState& edge) const;
+  [[nodiscard]] TimePoint get_repair_time(TimePoint now, const EdgeState& edge) const;
   [[nodiscard]] TrackFeed take_request(TimePoint now, const EdgeState& edge,
                                        FeedTrack& track) const;
   void send_update(TimePoint now, EdgeState& edge, bool is_primary);

@@ -9,8 +9,7 @@ namespace {
 
 constexpr std::size_t max_neighbor_count = 8;
 constexpr Duration report_lifetime = 2s;
-// A neighbor that falls silent may be partitioned, or lose its reports in an egress queue that it
-// cannot measure. It counts as saturated, and its last counts stand, until it is presumed dead.
+// The last counts of a silent neighbor stand until it is presumed dead.
 constexpr Duration min_suspect_silence = 900ms;
 constexpr Duration max_suspect_silence = 10s;
 // An edge measures its egress queue through its feeds. If it has too few, delayed reports show that
@@ -72,18 +71,22 @@ void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
 }
 
 void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
-                                       OverloadDetector& detector) const {
+                                       OverloadDetector& detector, bool are_origins_silent) const {
   if (lacks_capacity(own_report) && neighbors_.size() < other_site_ids_.size()) {
     detector.record_starvation(now);
   }
   double skipping_count = own_report.skipping_count;
   double impaired_count = own_report.impaired_count;
   double player_count = own_report.player_count;
+  std::size_t silent_count = 0;
+  std::size_t current_count = 0;
   for (const Neighbor& neighbor : neighbors_) {
     const Duration silence = now - neighbor.report_time;
     if (silence > max_suspect_silence) continue;
+    ++(silence > min_suspect_silence ? silent_count : current_count);
     if (silence > min_suspect_silence) {
-      detector.record_suspicion(now);
+      // A queue that drops reports has delayed them first, unlike a crash.
+      if (neighbor.queue_delay > saturated_queue_delay) detector.record_suspicion(now);
     } else if (neighbor.queue_delay > saturated_queue_delay &&
                std::min(own_report.feed_count, neighbor.report.feed_count) <
                    min_measuring_feed_count) {
@@ -93,6 +96,12 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
     skipping_count += neighbor.report.skipping_count;
     impaired_count += neighbor.report.impaired_count;
     player_count += neighbor.report.player_count;
+  }
+  // Without replies from most peers, this edge may lose its requests in an egress queue that it
+  // cannot measure.
+  if (silent_count > 0 &&
+      (are_origins_silent || silent_count > std::max<std::size_t>(current_count, 1))) {
+    detector.record_burst(now);
   }
   detector.record_skips(now, skipping_count, player_count, impaired_count);
 }

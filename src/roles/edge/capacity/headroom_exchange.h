@@ -31,7 +31,7 @@ class HeadroomExchange {
   void send_reports(TimePoint now, HeadroomReport report);
   // Passes the neighbors' reports and this edge's `own_report` to `detector`.
   void update_detector(TimePoint now, const HeadroomReport& own_report,
-                       OverloadDetector& detector) const;
+                       OverloadDetector& detector, bool are_origins_silent = false) const;
 
   // What this edge must keep free for other edges that are overcommitted.
   [[nodiscard]] ByteRate get_deficit_share(TimePoint now) const;

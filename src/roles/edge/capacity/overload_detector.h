@@ -20,9 +20,9 @@ class OverloadDetector {
     record_burst(now);
     lasting_saturation_.record_time(now);
   }
-  // The edge's egress has been nearly full for a second.
+  // The edge's egress has been nearly full for a second, or may be dropping its requests.
   void record_burst(TimePoint now) { history_.saturation.record_time(now); }
-  // A neighbor is silent, and may be saturated.
+  // A neighbor is silent after a delayed report, and may be saturated.
   void record_suspicion(TimePoint now) { suspicion_.record_time(now); }
   // This edge refuses admitted players or cannot restore their rendition, and not every other edge
   // is its neighbor.

@@ -36,6 +36,7 @@ struct FakeEdge final : IdleListener {
   ChannelServer server;
   HeadroomReport report = make_report();
   int request_count = 0;
+  bool is_silent = false;
 };
 
 // The exchange of site 0. The other edges have the stream, and are exactly full.
@@ -51,6 +52,7 @@ class HeadroomExchangeTest : public testing::Test {
     while (!network.datagrams.empty()) {
       for (const auto& [address, request] : network.take_datagrams()) {
         FakeEdge& edge = edges.at(address.get_ipv4());
+        if (edge.is_silent) continue;
         edge.server.handle_datagram(now, config.cluster->sites[0].edge, request);
         for (const SentDatagram& reply : edge.network.take_datagrams()) {
           std::ignore = exchange.handle_datagram(now + delay, address, reply.bytes);
@@ -67,9 +69,9 @@ class HeadroomExchangeTest : public testing::Test {
     return site_ids;
   }
 
-  [[nodiscard]] bool is_overloaded() const {
+  [[nodiscard]] bool is_overloaded(bool are_origins_silent = false) const {
     OverloadDetector detector;
-    exchange.update_detector(now, {.player_count = 10}, detector);
+    exchange.update_detector(now, {.player_count = 10}, detector, are_origins_silent);
     return detector.is_overloaded(now);
   }
 
@@ -137,6 +139,26 @@ TEST_F(HeadroomExchangeTest, CountsASilentNeighborAsSaturatedUntilItIsPresumedDe
   EXPECT_TRUE(is_overloaded());
   now += 10s;
   EXPECT_FALSE(is_overloaded());
+}
+
+TEST_F(HeadroomExchangeTest, ADeadNeighborAndOneSkippingViewerAreNoOverload) {
+  edges[1].report = {.player_count = 10, .skipping_count = 1};
+  exchange_reports();
+  edges[2].is_silent = true;
+  for (int report_index = 0; report_index < 6; ++report_index) {
+    exchange_reports();
+    EXPECT_FALSE(is_overloaded());
+  }
+  EXPECT_TRUE(is_overloaded(/*are_origins_silent=*/true));
+}
+
+TEST_F(HeadroomExchangeTest, CountsANeighborAsSaturatedIfADelayPrecededItsSilence) {
+  edges[1].report = {.player_count = 10, .skipping_count = 1};
+  exchange_reports();
+  exchange_reports(0, 60ms);
+  edges[2].is_silent = true;
+  for (int report_index = 0; report_index < 6; ++report_index) exchange_reports();
+  EXPECT_TRUE(is_overloaded());
 }
 
 TEST_F(HeadroomExchangeTest, RefersToNeighborsWithASpareStreamBeforeRelayingAReferral) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "edge_fixture.h"
-#include "roles/edge/capacity/overload_detector.h"
 #include "roles/edge/egress/feed_service.h"
 #include "roles/edge/players/player_sessions.h"
 
@@ -42,16 +41,6 @@ TEST(OpenEdgeBugTest, KeepsTheReserveOfAPlayerThatReachesOnlyFogNodes) {
   ASSERT_EQ(feeds.get_feed_count(), 1);
   EXPECT_NONFATAL_FAILURE(
       EXPECT_GE(context.ledger.get_reserve().bytes_per_second, expected_reserve), "get_reserve");
-}
-
-// journal/bugs/dead-edge-and-one-skip-stop-joins.md
-TEST(OpenEdgeBugTest, ADeadNeighborAndOneSkippingViewerAreNoOverload) {
-  const TimePoint now{100s};
-  OverloadDetector detector;
-  detector.record_skips(now, 1, 10);
-  ASSERT_FALSE(detector.is_overloaded(now));
-  detector.record_suspicion(now);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.is_overloaded(now)), "is_overloaded");
 }
 
 }  // namespace

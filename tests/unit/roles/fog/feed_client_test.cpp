@@ -45,5 +45,23 @@ TEST(FeedClientTest, KeepsTheEdgeThatDeliversWhenItsSitesChange) {
   EXPECT_GT(count_stripes_in_one_second(), 15);
 }
 
+TEST(FeedClientTest, RepeatsARefusedFeedRequestOnlyAfterSeconds) {
+  // Each edge has room for about five feeds, so some nodes find their preferred edge full.
+  player::SmallCluster cluster{{}, 1.4, 18, 4};
+  cluster.run_for(5s);
+  std::map<Address, int> update_counts;
+  int refusal_count = 0;
+  for (player::TestNode* node : cluster.get_fog_nodes()) {
+    node->observe_message = [&, node](const ControlMessage& message) {
+      update_counts[node->address] += std::holds_alternative<FeedUpdate>(message) ? 1 : 0;
+      const auto* status = std::get_if<FeedStatus>(&message);
+      refusal_count += status != nullptr && status->is_unavailable ? 1 : 0;
+    };
+  }
+  cluster.run_for(5s);
+  EXPECT_GT(refusal_count, 0);
+  for (const auto& [address, update_count] : update_counts) EXPECT_LT(update_count, 60);
+}
+
 }  // namespace
 }  // namespace fogrelay::fog
