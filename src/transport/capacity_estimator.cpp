@@ -211,9 +211,11 @@ bool CapacityEstimator::confirm_queue(Duration delay, Duration previous_delay) {
                                                delay > previous_delay + shared::min_rapid_growth));
   // A queue that a test has just drained refills in a step.
   const bool is_step = delay > previous_delay + min_step && now_ >= result_time_ + response_timeout;
-  // A lower load also lowers the delivery rate, and a step of the delay may have replaced the queue.
+  // Without a backlog, the rate may have fallen with the load while a delay step replaced the
+  // queue.
   const bool has_rate_fallen =
-      !is_shared_ && measure_delivery_rate() < dedicated::min_confirmed_rate_ratio * confirmed_rate_;
+      !is_shared_ && now_ - idle_time_ < 2 * dedicated::target_delay &&
+      measure_delivery_rate() < dedicated::min_confirmed_rate_ratio * confirmed_rate_;
   if (has_grown_again) {
     detector_.clear_path_delays();
     refutation_time_ = infinite_past;

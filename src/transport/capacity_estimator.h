@@ -118,7 +118,7 @@ class CapacityEstimator {
   // responded by retest_time_. If it fails that test, the link rate returns to verified_rate_.
   TimePoint confirmation_end_time_ = infinite_past;
   TimePoint result_time_ = infinite_past;  // Of the last test.
-  double confirmed_rate_ = 0;  // The delivery rate at result_time_.
+  double confirmed_rate_ = 0;              // The delivery rate at result_time_.
   TimePoint retest_time_;
   Duration min_delay_{};  // These two are since the delay last responded.
   Duration max_delay_{};

@@ -126,16 +126,16 @@ void FeedClient::handle_timeout(TimePoint now) {
   if (now < next_timeout_) return;
   const bool is_stream_paused = now - tracks_.get_primary().advance_time > min_break_duration;
   const bool can_wait = is_stream_paused || std::ranges::any_of(edges_, [&](const EdgeState& edge) {
-    return now - edge.data_time < get_stall_timeout();
-  });
+                          return now - edge.data_time < get_stall_timeout();
+                        });
   const std::size_t first_index = edges_.select_current(now, get_stall_timeout(), can_wait);
   const std::size_t second_index = edges_.find_usable(first_index + 1, now, get_stall_timeout());
   const TimePoint stall_time = edges_.get_current().data_time + get_stall_timeout();
   const bool is_delivering = now < stall_time;
   next_timeout_ = is_delivering ? stall_time : infinite_future;
   // An edge that has lost the origin would have said so by now, so the encoder is off.
-  const bool is_break = is_stream_paused &&
-                        edges_.get_current().is_usable(now, get_stall_timeout());
+  const bool is_break =
+      is_stream_paused && edges_.get_current().is_usable(now, get_stall_timeout());
 
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     EdgeState& edge = edges_[index];
@@ -170,7 +170,9 @@ TimePoint FeedClient::get_repair_time(TimePoint now, const EdgeState& edge) cons
     if (track.is_held && edge.can_repair(now)) time = std::min(time, track.gaps.get_due_time());
   }
   // The refused part of a feed leaves a gap in every chunk.
-  return std::max(time, edge.get_request_time() + (edge.is_unavailable(now) ? primary_update_interval : min_repair_interval));
+  return std::max(time,
+                  edge.get_request_time() +
+                      (edge.is_unavailable(now) ? primary_update_interval : min_repair_interval));
 }
 
 TrackFeed FeedClient::take_request(TimePoint now, const EdgeState& edge, FeedTrack& track) const {
@@ -188,7 +190,8 @@ TrackFeed FeedClient::take_request(TimePoint now, const EdgeState& edge, FeedTra
       .max_distance = (deadline * 7 / 8 - std::min(deadline, data_age)) / track.chunk_interval,
       .max_count = max_request_count / static_cast<std::size_t>(held_count)};
   TrackFeed request{track.id, should_resume ? track.gaps.get_highest_sequence() : SequenceNumber{}};
-  if (edge.can_repair(now)) request.missing_stripes = track.gaps.take_requests(now, stripe_indices_, limits);
+  if (edge.can_repair(now))
+    request.missing_stripes = track.gaps.take_requests(now, stripe_indices_, limits);
   return request;
 }
 

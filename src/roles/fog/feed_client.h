@@ -70,8 +70,10 @@ class FeedClient {
       return is_feeding && (!is_unavailable(now) || data_time >= change_time);
     }
     // An edge whose stripes arrive may be silent only because the node's uplink is congested.
-    [[nodiscard]] bool is_usable(TimePoint now, Duration stall_timeout, bool can_wait = false) const {
-      return !is_unavailable(now) && !(can_wait && now < refusal_end_time) && (!is_silent(now) || now - data_time <= stall_timeout);
+    [[nodiscard]] bool is_usable(TimePoint now, Duration stall_timeout,
+                                 bool can_wait = false) const {
+      return !is_unavailable(now) && !(can_wait && now < refusal_end_time) &&
+             (!is_silent(now) || now - data_time <= stall_timeout);
     }
   };
   [[nodiscard]] std::optional<Stripe> receive_stripe(TimePoint now, EdgeState& edge,

@@ -30,8 +30,8 @@ class HeadroomExchange {
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void send_reports(TimePoint now, HeadroomReport report);
   // Passes the neighbors' reports and this edge's `own_report` to `detector`.
-  void update_detector(TimePoint now, const HeadroomReport& own_report,
-                       OverloadDetector& detector, bool are_origins_silent = false) const;
+  void update_detector(TimePoint now, const HeadroomReport& own_report, OverloadDetector& detector,
+                       bool are_origins_silent = false) const;
 
   // What this edge must keep free for other edges that are overcommitted.
   [[nodiscard]] ByteRate get_deficit_share(TimePoint now) const;

@@ -51,7 +51,8 @@ class OriginFollower final : private OriginClientListener {
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
   // True if no origin has answered a recent poll.
   [[nodiscard]] bool are_origins_silent(TimePoint now) const {
-    return std::ranges::none_of(client_.get_links(), [&](const OriginLink& link) { return link.is_responsive(now); });
+    return std::ranges::none_of(client_.get_links(),
+                                [&](const OriginLink& link) { return link.is_responsive(now); });
   }
   // Bounds the error of the origin times of the latest epoch.
   [[nodiscard]] Duration get_clock_uncertainty(TimePoint now) const;
