@@ -43,6 +43,7 @@ struct Gossip::Message {
   std::uint32_t page_count = 0;
   std::optional<std::uint32_t> page_index;  // Absent in a poll and its reply.
   Bytes data;  // A page. In a request it is padding, so that the reply is not larger.
+  bool is_replacement = false;  // See set_replacement.
 };
 
 Gossip::Gossip(const KeyRing& keys, const Key256& random_seed, Output output, TimePoint now)
@@ -159,6 +160,7 @@ void Gossip::answer_request(TimePoint now, const Address& source, Message messag
   const ByteView text = to_byte_view(snapshot->text);
   message.is_reply = true;
   message.is_current = is_current_;
+  message.is_replacement = is_replacement_;
   message.digest = snapshot->digest;
   message.page_count = static_cast<std::uint32_t>(text.size() / page_size + 1);
   message.data.clear();
@@ -190,7 +192,7 @@ void Gossip::handle_digest(TimePoint now, const Message& reply) {
     PeerState& peer = answers[reply.peer_index];
     // The merged state must be one from after the peer's own catch-up.
     const bool was_merged = peer.is_merged && peer.is_current == reply.is_current;
-    peer = {reply.digest, reply.is_current, now, was_merged || !needs_merge};
+    peer = {reply.digest, reply.is_current, now, was_merged || !needs_merge, reply.is_replacement};
     const auto is_pending = [](const auto& entry) { return !entry.second.is_merged; };
     if (was_merged && std::ranges::any_of(answers, is_pending)) needs_merge = false;
   }
@@ -277,8 +279,10 @@ bool Gossip::has_quorum(const std::map<std::uint32_t, PeerState>& answers) const
   const std::size_t own_count = is_origin_ ? 1 : 0;
   const std::size_t origin_count = origin_indexes_.size() + own_count;
   if (origin_count == 0) return peers_.empty();
-  std::size_t answer_count = own_count;
-  for (const std::uint32_t index : origin_indexes_) answer_count += answers.count(index);
+  std::size_t answer_count = is_replacement_ ? 0 : own_count;
+  for (const std::uint32_t index : origin_indexes_) {
+    if (answers.contains(index) && !answers.at(index).is_replacement) ++answer_count;
+  }
   return 2 * answer_count > origin_count || 2 * answers.size() > peers_.size();
 }
 

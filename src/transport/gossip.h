@@ -37,6 +37,8 @@ class Gossip {
 
   // `is_origin` concerns this server.
   void set_peers(std::vector<GossipPeer> peers, bool is_origin);
+  // An origin that may have replaced another one is no part of a majority of the origins.
+  void set_replacement(bool is_replacement) { is_replacement_ = is_replacement; }
   // Equal states must have equal snapshots.
   void set_snapshot(std::string snapshot);
   // Unless `is_merged`, the snapshot is downloaded again.
@@ -79,6 +81,7 @@ class Gossip {
     bool is_current = false;
     TimePoint time;
     bool is_merged = false;  // A state that the peer reported during this catch-up is merged.
+    bool is_replacement = false;
   };
   struct CatchUp {
     TimePoint start_time;  // Of the first answer, unless this server is a quorum by itself.
@@ -106,6 +109,7 @@ class Gossip {
   std::vector<GossipPeer> peers_;              // In random order.
   std::vector<std::uint32_t> origin_indexes_;  // In peers_.
   bool is_origin_ = false;
+  bool is_replacement_ = false;
   std::uint64_t session_id_ = 0;  // Changes with peers_.
   std::uint64_t poll_count_ = 0;
   TimePoint poll_time_ = infinite_past;

@@ -123,8 +123,8 @@ class Cluster:
     def get_members(self, role):
         return [member for member in self.members if member.role == role]
 
-    def kill_member(self, member):
-        os.kill(member.pid, signal.SIGKILL)
+    def kill_member(self, member, signal_number=signal.SIGKILL):
+        os.kill(member.pid, signal_number)
         wait_until(lambda: not is_running(member.pid), f"the end of {member.name}")
 
     def restart_member(self, member):

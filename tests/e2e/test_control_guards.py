@@ -1,6 +1,9 @@
 """The controls' guards and arguments hold for concurrent operators and at the documented limits."""
 
 import json
+import os
+import shutil
+import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -71,3 +74,62 @@ def test_commands_report_an_operator_file_that_lacks_a_site(start_cluster) -> No
     for command in [*commands, ("control", "resume-joins")]:
         result = operator.run_command(*command, check=False)
         assert result.returncode == 1 and "lacks the site ids 1" in result.stderr
+
+
+def test_site_without_an_origin_can_be_drained(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, edges = Operator(cluster), cluster.get_members("edge")
+    operator.send_control("end-match")
+    cluster.kill_member(cluster.get_members("origin")[0])
+    wait_until(lambda: not any(edge.get_metrics()["ready"] for edge in edges), "no ready edge")
+    for _ in range(2):
+        assert operator.run_command("drain", "--site", 0).stdout.count("is drained") == 2
+
+
+def test_origin_with_an_empty_disk_confirms_no_outdated_controls(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    stale_edge, current_edge = cluster.get_members("edge")
+    operator.send_control("set-reserve", 0.2)
+    for server in (stale_edge, *cluster.get_members("scheduler")):
+        cluster.kill_member(server)
+    operator.run_command("control", "revoke-accounts", "unpaid", check=False)
+    expected_digest = current_edge.get_metrics()["controls_digest"]
+    for server in (current_edge, origin):
+        cluster.kill_member(server)
+    shutil.rmtree(cluster.directory / "data" / origin.name)
+    for server in (origin, stale_edge):
+        cluster.restart_member(server)
+    wait_until(lambda: "metrics" in operator.get_status()["servers"][1], "the status of the edge")
+    wait_until(lambda: stale_edge.get_metrics()["uptime_seconds"] > 4, "4 s of uptime")
+    assert stale_edge.get_metrics()["controls_catching_up"] == 1
+    for server in (current_edge, *cluster.get_members("scheduler")):
+        cluster.restart_member(server)
+    operator.wait_until_ready(stale_edge)
+    assert stale_edge.get_metrics()["controls_digest"] == expected_digest
+
+
+def test_origin_takes_end_match_from_the_edges_again_after_a_rollback(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
+    operator = Operator(cluster)
+    origin, edge, scheduler = (cluster.get_members(r)[0] for r in ("origin", "edge", "scheduler"))
+
+    def has_match_ended() -> bool:
+        (track,) = operator.get_status()["servers"][0]["tracks"]
+        return track["metrics"]["origin_track_match_ended"] == 1
+
+    operator.send_control("end-match")
+    state_directory = cluster.directory / "data" / origin.name
+    wait_until((state_directory / "controls-matches.json").exists, "end-match at the origin")
+    for server in (edge, scheduler):
+        cluster.kill_member(server)
+    for is_rollback in (False, True):
+        cluster.kill_member(origin, signal.SIGTERM)
+        if is_rollback:
+            write_time = (state_directory / "stopped").stat().st_mtime + 1
+            os.utime(next((state_directory / "log").iterdir()), (write_time, write_time))
+        cluster.restart_member(origin)
+        operator.wait_until_ready(origin)
+        assert has_match_ended() != is_rollback
+    cluster.restart_member(edge)
+    wait_until(has_match_ended, "the edge's end-match at the origin")

@@ -195,3 +195,16 @@ def test_etcd_is_created_anew_for_a_moved_or_destroyed_origin(deployment):
         assert directory not in directories
         directories.add(directory)
     assert "disable --now etcd" in deployment.read_file(ORIGIN_IPS[2], "systemctl-calls")
+
+
+def test_moved_origin_gets_the_earlier_track_ids_also_after_a_restore(deployment):
+    format_track = (
+        '[[origin.tracks]]\nstream = "{}"\ninput = "clock"\nmean_rate_kbps = 500\n'.format
+    )
+    deployment.run_configure(text="".join(map(format_track, ["rehearsal", "final", "studio"])))
+    text = format_track("final") + format_track("studio")
+    deployment.run_configure(text=text)
+    shutil.rmtree(deployment.cluster / "machines")
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2], text=text)
+    tracks = tomllib.loads(deployment.read_file(ORIGIN_IPS[1], "fogrelay/origin.toml"))["tracks"]
+    assert [track.get("track_id") for track in tracks] == [2, 3]

@@ -4,6 +4,7 @@
 
 #include "apps/admin/audit_log.h"
 #include "apps/admin/json_parser.h"
+#include "drivers/posix/clock.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::admin {
@@ -19,17 +20,24 @@ std::filesystem::path get_overflow_path(const std::filesystem::path& path) {
   return path.parent_path() / "controls-overflow.json";
 }
 
+// Holds a copy of select_matches, because earlier releases drop the serials from controls.json.
+std::filesystem::path get_matches_path(const std::filesystem::path& path) {
+  return path.parent_path() / "controls-matches.json";
+}
+
 struct StoredState {
   ControlState state;
   bool has_versions = false;
   bool has_overflow_file = false;
+  Duration write_time{};  // Only in the file of get_matches_path.
 };
 
 StoredState read_state(const std::filesystem::path& path) {
   try {
     nlohmann::json json = parse_json(posix::read_text_file(path, max_file_size));
     json.update(json.value("other_roles", nlohmann::json::object()));
-    return {json.get<ControlState>(), json.contains("versions"), json.contains(overflow_key)};
+    return {json.get<ControlState>(), json.contains("versions"), json.contains(overflow_key),
+            Duration{json.value("write_time_us", Duration::rep{0})}};
   } catch (const std::exception& error) {
     throw std::runtime_error(fmt::format(
         "cannot read the stored controls in {}: {}. Delete the file to get the controls "
@@ -63,6 +71,10 @@ void write_json(const std::filesystem::path& path, const nlohmann::json& json) {
 
 }  // namespace
 
+std::filesystem::path get_new_origin_path(const std::filesystem::path& state_directory) {
+  return state_directory / "new-origin";
+}
+
 std::filesystem::path get_controls_path(const std::filesystem::path& state_directory) {
   return state_directory / "controls.json";
 }
@@ -74,9 +86,23 @@ ControlState read_controls(const std::filesystem::path& path, const KeyRing* key
   const bool is_overflow_present = std::filesystem::exists(overflow_path);
   if (stored.has_overflow_file && is_overflow_present) return read_state(overflow_path).state;
   // After a rollback, other servers still have the versions from before it.
-  if (!stored.has_versions) restore_versions(stored.state, read_history(path.parent_path(), keys));
+  std::vector<ControlRequest> history;
+  if (!stored.has_versions) {
+    history = read_history(path.parent_path(), keys);
+    restore_versions(stored.state, history);
+  }
+  if (stored.state.controls.match_serials.empty() &&
+      std::filesystem::exists(get_matches_path(path))) {
+    const StoredState matches = read_state(get_matches_path(path));
+    std::erase_if(history, [&](const auto& request) { return request.time <= matches.write_time; });
+    restore_matches(stored.state, matches.state, history);
+  }
   return is_overflow_present ? merge_states(stored.state, read_state(overflow_path).state)
                              : stored.state;
+}
+
+bool exceeds_compatible_size(const std::filesystem::path& path) {
+  return std::filesystem::exists(path) && std::filesystem::file_size(path) > max_compatible_size;
 }
 
 // After a rollback, an earlier release would report other roles' controls, and never undo them.
@@ -89,6 +115,13 @@ void write_controls(const std::filesystem::path& path, const ControlState& state
     if (value != json.value(key, nlohmann::json{})) json["other_roles"][key] = value;
   }
   std::filesystem::create_directories(path.parent_path());
+  if (state.controls.match_serials.empty()) {
+    std::filesystem::remove(get_matches_path(path));
+  } else {
+    nlohmann::json matches = select_matches(state);
+    matches["write_time_us"] = posix::get_wall_time().count();
+    write_json(get_matches_path(path), matches);
+  }
   if (json.dump().size() < max_compatible_size) {
     write_json(path, json);
     std::filesystem::remove(get_overflow_path(path));

@@ -24,6 +24,9 @@ ControlReplica::ControlReplica(ReplicaConfig config, Node& role, posix::EventLoo
   if (controls_->role_controls != Controls{}) spdlog::warn("stored operator controls are in force");
   adopt_controls(controls_, /*is_request=*/false);
   update_peers();
+  is_new_origin_ = !config_.state_directory.empty() &&
+                   std::filesystem::exists(get_new_origin_path(config_.state_directory));
+  update_replacement_state();
   loop.add_periodic_task(gossip_tick_interval, [this](TimePoint now) {
     now_ = now;
     gossip_.run_tick(now);
@@ -114,7 +117,20 @@ void ControlReplica::update_peers() {
   gossip_.set_peers(std::move(peers), config_.name.role == Role::origin);
 }
 
+// A changed site list or any control shows that the cluster is older than a new origin. At a first
+// deployment, no server has controls, so sites that are off must not block the others.
+void ControlReplica::update_replacement_state() {
+  if (is_new_origin_ && !gossip_.is_catching_up() && !store_.has_write_failed()) {
+    is_new_origin_ = false;
+    std::error_code error;  // After a failure, the next start also waits for the other servers.
+    std::filesystem::remove(get_new_origin_path(config_.state_directory), error);
+  }
+  gossip_.set_replacement(is_new_origin_ &&
+                          (site_list_version_ > 0 || !controls_->state.versions.empty()));
+}
+
 void ControlReplica::update_gate() {
+  update_replacement_state();
   if (is_catching_up_.exchange(gossip_.is_catching_up()) != gossip_.is_catching_up()) {
     store_.set_caught_up(!is_catching_up_);
     apply_controls(*controls_, /*is_request=*/false);

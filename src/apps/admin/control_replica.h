@@ -56,6 +56,7 @@ class ControlReplica final : public NodeProxy {
   void apply_controls(const PreparedControls& controls, bool is_request);
   void update_peers();
   void update_gate();
+  void update_replacement_state();
   void retry_failed_write();
   void send_packet(const Address& destination, ByteView packet);
   void merge_snapshot(const std::string& snapshot);  // Runs on a thread of its own.
@@ -70,6 +71,7 @@ class ControlReplica final : public NodeProxy {
   Gossip gossip_;
   std::uint32_t site_list_version_ = 0;
   std::set<std::uint32_t> site_ids_;
+  bool is_new_origin_ = false;  // See get_new_origin_path.
   std::atomic<bool> is_catching_up_ = true;
   // Last, so that their threads end before the other members do.
   std::future<void> write_retry_;

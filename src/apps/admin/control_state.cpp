@@ -177,6 +177,35 @@ void restore_versions(ControlState& state, const std::vector<ControlRequest>& hi
   std::erase_if(state.versions, [](const auto& entry) { return entry.second == 0; });
 }
 
+ControlState select_matches(const ControlState& state) {
+  ControlState matches{{.ended_streams = state.controls.ended_streams,
+                        .match_start_times = state.controls.match_start_times,
+                        .match_serials = state.controls.match_serials}};
+  for (const auto& [key, version] : state.versions) {
+    if (key.starts_with("ended_streams/") || key.starts_with("match_start_times/")) {
+      matches.versions[key] = version;
+    }
+  }
+  return matches;
+}
+
+void restore_matches(ControlState& state, ControlState matches,
+                     const std::vector<ControlRequest>& history) {
+  const ControlState previous = matches;
+  for (const ControlRequest& request : history) {
+    if (request.action == start_match || request.action == end_match) {
+      matches = record_request(matches, request);
+    }
+  }
+  state = merge_states(std::move(state), matches);
+  state.controls.match_serials = previous.controls.match_serials;
+  for (auto& [name, serial] : state.controls.match_serials) {
+    const std::string key = "match_start_times/" + name;
+    if (get_version(state.versions, key) > get_version(previous.versions, key)) ++(serial |= 1);
+    if (state.controls.ended_streams.contains(name)) serial |= 1;
+  }
+}
+
 void forget_oldest_undone_ids(ControlState& state) {
   if (state.versions.size() <= max_version_count) return;
   const std::set<std::string> set_keys = list_set_keys(state.controls);

@@ -41,6 +41,13 @@ using ConcurrencyPredicate = std::function<bool(const std::string& key)>;
 // For a state from a release without versions. Each control gets the time of its last request in
 // `history`, which is in chronological order, if its value agrees with that request.
 void restore_versions(ControlState& state, const std::vector<ControlRequest>& history);
+// The part of `state` that end-match and start-match change.
+[[nodiscard]] ControlState select_matches(const ControlState& state);
+// For a state from a release without serials. `matches` is select_matches from before the rollback,
+// and `history` has the requests since then. Any number of matches in between count as one, so that
+// servers which have seen different ones derive the same serial.
+void restore_matches(ControlState& state, ControlState matches,
+                     const std::vector<ControlRequest>& history);
 // Enforces max_version_count. `state` must include the cluster's controls, because a merge then
 // removes each older id that it lacks.
 void forget_oldest_undone_ids(ControlState& state);

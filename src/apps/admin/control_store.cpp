@@ -1,5 +1,7 @@
 #include "apps/admin/control_store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/admin/json_parser.h"
 #include "drivers/posix/clock.h"
 
@@ -25,7 +27,13 @@ ControlStore::ControlStore(const std::filesystem::path& state_directory, Role ro
       role_(role),
       loop_(loop),
       listener_(std::move(listener)),
-      controls_(prepare_controls(read_controls(path_, &keys), role)) {}
+      controls_(prepare_controls(read_controls(path_, &keys), role)) {
+  try {
+    if (exceeds_compatible_size(path_)) write_state();
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+  }
+}
 
 std::shared_ptr<const PreparedControls> ControlStore::get_controls() const {
   const std::lock_guard lock{mutex_};

@@ -44,7 +44,8 @@ bool is_reserved(const admin::ServerReply& reply) {
   return admin::find_metric(reply, "drain_reserved") > 0;
 }
 
-// Returns the error if a target has no ready replacement.
+// Returns the error if a target has no ready replacement. One that reports that it is not ready
+// needs none, because its drain leaves as many ready servers as before.
 std::optional<std::string> find_missing_replacement(
     const std::vector<admin::ServerReply>& replies,
     const std::vector<admin::AdminEndpoint>& targets) {
@@ -54,7 +55,12 @@ std::optional<std::string> find_missing_replacement(
              reply.endpoint.name.id != target.name.id &&
              admin::get_health(reply) == admin::Health::ready && !is_reserved(reply);
     };
-    if (std::ranges::none_of(replies, is_replacement)) {
+    const auto is_unready_target = [&](const admin::ServerReply& reply) {
+      return reply.endpoint.name == target.name &&
+             reply.status && admin::get_health(reply) != admin::Health::ready;
+    };
+    if (std::ranges::none_of(replies, is_replacement) &&
+        std::ranges::none_of(replies, is_unready_target)) {
       return fmt::format("cannot drain {}: no other {} is ready to take its load",
                          admin::format_server_name(target.name), get_role_name(target.name.role));
     }

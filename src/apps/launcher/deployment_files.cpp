@@ -8,6 +8,7 @@
 #include "apps/launcher/etcd_certificates.h"
 #include "apps/launcher/key_directory.h"
 #include "apps/server/server_config.h"
+#include "apps/server/track_ids.h"
 #include "drivers/http/embedded_files.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/text_file.h"
@@ -291,7 +292,21 @@ class DeploymentWriter {
     link_key(machine, signing_seed_file_name);
     link_key(machine, input_passphrase_file_name);
     if (has_etcd) add_etcd_member(machine);
-    ingest::validate_ingest_options(server::read_origin_config(table, {}).inputs);
+    const server::OriginFile file = server::read_origin_config(table, {});
+    ingest::validate_ingest_options(file.inputs);
+    add_track_ids(file, get_machine_directory(machine) / "origin.toml");
+  }
+
+  // A new machine lacks the origin's own record of the ids, and earlier releases ignore it. This
+  // record is among the keys, so that a backup includes it.
+  void add_track_ids(const server::OriginFile& file, const fs::path& config_path) const {
+    const auto ids = server::record_track_ids(file, key_directory_ / "tracks.json");
+    if (ids.empty()) return;
+    const ConfigTable table = ConfigTable::read_file(config_path);
+    std::vector<ConfigTable> tracks = table.get_tables("tracks");
+    if (tracks.size() < file.config.tracks.size()) tracks.insert(tracks.begin(), table);
+    for (const auto& [index, id] : ids) tracks[index].add_integer("track_id", id);
+    write_file(config_path, table.format_entries());
   }
 
   void add_etcd_member(const Machine& machine) {

@@ -82,16 +82,42 @@ void assign_ids(const TrackRecord& record, std::set<std::size_t> indices,
   }
 }
 
-}  // namespace
-
-void restore_track_ids(OriginFile& file) {
-  const std::filesystem::path path = file.host.state_directory / "tracks.json";
-  const TrackRecord previous = read_record(path);
+TrackRecord derive_record(const TrackRecord& previous, const OriginFile& file) {
   TrackRecord record;
   for (const origin::TrackConfig& track : file.config.tracks) {
     record.configured.push_back({track.stream_name + "/" + track.rendition_name, track.id.value});
   }
   assign_ids(previous, file.implicit_id_indices, record.configured);
+  for (const auto* stored_tracks : {&previous.configured, &previous.removed}) {
+    std::ranges::copy_if(
+        *stored_tracks, std::back_inserter(record.removed), [&](const StoredTrack& stored) {
+          return find_track(record.configured, &StoredTrack::id, stored.id) == nullptr;
+        });
+  }
+  return record;
+}
+
+void write_record(const std::filesystem::path& path, const TrackRecord& record) {
+  posix::write_text_file(path, nlohmann::json(record).dump() + '\n', posix::FileAccess::owner_only);
+}
+
+}  // namespace
+
+std::map<std::size_t, std::uint16_t> record_track_ids(const OriginFile& file,
+                                                      const std::filesystem::path& path) {
+  const TrackRecord record = derive_record(read_record(path), file);
+  write_record(path, record);
+  std::map<std::size_t, std::uint16_t> ids;
+  for (const std::size_t index : file.implicit_id_indices) {
+    if (record.configured[index].id != index) ids[index] = record.configured[index].id;
+  }
+  return ids;
+}
+
+void restore_track_ids(OriginFile& file) {
+  const std::filesystem::path path = file.host.state_directory / "tracks.json";
+  const TrackRecord previous = read_record(path);
+  const TrackRecord record = derive_record(previous, file);
   std::vector<std::string> assignments;
   for (std::size_t index = 0; index < record.configured.size(); ++index) {
     const auto& [name, id] = record.configured[index];
@@ -104,16 +130,9 @@ void restore_track_ids(OriginFile& file) {
         "origins, set {}; or remove {} to give the stored chunks and controls to the new indices",
         fmt::join(assignments, ", "), path.string())};
   }
-  for (const auto* stored_tracks : {&previous.configured, &previous.removed}) {
-    std::ranges::copy_if(
-        *stored_tracks, std::back_inserter(record.removed), [&](const StoredTrack& stored) {
-          return find_track(record.configured, &StoredTrack::id, stored.id) == nullptr;
-        });
-  }
   if (record == previous) return;
   try {
-    posix::write_text_file(path, nlohmann::json(record).dump() + '\n',
-                           posix::FileAccess::owner_only);
+    write_record(path, record);
   } catch (const std::system_error& error) {
     // An origin must start on a full disk, to serve its log. The next start repeats the write.
     spdlog::error("cannot record the track ids: {}", error.what());

@@ -481,6 +481,11 @@ std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) const {
       });
 }
 
+void ConfigTable::add_integer(std::string_view key, std::int64_t value) {
+  // The table is a part of Document::root, which is not const.
+  const_cast<toml::table*>(implementation_->table)->insert(key, value);
+}
+
 std::string ConfigTable::format_entries() const {
   const std::lock_guard lock{implementation_->document->mutex};
   implementation_->document->copied_tables.insert(implementation_->table);

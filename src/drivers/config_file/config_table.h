@@ -35,6 +35,8 @@ class ConfigTable {
   // Replaces a top-level key with the value of a command-line flag. Call it before any read.
   void override_string(std::string_view key, const std::string& value);
   void override_number(std::string_view key, double value);
+  // Adds `key`, which this table must lack.
+  void add_integer(std::string_view key, std::int64_t value);
 
   [[nodiscard]] bool has_key(std::string_view key) const;
   [[nodiscard]] bool is_string(std::string_view key) const;

@@ -3,9 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <thread>
 
 #include "apps/admin/audit_log.h"
+#include "apps/admin/control_store.h"
 #include "base/random.h"
+#include "drivers/posix/clock.h"
 #include "transport/site_list.h"
 
 namespace fogrelay::admin {
@@ -29,6 +32,16 @@ class ControlFileTest : public testing::Test {
     audit_log.add_entry({.action = std::string{get_action_name(request.action)},
                          .arguments = arguments,
                          .result = "ok"});
+  }
+  // Alternates between end-match and start-match.
+  [[nodiscard]] static ControlState record_match_controls(int count) {
+    ControlState state;
+    for (int index = 0; index < count; ++index) {
+      state = record_request(state, {.action = index % 2 == 0 ? end_match : start_match,
+                                     .stream_name = "main",
+                                     .time = (index + 1) * 1s});
+    }
+    return state;
   }
   [[nodiscard]] static ControlState make_large_state() {
     ControlRequest request{.action = revoke_accounts, .time = 1'800'000'000s};
@@ -103,6 +116,49 @@ TEST_F(ControlFileTest, EarlierReleaseCanReadAndChangeTheLargestState) {
 
   write_controls(path, {}, Role::edge);
   EXPECT_EQ(read_controls(path), ControlState{});
+}
+
+TEST_F(ControlFileTest, SerialContinuesAfterAReleaseWithoutSerials) {
+  // Pairs of the number of match controls during the rollback, and the expected serial.
+  for (const auto& [count, expected_serial] : {std::pair{0, 4}, {1, 5}, {2, 6}, {3, 7}, {6, 6}}) {
+    write_controls(path, record_match_controls(4), Role::origin);
+    ControlState released_state = record_match_controls(4 + count);
+    released_state.controls.match_serials.clear();
+    std::ofstream{path} << nlohmann::json(released_state);
+    released_state.controls.match_serials["main"] = expected_serial;
+    EXPECT_EQ(read_controls(path), released_state) << count;
+  }
+}
+
+TEST_F(ControlFileTest, MatchOfAReleaseWithoutVersionsGetsItsStartFromTheAuditLog) {
+  const auto change_match = [&] {
+    for (const ControlAction action : {end_match, start_match}) {
+      std::this_thread::sleep_for(2ms);  // Audit entries have a resolution of 1 ms.
+      execute_without_versions({.action = action, .stream_name = "main"}, {{"stream", "main"}});
+    }
+  };
+  write_controls(path, {}, Role::edge);
+  change_match();
+  const ControlState previous = record_match_controls(2);
+  write_controls(path, previous, Role::edge);
+  std::ofstream{path} << nlohmann::json(Controls{});
+  EXPECT_EQ(read_controls(path).controls, previous.controls);
+
+  const Duration rollback_time = posix::get_wall_time();
+  change_match();
+  std::ofstream{path} << nlohmann::json(Controls{});
+  const Controls controls = merge_states(previous, read_controls(path)).controls;
+  EXPECT_GT(controls.match_start_times.at("main"), rollback_time);
+  EXPECT_EQ(controls.match_serials.at("main"), 4);
+}
+
+TEST_F(ControlFileTest, StartRewritesAFileThatIsTooLargeForARollback) {
+  std::ofstream{path} << nlohmann::json(make_large_state());
+  ASSERT_GT(fs::file_size(path), 1 << 20);
+  posix::EventLoop loop{{.bind_address = Address::from_ipv4(0x7f000001, 0)}};
+  const ControlStore store{directory, Role::edge, *keys, loop, {}};
+  EXPECT_LE(fs::file_size(path), 1 << 20);
+  EXPECT_TRUE(read_controls(path) == make_large_state());
 }
 
 }  // namespace
