@@ -76,6 +76,5 @@ at once and postpones only the output.
 
 ## Limits
 
-- A play event's `delay_ms` is the player's own estimate at the arrival time, so it is low for a
-  chunk that a tick released: by up to 10 ms, or by more if the chunk completed earlier than any recent one. The bench measures on its own clock.
+- A player estimates a chunk's delay at the arrival time, so its host [adds the deferral](bugs/play-delay-estimate-is-low.md).
 - A loop that wakes more than 12 ms late passes the present time, so that a node that was frozen knows it.

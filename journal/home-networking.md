@@ -89,6 +89,4 @@ each; no player skipped a chunk.
 | 25 and 25, 75 and 75, 150 and 150, or 0 and 150 ms | Stays at 36 Mbps |
 | 50 and 0, or 150 and 0 ms | 0.4 Mbps within 3 s, and only 6 Mbps 33 s after the spike |
 
-An uplink-only spike looks like the household's own upload, so giving way is right, but the recovery is
-slow. A delay that stays constant while the limit falls to its floor is not the node's queue; restoring the
-earlier limit when such a delay ends has not been tried.
+An uplink-only spike looked like the household's own upload. The node now [tests](delay-spikes.md) whether a delay is its queue.

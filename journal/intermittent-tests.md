@@ -22,7 +22,7 @@ the tests without a browser; [host-stalls.md](host-stalls.md) has the earlier ca
 |---|---|---|---|
 | Session records after a pause | 1 of about 120 | **Product.** Another edge named the lost chunks before the home edge's reset arrived, so the player sent its skip count on a closed channel | A reset restores the unacknowledged counts, and counts wait for the end of a handshake |
 | `play` without an edge | 1 of about 30 | **Product.** "No video" came 3 s after the last chunk, and "servers do not answer" 3 s after the last answer, which was 26 ms later | An admitted player reports unreachable servers after 2.6 s |
-| The owner's controls | 2 of about 85 | No player returned to the resumed node within 30 s. A quarter of the runs took 13 to 18 s. Players avoid a silent node for about 20 s and a lossy one for 60 s; the failures were not traced to either | A new player must use the node |
+| The owner's controls | 2 of about 85 | No player returned to the resumed node within 30 s. A quarter of the runs took 13 to 18 s. In 10 slow runs of 40, the other nodes already gave the players all needed stripes, and in the 4 without a return also all extra ones. No player lacked anything | A new player must use the node |
 | Mapping to another port | 1 of about 25 | Two threads of the mock gateway overwrote each other's change | A lock |
 | The household's delay | 2 of 16 runs, on saturated cores | In one, the node had 31 subscribers instead of 24, and p95 was 36 ms instead of 14. In the other, the players starved | Runs alone |
 | The documented encoder's contract | 1 of about 20, on saturated cores | The origin measured a burst on all three renditions, as from an encoder that catches up | Runs alone |

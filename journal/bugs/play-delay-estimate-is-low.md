@@ -1,10 +1,12 @@
-# A play event's `delay_ms` is low by 10 ms or more
+# A play event's `delay_ms` was low by 10 ms or more
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Ingest and players.
 
-A code review found it (K27), in [deferred-input.md](../deferred-input.md). It was not reproduced or attempted, and has
-no test.
+A code review found it (K27), in [deferred-input.md](../deferred-input.md). A player that defers its input computed the
+delay at a datagram's arrival time, up to one tick before it released the chunk.
 
-A player that defers its input computes the delay at a datagram's arrival time, up to one tick before it releases the
-chunk. Each host could add the time from that arrival to its callback. The rest of the error comes from estimating the
-origin's clock from the fastest recent chunk.
+`fogrelay play` and the library now add that wait. An event's time minus its delay is the chunk's origin time, on which two
+players should agree. The first and last deciles of their difference were -9.9 and 6.6 ms, and are now -0.6 and 0.7 ms. The
+estimate of the origin's clock still assumes symmetric paths, whose asymmetry a player cannot measure.
+
+`test_players_agree_on_the_origin_time_of_each_chunk` shows it.

@@ -28,7 +28,7 @@ class Network;
 using SendTask = std::function<void(std::size_t index, Network& network)>;
 using BackgroundTask = std::function<void(Network& network)>;
 
-// By `time`, the kernel had everything that the node has sent, except `unsent_size` wire bytes.
+// By `time`, everything that the node has sent had left, except `unsent_size` wire bytes.
 struct SendProgress {
   TimePoint time;
   std::uint64_t unsent_size = 0;

@@ -208,3 +208,12 @@ def test_moved_origin_gets_the_earlier_track_ids_also_after_a_restore(deployment
     deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2], text=text)
     tracks = tomllib.loads(deployment.read_file(ORIGIN_IPS[1], "fogrelay/origin.toml"))["tracks"]
     assert [track.get("track_id") for track in tracks] == [2, 3]
+
+
+def test_origin_that_moves_in_a_restore_stops(deployment):
+    deployment.deploy_machines()
+    shutil.rmtree(deployment.cluster / "machines")
+    (deployment.cluster / "machines.txt").unlink()
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
+    assert deployment.list_keys(ORIGIN_IPS[0]) == set()
+    assert "disable --now fogrelay-origin" in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "apps/admin/operator_config.h"
 #include "apps/config/cluster_config.h"
 #include "apps/fleet/enrolment_server.h"
@@ -151,6 +153,12 @@ class DeploymentWriter {
   // Removes what earlier calls have written, so that a machine has only its present roles' files.
   void clear_machines() const {
     fs::create_directories(directory_ / "machines");
+    // After a restore from a backup, only this file names the earlier machines.
+    std::ifstream previous_ips{key_directory_ / "machines.txt"};
+    for (std::string ip; previous_ips >> ip;) {
+      fs::create_directories(directory_ / "machines" / ip / "keys");
+      write_plain_file(directory_ / "machines" / ip / services_file_name, "");
+    }
     for (const fs::path& machine : fs::directory_iterator{directory_ / "machines"}) {
       if (!fs::remove(machine / "start-services") && !fs::exists(machine / services_file_name))
         continue;
@@ -394,6 +402,7 @@ class DeploymentWriter {
     std::string ips;
     for (const auto& [ip, names] : services_by_ip_) ips += ip + '\n';
     write_plain_file(directory_ / "machines.txt", ips);
+    posix::write_text_file(key_directory_ / "machines.txt", ips, posix::FileAccess::owner_only);
   }
 
   const Deployment& deployment_;

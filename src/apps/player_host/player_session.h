@@ -1,6 +1,7 @@
 // One player on real sockets.
 #pragma once
 
+#include "apps/player_host/delay_corrector.h"
 #include "apps/player_host/player_config.h"
 #include "drivers/posix/event_loop.h"
 #include "wire/channel_credential.h"
@@ -14,7 +15,8 @@ class PlayerSession {
       : loop_({.bind_address = file.bind_address,
                .socket_options = {.records_arrival_time = true},
                .tcp_mode = posix::TcpMode::connect}),
-        player_(player::create_player(std::move(file.config), loop_.get_network(), output,
+        output_(loop_, output),
+        player_(player::create_player(std::move(file.config), loop_.get_network(), output_,
                                       posix::get_monotonic_time())) {
     if (!file.token_file) return;
     loop_.add_periodic_task(1s,
@@ -43,6 +45,7 @@ class PlayerSession {
 
  private:
   posix::EventLoop loop_;
+  DelayCorrector output_;
   std::unique_ptr<player::Player> player_;
 };
 

@@ -88,7 +88,7 @@ class EventLoop::Implementation final : public Network {
   [[nodiscard]] std::optional<SendProgress> get_send_progress() const override {
     SendProgress progress =
         sends_in_background_ ? parallel_sender_->get_progress() : SendProgress{flush_time_};
-    progress.unsent_size += unflushed_size_;
+    progress.unsent_size += unflushed_size_ + kernel_queue_size_;
     return progress;
   }
 
@@ -183,6 +183,7 @@ class EventLoop::Implementation final : public Network {
 
   [[nodiscard]] TaskQueue& get_task_queue() { return task_queue_; }
   [[nodiscard]] const Address& get_local_address() const { return socket_->get_local_address(); }
+  [[nodiscard]] Duration get_input_age() const { return deferral_ ? now_ - deferral_->arrival_time : 0us; }
 
  private:
   struct PeriodicTask {
@@ -308,7 +309,10 @@ class EventLoop::Implementation final : public Network {
     sender_.flush_datagrams();
     if (parallel_sender_) parallel_sender_->flush_datagrams();
     if (tcp_) tcp_->flush_datagrams();
-    if (std::exchange(unflushed_size_, 0) > 0) flush_time_ = get_monotonic_time();
+    if (std::exchange(unflushed_size_, 0) == 0 && kernel_queue_size_ == 0) return;
+    // While another core holds the interface's queue, a send call returns before its data leaves.
+    if (!parallel_sender_) kernel_queue_size_ = socket_->measure_queued_size();
+    flush_time_ = get_monotonic_time();
   }
 
   InputShedder shedder_;
@@ -319,6 +323,7 @@ class EventLoop::Implementation final : public Network {
   std::optional<UdpSocket> alternate_socket_;
   std::optional<TcpTransport> tcp_;
   UdpSender sender_;
+  std::size_t kernel_queue_size_ = 0;  // At flush_time_.
   SendErrorMonitor send_errors_;
   std::optional<ParallelSender> parallel_sender_;
   UdpReceiver receiver_;
@@ -348,6 +353,7 @@ EventLoop::~EventLoop() {
 
 Network& EventLoop::get_network() { return *implementation_; }
 const Address& EventLoop::get_local_address() const { return implementation_->get_local_address(); }
+Duration EventLoop::get_input_age() const { return implementation_->get_input_age(); }
 Network& EventLoop::get_filter_network() { return implementation_->get_filter_network(); }
 void EventLoop::set_input_filter(NodeProxy& filter) { implementation_->set_input_filter(filter); }
 void EventLoop::run_node(Node& node) { implementation_->run_node(node); }

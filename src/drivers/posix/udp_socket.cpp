@@ -1,6 +1,8 @@
 #include "drivers/posix/udp_socket.h"
 
+#include <linux/sockios.h>
 #include <netinet/udp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <vector>
@@ -95,6 +97,12 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
 void UdpSocket::discard_errors() const {
   std::array<mmsghdr, 256> messages{};
   recvmmsg(get_descriptor(), messages.data(), messages.size(), MSG_ERRQUEUE, nullptr);
+}
+
+std::size_t UdpSocket::measure_queued_size() const {
+  int size = 0;
+  ioctl(get_descriptor(), SIOCOUTQ, &size);
+  return static_cast<std::size_t>(size);
 }
 
 void UdpSendCounters::add_failure(const SendFailure& failure) {

@@ -39,6 +39,8 @@ class UdpSocket {
   [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
   [[nodiscard]] bool avoids_fragments() const { return avoids_fragments_; }
   void discard_errors() const;
+  // The kernel memory of the datagrams that wait in this host's queues. It exceeds their wire size.
+  [[nodiscard]] std::size_t measure_queued_size() const;
 
  private:
   FileDescriptor descriptor_;

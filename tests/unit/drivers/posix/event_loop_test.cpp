@@ -1,6 +1,7 @@
 #include "drivers/posix/event_loop.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <thread>
 
@@ -144,6 +145,8 @@ TEST(EventLoopTest, DefersADatagramToANearTimeoutAndPassesItsArrivalTime) {
   node.react_to_datagram = [&](const Address&, ByteView) {
     EXPECT_GE(get_monotonic_time(), node.timeout);
     EXPECT_GE(node.arrival_times.back(), send_time);
+    EXPECT_GE(node.arrival_times.back() + loop.get_input_age(), node.timeout);
+    EXPECT_LE(node.arrival_times.back() + loop.get_input_age(), get_monotonic_time());
     has_arrival_time = node.arrival_times.back() < node.timeout;
   };
   // A loop that wakes too late, as on a busy machine, passes the present time instead.
@@ -344,6 +347,24 @@ TEST(TcpTransportTest, BoundsTheQueueAndClosesASilentConnection) {
   EXPECT_EQ(transport.get_connection_count(), 1);
   transport.close_idle_connections(TimePoint{TcpTransport::first_frame_timeout});
   EXPECT_EQ(transport.get_connection_count(), 0);
+}
+
+TEST(EventLoopTest, CountsDatagramsInTheInterfacesQueueAsUnsent) {
+  std::jthread{[] {  // The network namespace belongs only to this thread.
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces need CAP_SYS_ADMIN";
+    ASSERT_EQ(std::system("ip link set lo up && "
+                          "tc qdisc add dev lo root tbf rate 1kbit burst 1500 limit 100k"), 0);
+    EventLoop loop{{}};
+    Network& network = loop.get_network();
+    const auto flush_and_count = [&] {
+      network.send_in_background(0, [](Network&) {});
+      return network.get_send_progress().value().unsent_size;
+    };
+    for (int index = 0; index < 20; ++index) network.send(loop.get_local_address(), Bytes(1000), {});
+    EXPECT_GE(flush_and_count(), 15'000);
+    ASSERT_EQ(std::system("tc qdisc del dev lo root"), 0);
+    EXPECT_EQ(flush_and_count(), 0);
+  }}.join();
 }
 
 }  // namespace

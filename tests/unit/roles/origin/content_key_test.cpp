@@ -1,4 +1,5 @@
 // Viewers have the current content key and the next one. Neither may decrypt a later match.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/chunk_sealer.h"
@@ -55,6 +56,15 @@ TEST(StandbyKeyTest, FailoverKeepsTheKey) {
   ASSERT_NE(chunks.back()->header.sequence.get_epoch(),
             chunks.front()->header.sequence.get_epoch());
   EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id);
+}
+
+TEST_F(ContentKeyTest, OpenBugOriginThatMovesBackUsesNoKeyOfItsReplacement) {
+  const std::uint32_t logged_id = seal_chunk_at(1h);
+  sealer.emplace(config);
+  const std::uint32_t replacement_id = seal_chunk_at(2h);
+  sealer.emplace(config);
+  sealer->observe_key(TimePoint{1h}, logged_id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(seal_chunk_at(3h), replacement_id + 1), "replacement_id");
 }
 
 }  // namespace
