@@ -56,8 +56,8 @@ std::optional<std::string> find_missing_replacement(
              admin::get_health(reply) == admin::Health::ready && !is_reserved(reply);
     };
     const auto is_unready_target = [&](const admin::ServerReply& reply) {
-      return reply.endpoint.name == target.name &&
-             reply.status && admin::get_health(reply) != admin::Health::ready;
+      return reply.endpoint.name == target.name && reply.status &&
+             admin::get_health(reply) != admin::Health::ready;
     };
     if (std::ranges::none_of(replies, is_replacement) &&
         std::ranges::none_of(replies, is_unready_target)) {

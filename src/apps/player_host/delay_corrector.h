@@ -10,16 +10,23 @@ namespace fogrelay::player_host {
 class DelayCorrector final : public PlayerOutput {
  public:
   // Both must outlive *this.
-  DelayCorrector(const posix::EventLoop& loop, PlayerOutput& output) : loop_(loop), output_(output) {}
+  DelayCorrector(const posix::EventLoop& loop, PlayerOutput& output)
+      : loop_(loop), output_(output) {}
 
   void play_chunk(const PlayedChunk& chunk) override {
     PlayedChunk corrected_chunk = chunk;
     corrected_chunk.delay += loop_.get_input_age();
     output_.play_chunk(corrected_chunk);
   }
-  void report_skip(SequenceNumber sequence, SkipReason reason) override { output_.report_skip(sequence, reason); }
-  void report_notice(PlayerNotice notice, std::string_view detail) override { output_.report_notice(notice, detail); }
-  void report_rendition(const RenditionChange& change) override { output_.report_rendition(change); }
+  void report_skip(SequenceNumber sequence, SkipReason reason) override {
+    output_.report_skip(sequence, reason);
+  }
+  void report_notice(PlayerNotice notice, std::string_view detail) override {
+    output_.report_notice(notice, detail);
+  }
+  void report_rendition(const RenditionChange& change) override {
+    output_.report_rendition(change);
+  }
 
  private:
   const posix::EventLoop& loop_;

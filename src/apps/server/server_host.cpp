@@ -9,6 +9,7 @@
 #include "apps/admin/control_replica.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/fleet_records.h"
+#include "apps/server/origin_run_marker.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
@@ -251,6 +252,7 @@ void run_origin(OriginFile file) {
   ServerHost host{
       file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
   posix::EventLoop& loop = host.get_loop();
+  const OriginRunMarker run_marker{file.host.state_directory};
   restore_track_ids(file);
   origin::Origin* running_origin = nullptr;
   const auto notify_completion = [&loop, &running_origin] {

@@ -183,7 +183,9 @@ class EventLoop::Implementation final : public Network {
 
   [[nodiscard]] TaskQueue& get_task_queue() { return task_queue_; }
   [[nodiscard]] const Address& get_local_address() const { return socket_->get_local_address(); }
-  [[nodiscard]] Duration get_input_age() const { return deferral_ ? now_ - deferral_->arrival_time : 0us; }
+  [[nodiscard]] Duration get_input_age() const {
+    return deferral_ ? now_ - deferral_->arrival_time : 0us;
+  }
 
  private:
   struct PeriodicTask {

@@ -353,18 +353,21 @@ TEST(EventLoopTest, CountsDatagramsInTheInterfacesQueueAsUnsent) {
   std::jthread{[] {  // The network namespace belongs only to this thread.
     if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces need CAP_SYS_ADMIN";
     ASSERT_EQ(std::system("ip link set lo up && "
-                          "tc qdisc add dev lo root tbf rate 1kbit burst 1500 limit 100k"), 0);
+                          "tc qdisc add dev lo root tbf rate 1kbit burst 1500 limit 100k"),
+              0);
     EventLoop loop{{}};
     Network& network = loop.get_network();
     const auto flush_and_count = [&] {
       network.send_in_background(0, [](Network&) {});
       return network.get_send_progress().value().unsent_size;
     };
-    for (int index = 0; index < 20; ++index) network.send(loop.get_local_address(), Bytes(1000), {});
+    for (int index = 0; index < 20; ++index)
+      network.send(loop.get_local_address(), Bytes(1000), {});
     EXPECT_GE(flush_and_count(), 15'000);
     ASSERT_EQ(std::system("tc qdisc del dev lo root"), 0);
     EXPECT_EQ(flush_and_count(), 0);
-  }}.join();
+  }}
+      .join();
 }
 
 }  // namespace
