@@ -70,6 +70,26 @@ CAPTIONS_SCRIPT = """
         const samples = [{pts: Number(pts), bytes: new Uint8Array(5)}];
         listeners[pts === "reload" ? "MANIFEST_LOADING" : "FRAG_PARSING_USERDATA"]("", {samples});
     }"""
+PROBE_SCRIPT = """
+    globalThis.origin = "https://page.example";
+    globalThis.fetch = async (url) => { console.log(url); throw new Error("refused"); };
+    const createSocket = () => new EventTarget();
+    console.log(await probeHost("edge:1"));
+    const socket = createWebSocket("edge:1");
+    console.log(await probeHost("edge:1"));
+    socket.dispatchEvent(new Event("open"));
+    console.log(await probeHost("edge:1"));"""
+RELAY_SCRIPT = """
+    globalThis.WebSocket = class {};
+    setRelayPort({postMessage() {}});
+    const socket = createSocket("ws://edge/");
+    socket.close();
+    console.log(socket instanceof WebSocket, createSocket("ws://edge/") instanceof WebSocket);
+    process.exit();"""
+END_SCRIPT = """
+    const status = {interruption: "The end.", interruptionCause: "ended"};
+    for (const isAtEnd of [false, true])
+        console.log(deriveState(status, {isAdvancing: true, hasPicture: true, isAtEnd}).name);"""
 
 
 def run_script(source, *arguments):
@@ -116,3 +136,16 @@ def test_overflow_captions_omit_a_repeated_part_and_restart_with_the_timeline():
     events = "40 41 40 5 reload 1".split()
     output = run_module("web/package/src/overflow_playback.js", CAPTIONS_SCRIPT, *events)
     assert output.split() == ["40", "41", "5", "1"]
+
+
+def test_an_edge_is_probed_until_a_websocket_has_opened():
+    output = run_module("web/package/src/websocket_opening.js", PROBE_SCRIPT)
+    assert output.split() == ["true", "https://edge:1/", "false", "true"]
+
+
+def test_a_relay_that_does_not_answer_is_replaced_by_direct_sockets():
+    assert run_module("web/package/src/websocket_relay.js", RELAY_SCRIPT) == "false true"
+
+
+def test_state_is_ended_as_soon_as_the_last_frames_have_played():
+    assert run_module("web/package/src/player_state.js", END_SCRIPT).split() == ["playing", "ended"]

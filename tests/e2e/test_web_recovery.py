@@ -296,14 +296,7 @@ def test_invalid_stream_name_gets_the_menu_and_a_phone_shows_the_sound_button(si
     assert 0 <= box["y"] <= 390 - box["height"]
 
 
-class SessionLeakError(Exception):
-    pass
-
-
 @only_firefox
-@pytest.mark.xfail(
-    strict=True, raises=SessionLeakError, reason="journal/bugs/firefox-websocket-keeps-bandwidth.md"
-)
 def test_navigation_ends_a_session_over_a_websocket(site, browser):
     path = site.directory / "watch.js"
     disable_webrtc = "RTCPeerConnection.prototype.setRemoteDescription = async () => {};"
@@ -318,7 +311,26 @@ def test_navigation_ends_a_session_over_a_websocket(site, browser):
     wait_for_state(browser, "playing")
     session_count = count_sessions()
     browser.get(site.url + "watch.css")
-    try:
-        wait_until(lambda: count_sessions() < session_count, "a leave within the grace period", 10)
-    except AssertionError as error:
-        raise SessionLeakError from error
+    wait_until(lambda: count_sessions() < session_count, "a leave within the grace period", 10)
+
+
+@only_chromium
+def test_last_frames_of_a_match_precede_the_notice_of_its_end(site, browser):
+    path = site.directory / "watch.js"
+    record_messages = """window.messageNames = [];
+        window.Worker = class extends Worker {
+            constructor(...options) {
+                super(...options);
+                this.addEventListener("message", ({data}) =>
+                    messageNames.push(...data.map(({name, type, detail}) =>
+                        name === "notice" ? detail.name : type)));
+            }
+        };"""
+    path.write_text(record_messages + path.read_text())
+    site.open_page(browser)
+    wait_for_state(browser, "playing")
+    send_control(site.cluster, "end-match")
+    wait_for_state(browser, "ended")
+    time.sleep(2.5)  # A pause of the input flushes the retained frames after 2 s.
+    names = browser.execute_script("return window.messageNames")
+    assert "segment" in names and "segment" not in names[names.index("ended") :]

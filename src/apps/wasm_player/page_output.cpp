@@ -69,6 +69,7 @@ void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   }
   if (notice == PlayerNotice::ended) {
     splicer_.end_stream();
+    frame_source_.handle_timeout(infinite_future);  // Outputs the retained frames.
     follows_skip_ = true;
   }
   post_event("notice", {{"name", get_notice_name(notice)},

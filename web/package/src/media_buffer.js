@@ -111,6 +111,10 @@ export class MediaBuffer {
     if (!this.#video.seeking) this.isLive ||= this.#isNearEnd;
   }
 
+  get isAtEnd() {
+    return this.#endSeconds - this.#video.currentTime < MIN_TARGET_SECONDS;
+  }
+
   get #isNearEnd() {
     return this.#endSeconds - this.#video.currentTime < MIN_REPLAY_DELAY_SECONDS;
   }

@@ -89,6 +89,10 @@ export class MediaElement {
     return this.#video.videoWidth > 0;
   }
 
+  get isAtEnd() {
+    return this.#buffer?.isAtEnd ?? false;
+  }
+
   get isLive() {
     return this.#buffer?.isLive ?? true;
   }

@@ -141,7 +141,8 @@ function explainInterruption({ interruption, interruptionCause: cause, streams }
  */
 export function deriveState(status, media, streamName) {
   const unsupportedState = explainUnsupportedMedia(status, media);
-  if (media.isAdvancing && !media.isPaused) return unsupportedState ?? explainPlayback(status, media);
+  const hasFinished = status.interruptionCause === "ended" && media.isAtEnd;
+  if (media.isAdvancing && !media.isPaused && !hasFinished) return unsupportedState ?? explainPlayback(status, media);
   if (status.interruption) return explainInterruption(status, streamName);
   if (unsupportedState) return unsupportedState;
   if (media.isPaused || (media.hasPlayed && media.isSuspended)) return createState("paused");

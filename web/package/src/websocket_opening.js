@@ -1,5 +1,6 @@
 // Browsers delay a WebSocket by up to 60 s after earlier ones have failed (RFC 6455, section 7.2.3).
 // After a failure, an HTTP request therefore tests the edge first.
+import { createSocket } from "./websocket_relay.js";
 
 // After this time a WebSocket is tried without the test, which a security policy may block.
 const PROBING_DURATION_MS = 15000;
@@ -24,8 +25,7 @@ export async function probeHost(host) {
 
 /** @param {string} host */
 export function createWebSocket(host) {
-  const socket = new WebSocket(`${origin.startsWith("https:") ? "wss" : "ws"}://${host}/`);
-  socket.binaryType = "arraybuffer";
+  const socket = createSocket(`${origin.startsWith("https:") ? "wss" : "ws"}://${host}/`);
   failureTimes.set(host, performance.now());
   socket.addEventListener("open", () => failureTimes.delete(host));
   return socket;

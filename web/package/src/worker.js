@@ -1,10 +1,9 @@
 // The worker, which browsers do not throttle in a hidden tab. No datagram passes through the page.
 import { PlayerModule } from "./module.js";
 import { createWebSocket, probeHost } from "./websocket_opening.js";
+import { MAX_BUFFERED_SIZE, relayWebSockets, setRelayPort } from "./websocket_relay.js";
 
 /** @import {ModuleMessage} from "./messages.js" */
-
-const MAX_BUFFERED_SIZE = 16384;
 
 /** @type {PlayerModule} */
 let player;
@@ -30,8 +29,8 @@ function postToPage(message) {
  * @param {WebSocket | RTCDataChannel} socket
  */
 function addSocket(id, socket) {
-  socket.onopen = () => player.handlePageMessage({ type: "opened", id });
-  socket.onclose = () => player.handlePageMessage({ type: "failed", id });
+  socket.addEventListener("open", () => player.handlePageMessage({ type: "opened", id }));
+  socket.addEventListener("close", () => player.handlePageMessage({ type: "failed", id }));
   sockets.set(id, socket);
 }
 
@@ -42,7 +41,7 @@ async function openWebSocket({ id, host }) {
   if (!sockets.has(id)) return;
   if (!isReachable) return player.handlePageMessage({ type: "failed", id });
   const socket = createWebSocket(host);
-  socket.onmessage = ({ data }) => player.handleNetworkMessage(id, data);
+  socket.addEventListener("message", ({ data }) => player.handleNetworkMessage(id, data));
   addSocket(id, socket);
 }
 
@@ -85,8 +84,11 @@ async function readRtpPackets({ readable, options }) {
 
 addEventListener("message", ({ data }) => {
   if (data instanceof WebAssembly.Module) player = new PlayerModule(data, handleModuleMessage);
+  else if (data instanceof MessagePort) setRelayPort(data);
   else if (!data.channel) player.handlePageMessage(data);
   else if (sockets.has(data.id)) addSocket(data.id, data.channel);
 });
 addEventListener("rtctransform", (event) => readRtpPackets(Reflect.get(event, "transformer")));
-postMessage([]); // Tells the page that this script has loaded.
+// As a shared worker, this script is only the relay, and has no postMessage.
+addEventListener("connect", (event) => relayWebSockets(Reflect.get(event, "ports")[0]));
+globalThis.postMessage?.([]); // Tells the page that this script has loaded.

@@ -11,6 +11,21 @@ export async function fetchModule() {
 }
 
 /**
+ * See websocket_relay.js. Until the relay answers, `worker` opens its own sockets.
+ * @param {Worker} worker
+ */
+function startWebSocketRelay(worker) {
+  try {
+    const { port } = packageUrl
+      ? new SharedWorker(new URL("worker.js", packageUrl), { type: "module" })
+      : new SharedWorker(new URL("./worker.js", import.meta.url), { type: "module" });
+    port.onmessage = () => worker.postMessage(port, [port]);
+  } catch (error) {
+    console.warn(`fogrelay: cannot start the WebSocket relay: ${error}`);
+  }
+}
+
+/**
  * Resolves once the worker's script runs.
  * @returns {Promise<Worker>}
  */
@@ -20,7 +35,10 @@ export function startWorker() {
     ? new Worker(new URL("worker.js", packageUrl), { type: "module" })
     : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
   return new Promise((resolve, reject) => {
-    worker.onmessage = () => resolve(worker);
+    worker.onmessage = () => {
+      resolve(worker);
+      if ("mozPaintedFrames" in HTMLVideoElement.prototype) startWebSocketRelay(worker);
+    };
     worker.onerror = (event) => {
       worker.terminate();
       reject(new Error(event.message ?? "worker.js did not load"));

@@ -72,29 +72,57 @@ void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
 }
 
 void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
+  const std::int64_t duration = source_group.video.duration;
+  const std::int64_t last_duration =
+      std::exchange(last_frame_duration_, duration).value_or(duration);
   if (writers_.empty() || (grid_ != nullptr && !follow_grid(source_group))) {
     return;
   }
   const containers::FrameGroup group = shift_times(source_group);
-  const std::int64_t duration = group.video.duration;
+  // Two long frames in a row show a low frame rate, to which the part target adapts.
+  const std::int64_t part_target = playlist_.get_part_target();
+  const bool precedes_gap = last_duration <= part_target && duration > part_target;
   if (segment_duration_ == 0) {
     start_segment(group);
-  } else if (!can_extend_part(duration)) {  // The frame rate fell.
+  } else if (!precedes_gap && !can_extend_part(duration)) {  // The frame rate fell.
     end_part();
   }
   if (presentation_.tracks.video) {
     presentation_.captions |= containers::find_caption_services(group.video.caption_data);
   }
-  groups_.push_back(group);
-  for (auto& [variant, part] : filtered_parts_) {
-    part.add_frames(group);
-  }
+  precedes_gap ? divide_frames(group) : extend_part(group, duration);
   segment_duration_ += duration;
   if (grid_ == nullptr && group.precedes_keyframe &&
       segment_duration_ >= containers::to_ticks(min_segment_duration)) {
     end_segment();
-  } else if (!can_extend_part(duration)) {
+  } else if (!precedes_gap && !can_extend_part(duration)) {
     end_part();
+  }
+}
+
+void HlsPackager::extend_part(const containers::FrameGroup& group, std::int64_t duration) {
+  groups_.push_back(group);
+  for (auto& [variant, part] : filtered_parts_) {
+    part.add_frames(group);
+  }
+  part_duration_ += duration;
+}
+
+// Fills parts up to the target. The first gets the video sample, and each its own audio.
+void HlsPackager::divide_frames(const containers::FrameGroup& group) {
+  const std::int64_t duration = group.video.duration;
+  for (std::int64_t start = 0; start < duration;) {
+    if (!can_extend_part(1)) end_part();
+    const std::int64_t end =
+        std::min(duration, start + playlist_.get_part_target() - part_duration_);
+    containers::FrameGroup slice{.capture_time =
+                                     group.capture_time + containers::to_duration(start)};
+    slice.video = start == 0 ? group.video : containers::VideoFrame{.dts = group.video.dts + start};
+    for (const auto& frames : group.audio) {
+      slice.audio.emplace_back(frames.begin() + (std::ssize(frames) * start / duration),
+                               frames.begin() + (std::ssize(frames) * end / duration));
+    }
+    extend_part(slice, end - std::exchange(start, end));
   }
 }
 
@@ -164,7 +192,7 @@ void HlsPackager::end_part() {
     return;
   }
   const containers::VideoFrame& first_frame = groups_.front().video;
-  HlsPart part{.duration = get_part_duration(),
+  HlsPart part{.duration = std::exchange(part_duration_, 0),
                .frame_count = std::ssize(groups_),
                .is_independent = first_frame.is_keyframe,
                .is_open_gop = first_frame.is_open_gop,
@@ -190,15 +218,7 @@ void HlsPackager::end_part() {
 }
 
 bool HlsPackager::can_extend_part(std::int64_t duration) const {
-  return get_part_duration() + duration <= playlist_.get_part_target();
-}
-
-std::int64_t HlsPackager::get_part_duration() const {
-  if (groups_.empty()) {
-    return 0;
-  }
-  const containers::VideoFrame& last_frame = groups_.back().video;
-  return last_frame.dts + last_frame.duration - groups_.front().video.dts;
+  return part_duration_ + duration <= playlist_.get_part_target();
 }
 
 }  // namespace fogrelay::playback

@@ -42,7 +42,8 @@ class HlsPackager final : public containers::FrameSink {
   void end_segment();
   void end_part();
   [[nodiscard]] bool can_extend_part(std::int64_t duration) const;
-  [[nodiscard]] std::int64_t get_part_duration() const;
+  void extend_part(const containers::FrameGroup& group, std::int64_t duration);
+  void divide_frames(const containers::FrameGroup& group);
 
   HlsPlaylist& playlist_;
   SegmentGrid* grid_;
@@ -52,6 +53,8 @@ class HlsPackager final : public containers::FrameSink {
   std::map<std::pair<bool, std::optional<std::size_t>>, RenditionWriter> writers_;
   std::vector<containers::FrameGroup> groups_;  // Of the incomplete part.
   std::map<MediaVariant, FilteredPart> filtered_parts_;
+  std::int64_t part_duration_ = 0;
+  std::optional<std::int64_t> last_frame_duration_;
   std::int64_t segment_duration_ = 0;
   bool is_period_start_ = true;
   std::int64_t composition_offset_ = 0;  // The PTS minus the DTS of the period's first frame.

@@ -538,6 +538,21 @@ TEST_P(LadderServiceTest, ThePlaylistsOfAnEarlierEncodersAudioTracksExistInEvery
   EXPECT_THAT(get_resource("0/media.m3u8"), Not(HasSubstr("audio")));
 }
 
+TEST_P(LadderServiceTest, APartBeforeMissingFramesIsWithinTheTarget) {
+  are_gaps_skips = false;
+  run_for(8s);
+  PlaylistChecker checker;
+  for (int round = 0; round < 25; ++round) {
+    encoders[1].is_running = false;
+    run_for(400ms);
+    encoders[1].is_running = true;
+    run_for(2640ms);
+    checker.check_playlist(get_resource("1/media.m3u8"));
+  }
+  EXPECT_THAT(get_resource("1/media.m3u8"), HasSubstr("PART-TARGET=0.334"));
+  EXPECT_THAT(checker.get_violations(), testing::IsEmpty());
+}
+
 // The last expectation of each following test is expected to fail.
 
 // journal/bugs/audio-differs-after-packager-loss.md
@@ -552,19 +567,6 @@ TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   run_for(8s);
   ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
-}
-
-// journal/bugs/hls-part-exceeds-target.md
-TEST_P(LadderServiceTest, OpenBugAPartBeforeMissingFramesIsWithinTheTarget) {
-  are_gaps_skips = false;
-  run_for(8s);
-  encoders[1].is_running = false;
-  run_for(400ms);
-  encoders[1].is_running = true;
-  run_for(4s);
-  const std::string playlist = get_resource("1/media.m3u8");
-  ASSERT_THAT(playlist, HasSubstr("PART-TARGET=0.334"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(playlist, Not(HasSubstr("PART:DURATION=0.4"))), "playlist");
 }
 
 // journal/bugs/restarted-packager-lacks-earlier-segments.md
