@@ -51,7 +51,9 @@ bool TransportSelector::handle_datagram(TimePoint now, const Address& source, By
   const bool is_current = source.transport == transport_;
   if (is_current) receive_time_ = now;
   if (is_stripe_packet(datagram)) {
-    if (is_current && datagram.size() >= min_full_stripe_size_) full_stripe_time_ = now;
+    if (!is_current || datagram.size() < min_full_stripe_size_) return false;
+    full_stripe_time_ = now;
+    if (edges_.find_server(source) != nullptr) edge_full_stripe_time_ = now;
     return false;
   }
   if (edges_.find_server(source) != nullptr) {
@@ -131,6 +133,10 @@ void TransportSelector::track_playback(TimePoint now) {
     skip_time_ = now;
   }
   if (is_playback_impaired(now)) impairment_time_ = now;
+  const bool expects_direct_stripes = std::ranges::any_of(edges_, [&](const EdgeConnection& edge) {
+    return edge.granted_mask != 0 && edge.queue_delay == 0us && !edge.is_silent(now);
+  });
+  if (!expects_direct_stripes) edge_full_stripe_time_ = full_stripe_time_;
 }
 
 bool TransportSelector::has_first_contact_failed(TimePoint now) const {
@@ -194,7 +200,7 @@ std::optional<TransportSelector::UdpFault> TransportSelector::probe_udp(TimePoin
   const bool lacks_full_stripes =
       now >= next_probe_time_ && is_playback_impaired(now) &&
       timeline_.get_assembler().is_started() &&
-      now - std::max(full_stripe_time_, client_.get_lease().get_admission_time()) >
+      now - std::max(edge_full_stripe_time_, client_.get_lease().get_admission_time()) >
           get_stall_timeout();
   // On TCP the player needs a whole stream from an edge. Unless one may have room, it first gives
   // its fog nodes the backlog budget to return.

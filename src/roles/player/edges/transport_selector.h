@@ -77,6 +77,8 @@ class TransportSelector {
   TimePoint receive_time_;      // On the current transport.
   TimePoint edge_answer_time_;  // Of a control packet, which proves both directions.
   TimePoint full_stripe_time_ = infinite_past;
+  // The same, without the stripes of fog nodes while direct stripes should arrive too.
+  TimePoint edge_full_stripe_time_ = infinite_past;
   TimePoint play_time_;
   TimePoint skip_time_ = infinite_past;
   TimePoint impairment_time_ = infinite_past;

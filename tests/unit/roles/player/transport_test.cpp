@@ -1,5 +1,6 @@
 // UDP that fails during playback, its recovery, and what the viewer is told about each cause.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -68,6 +69,43 @@ TEST_P(PathMtuTest, UsesTcpWithoutASkipForAsLongAsTheFaultLasts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, PathMtuTest, testing::Values(0, 576, 1280, 1380));
+
+TEST(EdgePathMtuTest, PlayerWithSomeFogStripesUsesTcpIfAllEdgesLoseLargePackets) {
+  SmallCluster cluster{{}, 100, 1, 4};
+  TestNode& player = cluster.add_player();
+  cluster.run_for(4s);
+  ASSERT_GT(player.fog_byte_count, 0);
+  ASSERT_EQ(player.direct_request_edges.size(), 1);
+  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    return source.transport == Transport::tcp || !cluster.is_edge(source) || datagram.size() < 1000;
+  };
+  cluster.run_for(20s);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_LT(player.last_delay, 300ms);
+  EXPECT_THAT(player.notices[PlayerNotice::tcp_fallback], HasSubstr("path MTU"));
+}
+
+TEST(EdgePathMtuTest, OpenBugPlayersThatProbeTogetherUseTcpWithoutASkip) {
+  const auto count_skips = [](std::size_t player_count) {
+    SmallCluster cluster{{}, 50, 0};
+    std::vector<TestNode*> players(player_count);
+    for (TestNode*& player : players) player = &cluster.add_player();
+    cluster.run_for(4s);
+    for (TestNode* player : players) {
+      player->filter_datagram = [](const Address& source, const Bytes& datagram) {
+        return source.transport == Transport::tcp || datagram.size() < 1000;
+      };
+    }
+    cluster.run_for(6s);
+    int skipped_count = 0;
+    for (const TestNode* player : players) skipped_count += player->skipped_count;
+    return skipped_count;
+  };
+  EXPECT_EQ(count_skips(6), 0);
+  // Their full-size probes exceed the edge's padding limit.
+  const int skipped_count = count_skips(10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
 
 TEST_F(TransportTest, DoesNotRelyOnAnAssignmentThatArrivesAfterTheChangeToTcp) {
   const Address scheduler = cluster.get_schedulers().front()->address;

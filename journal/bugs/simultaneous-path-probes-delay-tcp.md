@@ -1,0 +1,14 @@
+# Players that lose large UDP packets at the same moment skip before they change to TCP
+
+Status: open. Area: Delivery.
+
+**Found by** a model tester's script, after [another fix](fog-stripes-hide-edge-mtu-black-holes.md): 6 of the 18 players
+that changed to TCP did so 2.3 s after the others, and skipped 7 or 8 chunks each.
+
+**Cause.** A measurement takes six full-size replies, and their padding may use 0.5% of an edge's egress. Beyond that,
+the result is `undecided`, and the player measures again after 2 s.
+
+**What failed.** Two changes were rejected by reasoning, and neither was built. A higher limit gives unauthenticated
+probes the bandwidth of admitted players. A change to TCP without a result moves all players of an overloaded edge.
+
+**Test.** `EdgePathMtuTest.OpenBugPlayersThatProbeTogetherUseTcpWithoutASkip`, expected to fail.
