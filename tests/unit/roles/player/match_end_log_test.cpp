@@ -1,5 +1,6 @@
 // A player logs every chunk of its match as played or skipped, and no chunk of the break.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
@@ -82,6 +83,20 @@ TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   cluster.run_for(7s);
   end_outage();
   expect_complete_logs();
+}
+
+// journal/bugs/match-end-lost-when-all-edges-restart.md
+TEST_P(MatchEndLogTest, OpenBugAllEdgesRestartedAfterTheEnd) {
+  end_match_during_outage();
+  cluster.restart_edges();
+  for (TestNode* edge : edges) set_ended(*edge, true);
+  cluster.run_for(7s);
+  end_outage();
+  cluster.run_for(10s);
+  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::gap));
+  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::ended));
+  ASSERT_LE(players[0]->released_count_at_end, due_count + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(players[0]->released_count_at_end, due_count), "due_count");
 }
 
 TEST_P(MatchEndLogTest, FirstEdgeAppliedTheEndLate) {

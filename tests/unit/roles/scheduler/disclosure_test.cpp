@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -28,7 +29,10 @@ class DisclosureTest : public testing::Test {
     Bytes stripe_indices;
   };
 
-  DisclosureTest() {
+  DisclosureTest() { start_scheduler(); }
+
+  void start_scheduler() {
+    fog_nodes.clear();
     SchedulerConfig config;
     config.cluster = std::make_shared<ClusterInfo>(
         ClusterInfo{.server_public_key = derive_server_public_key({})});
@@ -153,6 +157,21 @@ TEST(DisclosureLimiterTest, ForgetsOnlyTheLeastRecentlyActiveAccountsAtTheMemory
   for (std::uint64_t account_id = 1; account_id <= 901; ++account_id) {
     EXPECT_TRUE(limiter.list_disclosed_nodes({}, account_id).empty());
   }
+}
+
+// journal/bugs/modified-player-exceeds-its-share.md
+TEST_F(DisclosureTest, OpenBugLimitOutlastsARestart) {
+  std::set<std::uint64_t> node_ids;
+  for (int index = 0; index < 40; ++index) {
+    if (index == 20) {
+      ASSERT_LE(node_ids.size(), max_node_count);
+      start_scheduler();
+      // The load of other viewers changes which nodes are assigned first.
+      for (int count = 0; count < 10; ++count) request_tickets("other");
+    }
+    for (const std::uint64_t id : request_tickets("account")) node_ids.insert(id);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(node_ids.size(), max_node_count), "max_node_count");
 }
 
 }  // namespace
