@@ -40,7 +40,7 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
   if (sources_.size() == max_source_count) {
     const auto dormant = std::ranges::find(sources_, SourceState::dormant, &FogSource::state);
     if (dormant == sources_.end()) return;
-    remove_source(static_cast<std::size_t>(dormant - sources_.begin()));
+    remove_source(now, static_cast<std::size_t>(dormant - sources_.begin()));
   }
   // A browser's handshake comes first.
   const TimePoint connect_time =
@@ -136,7 +136,7 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
       record_answer(*source);
       if (source->is_handed_over) history_.add_departure(*source);
       history_.failure_count += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
-      remove_source(static_cast<std::size_t>(source - sources_.begin()));
+      remove_source(now, static_cast<std::size_t>(source - sources_.begin()));
       break;
   }
   check_time_ = now;
@@ -164,7 +164,7 @@ void FogSources::run_tick(TimePoint now, bool is_complete) {
       sources_[index].send_update(now, network_,
                                   {.is_leaving = true, .lacks_replacement = !is_complete});
       if (sources_[index].is_silent()) history_.add_departure(sources_[index]);
-      remove_source(index);
+      remove_source(now, index);
     }
   }
   history_.repeat_leaves(now, is_complete);
@@ -287,7 +287,7 @@ void FogSources::leave_source(TimePoint now, std::size_t index) {
   source.state_time = now;
   history_.add_departure(source);
   ++history_.failure_count;
-  remove_source(index);
+  remove_source(now, index);
 }
 
 void FogSources::leave_all(TimePoint now) {
@@ -311,13 +311,14 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
                         .issuer_site_id = source.issuer_site_id,
                         .scheduler_site_id = source.scheduler_site_id,
                         .counter = source.counter});
-    remove_source(index);
+    remove_source(now, index);
   }
   check_time_ = now;
   update_supply(now);
 }
 
 void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
+  retired_sources_.remove_node(node_id);
   for (FogSource& source : sources_) {
     if (source.grant.node_id != node_id) continue;
     has_new_accusation_ |= source.corrupt_share == 0;
@@ -464,8 +465,11 @@ void FogSources::mark_ending(FogSource& source, bool is_tolerated) {
       std::max(source.replacement, is_tolerated ? Replacement::optional : Replacement::required);
 }
 
-void FogSources::remove_source(std::size_t index) {
+void FogSources::remove_source(TimePoint now, std::size_t index) {
   history_.record_removal(sources_[index]);
+  if (sources_[index].grant.ticket.track_id == stream_->get_track_id())
+    sources_[index].receiver.add_reference(stream_->get_latest_sequence());
+  retired_sources_.add_source(now, std::move(sources_[index]));
   sources_.erase(sources_.begin() + static_cast<std::ptrdiff_t>(index));
   session_ids_.erase(session_ids_.begin() + static_cast<std::ptrdiff_t>(index));
 }

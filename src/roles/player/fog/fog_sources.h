@@ -6,6 +6,7 @@
 #include "roles/player/chunks/chunk_assembler.h"
 #include "roles/player/fog/fog_history.h"
 #include "roles/player/fog/fog_repair.h"
+#include "roles/player/fog/retired_sources.h"
 
 namespace fogrelay::player {
 
@@ -58,6 +59,7 @@ class FogSources {
 
   [[nodiscard]] bool has_sources() const { return !sources_.empty(); }
   [[nodiscard]] const FogSupply& get_supply() const { return supply_; }
+  [[nodiscard]] RetiredSources& get_retired_sources() { return retired_sources_; }
   // Increases whenever a needed source fails.
   [[nodiscard]] std::uint32_t get_failure_count() const { return history_.failure_count; }
   // True once after a node of an unreachable class has answered.
@@ -81,7 +83,7 @@ class FogSources {
   // Subscribes `source` to the current track, under a new session id.
   void start_session(TimePoint now, FogSource source);
   void leave_source(TimePoint now, std::size_t index);
-  void remove_source(std::size_t index);
+  void remove_source(TimePoint now, std::size_t index);
   void balance_redundancy(TimePoint now);
   void update_supply(TimePoint now);
 
@@ -91,6 +93,7 @@ class FogSources {
   FogHistory history_;
   const StreamInfo* stream_;
   ChunkAssembler* assembler_;
+  RetiredSources retired_sources_;
   std::vector<FogSource> sources_;
   Bytes session_ids_;                   // Parallel to sources_.
   PathClassMask unreachable_mask_ = 0;  // As in the last request.
