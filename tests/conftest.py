@@ -1,5 +1,5 @@
 import os
 
-pytest_plugins = ["host_stalls", "scheduling", "pytester"]
+pytest_plugins = ["strict_limits", "host_stalls", "scheduling", "pytester"]
 
 os.environ["FOGRELAY_ABORT_ON_INVARIANT"] = "1"

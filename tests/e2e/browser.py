@@ -79,6 +79,8 @@ class PlayerPageProbe:
 
 
 class Chromium(PlayerPageProbe, webdriver.Chrome):
+    preloaded_library = str(KEEP_PRIORITY_LIBRARY)
+
     def __init__(self, uses_mdns):
         options = webdriver.ChromeOptions()
         options.add_experimental_option("excludeSwitches", CHROMEDRIVER_THROTTLING_FLAGS)
@@ -87,7 +89,7 @@ class Chromium(PlayerPageProbe, webdriver.Chrome):
         options.binary_location = shutil.which("chromium")
         for flag in CHROMIUM_FLAGS + (["--no-sandbox"] if os.geteuid() == 0 else []):
             options.add_argument(flag)
-        environment = os.environ | {"LD_PRELOAD": str(KEEP_PRIORITY_LIBRARY)}
+        environment = os.environ | {"LD_PRELOAD": self.preloaded_library}
         service = Service(shutil.which("chromedriver"), env=environment)
         super().__init__(options=options, service=service)
 
@@ -157,7 +159,17 @@ class Firefox(PlayerPageProbe, webdriver.Remote):
         """)
 
 
-BROWSER_CLASSES = {"chromium": Chromium, "firefox": Firefox}
+class DefaultPriorityChromium(Chromium):
+    """Sets the priorities of its threads, as a viewer's Chromium does."""
+
+    preloaded_library = ""
+
+
+BROWSER_CLASSES = {
+    "chromium": Chromium,
+    "chromium_default_priority": DefaultPriorityChromium,
+    "firefox": Firefox,
+}
 
 
 def start_browser(name="chromium", uses_mdns=False):

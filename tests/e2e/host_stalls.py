@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 from processes import BUILD_DIRECTORY
+from strict_limits import check_strict_limit
 
 LOG_PATH_VARIABLE = "FOGRELAY_STALL_LOG"
 PLAYOUT_DEADLINE_S = 2
@@ -67,7 +68,9 @@ def measure_stall_s(start_time, end_time):
 
 
 def is_chunk_excused(origin_time):
-    return measure_stall_s(origin_time, origin_time + PLAYOUT_DEADLINE_S) >= MIN_STALL_S
+    is_excused = measure_stall_s(origin_time, origin_time + PLAYOUT_DEADLINE_S) >= MIN_STALL_S
+    check_strict_limit(not is_excused, "a host stall raised a limit of 0 skips or gaps")
+    return is_excused
 
 
 def count_excused_chunks():

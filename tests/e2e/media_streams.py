@@ -9,13 +9,13 @@ import time
 import urllib.request
 
 from cluster import wait_for_log
-from host_stalls import measure_excused_duration_s
+from host_stalls import measure_excused_duration_s, measure_stall_s
 from processes import run_command
 from stream_checks import PACKET_SIZE
 
 FRAME_RATE = 25
 KEYFRAME_INTERVAL = 10
-MAX_LATENESS_S = 0.1  # After a longer host stall, an Encoder resumes without a burst.
+MAX_LATENESS_S = 0.1  # After a longer measured host stall, an Encoder resumes without a burst.
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 3]
 FFMPEG = ["ffmpeg", "-nostdin", "-y", "-v", "error"]
 H264 = "-c:v libx264 -preset ultrafast -bf 2"
@@ -107,7 +107,11 @@ class Encoder:
         send_time = time.monotonic()
         for frame in frames:
             time.sleep(max(0, send_time - time.monotonic()))
-            send_time = max(send_time, time.monotonic() - MAX_LATENESS_S) + 1 / FRAME_RATE
+            lateness_s = time.monotonic() - send_time
+            if lateness_s > MAX_LATENESS_S:
+                stall_s = measure_stall_s(time.time() - lateness_s, time.time())
+                send_time += max(0, stall_s - MAX_LATENESS_S)
+            send_time += 1 / FRAME_RATE
             self.sent_bytes += frame
             self.send_bytes(frame)
             if self.stop_event.is_set():

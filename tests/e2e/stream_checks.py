@@ -8,6 +8,7 @@ from datetime import datetime
 
 from host_stalls import PLAYOUT_DEADLINE_S, count_excused_chunks, is_chunk_excused
 from processes import REPOSITORY, run_command
+from strict_limits import check_strict_limit
 
 PACKET_SIZE = 188
 MAX_PREAMBLE_SIZE = 16 * PACKET_SIZE  # Tables and codec headers.
@@ -71,6 +72,7 @@ def find_contiguous_run(output, source, lost_chunk_count=0, preamble_size=MAX_PR
             next_offset = source.find(packet, source_offset)
             omitted_size += next_offset - source_offset
             source_offset = next_offset
+    check_strict_limit(omitted_size == preamble_count == 0, "the output has a logged loss")
     is_explained = (
         omitted_size <= lost_chunk_count * MAX_CHUNK_SIZE and preamble_count <= lost_chunk_count
     )

@@ -33,6 +33,7 @@ from page_streams import (
     lose_video_packets,
 )
 from processes import wait_for_value, wait_until
+from strict_limits import check_strict_limit
 from test_playback import cause_skip
 
 
@@ -116,10 +117,14 @@ def test_page_shows_the_true_delay_and_recovers_from_a_skip_and_a_hung_player(
         text = get_text(browser, "delay").replace("–", "nan")  # A stalled page shows no figure.
         return 1000 * float(text.split()[0]), statistics.median(delays_ms)
 
+    def are_delays_close(delays_ms):
+        return delays_ms[0] == pytest.approx(delays_ms[1], rel=0.4)
+
+    check_strict_limit(are_delays_close(read_delays_ms()), "the first displayed delay is 40% off")
     # The page's figure lags behind a change of the delay.
     wait_for_value(
         read_delays_ms,
-        lambda delays_ms: delays_ms[0] == pytest.approx(delays_ms[1], rel=0.4),
+        are_delays_close,
         "a displayed delay within 40% of the measured one",
         timeout_s=5,
     )

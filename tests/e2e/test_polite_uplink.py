@@ -13,6 +13,7 @@ from host_stalls import measure_stall_s, read_stalls
 from namespaces import SERVER_IPV4
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
+from strict_limits import check_strict_limit
 
 LINK_MBPS = 8
 PLAYER_COUNT = 24  # One stripe each: 5.2 Mbps.
@@ -30,6 +31,12 @@ def list_disturbed_intervals(start_time, end_time):
         for resource, start, end in read_stalls(start_time, end_time)
         if resource != "disk" and end - start > MAX_DELAY_S
     ]
+
+
+def get_adapted_delay_s(samples):
+    """Returns the p95 of the delays after ADAPTATION_DURATION_S."""
+    delays = [delay for send_time, delay in samples if send_time >= ADAPTATION_DURATION_S]
+    return get_percentile(delays, 0.95)
 
 
 def measure_household_flow(internet, home, flow_mbps, duration_s):
@@ -64,6 +71,8 @@ def measure_household_flow(internet, home, flow_mbps, duration_s):
             thread.join()
     running_duration_s = duration_s - measure_stall_s(start_time, start_time + duration_s)
     assert len(samples) > 0.9 * running_duration_s / interval_s, "the flow did not load the link"
+    delay_s = get_adapted_delay_s(samples)
+    check_strict_limit(delay_s < MAX_DELAY_S, f"the p95 of all packets is {1000 * delay_s:.0f} ms")
     intervals = list_disturbed_intervals(start_time, start_time + duration_s)
     return [
         (send_time, delay_s)
@@ -95,8 +104,7 @@ def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_h
     for second, group in itertools.groupby(samples, lambda sample: int(sample[0])):
         delays = [delay for _, delay in group]
         print(f"second {second}: p95 {1000 * get_percentile(delays, 0.95):.1f} ms")
-    delays = [delay for send_time, delay in samples if send_time >= ADAPTATION_DURATION_S]
-    delay_s = get_percentile(delays, 0.95)
+    delay_s = get_adapted_delay_s(samples)
     subscriber_count = node.get_metric("fog_subscribers")
     print(f"p95 after 3 s: {1000 * delay_s:.1f} ms, with {subscriber_count} subscribers")
 

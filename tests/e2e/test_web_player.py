@@ -6,14 +6,25 @@ from media_streams import assert_consecutive_frames
 from nat_types import add_nat_home, start_reachable_fog_nodes
 from processes import BUILD_DIRECTORY, wait_for_value
 from repackaging import decode_hashes
+from selenium.common import WebDriverException
 from stream_checks import assert_no_discards
 from test_guards import get_udp_address
 from test_player_page import wait_for_frames
 from web_viewer import WebViewer, get_fog_fraction, kill_busiest_nodes, send_control
 
+# Not strict: at niceness 0 the browser competes with the CPU-bound tests, and fails only at times.
+MAY_LACK_CPU_TIME = pytest.mark.xfail(
+    raises=(AssertionError, WebDriverException), reason="journal/bugs/tests-miss-strict-limits.md"
+)
+
 
 @pytest.mark.parametrize(
-    ("browser_name", "nat_type"), [("chromium", "port_restricted"), ("firefox", "symmetric")]
+    ("browser_name", "nat_type"),
+    [
+        ("chromium", "port_restricted"),
+        ("firefox", "symmetric"),
+        pytest.param("chromium_default_priority", "port_restricted", marks=MAY_LACK_CPU_TIME),
+    ],
 )
 def test_fog_nodes_supply_a_browser_without_a_skip_while_a_fifth_die(
     internet, start_servers, browser_name, nat_type
