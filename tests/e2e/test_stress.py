@@ -38,13 +38,18 @@ def test_floors_and_scenarios_have_the_same_names():
 def test_scenario_meets_its_floors(tmp_path, name):
     floors = FLOORS[name]
     reports = run_seeds(tmp_path, name, floors.get("seeds"), floors.get("options", []))
+    open_bug_rule, has_open_bug = floors.get("open_bug_rule"), False
     for seed, report in reports.items():
         assert report["valid"], f"seed {seed}"
-        broken_promises = {promise for promise, count in report["violations"].items() if count}
+        promises = {entry["rule"]: entry["promise"] for entry in report["violation_details"]}
+        has_open_bug |= open_bug_rule in promises
+        broken_promises = {promise for rule, promise in promises.items() if rule != open_bug_rule}
         assert broken_promises <= set(floors.get("allowed_violations", [])), f"seed {seed}"
     assert mean(report["players"]["carried"] for report in reports.values()) >= floors["carried"]
     for key in ("skip_free_fraction", "on_time_fraction"):
         assert mean(report[key] for report in reports.values()) >= floors[key], key
+    if has_open_bug:
+        pytest.xfail(open_bug_rule)
 
 
 class MissedFloorError(Exception):

@@ -159,8 +159,6 @@ class AdmissionChecker {
           is_edge ? find_joining_session(acceptance) != nullptr
                   : session != nullptr && session->admission_time > withdrawal.stop_time + margin;
       if (is_join && !has_expired(withdrawal.player, {withdrawal.time, acceptance.time}) &&
-          !is_forgotten(withdrawal, acceptance.time) &&
-          can_receive_stream(withdrawal.player, {acceptance.time, restore_time}) &&
           reported_acceptances_.insert(&acceptance).second) {
         add_violation(
             "join_took_withdrawn_room", acceptance.time, withdrawal.server,
@@ -168,26 +166,6 @@ class AdmissionChecker {
                         acceptance.player, withdrawal.player, to_seconds(withdrawal.time)));
       }
     }
-  }
-
-  // False if the player's downlink is below the lowest track's payload rate throughout `period`.
-  // No stripe is then of use to it.
-  [[nodiscard]] bool can_receive_stream(NodeIndex player, Period period) const {
-    const NodeDescription& node = description_.nodes[player];
-    return node.true_cap.get_bytes_per_second() * get_ratio_range(node.slowdowns, period).maximum >=
-           description_.get_rate(description_.get_lowest_track()).get_bytes_per_second() *
-               get_ratio_range(description_.stream_rate_changes, period).minimum;
-  }
-
-  // True if the server has crashed since `withdrawal`, and faults have kept the player from
-  // repeating its request between the restart and `time`.
-  [[nodiscard]] bool is_forgotten(const Withdrawal& withdrawal, RunTime time) const {
-    return std::ranges::any_of(
-        description_.nodes[withdrawal.server].outages, [&](const Outage& outage) {
-          return outage.kind == OutageKind::crash && withdrawal.time <= outage.start &&
-                 outage.end < time &&
-                 is_impaired_throughout(description_, withdrawal.player, {outage.end, time});
-        });
   }
 
   // True if a fault has, at some time in `period`, kept the player away beyond the grace period.

@@ -95,9 +95,10 @@ RunTime find_next_link_change(const RunDescription& description, const SessionRe
   return next_time;
 }
 
-bool has_slow_line(const RunDescription& description, NodeIndex player, TrackId track) {
+bool has_slow_line(const RunDescription& description, NodeIndex player) {
   return static_cast<double>(description.nodes[player].true_cap.bits_per_second) <
-         max_draw_ratio * get_peak_wire_rate(description, {-never, -never}, track);
+         max_draw_ratio *
+             get_peak_wire_rate(description, {-never, -never}, description.get_lowest_track());
 }
 
 bool is_supply_intact(const RunDescription& description, Period period) {

@@ -15,9 +15,9 @@ namespace fogrelay::checker {
 // before then.
 [[nodiscard]] RunTime find_next_link_change(const RunDescription& description,
                                             const SessionRecord& session, RunTime time);
-// True if the player's link, without any fault, lacks the rate for `track` and its repairs.
-[[nodiscard]] bool has_slow_line(const RunDescription& description, NodeIndex player,
-                                 TrackId track);
+// True if the player's link, without any fault, lacks the rate for the lowest track and its
+// repairs.
+[[nodiscard]] bool has_slow_line(const RunDescription& description, NodeIndex player);
 // True if no fault takes supply from the audience at any time in `period`.
 [[nodiscard]] bool is_supply_intact(const RunDescription& description, Period period);
 // True if the supply, whatever earlier faults have left of it, does not change in `period`.

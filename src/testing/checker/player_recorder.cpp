@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bitset>
 #include <map>
 
 #include "testing/checker/edge_contacts.h"
@@ -11,20 +10,15 @@
 #include "testing/checker/player_supply.h"
 #include "testing/checker/sender_recorder.h"
 #include "testing/checker/supply.h"
-#include "wire/epoch_history.h"
 
 namespace fogrelay::checker {
 namespace {
-
-// A browser that was suspended this long closes its connections without reading them.
-constexpr Duration max_browser_suspension = 20s;
 
 struct PlayerTrack {
   SequenceTracker chunks;
   std::map<NodeIndex, SequenceNumber> edge_sequences;  // The highest that each edge has named.
   // When the highest named chunk rose. Only the first entry may be older than the playout deadline.
   std::vector<std::pair<RunTime, SequenceNumber>> naming_times{{-never, {}}};
-  EpochHistory named_epochs;
   SequenceNumber played_sequence;             // The highest.
   SequenceNumber earlier_sequence;            // The highest that a finished session released.
   std::vector<SequenceRange> earlier_ranges;  // All that finished sessions released.
@@ -50,7 +44,6 @@ struct Process {
   std::optional<SessionRecord> expired_session;
   EdgeContacts contacts;
   PlayerSupply supply;
-  std::bitset<256> left_sessions;  // By the session id of a subscription.
   TrackMap<PlayerTrack> tracks;
   TrackId track;  // Of the chunks and skips that it releases now.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
@@ -295,8 +288,6 @@ class PlayerRecorder final : public SenderRecorder {
     session.packets = process_->contacts.get_retained_packets();
     copy_reported_gap(enter_segment(session.end_time, session));
     const PlayerTrack& track = process_->tracks[process_->track];
-    for (const auto& [epoch, sequence] : track.named_epochs.get_last_sequences())
-      session.named_epoch_ends.push_back(sequence);
     for (const auto& [time, sequence] : track.naming_times) {
       if (time + shard_.description.playout_deadline < session.end_time) {
         session.named_sequence = sequence;
@@ -326,36 +317,26 @@ class PlayerRecorder final : public SenderRecorder {
     PlayerTrack& track = process_->tracks[stripe.track_id];
     const SequenceNumber sequence = track.chunks.add_stripe(
         stripe, is_from_edge ? track.edge_sequences[source] : SequenceNumber{});
-    // A player has no key for a channel that it has replaced, or a subscription that it has left.
-    const bool has_key = is_from_edge ? !process_->contacts.is_connecting(source)
-                                      : !process_->left_sessions[stripe.session_id];
+    const bool is_intact =
+        is_from_edge || (supply.has_subscribed(source, stripe) &&
+                         now < shard_.description.nodes[source].corruption_start_time);
+    const bool is_on_channel = is_from_edge && !process_->contacts.is_connecting(source);
     const std::uint32_t count =
-        supply.add_stripe(stripe, sequence.get_epoch(), {now, part, is_from_edge && has_key});
+        supply.add_stripe(stripe, sequence.get_epoch(), {now, part, is_on_channel, is_intact});
     if (is_from_edge) {
       add_edge_sequence(source, stripe.track_id, sequence);
     } else if (!stripe.is_repair) {
       supply.confirm_subscription(now, stripe.session_id);
     }
     // Fog nodes are untrusted: their stripes prove a chunk only once its signature can be verified.
-    if (has_key && (is_from_edge || (count == data_stripe_count && !is_input_discarded(now)))) {
+    if (is_from_edge || count == data_stripe_count) {
       record_named_chunk(now, stripe.track_id, sequence);
     }
-  }
-
-  // True at the end of a browser's long pause, when the harness hands over its socket buffer.
-  [[nodiscard]] bool is_input_discarded(RunTime now) const {
-    return description_.is_browser &&
-           std::ranges::any_of(description_.outages, [&](const Outage& outage) {
-             return outage.kind == OutageKind::pause && outage.end == now &&
-                    now - outage.start >= max_browser_suspension;
-           });
   }
 
   void record_latest_sequence(RunTime now, NodeIndex edge, const EdgeStatus& status) {
     add_edge_sequence(edge, status.track_id, status.latest_sequence);
     record_named_chunk(now, status.track_id, status.latest_sequence);
-    for (const EpochStart& start : status.epoch_starts)
-      process_->tracks[status.track_id].named_epochs.add_start(start);
   }
 
   void add_edge_sequence(NodeIndex edge, TrackId track, SequenceNumber sequence) {
@@ -366,7 +347,6 @@ class PlayerRecorder final : public SenderRecorder {
   void record_named_chunk(RunTime now, TrackId track_id, SequenceNumber sequence) {
     PlayerTrack& track = process_->tracks[track_id];
     auto& times = track.naming_times;
-    if (sequence != times.back().second) track.named_epochs.add_sequence(sequence);
     if (sequence <= times.back().second) return;
     track.chunks.add_sequence(sequence);
     times.emplace_back(now, sequence);
@@ -440,7 +420,10 @@ class PlayerRecorder final : public SenderRecorder {
                                           status.direct_mask & contacts.get_requested_mask(edge));
     }
     record_latest_sequence(now, edge, status);
-    if (status.is_admitted && !process_->session.admission_time) record_admitted_tracks(status);
+    if (status.is_admitted && !process_->session.admission_time) {
+      process_->session.start_track =
+          std::min(status.track_id, shard_.description.get_lowest_track());
+    }
     try_record_return();
     record_answer(now);
     // A status that was under way, or waited in a socket, may name a session that has expired.
@@ -482,8 +465,6 @@ class PlayerRecorder final : public SenderRecorder {
 
   // The first use of a ticket starts a subscription; its repetitions only probe the node.
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionUpdate& update) {
-    if (update.is_leaving || update.ticket)
-      process_->left_sessions[update.session_id] = update.is_leaving;
     process_->supply.add_subscription_update(now, fog, update);
     if (update.is_leaving) {
       trace_event({.time = now, .event = "unsubscribe", .peer = fog, .value = update.session_id});
@@ -499,15 +480,6 @@ class PlayerRecorder final : public SenderRecorder {
 
   void handle_message(RunTime now, NodeIndex fog, const SubscriptionStatus& status) {
     process_->supply.add_subscription_status(now, fog, status);
-  }
-
-  void record_admitted_tracks(const EdgeStatus& status) {
-    const RunDescription& run = shard_.description;
-    SessionRecord& session = process_->session;
-    session.start_track = std::min(status.track_id, run.get_lowest_track());
-    if (!run.has_forecast) return;
-    session.entitled_track =
-        std::min(status.admitted_track_id.value_or(TrackId{}), run.get_lowest_track());
   }
 
   void check_rejection(RunTime now, const EdgeStatus& status) {
@@ -597,8 +569,7 @@ class PlayerRecorder final : public SenderRecorder {
 
   std::unique_ptr<Process> process_;
   std::optional<StrayStream> stray_stream_;
-  bool has_slow_line_ =
-      has_slow_line(shard_.description, node_, shard_.description.get_lowest_track());
+  bool has_slow_line_ = has_slow_line(shard_.description, node_);
 };
 
 }  // namespace

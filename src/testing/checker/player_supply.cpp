@@ -30,6 +30,15 @@ std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t
       delivery.complete_time = std::min(delivery.complete_time, arrival.time);
     }
   }
+  if (arrival.is_intact && delivery.decodable_time == never) {
+    if (arrival.part != StripePart::second_half) delivery.intact_first_halves[index] = true;
+    if (arrival.part != StripePart::first_half) delivery.intact_second_halves[index] = true;
+    if (delivery.count >= data_stripe_count &&
+        (delivery.intact_first_halves & delivery.intact_second_halves).count() >=
+            data_stripe_count) {
+      delivery.decodable_time = arrival.time;
+    }
+  }
   return delivery.count;
 }
 
@@ -74,7 +83,8 @@ void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
       end_subscription(now, *previous);
       subscriptions_.erase(previous);
     }
-    session_tracks_[update.session_id] = update.ticket->track_id.value;
+    session_tickets_[update.session_id] = {fog, update.ticket->track_id,
+                                           update.ticket->stripe_index};
     subscriptions_.push_back(
         {fog, update.ticket->serial, update.session_id, update.ticket->stripe_index});
   }
@@ -111,7 +121,7 @@ DeliveredStripes PlayerSupply::release_chunk(TrackId track, SequenceNumber seque
   const auto data_mask =
       static_cast<StripeMask>((stripes & StripeIndexSet{all_data_stripes_mask}).to_ulong());
   return {data_mask, static_cast<std::uint32_t>((stripes >> data_stripe_count).count()),
-          delivery.edge_mask, delivery.complete_time};
+          delivery.edge_mask, delivery.complete_time, delivery.decodable_time};
 }
 
 std::vector<SourceEnd> PlayerSupply::take_source_ends() {

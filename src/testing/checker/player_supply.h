@@ -16,6 +16,7 @@ struct StripeArrival {
   RunTime time{};
   StripePart part{};
   bool is_from_edge = false;  // Over a channel whose key the player has.
+  bool is_intact = false;     // For this process, from a sender that has corrupted no data.
 };
 
 class PlayerSupply {
@@ -26,11 +27,16 @@ class PlayerSupply {
   // must be set.
   std::uint32_t add_stripe(const StripeHeader& header, std::uint32_t epoch,
                            const StripeArrival& arrival);
+  // False for a stripe that `fog` sends to an earlier process on the same node.
+  [[nodiscard]] bool has_subscribed(NodeIndex fog, const StripeHeader& header) const {
+    const SessionTicket& ticket = session_tickets_[header.session_id];
+    return ticket.fog == fog && ticket.stripe_index == header.stripe_index;
+  }
   // A stripe that was no repair has arrived on the subscription.
   void confirm_subscription(RunTime now, std::uint8_t session_id);
   // The track of the last ticket that was used with `session_id`.
   [[nodiscard]] TrackId get_subscription_track(std::uint8_t session_id) const {
-    return {session_tracks_[session_id]};
+    return session_tickets_[session_id].track;
   }
   // The last time up to `now` at which a withdrawn source had not been replaced.
   [[nodiscard]] RunTime get_shortage_time(RunTime now) const {
@@ -61,13 +67,21 @@ class PlayerSupply {
     bool is_accepted = false;
     bool has_ended = false;
   };
+  struct SessionTicket {
+    NodeIndex fog = 0;
+    TrackId track;
+    std::uint8_t stripe_index = 0;
+  };
   struct ChunkDelivery {
     std::uint16_t low_sequence = 0;
     std::uint16_t count = 0;
     StripeMask edge_mask = 0;
     RunTime complete_time = never;
+    RunTime decodable_time = never;
     StripeIndexSet first_halves;  // A whole stripe is in both sets.
     StripeIndexSet second_halves;
+    StripeIndexSet intact_first_halves;
+    StripeIndexSet intact_second_halves;
   };
   DirectSource& get_direct_source(NodeIndex edge);
   void replace_direct_source(RunTime now, const DirectSource& source);
@@ -80,7 +94,7 @@ class PlayerSupply {
   std::vector<Subscription> subscriptions_;
   // By session id: accepted or delivering, and not probed with its ticket since.
   std::bitset<256> live_sessions_;
-  std::array<std::uint8_t, 256> session_tracks_{};
+  std::array<SessionTicket, 256> session_tickets_{};  // The last one of each session id.
   RunTime shortage_end_time_ = -never;
   std::vector<SourceEnd> source_ends_;
   std::size_t restored_count_ = 0;

@@ -34,7 +34,6 @@ bool has_valid_indices(const Record& record, const RunDescription& description) 
   };
   const auto is_valid_session = [&](const SessionRecord& session) {
     return is_node(session.node) && !session.segments.empty() && is_track(session.start_track) &&
-           is_track(session.entitled_track) &&
            std::ranges::all_of(session.segments, is_valid_segment) &&
            std::ranges::all_of(session.packets, is_node, &ControlPacket::edge);
   };

@@ -65,6 +65,7 @@ struct NodeDescription {
   std::vector<DelaySpike> delay_spikes;
   std::vector<Outage> cpu_limits;  // The node is frozen for a part of each period of these.
   bool is_browser = false;
+  RunTime corruption_start_time = never;  // Fog nodes: of the first fog_corrupt event.
 };
 
 // A scenario event.
@@ -99,7 +100,6 @@ struct RunDescription {
   Duration keyframe_interval = 1s;
   Bitrate stream_rate;  // The declared mean payload rate, after scaling.
   std::vector<Bitrate> lower_rendition_rates;
-  bool has_forecast = false;
   double peak_ratio = 1;  // The declared peak rate / stream_rate.
   std::vector<RateChange> stream_rate_changes;
   std::vector<Outage> encoder_stalls;

@@ -231,14 +231,15 @@ class SessionChecker {
     longest_gap = std::max(longest_gap, gap_);
   }
 
-  // The lowest track, down from the segment's, that no rendition outage has stopped in `span`.
-  [[nodiscard]] TrackId find_lowest_live_track(Period span) const {
+  // True if rendition outages have stopped, in `span`, every track whose rate the player's
+  // downlink carries.
+  [[nodiscard]] bool is_below_live_tracks(NodeIndex player, Period span) const {
     TrackId track = description_.get_lowest_track();
     while (track > segment_->track &&
            is_track_stopped(description_, record_, catalogs_[track.value], span)) {
       --track.value;
     }
-    return track;
+    return description_.nodes[player].true_cap < description_.get_rate(track);
   }
 
   // True if `session` played the chunk of the current track, or logged its skip by `time`.
@@ -274,34 +275,13 @@ class SessionChecker {
     extend_gap(chunk.span);
     SecondRecord& second = record_.seconds[chunk.t0 / 1s];
     ++second.delays_ms.infinite_count;
-    if (has_slow_line(description_, session.node, find_lowest_live_track(chunk.span))) {
+    if (has_slow_line(description_, session.node) ||
+        is_below_live_tracks(session.node, chunk.span)) {
       ++second.slow_line_delays_ms.infinite_count;
     }
     if (is_impaired(description_, session.node, {chunk.t0, get_deadline(chunk)})) {
       ++results_.impaired_skip_count;
     }
-  }
-
-  // True if the chunk is at the end of an epoch, where a later chunk does not prove that it exists,
-  // and the player had no way to learn of it: nothing named it before faults cut the player off,
-  // and the player did not play the next epoch's first chunk, which names its predecessor.
-  [[nodiscard]] bool is_epoch_end_unheard(const SessionRecord& session,
-                                          const CatalogChunk& chunk) const {
-    const std::size_t end_index =
-        get_catalog().find_index(SequenceNumber::from_parts(chunk.sequence.get_epoch() + 1, 0));
-    if (end_index == get_catalog().chunks.size()) return false;
-    const SequenceNumber next_start = get_catalog().chunks[end_index].sequence;
-    const auto skip =
-        std::ranges::lower_bound(segment_->skips, chunk.sequence, {}, &SkipRecord::sequence);
-    const auto range = std::ranges::lower_bound(segment_->played_ranges, chunk.sequence, {},
-                                                &SequenceRange::first);
-    if ((skip != segment_->skips.end() && skip->sequence < next_start) ||
-        (range != segment_->played_ranges.end() && range->first <= next_start)) {
-      return false;
-    }
-    const Period period{chunk.edge_time, session.end_time - description_.playout_deadline};
-    return !session.has_returned && !session.has_heard_of(chunk.sequence) &&
-           is_contact_lost(description_, record_, session, period);
   }
 
   // True if the track stopped after the last chunk that the player released of it, and before
@@ -324,8 +304,7 @@ class SessionChecker {
         std::ranges::any_of(record_.origin_outages,
                             [&](const OriginOutage& entry) { return entry.outage.end > chunk.t0; });
     if (std::ranges::binary_search(segment_->reported_gaps, range_count) &&
-        ((!chunk.is_known_to_edges && has_origin_failed) || is_epoch_end_unheard(session, chunk) ||
-         has_resumed_after_switch(chunk))) {
+        ((!chunk.is_known_to_edges && has_origin_failed) || has_resumed_after_switch(chunk))) {
       ++record_.excuses.unheard_chunk_count;
     } else {
       add_violation("skip_not_logged", session, get_deadline(chunk), chunk.sequence,

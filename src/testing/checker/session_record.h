@@ -64,14 +64,16 @@ struct EdgeRefusal {
 struct DeliveredStripes {
   StripeMask data_mask = 0;
   std::uint32_t parity_count = 0;
-  StripeMask edge_mask = 0;       // The part of data_mask that edges sent.
-  RunTime complete_time = never;  // When edges had sent all 20.
+  StripeMask edge_mask = 0;        // The part of data_mask that edges sent.
+  RunTime complete_time = never;   // When edges had sent all 20.
+  RunTime decodable_time = never;  // When 20 intact stripes of any senders had arrived.
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.data_mask);
     visit(2, self.parity_count);
     visit(3, self.edge_mask);
     visit(4, self.complete_time);
+    visit(5, self.decodable_time);
   }
 };
 
@@ -195,22 +197,11 @@ struct SessionRecord {
   // The highest that an edge or 20 stripes named a playout deadline before end_time. The player
   // then knows that the chunk has expired.
   SequenceNumber named_sequence;  // Of the last segment's track.
-  // For each epoch of that track, the highest chunk that was ever named to the player. Ascending.
-  std::vector<SequenceNumber> named_epoch_ends;
   std::uint64_t player_id = 0;  // From PlayerUpdate. It differs between the processes on one node.
-  // These two are from the EdgeStatus that admitted the player: the track on which it is to start,
-  // and, with a forecast, the track to which it is entitled.
-  TrackId start_track;
-  TrackId entitled_track;
+  TrackId start_track;          // From the EdgeStatus that admitted the player.
   std::optional<StrayStream> stray_stream;  // Of the last earlier player on the same node.
 
-  [[nodiscard]] bool has_heard_of(SequenceNumber sequence) const {
-    const auto last = std::ranges::lower_bound(named_epoch_ends, sequence);
-    return last != named_epoch_ends.end() && last->get_epoch() == sequence.get_epoch();
-  }
-  [[nodiscard]] TrackId get_admitted_track() const {
-    return std::max(segments.front().track, entitled_track);
-  }
+  [[nodiscard]] TrackId get_admitted_track() const { return segments.front().track; }
   [[nodiscard]] Period get_segment_period(std::size_t index) const {
     return {index == 0 ? admission_time.value_or(end_time) : segments[index].start_time,
             index + 1 < segments.size() ? std::min(segments[index + 1].start_time, end_time)
@@ -234,10 +225,8 @@ struct SessionRecord {
     visit(15, self.source_ends);
     visit(16, self.packets);
     visit(17, self.named_sequence);
-    visit(18, self.named_epoch_ends);
-    visit(19, self.start_track);
-    visit(20, self.entitled_track);
-    visit(21, self.stray_stream);
+    visit(18, self.start_track);
+    visit(19, self.stray_stream);
   }
 };
 

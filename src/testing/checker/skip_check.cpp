@@ -138,12 +138,16 @@ class SkipChecker {
     return "no other request was made";
   }
 
+  // Stripes from before t0 belong to a chunk of another epoch with the same index.
+  [[nodiscard]] bool is_in_time(RunTime arrival_time) const {
+    return chunk_.t0 <= arrival_time && arrival_time <= deadline_ - skip_.path_rtt;
+  }
+
   // The attempts must cover the chunk, and must still do so without any one edge that did not
   // serve.
   [[nodiscard]] std::optional<SkipFault> find_fault(bool counts_lost_handshakes) const {
     const RunTime complete_time = skip_.delivered.complete_time;
-    // Earlier stripes belong to a chunk of another epoch with the same index.
-    if (chunk_.t0 <= complete_time && complete_time <= deadline_ - skip_.path_rtt) {
+    if (is_in_time(complete_time)) {
       return SkipFault{"delivered_chunk_skipped",
                        fmt::format("edges had delivered all 20 stripes {} ms before the deadline",
                                    to_milliseconds(deadline_ - complete_time))};
@@ -169,6 +173,11 @@ class SkipChecker {
           "no_second_edge_asked",
           fmt::format("edge {} {}, and {}", edge, attempt.is_refused ? "refused" : "did not serve",
                       describe_late_request())};
+    }
+    if (const RunTime time = skip_.delivered.decodable_time; is_in_time(time)) {
+      return SkipFault{"decodable_chunk_skipped",
+                       fmt::format("20 intact stripes had arrived {} ms before the deadline",
+                                   to_milliseconds(deadline_ - time))};
     }
     return std::nullopt;
   }

@@ -103,12 +103,6 @@ std::vector<Period> find_impairments(const RunDescription& description, NodeInde
   return impairments;
 }
 
-bool is_impaired_throughout(const RunDescription& description, NodeIndex player, Period period) {
-  const std::vector<Period> impairments = find_impairments(description, player, period);
-  return !impairments.empty() && impairments.front().start == period.start &&
-         impairments.front().end == period.end;
-}
-
 Duration get_extra_delay(const NodeDescription& node, Period period) {
   Duration delay{};
   for (const DelaySpike& spike : node.delay_spikes) {

@@ -18,8 +18,6 @@ namespace fogrelay::checker {
 // True if a fault separates the player from every edge, each at some time in `period`.
 [[nodiscard]] bool is_impaired(const RunDescription& description, NodeIndex player, Period period,
                                std::optional<NodeIndex> ignored_edge = std::nullopt);
-[[nodiscard]] bool is_impaired_throughout(const RunDescription& description, NodeIndex player,
-                                          Period period);
 
 // The maximal parts of `period` in which faults separate the player from all edges at once.
 [[nodiscard]] std::vector<Period> find_impairments(const RunDescription& description,

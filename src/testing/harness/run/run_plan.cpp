@@ -89,7 +89,10 @@ void add_action(const RunPlan& plan, const Action& action, checker::NodeDescript
                                     (1 - faults.packet_drop_probability));
   // A node that has corrupted data need not be trusted again.
   const double intact_share = (1 - faults.flip_probability) * (1 - faults.replay_probability);
-  if (intact_share < 1) node.degradations.push_back({action.time, checker::never, intact_share});
+  if (intact_share < 1) {
+    node.degradations.push_back({action.time, checker::never, intact_share});
+    node.corruption_start_time = std::min(node.corruption_start_time, action.time);
+  }
 }
 
 std::vector<checker::NodeDescription> describe_nodes(const RunPlan& plan) {
@@ -161,7 +164,6 @@ checker::RunDescription describe_run(const RunPlan& plan) {
       .datagrams_per_stripe = plan.cluster->settings.datagrams_per_stripe,
       .keyframe_interval = from_seconds(scenario.stream.keyframe_interval_s),
       .stream_rate = Bitrate::from_mbps(scenario.stream.bitrate_kbps / 1000),
-      .has_forecast = scenario.stream.expected_viewers > 0,
       .peak_ratio = scenario.stream.peak_ratio,
       .group_count = static_cast<std::uint32_t>(scenario.players.size()),
       .isp_count = scenario.edges.isp_shares.size(),

@@ -221,25 +221,19 @@ TEST_F(GracePeriodTest, AChunkOfTheGapThatPlaysAfterTheReadmissionNeedsNoLogEntr
   }
 }
 
-TEST_F(ScriptedRun, BufferedFogStripesNameAChunkUnlessABrowserWasSuspendedFor20Seconds) {
+TEST_F(ScriptedRun, BufferedFogStripesNameAChunkToASuspendedBrowser) {
   description.duration = 40s;
   description.nodes[edge].outages = description.nodes[second_edge].outages = {{20s}};
-  const auto count_unlogged = [&](bool is_browser, RunTime resume_time, RunTime receive_time) {
-    description.nodes[player].is_browser = is_browser;
-    description.nodes[player].outages = {{10s, resume_time, OutageKind::pause}};
-    publish_chunks();
-    admit_player(player);
-    play_chunks(player, 0, 98);
-    for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
-      get_node(player).record_receive(receive_time, fog, create_fog_stripe(98, id));
-    }
-    get_node(player).record_notice(receive_time, PlayerNotice::gap);
-    return find_violations("skip")["skip_not_logged"];
-  };
-  EXPECT_EQ(count_unlogged(true, 30s, 30s), 0);
-  EXPECT_EQ(count_unlogged(false, 30s, 30s), 1);
-  EXPECT_EQ(count_unlogged(true, 29999ms, 29999ms), 1);
-  EXPECT_EQ(count_unlogged(true, 30s, 30001ms), 1);
+  description.nodes[player].is_browser = true;
+  description.nodes[player].outages = {{10s, 30s, OutageKind::pause}};
+  publish_chunks();
+  admit_player(player);
+  play_chunks(player, 0, 98);
+  for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
+    get_node(player).record_receive(30s, fog, create_fog_stripe(98, id));
+  }
+  get_node(player).record_notice(30s, PlayerNotice::gap);
+  EXPECT_EQ(find_violations("skip")["skip_not_logged"], 1);
 }
 
 TEST_F(GracePeriodTest, OnlyAChunkAfterTheReturnImpliesAReadmission) {

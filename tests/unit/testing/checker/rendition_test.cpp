@@ -304,23 +304,19 @@ TEST_F(RenditionTest, APlayerWhoseRenditionStopsAtItsAdmissionMayStartAnotherUnt
   }
 }
 
-TEST_F(RenditionTest, OnlyAForecastPermitsAnEntitlementBelowTheFirstRendition) {
-  for (const bool has_forecast : {false, true}) {
-    description.has_forecast = has_forecast;
-    start_run();
-    play_track(high, 0s, end_time);
-    get_node(second_player).record_join(0s);
-    trace_message(second_player, 0s, Direction::received, edge,
-                  EdgeStatus{.is_admitted = true, .admitted_track_id = low});
-    play_track(high, 0s, 10s, second_player);
-    play_track(low, 10s, 12s, second_player);
-    play_track(high, 12s, end_time, second_player);
-    EXPECT_EQ(find_violations()["rendition_lowered"], has_forecast ? 0 : 1);
-  }
+TEST_F(RenditionTest, AnEdgesStatedEntitlementPermitsNoMoveBelowTheFirstRendition) {
+  start_run();
+  play_track(high, 0s, end_time);
+  get_node(second_player).record_join(0s);
+  trace_message(second_player, 0s, Direction::received, edge,
+                EdgeStatus{.is_admitted = true, .admitted_track_id = low});
+  play_track(high, 0s, 10s, second_player);
+  play_track(low, 10s, 12s, second_player);
+  play_track(high, 12s, end_time, second_player);
+  EXPECT_EQ(find_violations()["rendition_lowered"], 1);
 }
 
 TEST_F(RenditionTest, CountsPlayersOnGoodLinksTwoRenditionsBelowARaisedOne) {
-  description.has_forecast = true;
   description.lower_rendition_rates.push_back({20'000});
   for (const bool is_link_slow : {false, true}) {
     description.nodes[player].true_cap = {is_link_slow ? 30'000U : 1'000'000U};
@@ -408,7 +404,7 @@ TEST_F(RenditionTest, ALineIsSlowIfItCarriesOnlyATrackThatHasStopped) {
   };
   EXPECT_TRUE(are_others_timely({70'000}, true));
   EXPECT_FALSE(are_others_timely({70'000}, false));
-  EXPECT_FALSE(are_others_timely({120'000}, true));
+  EXPECT_FALSE(are_others_timely({80'000}, true));
 }
 
 TEST_F(RenditionTest, DetectsAJoinAheadOfALoweredPlayer) {

@@ -196,6 +196,31 @@ TEST_F(SkipTest, DetectsASkipOfAChunkThatAnEdgeDeliveredInTime) {
   EXPECT_EQ(skip_chunk(), (RuleCounts{{"delivered_chunk_skipped", 1}}));
 }
 
+TEST_F(SkipTest, DetectsASkipOfAChunkWith20IntactFogStripes) {
+  const auto count_violations = [&](NodeIndex sender, RunTime arrival_time) {
+    finish_run();
+    SetUp();
+    for (const NodeIndex peer : {edge, second_edge}) request_repair(peer, 10500ms);
+    for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
+      trace_message(
+          player, 10500ms, Direction::sent, fog,
+          SubscriptionUpdate{.session_id = id, .ticket = Ticket{id, get_parity_index(id)}});
+      trace_message(player, 10500ms, Direction::sent, fog,
+                    SubscriptionUpdate{.session_id = id, .is_leaving = true});
+    }
+    for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
+      get_node(player).record_receive(arrival_time, sender, create_fog_stripe(100, id));
+    }
+    return skip_chunk()["decodable_chunk_skipped"];
+  };
+  EXPECT_EQ(count_violations(fog, 12s - path_rtt), 1);
+  EXPECT_EQ(count_violations(fog, 12s - path_rtt + 1us), 0);
+  EXPECT_EQ(count_violations(second_fog, 11s), 0);  // The player has never subscribed there.
+  description.nodes[fog].corruption_start_time = 11s;
+  EXPECT_EQ(count_violations(fog, 11s - 1us), 1);
+  EXPECT_EQ(count_violations(fog, 11s), 0);
+}
+
 TEST_F(SkipTest, DetectsThatOnlyADeliveredStripeWasRequested) {
   play_chunks(player, 100, 101);
   trace_message(player, 10200ms, Direction::sent, edge, PlayerUpdate{.direct_mask = 1});
@@ -334,7 +359,7 @@ TEST_F(SkipTest, ExcusesTheLogOfAPlayerThatIsCutOffUntilTheEndAndReportsTheGap) 
   EXPECT_EQ(json["chunks"]["skipped"], 70);
 }
 
-TEST_F(ScriptedRun, StripesNameAChunkOnlyWhileThePlayerHasTheirKey) {
+TEST_F(ScriptedRun, StripesNameAChunkAlthoughThePlayerHasDiscardedTheirKey) {
   description.nodes[player].outages = {{10200ms, never, OutageKind::partition}};
   const auto count_unlogged = [&](bool replaces_channel, bool leaves_subscription) {
     publish_chunks();
@@ -351,7 +376,7 @@ TEST_F(ScriptedRun, StripesNameAChunkOnlyWhileThePlayerHasTheirKey) {
     get_node(player).record_notice(12s, PlayerNotice::gap);
     return find_violations("skip")["skip_not_logged"];
   };
-  EXPECT_EQ(count_unlogged(true, true), 0);
+  EXPECT_EQ(count_unlogged(true, true), 1);
   EXPECT_EQ(count_unlogged(true, false), 1);
   EXPECT_EQ(count_unlogged(false, true), 1);
 }
@@ -413,7 +438,7 @@ TEST_F(ScriptedRun, TheEndOfAnEpochThatNoEdgeLearnedOfNeedsAGapNotice) {
   }
 }
 
-TEST_F(ScriptedRun, ExcusesTheEndOfAnEpochOnlyIfNeitherAnEdgeNorAChunkCouldNameIt) {
+TEST_F(ScriptedRun, APlayerWithoutEdgesMustLogTheEndOfAnEpoch) {
   const auto omit_chunk = [&](RunTime partition_end_time, bool plays_epoch_start) {
     description.nodes[player].outages = {
         {9s, partition_end_time, OutageKind::partition, Role::edge}};
@@ -431,8 +456,7 @@ TEST_F(ScriptedRun, ExcusesTheEndOfAnEpochOnlyIfNeitherAnEdgeNorAChunkCouldNameI
     play_payload(player, 19700ms, epoch_start.get_next(), get_payload(195));
     return find_violations("skip")["skip_not_logged"];
   };
-  EXPECT_EQ(omit_chunk(never, false), 0);
-  EXPECT_EQ(json["excused"]["chunks_never_heard_of"], 1);
+  EXPECT_EQ(omit_chunk(never, false), 1);
   EXPECT_EQ(omit_chunk(never, true), 1);
   EXPECT_EQ(omit_chunk(15s, false), 1);
 }
@@ -455,7 +479,7 @@ TEST_F(ScriptedRun, ChunksThatReachNoEdgeBreakTimelinessButNotSkip) {
   EXPECT_GT(json["violations"]["timeliness"], 0);
 }
 
-TEST_F(ScriptedRun, ExcusesTheEndOfAnEpochJustBeforeAPartitionOnlyIfNothingNamedIt) {
+TEST_F(ScriptedRun, TheEndOfAnEpochJustBeforeAPartitionMustBeLogged) {
   const auto omit_chunk = [&](RunTime partition_time, std::uint32_t named_index) {
     description.nodes[player].outages = {
         {partition_time, never, OutageKind::partition, Role::edge}};
@@ -470,7 +494,7 @@ TEST_F(ScriptedRun, ExcusesTheEndOfAnEpochJustBeforeAPartitionOnlyIfNothingNamed
     play_payload(player, 19700ms, SequenceNumber::from_parts(2, 1), get_payload(195));
     return find_violations("skip")["skip_not_logged"];
   };
-  EXPECT_EQ(omit_chunk(10500ms, 99), 0);
+  EXPECT_EQ(omit_chunk(10500ms, 99), 1);
   EXPECT_EQ(omit_chunk(10500ms, 100), 1);
   EXPECT_EQ(omit_chunk(14s, 99), 1);  // The player had stopped asking.
 }

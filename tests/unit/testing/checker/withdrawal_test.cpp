@@ -11,8 +11,6 @@ class WithdrawalTest : public ScriptedRun {
  protected:
   static constexpr std::size_t stripe_wire_size = 52;
 
-  WithdrawalTest() { description.nodes[player].true_cap = {1'000'000}; }
-
   // The player holds all 20 stripes until 15 s. The edge sends those of the first `sent_count`
   // chunks, and those from `resume_index` on.
   void grant_direct_stripes(std::uint32_t sent_count = 150, std::uint32_t resume_index = 150) {
@@ -161,19 +159,13 @@ TEST_F(WithdrawalTest, AnExcusedWithdrawalFreesNoRoomForAJoin) {
   }
 }
 
-TEST_F(WithdrawalTest, NoRoomIsOwedToAPlayerWhoseLinkStaysBelowTheLowestTrack) {
+TEST_F(WithdrawalTest, RoomIsOwedToAPlayerWhoseLinkIsBelowTheLowestTrack) {
   description.nodes[edge].slowdowns = {{10s, never, 0.005}};
-  description.nodes[player].true_cap = {160'000};
-  const auto count_violations = [&](RateChange slowdown) {
-    description.nodes[player].slowdowns = {slowdown};
-    grant_direct_stripes(145);
-    withdraw_direct_stripes();
-    accept_join(16s);
-    return find_violations("admission")["join_took_withdrawn_room"];
-  };
-  EXPECT_EQ(count_violations({15s, never, 0.49}), 0);
-  EXPECT_EQ(count_violations({15s, never, 0.5}), 1);
-  EXPECT_EQ(count_violations({15s, 19s, 0.49}), 1);
+  description.nodes[player].true_cap = {40'000};
+  grant_direct_stripes(145);
+  withdraw_direct_stripes();
+  accept_join(16s);
+  EXPECT_EQ(find_violations("admission")["join_took_withdrawn_room"], 1);
 }
 
 TEST_F(WithdrawalTest, ASubscriptionThatThePlayerHasLeftIsNeededOnlyWithoutAReplacement) {
@@ -189,19 +181,14 @@ TEST_F(WithdrawalTest, ASubscriptionThatThePlayerHasLeftIsNeededOnlyWithoutARepl
   }
 }
 
-TEST_F(WithdrawalTest, ARestartedEdgeOwesRoomOnlyToAPlayerThatCouldAskAgain) {
+TEST_F(WithdrawalTest, ARestartedEdgeOwesRoomToAFrozenPlayer) {
   description.nodes[edge].slowdowns = {{10s, never, 0.005}};
-  const auto count_violations = [&](OutageKind edge_outage_kind, RunTime pause_end_time) {
-    description.nodes[edge].outages = {{15200ms, 15500ms, edge_outage_kind}};
-    description.nodes[player].outages = {{15100ms, pause_end_time, OutageKind::pause}};
-    grant_direct_stripes(145);
-    withdraw_direct_stripes();
-    accept_join(16s);
-    return find_violations("admission")["join_took_withdrawn_room"];
-  };
-  EXPECT_EQ(count_violations(OutageKind::crash, 17s), 0);
-  EXPECT_EQ(count_violations(OutageKind::crash, 15600ms), 1);
-  EXPECT_EQ(count_violations(OutageKind::pause, 17s), 1);
+  description.nodes[edge].outages = {{15200ms, 15500ms, OutageKind::crash}};
+  description.nodes[player].outages = {{15100ms, 17s, OutageKind::pause}};
+  grant_direct_stripes(145);
+  withdraw_direct_stripes();
+  accept_join(16s);
+  EXPECT_EQ(find_violations("admission")["join_took_withdrawn_room"], 1);
 }
 
 TEST_F(WithdrawalTest, ASilentStopFreesNoRoomForAJoinUntilTheSendingResumes) {
