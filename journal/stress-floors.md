@@ -21,6 +21,8 @@ Two of the old floors were at the mean, so about every second harmless change wo
 about 10%; its one real regression cost 20%. Its floor for `skip_free_fraction` rose from 0.96 to 0.968. Every seed must
 keep every promise. The additional runs cost about 6 CPU minutes.
 
+`many-sites-down` has since risen to between 93 and 96 on all eight seeds, and its floor is 87 again.
+
 ## What did not help
 
 - The mean of `carried` over the timeline is steadier (1.1, 1.9 and 0.6 within a seed). But in `many-sites-down` it

@@ -18,6 +18,9 @@ and rerun with the roles of that commit and the corrected checker.
 | 9608162 | The same rule for a player with 0.5 Mbps and a lowest rendition of 1 Mbps | It lacks nothing | A link that carries the payload, or recovers |
 | 9600988, 9604588 | Late viewers were not counted as slow lines, although only a stopped rendition fitted them | A skip is judged by the lowest live rendition. The count for `timeliness` is unchanged | No outage, or a faster line |
 
+[A review](../reports/last-test-review.md) withdrew the corrections for 9600150, 9602358 and 9608162, and limited the last one
+to lines below the live rendition's rate.
+
 These attributions were wrong, and the reports stand:
 
 - 9608991: the player discards an admission and starts 0.95 s later, with keyframes 0.5 s apart. The contract counts from
@@ -27,5 +30,5 @@ These attributions were wrong, and the reports stand:
 - No seed needed `rejection_time` to be reset by an absence, so it is not.
 
 **Test.** In `checker_tests`, each with a planted fault beside the accepted case: `OnlyRejectionsOfRequestsAfter…`,
-`AReadmittedPlayerMustRelease…`, `AChunkOfTheGapThatPlays…`, `BufferedFogStripesNameAChunk…`, `AnOutageStopsTheOfferedTrack…`,
-`OnlyALinksDelaySpike…`, `ASubscriptionThatThePlayerHasLeft…`, `NoRoomIsOwed…` and `ALineIsSlowIf…`.
+`AReadmittedPlayerMustRelease…`, `AChunkOfTheGapThatPlays…`, `AnOutageStopsTheOfferedTrack…`,
+`OnlyALinksDelaySpike…`, `ASubscriptionThatThePlayerHasLeft…` and `ALineIsSlowIf…`.
