@@ -24,7 +24,18 @@ stripes and either covers those or exceeds a small repair.
 | The same from 2 s after the backlog first exceeded 0.5 s | 209 | 29,624 | 76.4% (6 seeds) |
 
 Each option only shortens the storm. The edge cannot tell a duplicate from a real loss, so the option that acts at once
-costs skips in a shortage of fog nodes, and the last one breaks as many rules as no change. A flag by which the player marks
-a repeated request was not tried. Grants may also fill 99.7% of the capacity during a backlog, which leaves little to drain it.
+costs skips in a shortage of fog nodes, and the last one breaks as many rules as no change. Grants may also fill 99.7% of
+the capacity during a backlog, which leaves little to drain it.
+
+**A second cause.** In schedule 9601943, 97% of the stripes requested 13 s after the fault are fog stripes. Full fog nodes
+stay 1 s behind, because an edge with a backlog sets their `drain_share` to 0. Their players' requests keep that backlog.
+Two designs outside the edge also only shorten the storm, and are not in use. These are the 12 schedules on a later base:
+
+| Option | Seconds with over 0.6 s of backlog | Skips |
+|---|---|---|
+| No change | 193 | 14,160 |
+| A fog node that is 0.6 s behind omits 4% of its stripes, whatever its edge allows | 172 | 14,698 |
+| The same, and `DeadlineGuard` asks the second edge as catch-up while the first one answers | 154 | 13,219 |
+| The same with 10% | 157 | 12,932 |
 
 **Test.** `DirectAllocatorTest.OpenBugRequestsForLateDirectStripesDoNotDelayTheDirectStripes`, expected to fail.

@@ -1,12 +1,15 @@
-# Small edges restore only one or two lowered viewers per keyframe
+# Small edges restore the last lowered viewers of a full cluster one or two per keyframe
 
 Status: open. Area: Delivery.
 
-**Found by** the simulator: `below_entitlement` in 8 of 10,000 schedules. Restoration can take over 20 s.
+**Found by** the simulator: `below_entitlement` in 8 of 10,000 schedules. Restoration took over 20 s.
 
-**Cause.** `RenditionPlanner::restore_players` reserves a whole stream for each switch, and stops at the first viewer
-without room.
+**Cause.** `RenditionPlanner::restore_players` reserves a whole stream for each switch, from the offer until the player has
+reported its fog nodes. A player that keeps its nodes fetches only 0.1 to 0.3 s of the stream from the edge.
 
-**Fix.** None was tried. A viewer needs that stream until it has found fog nodes, so a smaller reservation risks skips.
+**Partial fix.** Up to 90% of the fog supply, such a switch counts as 0.3 streams. In ten schedules that had shown the bug, the
+late viewers fell from 60 to 14, and the failing schedules from 7 to 6. Forty new schedules with rendition outages have 186
+skips instead of 193. Beyond 90%, nodes refuse the larger stripes, and a player may need the whole stream: a smaller
+reservation for all [caused skips](../restoration.md#what-did-not-work).
 
-**Test.** `scenarios/known-bugs/transient-9602659.toml`, expected to fail.
+**Tests.** `scenarios/random/transient-9602659.toml` passes now. `scenarios/known-bugs/transient-9609694.toml` is expected to fail.

@@ -14,6 +14,10 @@ constexpr Duration shortage_duration = 3s;  // Longer than a player's renewal in
 constexpr Duration cut_onset_duration = 3s;
 // The other edges spend the same budget, and their reports lag.
 constexpr double raise_gain = 0.5;
+// Up to this utilization, a restored player keeps its fog nodes, and takes at most
+// in_place_edge_share of the stream that its switch reserves.
+constexpr double max_in_place_utilization = 0.9;
+constexpr double in_place_edge_share = 0.3;
 constexpr double min_idle_fog_share = 0.03;
 constexpr double min_revocation_share = 0.15;  // Of the edge's capacity, for switches at one time.
 constexpr double max_planned_repair_ratio = 0.05;  // More is a fault, or a small sample.
@@ -208,9 +212,14 @@ void RenditionPlanner::restore_players(TimePoint now) {
     if (target == nullptr || (is_behind && !has_waited)) continue;
     // If the supply carries the restored player, its switch may take the whole reserve.
     const ByteRate unfilled_rate = ledger.get_rates().unfilled;
-    const bool is_covered =
-        target->get_stream_rate() - candidate.track->get_stream_rate() <= spare_rate;
-    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate - unfilled_rate
+    const ByteRate increase = target->get_stream_rate() - candidate.track->get_stream_rate();
+    const bool is_covered = increase <= spare_rate;
+    const bool keeps_fog_nodes = !is_behind && candidate.edge_share <= in_place_edge_share &&
+                                 ledger.get_rates().playing + survey_.playing_change + increase <=
+                                     ledger.get_player_supply() * max_in_place_utilization;
+    ByteRate free_rate = is_covered ? ledger.get_budget(Demand::ordinary_grant).rate /
+                                              (keeps_fog_nodes ? in_place_edge_share : 1.0) -
+                                          unfilled_rate
                                     : ledger.get_budget(Demand::restore).rate;
     // On a small edge, a switch also needs what other edges can grant. Others may be first to take
     // the fog slots that the player leaves, so those count only if it has no other prospect.
@@ -222,7 +231,7 @@ void RenditionPlanner::restore_players(TimePoint now) {
     }
     if (switcher_.get_reserved_rate(candidate.peer, *target) > free_rate) return;
     start_switch(now, candidate, *target);
-    spare_rate -= target->get_stream_rate() - candidate.track->get_stream_rate();
+    spare_rate -= increase;
     if (target != target->stream->renditions[candidate.bound_index]) continue;
     --survey_.lowered_count;
     survey_.lowered_rate -= candidate.track->get_stream_rate();
