@@ -9,6 +9,13 @@ foreach(component_directory ${component_directories})
   endif()
 endforeach()
 
+# libFuzzer's mutations depend on addresses, so a seed repeats its run only without address space
+# randomization. Some containers do not allow disabling it.
+execute_process(COMMAND setarch -R true RESULT_VARIABLE setarch_result ERROR_QUIET)
+if(setarch_result EQUAL 0)
+  set(without_aslr setarch -R)
+endif()
+
 file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
 if(NOT CMAKE_BUILD_TYPE STREQUAL Fuzz)
   add_library(fuzzers OBJECT EXCLUDE_FROM_ALL ${sources})
@@ -31,8 +38,9 @@ foreach(source ${sources})
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
     list(APPEND corpora ${CMAKE_CURRENT_SOURCE_DIR}/corpus/${name})
   endif()
-  add_test(NAME ${target} COMMAND ${target} -seed=1 -runs=${FUZZ_RUNS} -max_total_time=30
-                                  -timeout=20 -verbosity=0 -print_funcs=0 ${corpora})
+  add_test(NAME ${target}
+           COMMAND ${without_aslr} $<TARGET_FILE:${target}> -seed=1 -reload=0 -runs=${FUZZ_RUNS}
+                   -max_total_time=30 -timeout=20 -verbosity=0 -print_funcs=0 ${corpora})
   set_tests_properties(${target} PROPERTIES LABELS fuzz)
 endforeach()
 target_sources(remux_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/apps/wasm_player/codec_backend.cpp)
