@@ -7,7 +7,7 @@ import signal
 import sys
 
 from audit_origins import audit_origin
-from check_record import PACKET_SIZE, check_record, count_mid_epoch_gaps
+from check_record import MAX_PREAMBLE_SIZE, PACKET_SIZE, check_record, count_mid_epoch_gaps
 from cluster import wait_for_playback
 from host_stalls import count_excused_chunks
 from operator_commands import find_free_port
@@ -90,8 +90,28 @@ def test_stream_survives_killed_and_paused_leaders_and_the_loss_of_etcd(
     assert result["mid_epoch_gap_count"] <= count_excused_chunks()
     assert result["skipped_count"] == sum(map(assert_no_skips, players))
     assert result["epoch_count"] >= 3
-    assert len(result["origin_gaps_ms"]) >= 2 and max(result["origin_gaps_ms"]) <= MAX_GAP_MS
+    assert all(0 < gap_ms <= MAX_GAP_MS for gap_ms in result["origin_gaps_ms"])
     assert_planted_faults_are_detected(stream_path, cluster.directory, players[0])
+
+
+def test_failovers_neither_lose_nor_repeat_input(pool, start_cluster, stream_path):
+    cluster = start_fed_cluster(pool, start_cluster, stream_path)
+    origins = cluster.get_members("origin")
+    player = cluster.start_player()
+    wait_for_playback([player], 2)
+    leader = wait_for_leader(origins)
+    os.kill(leader.pid, signal.SIGSTOP)
+    wait_for_leader([origin for origin in origins if origin is not leader])
+    os.kill(leader.pid, signal.SIGCONT)
+    wait_for_playback([player], 2)
+    cluster.kill_member(wait_for_leader(origins))
+    wait_for_playback([player], 2)
+    player.stop()
+    audit_origin(FOGRELAY, cluster.directory / "origin-0.toml", origins.index(leader), cluster.directory)
+
+    assert check_record(stream_path, cluster.directory)["epoch_count"] >= 3
+    is_contiguous = player.output_path.read_bytes()[MAX_PREAMBLE_SIZE:] in stream_path.read_bytes()
+    assert is_contiguous or count_excused_chunks() > 0
 
 
 def assert_planted_faults_are_detected(stream_path, directory, player):

@@ -22,6 +22,15 @@ struct InputData {
   // The origin sets it to switch_point, which it then clears where players cannot switch.
   std::optional<std::uint32_t> keyframe_pts;
   bool is_audio_only = false;  // The program has no video stream.
+
+  // The run without its first `size` bytes, and without the marks of its first byte if that is gone.
+  [[nodiscard]] InputData get_suffix(std::size_t size) const {
+    if (size == 0) return *this;
+    return {.bytes = bytes.subspan(size),
+            .has_video = has_video,
+            .offset = offset + size,
+            .is_audio_only = is_audio_only};
+  }
 };
 
 // A copy of InputData that owns its bytes.

@@ -32,6 +32,8 @@ class Chunker {
   Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
           Duration max_duration);
 
+  // Whether the next chunk continues its predecessor. By default, an epoch's first one does not.
+  void set_contiguous(bool is_contiguous) { draft_.is_discontinuity = !is_contiguous; }
   void add_input(TimePoint arrival_time, const InputData& input, const DraftHandler& handle_draft);
   // Emits the chunk in progress if it has reached max_duration.
   void handle_timeout(TimePoint now, const DraftHandler& handle_draft);

@@ -89,6 +89,22 @@ void InputShaper::clear_backlog() {
   queued_size_ = backlog_size_ = 0;
 }
 
+void InputShaper::replay_input(TimePoint now, std::vector<TimedInput> runs) {
+  drain_backlog(now);
+  queue_.clear();
+  queued_size_ = 0;
+  if (runs.empty()) return;
+  stall_backlog_ = std::max(stall_backlog_, now - runs.front().arrival_time);
+  gap_end_time_ = now;
+  for (TimedInput& run : runs) {
+    queued_size_ += static_cast<double>(run.data.bytes.size());
+    queue_.push_back({run.arrival_time, std::move(run.data)});
+  }
+  backlog_size_ = std::max(backlog_size_, queued_size_);
+  enforce_budget(now);
+  release_input();
+}
+
 TimePoint InputShaper::get_next_timeout() const {
   if (queue_.empty()) return infinite_future;
   const double excess_size =
@@ -218,9 +234,8 @@ void InputShaper::release_input() {
     if (is_shaping() && backlog_size_ - queued_size_ + static_cast<double>(size) > get_burst_size())
       return;
     const InputData whole = head.data.get_view();
-    InputData part = head.released_size == 0 ? whole : InputData{.has_video = whole.has_video};
-    part.bytes = whole.bytes.subspan(head.released_size, size);
-    part.offset = whole.offset + head.released_size;
+    InputData part = whole.get_suffix(head.released_size);
+    part.bytes = part.bytes.first(size);
     head.released_size += size;
     queued_size_ -= static_cast<double>(size);
     handle_release_(head.arrival_time, part);

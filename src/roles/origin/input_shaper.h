@@ -16,6 +16,11 @@
 
 namespace fogrelay::origin {
 
+struct TimedInput {
+  TimePoint arrival_time;
+  OwnedInputData data;
+};
+
 class InputShaper {
  public:
   // Receives the input in order, in parts whose sizes are multiples of `payload_alignment`.
@@ -36,6 +41,9 @@ class InputShaper {
   void handle_timeout(TimePoint now);
   // Forgets the backlog, and the input that is not yet released.
   void clear_backlog();
+  // Replaces the input that is not yet released with `runs`, which add_input has already had. Their
+  // delay counts as a stall.
+  void replay_input(TimePoint now, std::vector<TimedInput> runs);
 
   [[nodiscard]] TimePoint get_next_timeout() const;
   // The arrival time of the oldest input that is not yet released, or infinite_future.

@@ -376,7 +376,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void start_term(TimePoint now) {
     term_ = Term{leadership_.get_epoch(), now - initial_stream_time};
     for (auto& [track_id, publisher] : publishers_) {
-      publisher.start_term(term_->epoch, term_->clock_zero_time);
+      publisher.start_term(now, term_->epoch, term_->clock_zero_time);
     }
     leadership_.activate_epoch();
     announce_term(now);

@@ -30,7 +30,11 @@ void TrackInput::add_input(TimePoint now, InputData input) {
   }
   const bool was_discarding = shaper_.is_discarding();
   monitor_.add_input(now, input);
-  shaper_.add_input(now, input);
+  history_.add_input(now, input);
+  const InputData unpublished_input = history_.remove_published_bytes(input);
+  if (unpublished_input.bytes.empty() && !input.bytes.empty()) return;
+  shaper_.add_input(now, unpublished_input);
+  if (shaper_.is_discarding()) history_.clear_input();
   if (shaper_.is_recovering()) monitor_.restart_comparison();
   if (shaper_.is_discarding() && !was_discarding) {
     write_track_log(config_, track_, OriginLogLevel::warning,

@@ -1,6 +1,7 @@
 // The input of one track, on the leader and on standbys: measured, and then shaped.
 #pragma once
 
+#include "roles/origin/input_history.h"
 #include "roles/origin/input_monitor.h"
 #include "roles/origin/input_shaper.h"
 #include "wire/catalog.h"
@@ -26,6 +27,7 @@ class TrackInput {
   void update_rates(TimePoint now) { monitor_.update_rates(now); }
 
   [[nodiscard]] const TrackConfig& get_track() const { return track_; }
+  [[nodiscard]] InputHistory& get_history() { return history_; }
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }
@@ -38,6 +40,7 @@ class TrackInput {
   TrackConfig track_;
   InputMonitor monitor_;
   InputShaper shaper_;
+  InputHistory history_{config_};
   bool has_lost_input_ = false;
   std::uint64_t discarded_size_ = 0;
 };

@@ -57,20 +57,34 @@ TimePoint TrackPublisher::get_chunker_timeout() const {
   return timeout <= input_.get_shaper().get_oldest_arrival_time() ? timeout : infinite_future;
 }
 
-void TrackPublisher::start_term(std::uint32_t epoch, TimePoint clock_zero_time) {
+void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time) {
+  now_ = now;
   const TrackLog& log = services_.log;
-  // The previous leader may have published the input that this origin's shaper still holds.
-  input_.get_shaper().clear_backlog();
   services_.timeline.start_term();
   term_.emplace(Term{.first_sequence = SequenceNumber::from_parts(epoch, 0),
                      .clock_zero_time = clock_zero_time,
                      .predecessor = log.find_chain_end(settings_),
                      .chunker = {settings_, services_.config.payload_alignment, epoch,
                                  get_chunk_duration_limit(services_.config, input_.get_track())}});
-  for (const ChainLink& link : log.trace_chain(settings_, term_->predecessor)) {
+  const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
+  for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
     term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
   }
+  replay_input(chain);
+}
+
+void TrackPublisher::replay_input(const std::vector<ChainLink>& chain) {
+  std::optional<TimePoint> origin_time;
+  if (!chain.empty() && chain.front().chunk != nullptr) {
+    origin_time = services_.peers.get_clocks().find_origin_time(chain.front().chunk->header);
+  }
+  const TimePoint chain_end_time =
+      origin_time ? *origin_time + settings_.max_chunk_duration : infinite_future;
+  UnpublishedInput input = input_.get_history().continue_chain(now_, chain, chain_end_time);
+  term_->chunker.set_contiguous(input.is_contiguous);
+  if (!input.is_contiguous) input_.get_shaper().clear_backlog();
+  input_.get_shaper().replay_input(now_, std::move(input.runs));
 }
 
 void TrackPublisher::end_term() {
@@ -150,6 +164,7 @@ std::vector<const LoggedChunk*> TrackPublisher::publish_chunks(TimePoint now) {
 
 void TrackPublisher::observe_publication(SequenceNumber sequence) {
   if (!term_) return;
+  if (sequence > term_->predecessor) term_->chunker.set_contiguous(false);
   term_->predecessor = std::max(term_->predecessor, sequence);
   std::erase_if(term_->inherited_sequences,
                 [&](SequenceNumber inherited_sequence) { return inherited_sequence <= sequence; });

@@ -22,19 +22,6 @@ TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(host.get_metric("origin_epoch"), old_epoch), "old_epoch");
 }
 
-// journal/bugs/failover-loses-input.md
-TEST(OpenOriginBugTest, FailoverPublishesTheInputThatTheStandbysReceived) {
-  TestCluster cluster{{.origin_count = 3}};
-  cluster.run_for(4s);
-  const std::size_t leader_index = cluster.get_leader_index();
-  cluster.set_paused(leader_index, true);
-  cluster.run_for(700ms);
-  cluster.set_paused(leader_index, false);
-  cluster.run_for(3s);
-  cluster.expect_unbroken_chain();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.get_longest_gap(), 130ms), "get_longest_gap");
-}
-
 // journal/bugs/fetch-refused-without-input.md
 TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown) {
   TestCluster cluster{{.origin_count = 3}};

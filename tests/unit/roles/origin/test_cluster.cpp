@@ -142,6 +142,7 @@ void TestCluster::start_node(std::size_t index) {
   config.get_wall_clock_offset = [offset] { return offset; };
   config.origins = origin_addresses_;
   config.origin_index = index;
+  config.payload_alignment = options.payload_alignment;
   for (const auto& [track_id, track] : tracks) {
     if (!host.omitted_track_ids.contains(track_id)) config.tracks.push_back(track.config);
   }
@@ -233,6 +234,7 @@ void TestCluster::produce_frame(TestTrack& track) {
   const auto frame = std::make_shared<Bytes>(
       static_cast<std::size_t>(track.config.contract.mean_rate.get_bytes_per_second() *
                                input_ratio * to_seconds(frame_interval)));
+  frame->resize(frame->size() - frame->size() % options.payload_alignment);
   random.fill_bytes(*frame);
   const std::size_t frame_index = track.frame_times.size();
   InputData input{.bytes = *frame,
@@ -247,11 +249,20 @@ void TestCluster::produce_frame(TestTrack& track) {
         host->omitted_track_ids.contains(track.config.id)) {
       continue;
     }
-    deliver_event(*host, [&host = *host, frame, input, track_id = track.config.id]() mutable {
+    auto receive_frame = [&host = *host, frame, input, track_id = track.config.id]() mutable {
+      Bytes bytes = *frame;
+      if (host.modify_frame) host.modify_frame(bytes);
+      input.bytes = bytes;
       input.is_discontinuity = std::exchange(host.next_input_offsets[track_id],
                                              input.offset + frame->size()) != input.offset;
-      host.origin->handle_input(host.get_local_time(), track_id, input);
-    });
+      if (host.origin) host.origin->handle_input(host.get_local_time(), track_id, input);
+    };
+    if (host->input_delay == 0us) {
+      deliver_event(*host, receive_frame);
+    } else {
+      schedule_event(host->input_delay,
+                     [this, &host = *host, receive_frame] { deliver_event(host, receive_frame); });
+    }
   }
 }
 
@@ -261,7 +272,8 @@ void TestCluster::handle_sealed_chunk(TimePoint /*now*/, const SealedChunk& chun
       .header = chunk.header,
       .sealed_chunk = {chunk.sealed_bytes.begin(), chunk.sealed_bytes.end()},
       .payload = {chunk.payload.begin(), chunk.payload.end()},
-      .input_time = std::prev(track.frame_times.upper_bound(chunk.input_offset))->second};
+      .input_time = std::prev(track.frame_times.upper_bound(chunk.input_offset))->second,
+      .input_offset = chunk.input_offset};
   EXPECT_TRUE(track.sealed_chunks.emplace(chunk.header.sequence, std::move(record)).second)
       << "sequence number reused: " << chunk.header.sequence.value;
 }
@@ -328,8 +340,10 @@ void TestCluster::expect_unbroken_chain(TrackId track_id) const {
     const ChunkHeader& header = chunks[index]->header;
     ASSERT_EQ(header.predecessor.value, previous.sequence.value)
         << "at " << to_seconds(chunks[index]->input_time.time_since_epoch());
-    ASSERT_TRUE(header.sequence == previous.sequence.get_next() ||
-                (header.sequence.get_index() == 0 && header.is_discontinuity));
+    ASSERT_TRUE(header.sequence == previous.sequence.get_next() || header.sequence.get_index() == 0);
+    ASSERT_TRUE(header.is_discontinuity ||
+                chunks[index]->input_offset ==
+                    chunks[index - 1]->input_offset + chunks[index - 1]->payload.size());
     // An origin that has not followed its predecessor omits the key that viewers have in advance.
     ASSERT_LE(header.key_id - previous.key_id, header.sequence.get_index() == 0 ? 2U : 1U);
   }

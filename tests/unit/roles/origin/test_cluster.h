@@ -25,6 +25,7 @@ struct ClusterOptions {
   TrackId track_id;
   std::optional<std::uint64_t> buffer_size;  // Of that track.
   std::vector<TrackConfig> other_tracks;
+  std::size_t payload_alignment = 1;
 };
 
 struct RecordedChunk {
@@ -32,6 +33,7 @@ struct RecordedChunk {
   Bytes sealed_chunk;
   Bytes payload;
   TimePoint input_time;  // When the encoder produced the first byte.
+  std::uint64_t input_offset = 0;
   std::optional<TimePoint> publication_time;
   bool is_received = false;  // By any edge.
 };
@@ -80,6 +82,8 @@ class TestHost final : public Network, public edge::ChunkListener {
   PauseDetector pause_detector;
   bool is_paused = false;
   bool receives_input = true;
+  Duration input_delay{};
+  std::function<void(Bytes& frame)> modify_frame;  // May be empty.
   std::size_t max_send_size = max_datagram_size;  // Larger datagrams are dropped.
   std::optional<TokenBucket> stripe_limit;        // In bytes. Stripes beyond it are dropped.
   std::map<TrackId, std::uint64_t> next_input_offsets;
@@ -121,10 +125,12 @@ class TestCluster final : public OriginObserver {
   [[nodiscard]] std::size_t get_leader_index() const;
   [[nodiscard]] std::vector<const RecordedChunk*> get_published_chunks(
       std::optional<TrackId> track_id = std::nullopt) const;
+  [[nodiscard]] std::vector<const RecordedChunk*> get_published_chunks_of_all_tracks() const;
   // The longest time between the first bytes of consecutive published chunks, or until now.
   [[nodiscard]] Duration get_longest_gap(std::optional<TrackId> track_id = std::nullopt) const;
   // The next three cover all tracks.
-  // Each published chunk names the previous one, and key ids never decrease.
+  // Each published chunk names the previous one, and key ids never decrease. It continues that
+  // chunk's input unless it marks a discontinuity.
   void expect_unbroken_chain() const;
   // The origin stores every chunk that was published from 60 s to 1 s ago, unchanged.
   void expect_complete_log(std::size_t index) const;
@@ -151,7 +157,6 @@ class TestCluster final : public OriginObserver {
   void produce_frames();
   void produce_frame(TestTrack& track);
   void expect_unbroken_chain(TrackId track_id) const;
-  [[nodiscard]] std::vector<const RecordedChunk*> get_published_chunks_of_all_tracks() const;
   void deliver_event(TestHost& host, std::function<void()> event);
 
   std::shared_ptr<const ClusterInfo> cluster_info_;

@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "test_cluster.h"
+
+namespace fogrelay::origin {
+namespace {
+
+// The parameter is Settings::shape_input. Origin 0 leads first, and a keyframe starts each second.
+class InputHistoryTest : public testing::TestWithParam<bool> {
+ protected:
+  static ClusterOptions create_options() {
+    ClusterOptions options{.origin_count = 3,
+                           .other_tracks = {{{1}, {Bitrate::from_mbps(0.4)}}},
+                           .payload_alignment = packable_packet_size};
+    options.settings.shape_input = GetParam();
+    return options;
+  }
+
+  void start_stream(Duration duration = 4300ms) {
+    cluster_.run_for(duration);
+    ASSERT_EQ(cluster_.get_leader_index(), 0U);
+  }
+
+  void shut_down_leader() {
+    leader_.origin->shut_down(leader_.get_local_time());
+    cluster_.kill_origin(0, fakes::DiskState::kept);
+  }
+
+  std::vector<const RecordedChunk*> finish_failover() {
+    cluster_.run_for(3s);
+    EXPECT_NE(cluster_.get_leader_index(), 0U);
+    EXPECT_LT(cluster_.now - cluster_.get_published_chunks().back()->input_time, 1s);
+    cluster_.expect_unbroken_chain();
+    cluster_.expect_complete_edge(0, {});
+    auto discontinuities = cluster_.get_published_chunks_of_all_tracks();
+    std::erase_if(discontinuities, [](const RecordedChunk* chunk) {
+      return !chunk->header.is_discontinuity || !chunk->header.predecessor.is_set();
+    });
+    return discontinuities;
+  }
+
+  void expect_lossless_failover() {
+    EXPECT_EQ(finish_failover().size(), 0U);
+    if (!GetParam() && standbys_[0]->input_delay == 0us) {
+      EXPECT_LE(cluster_.get_longest_gap(), 130ms);
+    }
+  }
+
+  TestCluster cluster_{create_options()};
+  TestHost& leader_ = cluster_.get_host(0);
+  std::array<TestHost*, 2> standbys_{&cluster_.get_host(1), &cluster_.get_host(2)};
+};
+
+TEST_P(InputHistoryTest, FailoverPublishesTheInputThatTheStandbysReceived) {
+  start_stream();
+  cluster_.set_paused(0, true);
+  cluster_.run_for(700ms);
+  cluster_.set_paused(0, false);
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, KilledLeaderLosesNoInput) {
+  start_stream();
+  cluster_.kill_origin(0, fakes::DiskState::empty);
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
+  start_stream();
+  cluster_.tracks.at({1}).origins_without_input = {0};
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, StandbyWithEarlierInputOmitsNothing) {
+  leader_.input_delay = 300ms;
+  start_stream();
+  shut_down_leader();
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {
+  for (TestHost* standby : standbys_) standby->input_delay = 400ms;
+  start_stream();
+  shut_down_leader();
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, LaterInputThatDepartsFromTheChainIsADiscontinuity) {
+  for (TestHost* standby : standbys_) standby->input_delay = 600ms;
+  start_stream();
+  shut_down_leader();
+  cluster_.run_for(200ms);
+  for (TestHost* standby : standbys_) standby->modify_frame = [](Bytes& frame) { ++frame.back(); };
+  EXPECT_EQ(finish_failover().size(), 2U);
+}
+
+TEST_P(InputHistoryTest, ContinuityCountersMayDifferBetweenOrigins) {
+  leader_.modify_frame = [](Bytes& frame) { frame[3] ^= 0x0f; };
+  start_stream();
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, DifferentInputContinuesAtTheKeyframeThatArrivedDuringTheFailover) {
+  leader_.modify_frame = [](Bytes& frame) { ++frame.back(); };
+  start_stream(4700ms);
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  const auto discontinuities = finish_failover();
+  ASSERT_EQ(discontinuities.size(), 2U);
+  for (const RecordedChunk* chunk : discontinuities) EXPECT_EQ(chunk->input_time, TimePoint{5s});
+}
+
+TEST_P(InputHistoryTest, AmbiguousPositionIsADiscontinuity) {
+  for (TestHost* host : {&leader_, standbys_[0], standbys_[1]}) {
+    host->modify_frame = [](Bytes& frame) { std::ranges::fill(frame, 1); };
+  }
+  start_stream();
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  EXPECT_EQ(finish_failover().size(), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShapeInput, InputHistoryTest, testing::Bool());
+
+}  // namespace
+}  // namespace fogrelay::origin
