@@ -96,16 +96,16 @@ struct OriginStatus {
   std::optional<OverloadAges> overload;        // From the polls of all edges.
   std::vector<TrackId> track_ids;              // All that the origin logs. Not sent to edges.
   std::optional<TimelineStatus> timeline;      // For a poll with a timeline_cursor.
-  std::optional<std::uint16_t> input_program;  // See Origin::set_input_program.
+  std::vector<std::uint16_t> input_programs;  // See Origin::set_input_programs.
   // How long the answers of both other origins have been overdue.
   Duration isolation_duration{};
   SequenceNumber retained_sequence;   // Earlier chunks have expired.
   std::optional<ChainEnd> chain_end;  // From a leader, and from any origin to a reader.
   // Of the newest published epochs, in order. For an edge, only those whose first chunk is gone.
   std::vector<EpochStart> epoch_starts;
-  // The origin started with an empty disk, and the third origin may have published chunks that it
-  // has not copied.
-  bool has_unverified_log = false;
+  // An origin started with an empty disk, and the third origin may be the only holder of published
+  // chunks up to this epoch.
+  std::optional<std::uint32_t> unverified_epoch;
   // For an edge's poll without committed_rate: the last one from its address, if that is recent.
   Bitrate previous_committed_rate;
   Duration previous_commitment_age{};

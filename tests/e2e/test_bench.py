@@ -229,7 +229,7 @@ def test_sockets_mode_fails_over_between_origins_on_real_etcd(tmp_path):
     exit_code, report = run_bench(tmp_path, scenario, "--mode", "sockets")
     assert_promises_kept(exit_code, report)
     assert report["players"]["carried"] == 20
-    assert 0 < report["origin_gap_ms"] < 3000
+    assert report["origin_gap_ms"] < (3000 if measure_excused_duration_s() else 1)
 
 
 @pytest.mark.parametrize(

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/lexical_cast.hpp>
+#include <sstream>
 #include <utility>
 
 #include "drivers/posix/text_file.h"
@@ -16,7 +17,10 @@ ProgramKeeper::ProgramKeeper(const std::filesystem::path& state_directory, std::
       track_id_(track_id) {
   if (!std::filesystem::exists(path_)) return;
   try {
-    program_number_ = boost::lexical_cast<std::uint16_t>(posix::read_secret_file(path_));
+    std::istringstream text{posix::read_secret_file(path_)};
+    for (std::string word; text >> word;) {
+      program_numbers_.push_back(boost::lexical_cast<std::uint16_t>(word));
+    }
   } catch (const std::exception& error) {
     spdlog::warn("ignoring {}, which has no readable program number: {}", path_.string(),
                  error.what());
@@ -25,22 +29,22 @@ ProgramKeeper::ProgramKeeper(const std::filesystem::path& state_directory, std::
 
 void ProgramKeeper::exchange_choices(ingest::Ingest& ingest, origin::Origin& origin) {
   // A choice is adopted once, because this origin's input may lack that program.
-  if (const auto number = origin.find_peer_program(track_id_);
-      number && std::exchange(peer_program_number_, number) != number) {
-    ingest.set_chosen_program(track_index_, *number);
+  if (const auto numbers = origin.get_peer_programs(track_id_);
+      !numbers.empty() && std::exchange(peer_program_numbers_, numbers) != numbers) {
+    ingest.set_chosen_programs(track_index_, numbers);
   }
-  const std::optional<std::uint16_t> number = ingest.get_chosen_program(track_index_);
-  if (number) origin.set_input_program(track_id_, *number);
-  if (std::exchange(program_number_, number) != number) store_program_number();
+  const std::vector<std::uint16_t> numbers = ingest.get_chosen_programs(track_index_);
+  if (!numbers.empty()) origin.set_input_programs(track_id_, numbers);
+  if (std::exchange(program_numbers_, numbers) != numbers) store_program_numbers();
 }
 
-void ProgramKeeper::store_program_number() {
+void ProgramKeeper::store_program_numbers() {
   try {
-    if (!program_number_) {  // input_program has replaced the choice.
+    if (program_numbers_.empty()) {  // input_program has replaced the choice.
       std::filesystem::remove(path_);
       return;
     }
-    posix::write_text_file(path_, fmt::format("{}\n", *program_number_),
+    posix::write_text_file(path_, fmt::format("{}\n", fmt::join(program_numbers_, " ")),
                            posix::FileAccess::everyone);
   } catch (const std::system_error& error) {
     spdlog::error("a restart may select another program: {}", error.what());

@@ -16,19 +16,19 @@ class ProgramKeeper {
   ProgramKeeper(const std::filesystem::path& state_directory, std::size_t track_index,
                 TrackId track_id);
 
-  [[nodiscard]] std::optional<std::uint16_t> get_program_number() const { return program_number_; }
+  [[nodiscard]] const std::vector<std::uint16_t>& get_program_numbers() const { return program_numbers_; }
   // Passes another origin's choice to `ingest`, and that of `ingest` to `origin` and the file. Call
   // it several times a second.
   void exchange_choices(ingest::Ingest& ingest, origin::Origin& origin);
 
  private:
-  void store_program_number();
+  void store_program_numbers();
 
   std::filesystem::path path_;
   std::size_t track_index_;
   TrackId track_id_;
-  std::optional<std::uint16_t> program_number_;
-  std::optional<std::uint16_t> peer_program_number_;
+  std::vector<std::uint16_t> program_numbers_;
+  std::vector<std::uint16_t> peer_program_numbers_;
 };
 
 }  // namespace fogrelay::server

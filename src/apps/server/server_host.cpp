@@ -274,7 +274,7 @@ void run_origin(OriginFile file) {
   std::vector<ProgramKeeper> program_keepers;
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
-    file.inputs[index].chosen_program_number = program_keepers.back().get_program_number();
+    file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
   }
 
   // An inactive origin discards its input, so a lone origin reads a file only once it is active.

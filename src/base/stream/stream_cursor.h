@@ -1,6 +1,8 @@
 // Selects the bytes of each played chunk that one reader receives.
 #pragma once
 
+#include <utility>
+
 #include "base/stream/player_output.h"
 
 namespace fogrelay::inline base {
@@ -8,8 +10,13 @@ namespace fogrelay::inline base {
 // A reader starts with the preamble of a random access point, and then receives every payload byte.
 class StreamCursor {
  public:
-  // The result is valid until the next call, and while `chunk` is.
-  [[nodiscard]] ByteView select_bytes(const PlayedChunk& chunk) {
+  // The result is valid until the next call, and while `chunk` is. `has_codec_headers` is true if
+  // chunk.preamble has any, which the reader then also receives after a discontinuity.
+  [[nodiscard]] ByteView select_bytes(const PlayedChunk& chunk, bool has_codec_headers = false) {
+    follows_discontinuity_ |= chunk.is_discontinuity;
+    if (chunk.random_access_offset && std::exchange(follows_discontinuity_, false) && has_codec_headers) {
+      handle_skip();
+    }
     if (state_ == State::playing || !chunk.random_access_offset) {
       return state_ == State::waiting ? ByteView{} : chunk.payload;
     }
@@ -37,6 +44,7 @@ class StreamCursor {
  private:
   enum class State : std::uint8_t { waiting, playing, recovering };
   State state_ = State::waiting;
+  bool follows_discontinuity_ = false;  // Since the last random access point.
   Bytes buffer_;
 };
 

@@ -75,9 +75,7 @@ class ThreadedIngest final : public Ingest {
       for (const std::size_t index : track_indices) {
         pipelines_[index] = &reader.splitter.add_pipeline(create_input_handler(tracks, index),
                                                           tracks[index].program_number);
-        if (const auto number = tracks[index].chosen_program_number) {
-          pipelines_[index]->set_chosen_program(*number);
-        }
+        pipelines_[index]->set_chosen_programs(tracks[index].chosen_program_numbers);
         if (tracks[index].adds_aac_audio) pipelines_[index]->enable_aac_insertion();
       }
     }
@@ -97,12 +95,12 @@ class ThreadedIngest final : public Ingest {
     for (const auto& [key, value] : totals.values) sink.add_metric(key.first, key.second, value);
   }
 
-  void set_chosen_program(std::size_t track_index, std::uint16_t program_number) override {
-    pipelines_.at(track_index)->set_chosen_program(program_number);
+  void set_chosen_programs(std::size_t track_index, const std::vector<std::uint16_t>& numbers) override {
+    pipelines_.at(track_index)->set_chosen_programs(numbers);
   }
-  [[nodiscard]] std::optional<std::uint16_t> get_chosen_program(
+  [[nodiscard]] std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const override {
-    return pipelines_.at(track_index)->get_chosen_program();
+    return pipelines_.at(track_index)->get_chosen_programs();
   }
   void set_preferred_encoder(std::size_t track_index, const std::string& address) override {
     pipelines_.at(track_index)->set_preferred_encoder(address);

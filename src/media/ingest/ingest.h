@@ -26,8 +26,8 @@ struct IngestOptions {
   Bitrate match_clock_rate = Bitrate::from_mbps(4);  // Includes transport stream overhead.
   bool loop_file = false;
   std::optional<std::uint16_t> program_number;  // nullopt: the first program that is present.
-  // An earlier choice, for a track without program_number: see InputPipeline::set_chosen_program.
-  std::optional<std::uint16_t> chosen_program_number;
+  // Earlier choices, for a track without program_number: see InputPipeline::set_chosen_programs.
+  std::vector<std::uint16_t> chosen_program_numbers;
   std::string stream_name;  // Tracks with the same name are renditions of one stream.
   // Off by default, because the output is then no longer the encoder's bytes, and has 220 kbit/s
   // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
@@ -50,8 +50,8 @@ class Ingest {
   virtual ~Ingest() = default;  // Joins the ingest threads. No callback runs afterwards.
   virtual void collect_metrics(MetricSink& sink) const = 0;  // Thread-safe.
   // The following are thread-safe; see InputPipeline.
-  virtual void set_chosen_program(std::size_t track_index, std::uint16_t program_number) = 0;
-  [[nodiscard]] virtual std::optional<std::uint16_t> get_chosen_program(
+  virtual void set_chosen_programs(std::size_t track_index, const std::vector<std::uint16_t>& numbers) = 0;
+  [[nodiscard]] virtual std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const = 0;
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;

@@ -12,6 +12,8 @@ namespace fogrelay::ingest {
 namespace {
 
 constexpr std::size_t max_sender_count = 8;
+// They must fit into an OriginStatus. A further choice replaces the oldest fallback.
+constexpr std::size_t max_chosen_program_count = 4;
 // A dead sender's last packets can arrive after its successor's first ones, for example from the
 // SRT receive buffer. A new sender's packets are kept for that long. Those of a running backup are
 // not, because they would repeat what has been relayed.
@@ -86,17 +88,19 @@ void InputPipeline::set_preferred_encoder(const std::string& address) {
   preferred_address_ = address;
 }
 
-void InputPipeline::set_chosen_program(std::uint16_t program_number) {
+void InputPipeline::set_chosen_programs(const std::vector<std::uint16_t>& numbers) {
   const std::scoped_lock lock(mutex_);
-  chosen_program_number_ = program_number;
-  std::erase(preferred_program_numbers_, program_number);
-  preferred_program_numbers_.insert(preferred_program_numbers_.begin(), program_number);
-  for (auto& [name, sender] : senders_) apply_program_choice(sender);
+  if (program_number_) return;
+  std::vector<std::uint16_t>& choices = preferred_program_numbers_;
+  for (const std::uint16_t number : numbers) std::erase(choices, number);
+  choices.insert(choices.begin(), numbers.begin(), numbers.end());
+  choices.resize(std::min(choices.size(), max_chosen_program_count));
+  apply_program_choices();
 }
 
-std::optional<std::uint16_t> InputPipeline::get_chosen_program() const {
+std::vector<std::uint16_t> InputPipeline::get_chosen_programs() const {
   const std::scoped_lock lock(mutex_);
-  return program_number_ ? std::nullopt : chosen_program_number_;
+  return preferred_program_numbers_;
 }
 
 std::vector<EncoderStatus> InputPipeline::list_encoders(TimePoint now) const {
@@ -143,7 +147,8 @@ void InputPipeline::add_input(TimePoint now, const std::string& sender_name,
   now = clock_.advance_time(now);
   NamedSender& named_sender = find_or_add_sender(now, sender_name);
   std::invoke(add_to_sender, named_sender.second, now, bytes);
-  apply_program_choice(named_sender.second);  // `bytes` may have changed its PAT.
+  // `bytes` may have changed its PAT.
+  named_sender.second.set_preferred_programs(preferred_program_numbers_);
   report_invalid_input(now, named_sender);
   process_queue(now, named_sender);
 }
@@ -158,7 +163,7 @@ InputPipeline::NamedSender& InputPipeline::find_or_add_sender(TimePoint now,
     }));
   }
   const auto [sender, is_new] = senders_.try_emplace(sender_name, now, program_number_);
-  if (is_new) sender->second.set_preferred_program(chosen_program_number_);
+  if (is_new) sender->second.set_preferred_programs(preferred_program_numbers_);
   return *sender;
 }
 
@@ -203,10 +208,8 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
   scan_packets(now, sender.take_queued_packets());
 }
 
-void InputPipeline::apply_program_choice(InputSender& sender) const {
-  const std::vector<std::uint16_t> listed_numbers = sender.get_filter().get_listed_numbers();
-  const auto number = std::ranges::find_first_of(preferred_program_numbers_, listed_numbers);
-  if (number != preferred_program_numbers_.end()) sender.set_preferred_program(*number);
+void InputPipeline::apply_program_choices() {
+  for (auto& [name, sender] : senders_) sender.set_preferred_programs(preferred_program_numbers_);
 }
 
 // A stream with one program is no choice among channels, and may be only a test signal.
@@ -215,14 +218,12 @@ void InputPipeline::follow_active_program() {
   const std::optional<std::uint16_t> number = filter.get_selected_number();
   if (program_number_ || !number || !filter.is_multiplex()) return;
   if (std::ranges::count(preferred_program_numbers_, *number) == 0) {
+    if (preferred_program_numbers_.size() == max_chosen_program_count) {
+      preferred_program_numbers_.erase(preferred_program_numbers_.begin() + 1);
+    }
     preferred_program_numbers_.push_back(*number);
+    apply_program_choices();
   }
-  chosen_program_number_ = *std::ranges::find_if(preferred_program_numbers_, [&](auto candidate) {
-    return candidate == *number || std::ranges::any_of(senders_, [&](const NamedSender& sender) {
-             return std::ranges::count(sender.second.get_filter().get_listed_numbers(), candidate) >
-                    0;
-           });
-  });
   if (std::exchange(logged_program_number_, number) != number) {
     spdlog::info("relaying program {} of the programs {}; input_program selects another", *number,
                  fmt::join(filter.get_listed_numbers(), ", "));

@@ -42,11 +42,11 @@ class InputPipeline {
   // The sender that EncoderStatus::matches_address selects takes over at a keyframe, once it has
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
-  // The program that each sender relays if its PAT lists it. An active sender of a multiplex that
-  // does not list it adds a fallback. With the constructor's `program_number`, there is no choice.
-  void set_chosen_program(std::uint16_t program_number);
-  // Returns a fallback only while no sender lists an earlier choice.
-  [[nodiscard]] std::optional<std::uint16_t> get_chosen_program() const;
+  // Each sender relays the first of the chosen programs that its PAT lists. An active sender of a
+  // multiplex that lists none appends its own. `numbers` take precedence over earlier choices. With
+  // the constructor's `program_number`, there is no choice.
+  void set_chosen_programs(const std::vector<std::uint16_t>& numbers);
+  [[nodiscard]] std::vector<std::uint16_t> get_chosen_programs() const;
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;
   [[nodiscard]] std::vector<std::string> describe_browser_limits()
       const;  // Of the relayed program.
@@ -62,7 +62,7 @@ class InputPipeline {
   NamedSender& find_or_add_sender(TimePoint now, const std::string& sender_name);
   void report_invalid_input(TimePoint now, NamedSender& named_sender);
   void process_queue(TimePoint now, NamedSender& named_sender);
-  void apply_program_choice(InputSender& sender) const;
+  void apply_program_choices();
   [[nodiscard]] bool can_take_over(TimePoint now, const InputSender& standby) const;
   [[nodiscard]] bool is_switch_due(TimePoint now, const NamedSender& standby);
   void record_standby_resumption(TimePoint now, const InputSender& standby);
@@ -77,7 +77,6 @@ class InputPipeline {
   mutable std::mutex mutex_;
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
-  std::optional<std::uint16_t> chosen_program_number_;
   std::vector<std::uint16_t> preferred_program_numbers_;  // All choices, by descending priority.
   std::optional<std::uint16_t> logged_program_number_;
   ReadingClock clock_;  // Of all times below, and of the senders.

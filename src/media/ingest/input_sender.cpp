@@ -58,8 +58,8 @@ void InputSender::handle_timeout(TimePoint now) {
   }
 }
 
-void InputSender::set_preferred_program(std::optional<std::uint16_t> program_number) {
-  if (!filter_.set_preferred_number(program_number)) return;
+void InputSender::set_preferred_programs(const std::vector<std::uint16_t>& numbers) {
+  if (!filter_.set_preferred_numbers(numbers)) return;
   queue_.clear();
   queued_size_ = 0;
   header_repeater_ = {};

@@ -33,8 +33,8 @@ class InputSender {
   void add_datagram(TimePoint now, ByteView datagram);  // With or without an RTP header.
   void handle_timeout(TimePoint now);
 
-  // See ProgramFilter::set_preferred_number.
-  void set_preferred_program(std::optional<std::uint16_t> program_number);
+  // See ProgramFilter::set_preferred_numbers.
+  void set_preferred_programs(const std::vector<std::uint16_t>& numbers);
   // True if the queue does not start with the sender's first packet.
   [[nodiscard]] bool has_earlier_packets() const { return has_earlier_packets_; }
   // The sender becomes the active one: see HeaderRepeater.

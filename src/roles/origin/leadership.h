@@ -37,6 +37,8 @@ class Leadership {
 
   [[nodiscard]] OriginRole get_role() const { return role_; }
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
+  // True if the election has lost its data, so that get_epoch() may not be the newest.
+  [[nodiscard]] bool has_empty_register() const { return has_empty_register_; }
   // True if the peer has caught up, and has accepted this origin's epoch.
   [[nodiscard]] bool has_voted(const OriginStatus& peer) const;
   // True if this origin leads, and another one has the input of more tracks.

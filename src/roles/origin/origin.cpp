@@ -125,19 +125,19 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
   [[nodiscard]] bool is_active() const override { return leadership_.is_active(now_); }
 
-  void set_input_program(TrackId track_id, std::uint16_t program_number) override {
-    input_programs_[track_id] = program_number;
+  void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) override {
+    input_programs_[track_id] = numbers;
   }
 
-  [[nodiscard]] std::optional<std::uint16_t> find_peer_program(TrackId track_id) const override {
-    std::optional<std::uint16_t> program_number;
+  [[nodiscard]] std::vector<std::uint16_t> get_peer_programs(TrackId track_id) const override {
+    std::vector<std::uint16_t> numbers;
     for (const OriginLink& peer : peers_.get_links()) {
       const OriginStatus* status = peer.find_track_status(track_id);
-      if (status == nullptr || !status->input_program || !peer.is_responsive(now_)) continue;
-      if (status->role == OriginRole::leader && !is_active()) return status->input_program;
-      if (!input_programs_.contains(track_id)) program_number = status->input_program;
+      if (status == nullptr || status->input_programs.empty() || !peer.is_responsive(now_)) continue;
+      if (status->role == OriginRole::leader && !is_active()) return status->input_programs;
+      if (!input_programs_.contains(track_id)) numbers = status->input_programs;
     }
-    return program_number;
+    return numbers;
   }
 
   [[nodiscard]] std::optional<ByteView> find_stored_chunk(TrackId track_id,
@@ -229,7 +229,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         ++chunk_count;
       }
     }
-    if (is_replicated() && chunk_count == 0) unverified_epoch_ = 0;
+    has_lost_disk_ = is_replicated() && chunk_count == 0;
+    if (has_lost_disk_) unverified_epoch_ = 0;
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);
   }
 
@@ -325,8 +326,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       health.input_count += publisher.get_input().has_input(now) ? 1 : 0;
       has_expired_chunk |= publisher.has_expired_chunk(now);
     }
-    if (unverified_epoch_) verify_log(now, health.has_caught_up);
+    const bool was_recovering = leadership_.get_role() == OriginRole::recovering;
     leadership_.update_role(now, health);
+    if (unverified_epoch_) verify_log(now, health.has_caught_up, was_recovering);
     if (leadership_.get_role() == OriginRole::leader && has_expired_chunk) {
       leadership_.resign_epoch(now, is_replicated()
                                         ? "a chunk was not durable on two origins in time"
@@ -339,15 +341,19 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   // An origin that has lost its disk votes with a single peer, so that the stream continues. The
   // chunks that it shared only with the third origin are then unknown until that one answers.
-  void verify_log(TimePoint now, bool has_caught_up) {
-    const bool is_recovering = leadership_.get_role() == OriginRole::recovering;
-    if (is_recovering) unverified_epoch_ = leadership_.get_epoch();
+  void verify_log(TimePoint now, bool has_caught_up, bool is_recovering) {
+    if (is_recovering && has_lost_disk_) unverified_epoch_ = leadership_.get_epoch();
     const std::size_t peer_count = leadership_.count_responsive_peers(now);
     if (!has_caught_up || peer_count == 0) return;
+    // The newest epoch's leader has every published chunk, also after it has resigned.
+    const std::uint32_t epoch = leadership_.get_status(now).epoch;
     const bool follows_leader =
-        is_recovering && std::ranges::any_of(peers_.get_links(), [&](const OriginLink& peer) {
-          return peer.is_responsive(now) && peer.status.role == OriginRole::leader &&
-                 peer.status.epoch == leadership_.get_status(now).epoch;
+        is_recovering && epoch != 0 &&
+        std::ranges::any_of(peers_.get_links(), [&](const OriginLink& peer) {
+          const OriginStatus& status = peer.status;
+          const bool has_led = status.role == OriginRole::leader ||
+                               (status.ended_epoch == epoch && !leadership_.has_empty_register());
+          return peer.is_responsive(now) && status.epoch == epoch && has_led;
         });
     const bool is_new_cluster =
         !is_recovering && std::ranges::all_of(log_.get_tracks(), [](const auto& entry) {
@@ -355,6 +361,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         });
     if (peer_count == peers_.get_links().size() || follows_leader || is_new_cluster) {
       unverified_epoch_.reset();
+      has_lost_disk_ = false;
     }
   }
 
@@ -416,6 +423,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       ended_mask >>= 1;
     }
     for (const EpochStart& start : status.epoch_starts) log.observe_epoch_start(start);
+    // Both origins of the quorum remember it, so that the restart of one does not clear it.
+    if (status.role != OriginRole::recovering) {
+      unverified_epoch_ = std::max(unverified_epoch_, status.unverified_epoch);
+    }
     pager_.handle_status(link_index, status, log);
     advance_state(now);
   }
@@ -435,12 +446,20 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     advance_state(now);
   }
 
+  // True if the edge has more of this term's epoch than this process can have sent it.
+  [[nodiscard]] bool is_epoch_repeated(const OriginPoll& poll, bool is_first_poll) const {
+    const auto is_foreign = [&](SequenceNumber reported, SequenceNumber latest) {
+      return reported.get_epoch() == term_.value().epoch && (is_first_poll || reported > latest);
+    };
+    return is_foreign(poll.catalog_version, peers_.get_catalog_store().get_catalog().version) ||
+           is_foreign(poll.latest_sequence, log_.get_track(poll.track_id).get_published_sequence());
+  }
+
   // Edges outlive an origin's disk, so they guard against a lost log and a clock that was set back.
   void handle_edge_poll(TimePoint now, const OriginPoll& poll) override {
     overload_.merge_ages(now, poll.overload);
-    // No edge has had this epoch from a lone origin yet, so an earlier process used it too.
-    if (!std::exchange(has_served_edge_, true) && !is_replicated() && term_ &&
-        std::max(poll.catalog_version, poll.latest_sequence).get_epoch() == term_->epoch) {
+    if (const bool is_first_poll = !std::exchange(has_served_edge_, true);
+        !is_replicated() && term_ && is_epoch_repeated(poll, is_first_poll)) {
       leadership_.resign_epoch(now, "an edge has its chunks from before a step of the clock");
     }
     leadership_.observe_epoch(now, poll.catalog_version.get_epoch());
@@ -460,10 +479,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     const TrackLog& log = log_.get_track(track_id);
     status.published_sequence = log.get_published_sequence();
     status.retained_sequence = log.get_retained_sequence();
-    status.has_unverified_log =
-        unverified_epoch_ && log.get_retained_sequence().get_epoch() <= *unverified_epoch_;
+    if (log.get_retained_sequence().get_epoch() <= unverified_epoch_) {
+      status.unverified_epoch = unverified_epoch_;
+    }
     status.ended_epoch = ended_epoch_;
-    if (const auto* number = find_value(input_programs_, track_id)) status.input_program = *number;
+    if (const auto* numbers = find_value(input_programs_, track_id)) status.input_programs = *numbers;
     status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
@@ -477,11 +497,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   [[nodiscard]] OriginStatus get_reader_status(TimePoint now, TrackId track_id) const override {
     OriginStatus status = get_status(now, track_id);
-    std::size_t verified_count = status.has_unverified_log ? 0 : 1;
+    std::size_t verified_count = status.unverified_epoch ? 0 : 1;
     for (const OriginLink& peer : peers_.get_links()) {
       const OriginStatus* peer_status = peer.find_track_status(track_id);
       if (peer_status == nullptr || !peer.is_responsive(now)) continue;
-      verified_count += peer_status->has_unverified_log ? 0 : 1;
+      verified_count += peer_status->unverified_epoch ? 0 : 1;
       if (peer_status->chain_end && peer_status->epoch == status.epoch) {
         status.chain_end = {std::max(peer_status->chain_end->sequence, status.published_sequence),
                             now - peer.answered_time + peer_status->chain_end->age};
@@ -519,11 +539,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::map<TrackId, TrackPublisher> publishers_;        // None for a track that is only replicated.
   std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
   std::map<TrackId, std::size_t> ladder_indices_;
-  std::map<TrackId, std::uint16_t> input_programs_;
+  std::map<TrackId, std::vector<std::uint16_t>> input_programs_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;
   // Published chunks up to this epoch may be unknown; see verify_log.
   std::optional<std::uint32_t> unverified_epoch_;
+  bool has_lost_disk_ = false;  // Otherwise, unverified_epoch_ is from another origin.
   bool has_served_edge_ = false;
   Generation catalog_generation_ = 0;
   std::tuple<OriginRole, std::uint32_t, bool> announced_summary_;

@@ -68,14 +68,13 @@ class Origin : public Node {
   // These two throw std::invalid_argument for a track that is not configured.
   virtual void handle_input(TimePoint now, TrackId track_id, InputData input) = 0;
   virtual void set_contract(TrackId track_id, const StreamContract& contract) = 0;
-  // True while this origin leads and reaches a quorum. A standby discards its input; a lone origin
-  // becomes active within 1.5 s of its start.
+  // True while this origin leads and reaches a quorum. A lone origin becomes active within 1.5 s of its start.
   [[nodiscard]] virtual bool is_active() const = 0;
-  // Tells the other origins which program of a multiplex the ingest has chosen for the track.
-  virtual void set_input_program(TrackId track_id, std::uint16_t program_number) = 0;
+  // Tells the other origins which programs of a multiplex the ingest has chosen for the track.
+  virtual void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) = 0;
   // The choice of the leader, if that is another origin and has one. Otherwise, unless this origin
   // has a choice of its own, that of any other origin.
-  [[nodiscard]] virtual std::optional<std::uint16_t> find_peer_program(TrackId track_id) const = 0;
+  [[nodiscard]] virtual std::vector<std::uint16_t> get_peer_programs(TrackId track_id) const = 0;
   // The sealed chunk, if it is durable in this origin's log. Valid until the next non-const call.
   [[nodiscard]] virtual std::optional<ByteView> find_stored_chunk(
       TrackId track_id, SequenceNumber sequence) const = 0;

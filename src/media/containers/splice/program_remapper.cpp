@@ -90,12 +90,12 @@ void ProgramRemapper::update_mapping() {
   auto unassigned_streams = known_streams_;
   for (int similarity = max_similarity; similarity > 0; --similarity) {
     for (const ElementaryStream& stream : input.streams) {
-      const auto match = std::ranges::find_if(unassigned_streams, [&](const auto& entry) {
-        return get_similarity(stream, entry.second) == similarity;
+      const auto match = std::ranges::find_if(pid_order_, [&](std::uint16_t pid) {
+        const auto entry = unassigned_streams.find(pid);
+        return entry != unassigned_streams.end() && get_similarity(stream, entry->second) == similarity;
       });
-      if (match != unassigned_streams.end() &&
-          output_pids_.try_emplace(stream.pid, match->first).second) {
-        unassigned_streams.erase(match);
+      if (match != pid_order_.end() && output_pids_.try_emplace(stream.pid, *match).second) {
+        unassigned_streams.erase(*match);
       }
     }
   }

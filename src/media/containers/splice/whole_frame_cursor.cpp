@@ -3,11 +3,12 @@
 #include <utility>
 
 #include "media/containers/splice/stream_splicer.h"
+#include "media/containers/ts/video_headers.h"
 
 namespace fogrelay::containers {
 
 ByteView WholeFrameCursor::select_bytes(TimePoint now, const PlayedChunk& chunk) {
-  const ByteView bytes = cursor_.select_bytes(chunk);
+  const ByteView bytes = cursor_.select_bytes(chunk, has_parameter_sets(chunk.preamble));
   if (held_bytes_.empty() && (chunk.can_switch || !can_hold_)) return bytes;
   if (chunk.is_discontinuity) video_pid_.reset();
   std::size_t released_size = 0;

@@ -83,12 +83,10 @@ Bytes ProgramFilter::filter_packets(ByteView packets) {
   return std::exchange(output_, {});
 }
 
-bool ProgramFilter::set_preferred_number(std::optional<std::uint16_t> program_number) {
-  preferred_number_ = program_number;
-  if (requested_number_ || !selected_number_ || selected_number_ == program_number ||
-      find_entry(program_number) == nullptr) {
-    return false;
-  }
+bool ProgramFilter::set_preferred_numbers(const std::vector<std::uint16_t>& numbers) {
+  preferred_numbers_ = numbers;
+  const std::optional<std::uint16_t> number = find_preferred_number();
+  if (requested_number_ || !selected_number_ || !number || selected_number_ == number) return false;
   selected_number_.reset();
   return true;
 }
@@ -104,10 +102,10 @@ std::string ProgramFilter::explain_missing_program() const {
     return "it has no PAT that lists a program";
   }
   const std::string numbers = fmt::to_string(fmt::join(get_listed_numbers(), ", "));
-  if (!requested_number_ && find_entry(preferred_number_) != nullptr) {
+  if (const auto number = find_preferred_number(); number && !requested_number_) {
     return fmt::format(
         "program {}, which was chosen earlier, has no PMT; input_program selects another of {}",
-        *preferred_number_, numbers);
+        *number, numbers);
   }
   if (!requested_number_) {
     return fmt::format("its PAT lists the programs {}, and each is absent or scrambled", numbers);
@@ -212,8 +210,7 @@ void ProgramFilter::infer_tables() {
 }
 
 std::optional<std::uint16_t> ProgramFilter::select_program() const {
-  if (requested_number_ || find_entry(preferred_number_) != nullptr) {
-    const auto number = requested_number_ ? requested_number_ : preferred_number_;
+  if (const auto number = requested_number_ ? requested_number_ : find_preferred_number()) {
     return program_maps_.contains(*number) ? number : std::nullopt;
   }
   if (!is_multiplex()) {
@@ -242,6 +239,13 @@ std::optional<std::uint16_t> ProgramFilter::select_program() const {
     }
   }
   return audio_program_number;
+}
+
+std::optional<std::uint16_t> ProgramFilter::find_preferred_number() const {
+  for (const std::uint16_t number : preferred_numbers_) {
+    if (find_entry(number) != nullptr) return number;
+  }
+  return std::nullopt;
 }
 
 bool ProgramFilter::has_unlisted_stream() const {

@@ -24,9 +24,9 @@ class ProgramFilter {
   [[nodiscard]] std::optional<std::uint16_t> get_selected_number() const {
     return selected_number_;
   }
-  // Without a number in the constructor, selects this program whenever the PAT lists it, even if it
+  // Without a number in the constructor, selects the first of `numbers` that the PAT lists, even if it
   // is absent. Returns true if that ends the selection of another program.
-  bool set_preferred_number(std::optional<std::uint16_t> program_number);
+  bool set_preferred_numbers(const std::vector<std::uint16_t>& numbers);
   [[nodiscard]] bool is_multiplex() const { return entries_.size() > 1; }
   [[nodiscard]] std::vector<std::uint16_t> get_listed_numbers() const;  // In the order of the PAT.
   // Says why no program is selected.
@@ -57,11 +57,12 @@ class ProgramFilter {
   void insert_late_tables(ByteView retained_packets);
   void write_pat();
   void write_pmt();
+  [[nodiscard]] std::optional<std::uint16_t> find_preferred_number() const;
   void write_section(std::uint16_t pid, ByteView section);
   void write_packet(const TsPacket& packet, ByteView bytes);
 
   std::optional<std::uint16_t> requested_number_;
-  std::optional<std::uint16_t> preferred_number_;
+  std::vector<std::uint16_t> preferred_numbers_;
   std::optional<std::uint16_t> selected_number_;
   std::map<std::uint16_t, SectionAssembler> assemblers_{{pat_pid, {}}};  // By PID.
   std::map<std::uint8_t, PatSection> pat_sections_;                      // By section number.

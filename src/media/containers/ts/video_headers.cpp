@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "media/containers/ts/nal_unit.h"
+#include "media/containers/ts/pes_reader.h"
 
 namespace fogrelay::containers {
 namespace {
@@ -133,6 +134,15 @@ unsigned read_hevc_sps_id(BitReader& reader) {
 
 unsigned get_nal_type(Codec codec, ByteView unit) {
   return codec == Codec::h264 ? unit[0] & 0x1f : (unit[0] >> 1) & 0x3f;
+}
+
+bool has_parameter_sets(ByteView preamble) {
+  const std::optional<std::size_t> offset = find_video_frame_start(preamble);
+  if (!offset) return false;
+  PesReader reader;
+  ByteView bytes = reader.read_packet(parse_ts_packet(preamble.subspan(*offset, ts_packet_size))).stream_bytes;
+  const ByteView unit = take_nal_unit(bytes);
+  return !unit.empty() && (get_nal_type(Codec::h264, unit) == h264_sps || get_nal_type(Codec::hevc, unit) == hevc_vps);
 }
 
 ByteView find_sps(Codec codec, ByteView parameter_sets) {

@@ -34,6 +34,8 @@ struct AccessUnitStart {
 [[nodiscard]] unsigned get_nal_type(Codec codec, ByteView unit);
 // Returns the first SPS of `parameter_sets`, which is in Annex B format, or no bytes.
 [[nodiscard]] ByteView find_sps(Codec codec, ByteView parameter_sets);
+// True if the video PES packet of `preamble` starts with an H.264 SPS or an HEVC VPS.
+[[nodiscard]] bool has_parameter_sets(ByteView preamble);
 // `reader` is at the NAL unit header of an SPS.
 [[nodiscard]] unsigned read_hevc_sps_id(BitReader& reader);
 

@@ -7,6 +7,8 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
+// After all origins are lost. The chunks of the outage may be about to miss their deadline.
+constexpr Duration outage_poll_interval = 25ms;
 constexpr Duration answer_timeout = 1s;
 constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
@@ -62,7 +64,6 @@ Duration OriginFollower::get_clock_uncertainty(TimePoint now) const {
 }
 
 void OriginFollower::send_polls(TimePoint now) {
-  poll_time_ = now + poll_interval;
   const std::vector<OriginLink>& links = client_.get_links();
   const auto is_heard = [&](const OriginLink& link) {
     return link.status.role != OriginRole::recovering &&
@@ -87,6 +88,7 @@ void OriginFollower::send_polls(TimePoint now) {
       client_.send_poll(now, index, poll);
     }
   }
+  poll_time_ = now + (has_source || epoch_ == 0 ? poll_interval : outage_poll_interval);
 }
 
 void OriginFollower::add_catalog_tracks(TimePoint now) {

@@ -32,7 +32,17 @@ class DecoderFeedTest : public testing::Test {
     feed.start_rendition(track_id = {id});
     calls += "rendition ";
   }
+  void add_keyframe(ByteView preamble, ByteView payload) {
+    sequence = sequence.get_next();
+    feed.add_chunk({}, {.sequence = sequence,
+                        .payload = payload,
+                        .random_access_offset = 0,
+                        .preamble = preamble,
+                        .track_id = track_id,
+                        .can_switch = can_switch});
+  }
   void record_frames(ByteView packets) {
+    append_bytes(output, packets);
     for_each_packet(packets, [this](ByteView packet) {
       if (const auto dts = read_dts(parse_ts_packet(packet))) {
         calls += std::to_string(*dts / frame_duration) + " ";
@@ -46,6 +56,7 @@ class DecoderFeedTest : public testing::Test {
   bool can_switch = false;
   bool is_discontinuity = false;
   std::string calls;
+  Bytes output;
   DecoderFeed feed{{.handle_data = [this](ByteView packets) { record_frames(packets); },
                     .handle_discontinuity = [this] { calls += "discontinuity "; }}};
 };
@@ -60,6 +71,36 @@ TEST_F(DecoderFeedTest, RenditionCallbackSeparatesTheRenditionsAndAStoppedOneIsA
   start_rendition(0);
   add_frames({25, 26}, true);
   EXPECT_EQ(calls, "rendition 0 1 2 rendition 3 4 rendition discontinuity 25 ");
+}
+
+TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinuity) {
+  add_frames({0}, true);
+  std::int64_t index = 0;
+  for (const bool follows_discontinuity : {true, false}) {
+    is_discontinuity = follows_discontinuity;
+    add_frames({++index});
+    output.clear();
+    const std::int64_t pts = ++index * frame_duration;
+    const Bytes preamble = join_bytes({builder.build_tables(), builder.build_video(pts, h264_parameter_sets)});
+    add_keyframe(preamble, builder.build_video(pts, h264_idr_slice));
+    add_frames({++index});
+    EXPECT_EQ(!std::ranges::search(output, h264_parameter_sets).empty(), follows_discontinuity);
+  }
+}
+
+TEST_F(DecoderFeedTest, SimilarStreamsWithDescendingPidsKeepTheirPidsAtASwitch) {
+  can_switch = true;
+  builder.audio_pid = 0x120;
+  const Bytes pmt_body = join_bytes({{0xe1, 0, 0xf0, 0}, {0x1b, 0xe1, 0, 0xf0, 0}, {0x0f, 0xe1, 0x20, 0xf0, 0}, {0x0f, 0xe1, 0x10, 0xf0, 0}});
+  for (const std::uint16_t id : {0, 1}) {
+    start_rendition(id);
+    add_keyframe(builder.build_tables(pmt_body), join_bytes({builder.build_video(id * frame_duration, h264_keyframe), builder.build_audio(id * frame_duration)}));
+  }
+  start_rendition(0);
+  std::map<std::uint16_t, int> packet_counts;
+  for_each_packet(output, [&](ByteView packet) { ++packet_counts[parse_ts_packet(packet).pid]; });
+  EXPECT_EQ(packet_counts[0x120], 2);
+  EXPECT_EQ(packet_counts[0x110], 0);
 }
 
 TEST_F(DecoderFeedTest, AGapIsADiscontinuityUnlessASkipReportsIt) {

@@ -1,6 +1,5 @@
 // What several senders of one input relay: which sender, which program, and with which headers.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 #include <set>
@@ -83,15 +82,15 @@ TEST_F(SenderSelectionTest, ASenderThatConnectsDuringAnOutageKeepsTheProgram) {
 }
 
 TEST_F(SenderSelectionTest, FollowsAnEarlierChoiceUnlessThePatOmitsIt) {
-  pipeline.set_chosen_program(1);
+  pipeline.set_chosen_programs({1});
   send_multiplex("encoder", 3s, 1);
   EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
 
   programs = {create_program(2, {2, 3}), create_program(3, {2, 3})};
   send_multiplex("encoder", 2s, 0);
-  EXPECT_EQ(pipeline.get_chosen_program(), 2);
+  EXPECT_THAT(pipeline.get_chosen_programs(), ElementsAre(1, 2));
 
-  pipeline.set_chosen_program(3);
+  pipeline.set_chosen_programs({3});
   output = {};
   send_multiplex("encoder", 1s, 0);
   EXPECT_THAT(list_output_pids(), ElementsAre(containers::pat_pid, 0x300, 0x1000));
@@ -105,7 +104,7 @@ TEST_F(SenderSelectionTest, ABackupWithOtherProgramNumbersKeepsTheProgramOfThePr
     programs.swap(other_programs);
     send_multiplex("backup", 2s, 0);
     EXPECT_THAT(list_output_pids(), Contains(0x200));
-    EXPECT_EQ(pipeline.get_chosen_program(), is_disconnected ? 2 : 1);
+    EXPECT_THAT(pipeline.get_chosen_programs(), ElementsAre(1, 2));
 
     programs.swap(other_programs);
     pipeline.remove_sender("backup");
@@ -113,11 +112,23 @@ TEST_F(SenderSelectionTest, ABackupWithOtherProgramNumbersKeepsTheProgramOfThePr
     send_multiplex("primary", 2s, 0);
     EXPECT_THAT(list_output_pids(), Contains(0x100));
     EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
-    EXPECT_EQ(pipeline.get_chosen_program(), 1);
+    EXPECT_THAT(pipeline.get_chosen_programs(), ElementsAre(1, 2));
   }
 }
 
-// Expected to fail: journal/bugs/restart-on-backup-changes-channel.md
+TEST_F(SenderSelectionTest, APrimaryThatReturnsAfterAFallbackKeepsItsFirstDatagram) {
+  std::vector<TsBuilder> other_programs{create_program(2, {2, 3}), create_program(3, {2, 3})};
+  send_multiplex("primary", 2s, 0);
+  pipeline.remove_sender("primary");
+  programs.swap(other_programs);
+  send_multiplex("backup", 2s, 0);
+  pipeline.remove_sender("backup");
+  output = {};
+  TsBuilder& primary = other_programs.front();
+  pipeline.add_bytes(now, "primary", join_bytes({primary.build_tables(), build_frame(primary)}));
+  EXPECT_EQ(output.preambles.size(), 1U);
+}
+
 TEST_F(SenderSelectionTest, ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfThePrimary) {
   std::vector<TsBuilder> other_programs{create_program(2, {2, 3}), create_program(3, {2, 3})};
   send_multiplex("primary", 2s, 0);
@@ -126,15 +137,16 @@ TEST_F(SenderSelectionTest, ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfT
   send_multiplex("backup", 2s, 0);
 
   InputPipeline restarted_pipeline{output.get_handler()};
-  restarted_pipeline.set_chosen_program(pipeline.get_chosen_program().value());
+  restarted_pipeline.set_chosen_programs(pipeline.get_chosen_programs());
+  output = {};
   run_for(2s, [&] {
     for (TsBuilder& program : other_programs) {
       restarted_pipeline.add_bytes(now, "primary", program.build_tables());
       restarted_pipeline.add_bytes(now, "primary", build_frame(program));
     }
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted_pipeline.get_chosen_program(), 1),
-                          "get_chosen_program");
+  EXPECT_THAT(list_output_pids(), Contains(0x100));
+  EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
 }
 
 TEST_F(SenderSelectionTest, SelectsTheFirstProgramAtEachPhaseOfSlowTablesEvenIfOnePmtIsLost) {

@@ -64,6 +64,18 @@ TEST_F(FailoverTest, OnlyAPublishingLeaderConfirmsAnEdgesLatestChunk) {
   EXPECT_LT(edge.get_local_time() - edge.follower->get_confirmation_time(), 150ms);
 }
 
+TEST_F(FailoverTest, EdgeCatchesUpWithin40MsOfTheEndOfAPartition) {
+  for (const Duration duration : {1010ms, 1040ms, 1070ms}) {
+    cluster_.set_isolated(origin_count, true);
+    cluster_.run_for(duration);
+    cluster_.set_isolated(origin_count, false);
+    const SequenceNumber sequence = cluster_.get_published_chunks().back()->header.sequence;
+    cluster_.run_for(40ms);
+    EXPECT_TRUE(cluster_.get_edge(0).received_chunks.contains(sequence));
+    cluster_.run_for(1s);
+  }
+}
+
 TEST_F(FailoverTest, FencesPausedLeader) {
   cluster_.set_paused(leader_, true);
   cluster_.run_for(8s);

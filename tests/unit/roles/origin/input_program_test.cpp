@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "test_cluster.h"
 
@@ -11,16 +11,16 @@ TEST(InputProgramTest, StandbysLearnTheLeadersProgramAndAnOriginWithoutOneLearns
   const TrackId track_id = cluster.options.track_id;
   Origin& leader = *cluster.get_host(cluster.get_leader_index()).origin;
   Origin& standby = *cluster.get_host((cluster.get_leader_index() + 1) % 3).origin;
-  EXPECT_EQ(standby.find_peer_program(track_id), std::nullopt);
+  EXPECT_THAT(standby.get_peer_programs(track_id), testing::IsEmpty());
 
-  standby.set_input_program(track_id, 2);
+  standby.set_input_programs(track_id, {2});
   cluster.run_for(200ms);
-  EXPECT_EQ(leader.find_peer_program(track_id), 2);
+  EXPECT_THAT(leader.get_peer_programs(track_id), testing::ElementsAre(2));
 
-  leader.set_input_program(track_id, 1);
+  leader.set_input_programs(track_id, {3, 1});
   cluster.run_for(200ms);
-  EXPECT_EQ(leader.find_peer_program(track_id), std::nullopt);
-  EXPECT_EQ(standby.find_peer_program(track_id), 1);
+  EXPECT_THAT(leader.get_peer_programs(track_id), testing::IsEmpty());
+  EXPECT_THAT(standby.get_peer_programs(track_id), testing::ElementsAre(3, 1));
 }
 
 }  // namespace

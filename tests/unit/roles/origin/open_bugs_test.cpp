@@ -23,18 +23,19 @@ TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
 }
 
 // journal/bugs/fetch-refused-without-input.md
-TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown) {
+TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown) {
   TestCluster cluster{{.origin_count = 3}};
   cluster.run_for(4s);
   for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
   cluster.run_for(3s);
   ASSERT_EQ(cluster.read_log(0).error, "");
+  ASSERT_EQ(cluster.get_leader_index(), 0U);
+  cluster.kill_origin(0, fakes::DiskState::kept);
   cluster.kill_origin(1, fakes::DiskState::empty);
-  cluster.kill_origin(2, fakes::DiskState::kept);
   cluster.run_for(3s);
   cluster.start_node(1);
   cluster.run_for(100s);
-  const std::string copy_error = cluster.read_log(0).error;
+  const std::string copy_error = cluster.read_log(2).error;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_error, ""), "caught up");
 }
 

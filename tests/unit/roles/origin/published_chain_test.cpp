@@ -228,9 +228,28 @@ TEST_F(PublishedChainTest, CopyFailsUntilTheOnlyHolderOfPublishedChunksReturns) 
   EXPECT_LT(cluster_.now - cluster_.get_published_chunks().back()->input_time, 1s);
   EXPECT_NE(cluster_.read_log(standby_).error, "");
   EXPECT_NE(cluster_.read_log(other_standby_).error, "");
+  for (const fakes::DiskState state : {fakes::DiskState::kept, fakes::DiskState::empty}) {
+    cluster_.kill_origin(other_standby_, state);
+    cluster_.start_node(other_standby_);
+    cluster_.run_for(3s);
+    EXPECT_NE(cluster_.read_log(other_standby_).error, "");
+  }
   cluster_.start_node(leader_);
   for (std::size_t index = 0; index < origin_count; ++index) {
     expect_copy_has(cluster_.read_log(index), received_sequences);
+  }
+}
+
+TEST_F(PublishedChainTest, CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown) {
+  set_input_enabled(false);
+  cluster_.run_for(3s);
+  cluster_.kill_origin(standby_, fakes::DiskState::empty);
+  cluster_.kill_origin(other_standby_, fakes::DiskState::kept);
+  cluster_.run_for(3s);
+  cluster_.start_node(standby_);
+  cluster_.run_for(3s);
+  for (const std::size_t index : {leader_, standby_}) {
+    expect_copy_has(cluster_.read_log(index), list_received_sequences(cluster_));
   }
 }
 
@@ -407,6 +426,22 @@ TEST(LoneOriginChainTest, NewEdgeLearnsTheStartOfAnEpochWhoseFirstChunkHasExpire
   EXPECT_THAT(
       cluster.get_edge(0).epoch_predecessors,
       testing::Contains(std::pair{first_header.sequence.get_epoch(), first_header.predecessor}));
+}
+
+TEST(LoneOriginChainTest, LeavesAnEpochOfWhichALaterEdgeHasMoreChunks) {
+  TestCluster cluster{{}};
+  cluster.run_for(10s);
+  const double old_epoch = cluster.get_host(0).get_metric("origin_epoch");
+  cluster.kill_origin(0, fakes::DiskState::empty);
+  cluster.set_isolated(2, true);
+  cluster.get_host(0).wall_clock_error = -10s;
+  cluster.get_host(0).receives_input = false;
+  for (const std::size_t index : {0, 1}) cluster.start_node(index);
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.get_host(0).get_metric("origin_epoch"), old_epoch);
+  cluster.set_isolated(2, false);
+  cluster.run_for(3s);
+  EXPECT_GT(cluster.get_host(0).get_metric("origin_epoch"), old_epoch);
 }
 
 TEST(LoneOriginChainTest, LeavesAnEpochThatItsFirstEdgeAlreadyKnows) {
