@@ -2,7 +2,8 @@
 
 Status: open. Area: Ingest and players.
 
-A code review listed both (K17). No fix was built.
+A code review listed both (K17). No fix is possible that keeps the documented usage: the datagrams of the test below are exactly those
+of a backup that starts after its primary has failed, which must take over.
 
 UDP and RTP have nothing by which a backup differs from a stranger. Accepting only the first address would end backups
 and reconnections from another address, and a source address can be forged. A list of addresses would be an option that

@@ -8,8 +8,7 @@ and 3. After a takeover and the return to the primary, viewers got its program 2
 
 **Cause.** `InputPipeline` had one choice, which the active sender's fallback selection overwrote for all senders.
 
-**Fix.** The pipeline keeps all choices in order, and each sender relays the first that its PAT lists. That also covers a
-PAT that omits the program briefly. A fallback is stored, and passed to other origins, only while no sender lists an
-earlier choice. [A restart in that interval](restart-on-backup-changes-channel.md) still loses the earlier one.
+**Fix.** The pipeline keeps all choices in order, and each sender relays the first that its PAT lists.
+The list [outlasts a restart](restart-on-backup-changes-channel.md).
 
 **Test.** `SenderSelectionTest.ABackupWithOtherProgramNumbersKeepsTheProgramOfThePrimary`.

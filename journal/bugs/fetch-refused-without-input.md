@@ -5,12 +5,17 @@ Status: open. Area: Origin.
 **Found by** a model tester (`fetch_refused_without_input.py`): exit code 1 after 100 s, although the survivor had every
 chunk. A regression of [fetch-succeeds-with-missing-chunks](fetch-succeeds-with-missing-chunks.md).
 
-**Cause.** `has_unverified_log` is cleared when the third origin answers, or when the unverified epoch's chunks expire.
+**Cause.** A log stayed unverified until the third origin answered, or until the unverified epoch's chunks expired.
 Expiry follows stream time, which does not advance without input.
 
-**Fix.** None. A timeout would be wrong: without input the last minute stays in the unverified epoch, and the third origin
-may be the only holder of its last published chunks. A fix needs proof that the survivor missed no publication, such as
-its uninterrupted leadership since before the disk was lost. That would cover only a surviving leader, and was not
-attempted. `--allow-incomplete` reads the log.
+**Fix, if the survivor was the leader.** The process that led the newest epoch in etcd has every published chunk, also after it
+has resigned. Copying its log now verifies the replaced origin. The survivor also remembers an unverified epoch now, so a second
+restart of the replaced origin no longer lets `fetch` succeed with missing chunks.
 
-**Test.** `OpenOriginBugTest.CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown`, expected to fail.
+**No fix is possible otherwise.** A standby sees the same in two runs. In one, the other two origins stop. In the other, it is cut
+off, they publish further chunks, and then stop. Once one of them has lost its disk, only the third can tell the runs apart.
+Success would be a wrong answer in the second run. `--allow-incomplete` reads the log.
+
+**Tests.** `PublishedChainTest.CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown`. The two runs are
+`OpenOriginBugTest.CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown`, which is expected to fail, and
+`PublishedChainTest.CopyFailsUntilTheOnlyHolderOfPublishedChunksReturns`.

@@ -17,8 +17,8 @@ The chain cannot show one loss. If an empty origin and a stale one elect a leade
 remembers the stream, the new epoch names too early a predecessor. Refusing that vote would be safe, but would stop the
 match until the third origin returns, although a majority runs. Instead, the empty origin reports its log as unverified,
 and both refuse `fetch` until the third answers or that epoch has expired. When the third returns, its publication
-records extend the old epoch, and `fetch` includes those chunks. The flag is not stored, so another restart of the empty
-origin in that interval clears it, and a disk that is restored from an old image never sets it.
+records extend the old epoch, and `fetch` includes those chunks. The flag is not stored, so a restart of both
+origins in that interval clears it, and a disk that is restored from an old image never sets it.
 
 **Cost.** `fetch` takes one more poll, 0.1 s. After a lone origin has lost its disk, it needs `--allow-incomplete` for a
 minute.

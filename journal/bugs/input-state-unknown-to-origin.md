@@ -2,12 +2,15 @@
 
 Status: open. Area: Ingest and players.
 
-A code review listed these (K24). The repeat at a takeover is [fixed](takeover-repeats-and-corrupts-frames.md). For the
-others no fix was built.
+A code review listed these (K24). The repeat at a takeover is [fixed](takeover-repeats-and-corrupts-frames.md).
+
+So is a restart: the origin stores headers that the keyframes lack, and uses them for a sender with the same IP address whose timestamps have
+advanced with the wall clock. An encoder that has restarted fails that check, and gives no wrong picture.
+`test_restarted_origin_keeps_codec_headers_that_were_sent_once` shows it.
 
 | Fault | Why it remains |
 |---|---|
-| Codec headers that were sent once are unknown to an origin that starts later | Stored headers may be those of another encoder, and would give a wrong picture without a message, where there is now none and a message. |
+| Codec headers that were sent once are unknown to an origin that never received them | A lone origin has no source for them. One of three could ask the others, which was not built. |
 | After a deliberate change to audio only, the input counts as failed until a restart | An encoder that restarts without its video looks the same. A timeout would clear the alert for that fault. |
 | Audio that is over 3 s late at the encoder's start is lost in HLS | The video would have to wait longer at each start without audio. |
 

@@ -8,12 +8,12 @@ Status: open. Area: Origin.
 the origin could take the very epoch that the edges had played, and continue it with other contents.
 
 **Fix.** If the first edge that reaches a lone origin already knows its epoch, the origin resigns before it sends that
-edge anything.
+edge anything. It also resigns when any later edge reports a chunk or a catalog of its epoch that it has not published.
 
-**What remains.** If that first edge has restarted too, the origin has no disk, no clock and no witness, so it cannot
-tell this start from the previous one. Waiting longer for edges would not change that. It needs the clock to hit the
-second of an earlier start, and three origins do not have the problem. Chunks that the origin stored before any edge
-reached it keep their repeated numbers in its log.
+**No fix is possible for the rest.** If every edge has restarted too, the origin has no disk, no clock and no witness. Its inputs
+are then exactly those of its previous start, so any rule gives the same epoch. A random epoch would lower the odds, but would
+break the order of epochs after an ordinary loss of the disk. The clock must hit the second of an earlier start, and three origins do not
+have the problem. Chunks that the origin stored before a witness reached it keep their repeated numbers in its log.
 
-**Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, and
+**Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, `LeavesAnEpochOfWhichALaterEdgeHasMoreChunks`, and
 `OpenOriginBugTest.LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch`, which is expected to fail.

@@ -1,13 +1,14 @@
-# A restart while only a backup multiplex with other program numbers is connected changes the primary's channel.
+# A restart while only a backup multiplex with other program numbers was connected changed the primary's channel.
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Ingest and players.
 
-**Found by** a code review of [backup-multiplex-changes-channel](backup-multiplex-changes-channel.md). It needs a primary
-that also lists the number of the backup's program, and no `input_program`. A failover should have the same effect.
+**Found by** a code review of [backup-multiplex-changes-channel](backup-multiplex-changes-channel.md). A model tester found two more
+effects: a stopped UDP sender kept the current program from being stored, and a primary that returned after a fallback lost its
+first datagram.
 
-**Cause.** The state file and `OriginStatus` hold one program number. While no sender lists the first choice, that is the
-fallback, because a permanent renumbering looks the same.
+**Cause.** The state file, `OriginStatus` and each new sender got one program number of the ordered list.
 
-**Fix.** Not attempted. Both should hold the ordered list of choices.
+**Fix.** All three get the list. It holds four numbers, and a fifth replaces the oldest fallback.
 
-**Test.** `SenderSelectionTest.ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfThePrimary`, expected to fail.
+**Tests.** `SenderSelectionTest.ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfThePrimary` and
+`APrimaryThatReturnsAfterAFallbackKeepsItsFirstDatagram`.

@@ -3,11 +3,15 @@
 Status: open. Area: Ingest and players.
 
 A code review listed these (K23). The truncated frame at the end of a match is
-[fixed](match-boundary-has-broken-frames.md). For the others no fix was built.
+[fixed](match-boundary-has-broken-frames.md).
+
+So are the leading pictures of an open GOP after a switch or a skip in a ladder. `LeadingPictureFilter` removes them in H.264, HEVC
+and MPEG-2, and replaces an H.264 reference picture by [a repetition](../open-gop.md#leading-reference-pictures). The picture holds for
+those frames. `test_switch_between_open_gops_shows_only_source_pictures` shows it. For the others no fix was built.
 
 | Fault | Why it remains |
 |---|---|
-| In MPEG-TS, the leading pictures of an open GOP refer to the previous rendition | Dropping them [evicts the keyframe](../open-gop.md#leading-reference-pictures) if they are references. Replacing them needs the slice rewriter inside the splicer. |
+| Leading pictures that do not start PES packets still refer to the previous rendition | The splicer would have to repacketize the frames. |
 | An audio frame that spans two PES packets is cut at a switch | The splicer would have to join the packets. |
 | A stopped rendition's last frame is omitted | Nothing shows that it is whole. The library now reports the loss. |
 | PCM macroblocks in CAVLC are corrupted at an open-GOP start | It needs a macroblock parser. |
@@ -15,4 +19,4 @@ A code review listed these (K23). The truncated frame at the end of a match is
 | A browser once lacked a frame after a pause | It was not reproduced. |
 | The reference filter's fuzz property excludes a replaced first frame | It was not examined again. |
 
-`test_switch_between_open_gops_shows_only_source_pictures` shows the first, and is expected to fail.
+`test_switch_between_open_gops_in_unaligned_pes_packets_shows_only_source_pictures` shows the first, and is expected to fail.

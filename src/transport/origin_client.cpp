@@ -155,6 +155,7 @@ void OriginClient::handle_status(TimePoint now, std::size_t link_index, OriginSt
     const Duration sample = std::min(now - send_time, max_round_trip_time);
     link.round_trip_time =
         std::min(sample, (link.round_trip_time.value_or(initial_round_trip_time) * 7 + sample) / 8);
+    link.min_round_trip_time = std::min(link.min_round_trip_time, sample);
   }
   for (ClockReading reading : status.clocks) {
     reading.uncertainty += uncertainty;

@@ -45,6 +45,7 @@ struct OriginLink {
   std::uint32_t status_generation = 0;
   TimePoint answered_time = infinite_past;  // When the newest answered poll was sent.
   std::optional<Duration> round_trip_time;
+  Duration min_round_trip_time = 1s;
 
   [[nodiscard]] const OriginStatus* find_track_status(TrackId track_id) const {
     const auto entry = tracks.find(track_id);

@@ -45,10 +45,10 @@ def create_broadcast_multiplex(has_fields):
     return multiplex
 
 
-def decode_frames(content, kind="v", input_options=()):
-    """Returns the frames of the first video ("v") or audio ("a") stream, with times in ticks."""
-    arguments = f"""-threads 1 -copyts -i - -map 0:{kind}:0 -fps_mode passthrough -autoscale 0
-        -enc_time_base 1:90000 -f framemd5 -"""
+def decode_frames(content, kind="v", input_options=(), stream_index=0):
+    """Returns the frames of one video ("v") or audio ("a") stream, with times in ticks."""
+    arguments = f"""-threads 1 -copyts -i - -map 0:{kind}:{stream_index} -fps_mode passthrough
+        -autoscale 0 -enc_time_base 1:90000 -f framemd5 -"""
     result = subprocess.run(
         [*FFMPEG, *input_options, *arguments.split()], input=content, capture_output=True
     )

@@ -154,6 +154,35 @@ def test_origin_that_restarts_during_an_outage_keeps_its_program(start_cluster, 
         encoder.stop_sending()
 
 
+def test_restarted_origin_keeps_codec_headers_that_were_sent_once(start_cluster, tmp_path):
+    source_path = encode_stream(tmp_path / "source.ts", kbps=300, options="-t 60")
+    port = find_free_port()
+    cluster = start_cluster(*MINIMAL_CLUSTER, "--input", f"udp://127.0.0.1:{port}")
+    encoder = UdpEncoder(port)
+    encoder.start_sending(remove_repeated_headers(read_frames(source_path), H264))
+    try:
+        wait_until(lambda: list(cluster.directory.rglob("codec_headers_0.json")), "stored headers")
+        Operator(cluster).restart_server(*cluster.get_members("origin"))
+        wait_until(lambda: is_active(cluster), "the restarted origin")
+        metric_name = "ingest_random_access_points_total"
+        wait_until(lambda: get_origin_metric(cluster, metric_name) >= 3, "keyframes")
+        assert_new_viewer_sees(cluster, source_path)
+    finally:
+        encoder.stop_sending()
+
+
+def test_hls_languages_keep_their_playlists_if_the_pmt_reorders_them(tmp_path):
+    def encode_languages(english_index):
+        spanish_index = 1 - english_index
+        options = f"""-map 0 -map 1 -map 1 -metadata:s:a:{english_index} language=eng
+            -metadata:s:a:{spanish_index} language=spa -ar:a:{spanish_index} 32000"""
+        return encode_source("h264", options)
+
+    output = RelayOutput(tmp_path, encode_languages(0) + encode_languages(1))
+    periods = output.read_hls(rendition="audio1")
+    assert [probe_stream(period, "a", "sample_rate") for period in periods] == ["32000"] * 2
+
+
 def test_origin_with_an_empty_disk_learns_the_program_from_the_others(start_cluster):
     source = f"udp://127.0.0.1:{find_free_port()}"
     cluster = start_cluster(*MINIMAL_CLUSTER, "--origin-count", 3, "--input", source)

@@ -12,6 +12,7 @@ from repackaging import (
     STRICT_DECODING,
     RelayOutput,
     decode_frames,
+    decode_hashes,
     encode_source,
 )
 from test_repackaging import list_audible_intervals
@@ -27,6 +28,7 @@ from ts_remuxer import (
 
 GOP_SIZE = 25
 AAC_FRAME_TICKS = 1920
+OPEN_GOP_MPEG2 = "-c:v mpeg2video -bf 2 -sc_threshold 1000000000"
 OTHER_PROGRAM = "-s 96x64 -mpegts_service_id 7 -mpegts_pmt_start_pid 256 -mpegts_start_pid 257"
 
 
@@ -100,6 +102,16 @@ def test_switches_keep_every_frame_and_the_first_pids(tmp_path, encodings):
     renditions = [encode_rendition(*encoding) for encoding in encodings]
     stream = assert_seamless_switches(tmp_path, renditions).transport_stream
     assert {*map(get_pid, split_packets(stream))} <= {*map(get_pid, split_packets(renditions[0]))}
+
+
+@pytest.mark.parametrize("options", ["-crf 35 -qmin 20", "-s 96x64"])
+@pytest.mark.parametrize(("video", "codec"), [("h264_open_gop", ""), ("hevc_open_gop", ""), ("h264", OPEN_GOP_MPEG2)], ids=["h264", "hevc", "mpeg2"])
+def test_switch_between_open_gops_shows_only_source_pictures(tmp_path, video, codec, options):
+    renditions = [encode_rendition(video, f"{codec} -g 24 {extra}") for extra in ("", options)]
+    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
+    hashes = set(decode_hashes(output.transport_stream))
+    assert hashes <= set(decode_hashes(*renditions))
+    assert len(hashes) >= FRAME_COUNT - 6 * 4  # Each of 6 switches omits its leading pictures.
 
 
 def test_other_audio_is_cut_between_pes_packets(tmp_path):

@@ -141,7 +141,7 @@ class ClusterWriter {
          .arguments = {"etcd", "--name", name, "--data-dir", data_directory, "--listen-client-urls",
                        client_url, "--advertise-client-urls", client_url, "--listen-peer-urls",
                        peer_url, "--initial-advertise-peer-urls", peer_url, "--heartbeat-interval",
-                       "50", "--election-timeout", "500", "--initial-cluster",
+                       "50", "--election-timeout", "500", "--pre-vote", "--initial-cluster",
                        fmt::to_string(fmt::join(peers, ","))},
          .reports_readiness = false});
   }

@@ -74,15 +74,10 @@ admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
 }
 
 void add_encoder_controls(admin::AdminTarget& target,
-                          const std::vector<origin::TrackConfig>& tracks,
-                          const std::unique_ptr<ingest::Ingest>& ingest) {
-  target.apply_controls = [&tracks, &ingest,
-                           apply_others = target.apply_controls](const admin::Controls& controls) {
+                          const std::unique_ptr<ingest::Ingest>& ingest, std::map<std::string, std::string>& preferred_encoders) {
+  target.apply_controls = [&preferred_encoders, apply_others = target.apply_controls](const admin::Controls& controls) {
     apply_others(controls);
-    std::map<std::string, std::string> addresses = controls.preferred_encoders;
-    for (std::size_t index = 0; ingest && index < tracks.size(); ++index) {
-      ingest->set_preferred_encoder(index, addresses[tracks[index].stream_name]);
-    }
+    preferred_encoders = controls.preferred_encoders;
   };
   target.collect_role_status =
       [&ingest, collect_others = target.collect_role_status](admin::ServerStatus& status) {

@@ -8,6 +8,7 @@
 
 #include "apps/admin/control_replica.h"
 #include "apps/server/admin_targets.h"
+#include "apps/server/codec_header_file.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/origin_run_marker.h"
 #include "apps/server/prefix_watcher.h"
@@ -272,9 +273,12 @@ void run_origin(OriginFile file) {
   log_planning_rates(file.config);
 
   std::vector<ProgramKeeper> program_keepers;
+  std::vector<CodecHeaderFile> header_files;
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
     file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
+    header_files.emplace_back(file.host.state_directory, file.config.tracks[index].id, file.config.get_wall_clock_offset());
+    file.inputs[index].codec_headers = header_files.back().get_headers();
   }
 
   // An inactive origin discards its input, so a lone origin reads a file only once it is active.
@@ -287,16 +291,24 @@ void run_origin(OriginFile file) {
   } else {
     ingest = start_origin_ingest(file, loop, *origin);
   }
+  std::map<std::string, std::string> preferred_encoders;
   loop.add_periodic_task(100ms, [&](TimePoint) {
     if (!ingest) return;
     for (ProgramKeeper& keeper : program_keepers) keeper.exchange_choices(*ingest, *origin);
+    ingest->align_encoders();
+    for (std::size_t index = 0; index < file.inputs.size(); ++index) {
+      ingest->set_preferred_encoder(index, preferred_encoders[file.config.tracks[index].stream_name]);
+      if (const auto headers = ingest->find_codec_headers(index)) {
+        header_files[index].store_headers(*headers, file.config.get_wall_clock_offset());
+      }
+    }
   });
   loop.add_metric_source([&ingest](MetricSink& sink) {
     if (ingest) ingest->collect_metrics(sink);
   });
   report_browser_limits(file.config.tracks, ingest, loop);
   admin::AdminTarget target = create_admin_target(*origin, file.config.tracks);
-  add_encoder_controls(target, file.config.tracks, ingest);
+  add_encoder_controls(target, ingest, preferred_encoders);
   std::vector<Address> other_origins = file.config.origins;
   std::erase(other_origins, file.config.origins[file.config.origin_index]);
   host.run_role(*origin, file.config, std::move(other_origins), std::move(target));

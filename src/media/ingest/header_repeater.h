@@ -16,6 +16,11 @@ class HeaderRepeater {
   // Returns `packets`. After request_repetition, the PAT and the PMT precede them, and the video
   // resumes at its next PES packet, after the parameter sets.
   [[nodiscard]] Bytes insert_headers(ByteView packets);
+  // In Annex B format. Empty unless they are complete.
+  [[nodiscard]] Bytes get_parameter_sets() const {
+    const containers::ParameterSetStore& store = keyframe_finder_.get_parameter_sets();
+    return store.is_complete() ? store.to_annex_b() : Bytes{};
+  }
 
  private:
   void read_packet(const containers::TsPacket& packet);

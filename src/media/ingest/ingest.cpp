@@ -76,8 +76,14 @@ class ThreadedIngest final : public Ingest {
         pipelines_[index] = &reader.splitter.add_pipeline(create_input_handler(tracks, index),
                                                           tracks[index].program_number);
         pipelines_[index]->set_chosen_programs(tracks[index].chosen_program_numbers);
+        if (const auto& headers = tracks[index].codec_headers) {
+          pipelines_[index]->restore_codec_headers(*headers);
+        }
         if (tracks[index].adds_aac_audio) pipelines_[index]->enable_aac_insertion();
       }
+    }
+    for (std::size_t index = 0; index < tracks.size(); ++index) {
+      pipelines_by_stream_[tracks[index].stream_name].push_back(pipelines_[index]);
     }
     // All sources are open first, so that the files of a ladder start together.
     for (Reader& reader : readers_) {
@@ -101,6 +107,18 @@ class ThreadedIngest final : public Ingest {
   [[nodiscard]] std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const override {
     return pipelines_.at(track_index)->get_chosen_programs();
+  }
+  void align_encoders() override {
+    for (const auto& [name, pipelines] : pipelines_by_stream_) {
+      std::string host;
+      for (const EncoderStatus& encoder : pipelines[0]->list_encoders(posix::get_monotonic_time())) {
+        if (encoder.is_active && encoder.is_sending) host = encoder.get_host();
+      }
+      for (InputPipeline* pipeline : std::span{pipelines}.subspan(1)) pipeline->set_default_encoder(host);
+    }
+  }
+  [[nodiscard]] std::optional<CodecHeaders> find_codec_headers(std::size_t track_index) const override {
+    return pipelines_.at(track_index)->find_codec_headers();
   }
   void set_preferred_encoder(std::size_t track_index, const std::string& address) override {
     pipelines_.at(track_index)->set_preferred_encoder(address);
@@ -155,6 +173,7 @@ class ThreadedIngest final : public Ingest {
   IngestCallbacks callbacks_;
   std::map<std::string, Ladder> ladders_;  // By stream name.
   std::vector<InputPipeline*> pipelines_;  // By track index.
+  std::map<std::string, std::vector<InputPipeline*>> pipelines_by_stream_;
   std::list<Reader> readers_;
 };
 

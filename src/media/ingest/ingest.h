@@ -10,6 +10,7 @@
 #include "base/stream/input_data.h"
 #include "base/units.h"
 #include "media/containers/ts/ts_packet.h"
+#include "media/ingest/codec_header_cache.h"
 
 namespace fogrelay::ingest {
 
@@ -28,6 +29,7 @@ struct IngestOptions {
   std::optional<std::uint16_t> program_number;  // nullopt: the first program that is present.
   // Earlier choices, for a track without program_number: see InputPipeline::set_chosen_programs.
   std::vector<std::uint16_t> chosen_program_numbers;
+  std::optional<CodecHeaders> codec_headers;  // From an earlier process.
   std::string stream_name;  // Tracks with the same name are renditions of one stream.
   // Off by default, because the output is then no longer the encoder's bytes, and has 220 kbit/s
   // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
@@ -49,11 +51,15 @@ class Ingest {
  public:
   virtual ~Ingest() = default;  // Joins the ingest threads. No callback runs afterwards.
   virtual void collect_metrics(MetricSink& sink) const = 0;  // Thread-safe.
+  // Makes each rendition prefer the encoder of its stream's first track, because two encoders need
+  // not share their timestamps. Call it several times a second. Thread-safe.
+  virtual void align_encoders() = 0;
   // The following are thread-safe; see InputPipeline.
   virtual void set_chosen_programs(std::size_t track_index, const std::vector<std::uint16_t>& numbers) = 0;
   [[nodiscard]] virtual std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const = 0;
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
+  [[nodiscard]] virtual std::optional<CodecHeaders> find_codec_headers(std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<std::string> describe_browser_limits(
       std::size_t track_index) const = 0;

@@ -88,6 +88,21 @@ void InputPipeline::set_preferred_encoder(const std::string& address) {
   preferred_address_ = address;
 }
 
+void InputPipeline::set_default_encoder(const std::string& address) {
+  const std::scoped_lock lock(mutex_);
+  default_address_ = address;
+}
+
+void InputPipeline::restore_codec_headers(const CodecHeaders& headers) {
+  header_cache_.restore_headers(headers);
+}
+
+std::optional<CodecHeaders> InputPipeline::find_codec_headers() const {
+  const std::scoped_lock lock(mutex_);
+  if (active_sender_ == nullptr || !scanner_.needs_parameter_sets()) return std::nullopt;
+  return active_sender_->second.codec_headers;
+}
+
 void InputPipeline::set_chosen_programs(const std::vector<std::uint16_t>& numbers) {
   const std::scoped_lock lock(mutex_);
   if (program_number_) return;
@@ -144,11 +159,10 @@ void InputPipeline::add_input(TimePoint now, const std::string& sender_name,
                               void (InputSender::*add_to_sender)(TimePoint, ByteView),
                               ByteView bytes) {
   const std::scoped_lock lock(mutex_);
-  now = clock_.advance_time(now);
+  const TimePoint arrival_time = std::exchange(now, clock_.advance_time(now));
   NamedSender& named_sender = find_or_add_sender(now, sender_name);
   std::invoke(add_to_sender, named_sender.second, now, bytes);
-  // `bytes` may have changed its PAT.
-  named_sender.second.set_preferred_programs(preferred_program_numbers_);
+  update_codec_headers(arrival_time, named_sender);
   report_invalid_input(now, named_sender);
   process_queue(now, named_sender);
 }
@@ -163,8 +177,18 @@ InputPipeline::NamedSender& InputPipeline::find_or_add_sender(TimePoint now,
     }));
   }
   const auto [sender, is_new] = senders_.try_emplace(sender_name, now, program_number_);
-  if (is_new) sender->second.set_preferred_programs(preferred_program_numbers_);
+  if (is_new) sender->second.set_preferred_programs(preferred_program_numbers_, single_program_number_);
   return *sender;
+}
+
+// `now` includes the origin's pauses, as the encoder's timestamps do.
+void InputPipeline::update_codec_headers(TimePoint now, NamedSender& named_sender) {
+  auto& [name, sender] = named_sender;
+  std::optional<CodecHeaders> headers = sender.take_codec_headers(now);
+  if (!headers) return;
+  headers->host = EncoderStatus{find_address(name)}.get_host();
+  headers->start_time = sender.codec_headers ? sender.codec_headers->start_time : now;
+  sender.codec_headers = header_cache_.update_sender(name, std::move(*headers));
 }
 
 void InputPipeline::report_invalid_input(TimePoint now, NamedSender& named_sender) {
@@ -209,19 +233,30 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
 }
 
 void InputPipeline::apply_program_choices() {
-  for (auto& [name, sender] : senders_) sender.set_preferred_programs(preferred_program_numbers_);
+  for (auto& [name, sender] : senders_) sender.set_preferred_programs(preferred_program_numbers_, single_program_number_);
 }
 
-// A stream with one program is no choice among channels, and may be only a test signal.
+// A stream with one program is no choice among channels, and may be only a test signal. A
+// multiplex only prefers its number among the programs that have video.
 void InputPipeline::follow_active_program() {
   const containers::ProgramFilter& filter = active_sender_->second.get_filter();
   const std::optional<std::uint16_t> number = filter.get_selected_number();
-  if (program_number_ || !number || !filter.is_multiplex()) return;
+  if (program_number_ || !number) return;
+  if (!filter.is_multiplex()) {
+    if (std::exchange(single_program_number_, number) != number) apply_program_choices();
+    return;
+  }
   if (std::ranges::count(preferred_program_numbers_, *number) == 0) {
     if (preferred_program_numbers_.size() == max_chosen_program_count) {
       preferred_program_numbers_.erase(preferred_program_numbers_.begin() + 1);
     }
     preferred_program_numbers_.push_back(*number);
+    apply_program_choices();
+  }
+  // An earlier choice that the sender's PAT lists again must not replace it after a restart either.
+  const auto first_listed = std::ranges::find_first_of(preferred_program_numbers_, filter.get_listed_numbers());
+  if (*first_listed != *number) {
+    std::iter_swap(first_listed, std::ranges::find(preferred_program_numbers_, *number));
     apply_program_choices();
   }
   if (std::exchange(logged_program_number_, number) != number) {
@@ -269,10 +304,11 @@ bool InputPipeline::can_take_over(TimePoint now, const InputSender& standby) con
 }
 
 bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
-  const auto is_preferred = [this](const NamedSender& sender) {
-    return EncoderStatus{find_address(sender.first)}.matches_address(preferred_address_);
+  const std::string& address = preferred_address_.empty() ? default_address_ : preferred_address_;
+  const auto is_preferred = [&](const NamedSender& sender) {
+    return EncoderStatus{find_address(sender.first)}.matches_address(address);
   };
-  if (preferred_address_.empty() || !is_preferred(standby) || is_preferred(*active_sender_))
+  if (address.empty() || !is_preferred(standby) || is_preferred(*active_sender_))
     return false;
   const SenderActivity& activity = standby.second.get_activity();
   const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
@@ -292,6 +328,8 @@ void InputPipeline::activate_sender(TimePoint now, NamedSender& named_sender) {
   last_random_access_time_ = now;
   if (aac_inserter_) aac_inserter_.emplace();
   scanner_.mark_discontinuity();
+  scanner_.clear_parameter_sets();
+  are_cached_headers_due_ = true;
   is_waiting_for_keyframe_ = sender.has_earlier_packets();
 }
 
@@ -300,6 +338,10 @@ void InputPipeline::scan_packets(TimePoint now, ByteView packets) {
     last_random_access_time_ = now;
   }
   last_active_time_ = now;
+  if (const auto& headers = active_sender_->second.codec_headers;
+      headers && std::exchange(are_cached_headers_due_, false)) {
+    scanner_.set_default_parameter_sets(headers->parameter_sets);
+  }
   aac_inserter_ ? scanner_.scan_packets(aac_inserter_->insert_audio(packets))
                 : scanner_.scan_packets(packets);
   const TimePoint video_time = active_sender_->second.get_activity().video_time;

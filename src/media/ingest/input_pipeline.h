@@ -42,7 +42,12 @@ class InputPipeline {
   // The sender that EncoderStatus::matches_address selects takes over at a keyframe, once it has
   // sent for a while. An empty `address` selects none.
   void set_preferred_encoder(const std::string& address);
-  // Each sender relays the first of the chosen programs that its PAT lists. An active sender of a
+  // The same for the time in which set_preferred_encoder selects none.
+  void set_default_encoder(const std::string& address);
+  void restore_codec_headers(const CodecHeaders& headers);  // Call it before any input.
+  // Those of the active sender, if its keyframes lack them.
+  [[nodiscard]] std::optional<CodecHeaders> find_codec_headers() const;
+  // Each sender relays the first of the chosen programs that its PAT lists, and keeps it while it is listed. An active sender of a
   // multiplex that lists none appends its own. `numbers` take precedence over earlier choices. With
   // the constructor's `program_number`, there is no choice.
   void set_chosen_programs(const std::vector<std::uint16_t>& numbers);
@@ -60,6 +65,7 @@ class InputPipeline {
   void add_input(TimePoint now, const std::string& sender_name,
                  void (InputSender::*add_to_sender)(TimePoint, ByteView), ByteView bytes);
   NamedSender& find_or_add_sender(TimePoint now, const std::string& sender_name);
+  void update_codec_headers(TimePoint now, NamedSender& named_sender);
   void report_invalid_input(TimePoint now, NamedSender& named_sender);
   void process_queue(TimePoint now, NamedSender& named_sender);
   void apply_program_choices();
@@ -78,13 +84,17 @@ class InputPipeline {
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
   std::vector<std::uint16_t> preferred_program_numbers_;  // All choices, by descending priority.
+  std::optional<std::uint16_t> single_program_number_;  // Of the last stream with one program.
   std::optional<std::uint16_t> logged_program_number_;
   ReadingClock clock_;  // Of all times below, and of the senders.
   std::optional<AacInserter> aac_inserter_;
   TsScanner scanner_;
   Senders senders_;
   NamedSender* active_sender_ = nullptr;  // In `senders_`.
+  CodecHeaderCache header_cache_;
+  bool are_cached_headers_due_ = false;  // Until scanner_ has the active sender's codec_headers.
   std::string preferred_address_;
+  std::string default_address_;
   TimePoint preferred_start_time_;  // Of the preferred standby's uninterrupted input.
   TimePoint preferred_input_time_ = infinite_past;
   TimePoint standby_resume_time_ = infinite_past;  // After a silence that the active sender shared.

@@ -58,11 +58,12 @@ void InputSender::handle_timeout(TimePoint now) {
   }
 }
 
-void InputSender::set_preferred_programs(const std::vector<std::uint16_t>& numbers) {
-  if (!filter_.set_preferred_numbers(numbers)) return;
+void InputSender::set_preferred_programs(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number) {
+  if (!filter_.set_preferred_numbers(numbers, default_number)) return;
   queue_.clear();
   queued_size_ = 0;
   header_repeater_ = {};
+  codec_headers.reset();
   activity_ = {};
 }
 
@@ -91,6 +92,13 @@ bool InputSender::discard_packets_before(TimePoint time) {
 
 bool InputSender::has_queued_packets_until(TimePoint time) const {
   return !queue_.empty() && time >= queue_.front().time;
+}
+
+std::optional<CodecHeaders> InputSender::take_codec_headers(TimePoint now) {
+  const auto dts = std::exchange(video_dts_, std::nullopt);
+  const auto& video = tracker_.get_program().video;
+  if (!dts || !video) return std::nullopt;
+  return CodecHeaders{{}, video->codec, header_repeater_.get_parameter_sets(), *dts, now};
 }
 
 std::uint64_t InputSender::take_invalid_size() {
@@ -136,6 +144,7 @@ void InputSender::record_activity(TimePoint now, const containers::TsPacket& pac
   activity_.primary_time = now;
   if (declares_video()) {
     activity_.video_time = now;
+    if (const auto dts = containers::read_dts(packet)) video_dts_ = dts;
   }
   if (packet.is_unit_start) {
     if (packet.has_random_access_indicator) activity_.keyframe_time = now;

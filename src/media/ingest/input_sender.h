@@ -5,6 +5,7 @@
 
 #include "media/containers/ts/packet_aligner.h"
 #include "media/containers/ts/program_filter.h"
+#include "media/ingest/codec_header_cache.h"
 #include "media/ingest/header_repeater.h"
 #include "media/ingest/rtp/rtp_packet.h"
 #include "media/ingest/rtp/rtp_reorder_buffer.h"
@@ -34,7 +35,7 @@ class InputSender {
   void handle_timeout(TimePoint now);
 
   // See ProgramFilter::set_preferred_numbers.
-  void set_preferred_programs(const std::vector<std::uint16_t>& numbers);
+  void set_preferred_programs(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number);
   // True if the queue does not start with the sender's first packet.
   [[nodiscard]] bool has_earlier_packets() const { return has_earlier_packets_; }
   // The sender becomes the active one: see HeaderRepeater.
@@ -52,11 +53,14 @@ class InputSender {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] bool declares_video() const { return tracker_.get_program().video.has_value(); }
   [[nodiscard]] const containers::ProgramFilter& get_filter() const { return filter_; }
+  // Returns nullopt unless a video timestamp has arrived since the last call. Sets no host.
+  [[nodiscard]] std::optional<CodecHeaders> take_codec_headers(TimePoint now);
   // Returns the number of bytes outside packets since the last call.
   [[nodiscard]] std::uint64_t take_invalid_size();
   // Says why the sender's input yields no packets, if that has lasted.
   [[nodiscard]] std::optional<std::string> explain_unusable_input(TimePoint now) const;
 
+  std::optional<CodecHeaders> codec_headers;  // From CodecHeaderCache.
   bool is_logged_as_backup = false;  // Since it was last active.
 
  private:
@@ -81,6 +85,7 @@ class InputSender {
   containers::ProgramTracker tracker_;
   HeaderRepeater header_repeater_;
   SenderActivity activity_;
+  std::optional<std::int64_t> video_dts_;
   std::deque<QueuedPackets> queue_;
   std::size_t queued_size_ = 0;
   bool has_earlier_packets_ = false;

@@ -98,6 +98,9 @@ void TsScanner::scan_primary_packet(const containers::TsPacket& packet) {
   const std::optional<std::int64_t> dts = fragment.header.value_or(containers::PesHeader{}).dts;
   if (dts) {
     check_timestamp(*dts);
+    if (const auto bytes = std::exchange(next_parameter_sets_, std::nullopt); bytes && !bytes->empty() && keyframe_finder_.lacks_parameter_sets()) {
+      keyframe_finder_.set_parameter_sets(*bytes);
+    }
   }
   if (const auto& video = tracker_.get_program().video) {
     if (!containers::has_nal_units(video->codec) && packet.is_unit_start && fragment.header &&

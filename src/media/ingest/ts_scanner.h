@@ -27,6 +27,16 @@ class TsScanner {
   void scan_packets(ByteView packets);
   // The next packet belongs to another stream than the previous one.
   void mark_discontinuity();
+  void clear_parameter_sets() {
+    keyframe_finder_.set_parameter_sets({});
+    next_parameter_sets_.reset();
+  }
+  // `bytes` applies if the stream has no parameter sets by its next video timestamp.
+  void set_default_parameter_sets(const Bytes& bytes) { next_parameter_sets_ = bytes; }
+  // True if the last keyframe needed parameter sets in its preamble.
+  [[nodiscard]] bool needs_parameter_sets() const {
+    return !keyframe_finder_.get_missing_parameter_sets().empty();
+  }
   // Delivers the retained packets.
   void flush_packets();
   // Says why the input has no random access point at present.
@@ -63,6 +73,7 @@ class TsScanner {
   containers::ProgramTracker tracker_;
   containers::PesReader pes_reader_;
   containers::KeyframeFinder keyframe_finder_;
+  std::optional<Bytes> next_parameter_sets_;
   // The PES headers that no frame has used, by the elementary stream offset of their payload.
   std::map<std::uint64_t, Bytes> pes_headers_;
   std::optional<StartPoint> pending_start_;  // Of the frame that is not yet classified.

@@ -60,8 +60,6 @@ class LogReader final : public Node, private OriginClientListener {
   void handle_status(TimePoint now, std::size_t /*link_index*/,
                      const OriginStatus& status) override {
     if (!handle_copy_) return;
-    min_round_trip_time_ =
-        std::min(min_round_trip_time_, client_.get_links().front().round_trip_time.value_or(0us));
     if (!chain_end_ && !config_.accepts_incomplete_log && !is_up_to_date(status)) return;
     if (std::ranges::count(status.track_ids, config_.track_id) == 0) {
       std::vector<std::uint16_t> ids;
@@ -125,7 +123,7 @@ class LogReader final : public Node, private OriginClientListener {
   void request_chunks(TimePoint now) {
     if (missing_set_.empty()) return check_copy();
     const std::size_t window_size =
-        download_window_size * (1 + min_round_trip_time_ / window_round_trip_time);
+        download_window_size * (1 + client_.get_links().front().min_round_trip_time / window_round_trip_time);
     for (const SequenceInterval& interval : missing_set_) {
       for (std::uint64_t value = interval.lower(); value < interval.upper(); ++value) {
         if (client_.count_downloads_before(infinite_future) >= window_size) return;
@@ -200,7 +198,6 @@ class LogReader final : public Node, private OriginClientListener {
   bool is_listed_ = false;
   std::optional<SequenceNumber> chain_end_;  // Fixed by the first status that is accepted.
   SequenceNumber expired_sequence_;          // The origin has removed the earlier chunks.
-  Duration min_round_trip_time_ = 1s;
   SequenceSet missing_set_;
   TrackLog log_;
   std::string hole_description_;

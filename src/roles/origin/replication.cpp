@@ -4,17 +4,32 @@ namespace fogrelay::origin {
 namespace {
 
 constexpr std::size_t download_window_size = 24;  // For each track.
+// For published chunks, while a full window could delay the acknowledgement of live ones.
+constexpr std::size_t reduced_window_size = 2;
+// Beyond the round trip. It includes the interval of the polls.
+constexpr Duration max_uncongested_answer_age = 150ms;
 constexpr Duration download_lifetime = 1s;
 constexpr Duration push_arrival_delay = 3ms;
 // The stream keeps moving, so a replica that is current still lacks the chunks in flight.
 constexpr std::uint64_t max_in_flight_count = 2;
 
+// True if the link has a queue, or if each commit needs this origin's acknowledgement.
+bool may_delay_commits(TimePoint now, const OriginClient& client, std::size_t link_index) {
+  const OriginLink& link = client.get_links()[link_index];
+  if (link.status.input_count == 0 || !link.status.has_leader) return false;
+  return now - link.answered_time > link.min_round_trip_time + max_uncongested_answer_age ||
+         (link.status.role == OriginRole::leader &&
+          !std::ranges::all_of(client.get_links(), [&](const OriginLink& peer) { return peer.is_responsive(now); }));
+}
+
 void request_chunks(TimePoint now, const SequenceSet& sequences, std::size_t link_index,
                     const OriginStatus& status, OriginClient& client) {
+  const bool is_window_reduced = may_delay_commits(now, client, link_index);
   for (auto interval = sequences.rbegin(); interval != sequences.rend(); ++interval) {
     for (std::uint64_t end = interval->upper(); end > interval->lower(); --end) {
-      if (client.get_download_count(status.track_id) >= download_window_size) return;
       const SequenceNumber sequence{end - 1};
+      const std::size_t window_size = is_window_reduced && sequence < status.published_sequence ? reduced_window_size : download_window_size;
+      if (client.get_download_count(status.track_id) >= window_size) return;
       const Duration delay = sequence >= status.published_sequence ? push_arrival_delay : 0us;
       client.request_chunk(now,
                            {{status.track_id, sequence}, link_index, delay, download_lifetime});

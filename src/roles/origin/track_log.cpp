@@ -1,6 +1,21 @@
 #include "roles/origin/track_log.h"
 
 namespace fogrelay::origin {
+namespace {
+
+// Input that arrives at this multiple of its declared rate is a burst, such as a whole HLS segment.
+constexpr int min_burst_ratio = 4;
+constexpr Duration max_burst_duration = 15s;
+
+// The stream time that `chunk` holds, if the `interval` to its successor shows a burst.
+Duration get_burst_duration(const LoggedChunk& chunk, Duration interval) {
+  const double rate = chunk.header.declared_mean_rate.get_bytes_per_second();
+  if (rate <= 0 || chunk.sealed_chunk.size() < chunk_overhead) return 0us;
+  const Duration duration = from_seconds(static_cast<double>(chunk.sealed_chunk.size() - chunk_overhead) / rate);
+  return duration >= min_burst_ratio * interval ? duration : 0us;
+}
+
+}  // namespace
 
 void TrackLog::add_chunk(TimePoint now, LoggedChunk chunk) {
   chunk.arrival_time = now;
@@ -148,12 +163,14 @@ SequenceSet TrackLog::find_abandoned_sequences() const {
 std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last) const {
   std::vector<ChainLink> chain;
   Duration depth{};
+  Duration burst_duration{};  // The silence before a burst is stream time, up to this much.
   const ChunkHeader* successor = nullptr;
   for (SequenceNumber sequence = last; !has_expired(sequence);) {
     const LoggedChunk* chunk = find_chunk(sequence);
     if (chunk != nullptr && successor != nullptr && successor->sequence == sequence.get_next()) {
-      depth += std::clamp(successor->origin_time - chunk->header.origin_time, 0us,
-                          settings.max_chunk_duration);
+      const Duration interval = std::max(0us, successor->origin_time - chunk->header.origin_time);
+      depth += std::min(interval, settings.max_chunk_duration + burst_duration);
+      burst_duration = std::clamp(burst_duration + get_burst_duration(*chunk, interval) - interval, 0us, max_burst_duration);
     }
     chain.push_back({sequence, chunk, depth});
     if (chunk == nullptr || chunk->header.predecessor >= sequence) {

@@ -68,17 +68,7 @@ bool AudioSplicer::is_repetition(AudioBoundary start, AudioBoundary end) const {
 
 // `pes_packet` is no longer than the original, so it fits in the held packets.
 void AudioSplicer::replace_packets(ByteView pes_packet) {
-  Bytes packets;
-  append_pes_packets(packets, parse_ts_packet(held_packets_[0]->bytes).pid, 0, pes_packet);
-  for (; held_packets_.size() > packets.size() / ts_packet_size; held_packets_.pop_back()) {
-    held_packets_.back()->state = QueuedPacket::State::dropped;
-  }
-  for (std::size_t index = 0; index < held_packets_.size(); ++index) {
-    auto& bytes = held_packets_[index]->bytes;
-    const std::uint8_t counter = parse_ts_packet(bytes).continuity_counter;
-    copy_bytes(ByteView{packets}.subspan(index * ts_packet_size, ts_packet_size), bytes.data());
-    write_continuity_counter(bytes, counter);
-  }
+  overwrite_packets(held_packets_, pes_packet);
   release_packets();
 }
 

@@ -80,8 +80,15 @@ void RenditionSplicer::end_input(bool ends_at_keyframe) {
 
 void RenditionSplicer::queue_chunk(const PlayedChunk& chunk) {
   const std::size_t offset = chunk.random_access_offset.value_or(chunk.payload.size());
+  // A backup encoder's audio starts before its first keyframe.
+  if (has_input_ended_ && chunk.is_discontinuity && !chunk.random_access_offset &&
+      !remapper_.get_streams().empty()) {
+    has_input_ended_ = false;
+    omits_video_ = true;
+  }
   if (!has_input_ended_) queue_packets(chunk.payload.first(offset));
   if (!chunk.random_access_offset) return;
+  if (std::exchange(omits_video_, false)) end_input(/*ends_at_keyframe=*/true);
   if (std::exchange(has_input_ended_, false)) {
     next_preamble_.emplace();  // Every reader needs this preamble, so it is part of the stream.
     queue_packets(chunk.preamble);
@@ -105,6 +112,10 @@ void RenditionSplicer::queue_packets(ByteView packets) {
     if (const auto entry = streams_.find(fields.pid);
         entry != streams_.end() && !fields.payload.empty()) {
       entry->second.idle_chunk_count = 0;
+      if (omits_video_ && entry->second.description.kind == StreamKind::video) {
+        packet.state = QueuedPacket::State::dropped;
+        return;
+      }
       entry->second.splicer->add_packet(packet);
     }
   });

@@ -1,5 +1,7 @@
 #include "media/containers/splice/video_splicer.h"
 
+#include "media/containers/ts/nal_unit.h"
+
 namespace fogrelay::containers {
 namespace {
 
@@ -27,6 +29,10 @@ void VideoSplicer::add_packet(QueuedPacket& packet) {
   const std::uint64_t offset = finder_.get_stream_size();
   finder_.add_bytes(reader_.read_packet(fields).stream_bytes);
   find_frame_starts(fields.is_unit_start, offset);
+  if (leading_filter_ && fields.is_unit_start && frame_offset_ == offset) {
+    filter_held_frame(*leading_filter_);
+    if (leading_filter_->is_finished()) leading_filter_.reset();
+  }
   for (; !held_packets_.empty() && held_packets_.front().end_offset <= frame_offset_ &&
          held_packets_.front().start_offset < frame_offset_;
        held_packets_.pop_front()) {
@@ -57,6 +63,32 @@ void VideoSplicer::end_input(bool ends_at_keyframe) {
   finder_.handle_loss();
   frame_offset_ = finder_.get_stream_size();
   follows_splice_ = true;
+  leading_filter_.emplace(codec_);
+}
+
+// The held packets end with a frame. It can be replaced only if they also start with it.
+void VideoSplicer::filter_held_frame(LeadingPictureFilter& filter) {
+  std::vector<QueuedPacket*> packets;
+  PesReader reader;
+  std::optional<std::int64_t> pts;
+  Bytes pes_packet;
+  Bytes frame;
+  for (const HeldPacket& held : held_packets_) {
+    const PesFragment fragment = reader.read_packet(parse_ts_packet(held.packet->bytes));
+    if (fragment.header && frame.empty()) {
+      pts = fragment.header->pts;
+      pes_packet.assign(fragment.header_bytes.begin(), fragment.header_bytes.end());
+    }
+    append_bytes(frame, fragment.stream_bytes);
+    packets.push_back(held.packet);
+  }
+  if (!pts || to_string_view(frame).find(nal_start_code) > 1) return;
+  const std::optional<Bytes> replacement = filter.filter_frame(*pts, frame);
+  if (!replacement) return;
+  write_big_endian<std::uint16_t>(&pes_packet[4], 0);  // PES_packet_length
+  append_bytes(pes_packet, *replacement);
+  overwrite_packets(packets, replacement->empty() ? ByteView{} : pes_packet);
+  held_packets_.resize(packets.size());
 }
 
 // A rendition with more reordered frames decodes the same keyframe earlier.

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "media/containers/splice/leading_picture_filter.h"
 #include "media/containers/splice/stream_splicer.h"
 #include "media/containers/ts/keyframe_finder.h"
 #include "media/containers/ts/pes_reader.h"
@@ -26,11 +27,13 @@ class VideoSplicer final : public StreamSplicer {
   };
 
   void adjust_dts(QueuedPacket& packet);
+  void filter_held_frame(LeadingPictureFilter& filter);
   void find_frame_starts(bool is_unit_start, std::uint64_t packet_offset);
 
   Codec codec_;
   PesReader reader_;
   KeyframeFinder finder_;
+  std::optional<LeadingPictureFilter> leading_filter_;  // For the first frames after a splice.
   std::deque<HeldPacket> held_packets_;
   std::uint64_t frame_offset_ = 0;  // Of the latest frame.
   // The latest packet has the first bytes of what may be a keyframe, but does not start with them.

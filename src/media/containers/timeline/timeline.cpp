@@ -23,6 +23,21 @@ bool contains_pid(const Range& streams, std::uint16_t pid) {
   return std::ranges::any_of(streams, [pid](const auto& stream) { return stream.pid == pid; });
 }
 
+// HLS clients read the language of each index only once, and a backup's PMT can have another order.
+void keep_language_indices(const std::vector<AudioTrack>& previous_tracks, std::vector<AudioTrack>& tracks) {
+  const std::size_t count = std::min(previous_tracks.size(), tracks.size());
+  const auto has_previous_language = [&](std::size_t index) {
+    return index < count && tracks[index].language == previous_tracks[index].language;
+  };
+  for (std::size_t index = 0; index < count; ++index) {
+    for (std::size_t other = 0; other < tracks.size() && !has_previous_language(index); ++other) {
+      if (!has_previous_language(other) && tracks[other].language == previous_tracks[index].language) {
+        std::swap(tracks[index], tracks[other]);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void Timeline::handle_streams(const DemuxedStreams& streams) {
@@ -226,6 +241,10 @@ bool Timeline::update_tracks(QueuedFrame& keyframe, bool can_wait) {
     }
     tracks.audio.push_back(
         {.pid = stream.pid, .config = aligner.get_input_config(), .language = stream.language});
+  }
+  // A packager's order must not depend on the time of its start.
+  if (tracks_ && audio_timing_ != AudioTiming::encoder) {
+    keep_language_indices(tracks_->audio, tracks.audio);
   }
   const bool starts_period = keyframe.starts_period || tracks != tracks_;
   if (starts_period) {

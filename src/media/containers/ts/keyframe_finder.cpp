@@ -21,6 +21,13 @@ void KeyframeFinder::set_stream(const ElementaryStream& stream) {
   handle_loss();
 }
 
+void KeyframeFinder::set_parameter_sets(ByteView bytes) {
+  parameter_sets_ = ParameterSetStore(stream_.codec);
+  for (ByteView unit = take_nal_unit(bytes); !unit.empty(); unit = take_nal_unit(bytes)) {
+    parameter_sets_.add_parameter_sets({unit});
+  }
+}
+
 void KeyframeFinder::add_bytes(ByteView bytes) {
   if (!is_frame_pending_) {
     discard_searched_bytes();

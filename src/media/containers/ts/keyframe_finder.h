@@ -20,6 +20,8 @@ class KeyframeFinder {
 
   // Keeps the stored parameter sets unless the codec changes.
   void set_stream(const ElementaryStream& stream);
+  // Replaces the stored parameter sets with `bytes`, which is in Annex B format.
+  void set_parameter_sets(ByteView bytes);
   // Call poll_event until it returns Event::none before each call.
   void add_bytes(ByteView bytes);
   // The next bytes do not continue the previous ones. No event follows for a frame that has

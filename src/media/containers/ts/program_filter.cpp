@@ -83,9 +83,11 @@ Bytes ProgramFilter::filter_packets(ByteView packets) {
   return std::exchange(output_, {});
 }
 
-bool ProgramFilter::set_preferred_numbers(const std::vector<std::uint16_t>& numbers) {
+bool ProgramFilter::set_preferred_numbers(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number) {
   preferred_numbers_ = numbers;
-  const std::optional<std::uint16_t> number = find_preferred_number();
+  std::optional<std::uint16_t> number = find_preferred_number();
+  const bool has_new_default = std::exchange(default_number_, default_number) != default_number;
+  if (!number && has_new_default && find_entry(default_number) != nullptr) number = default_number;
   if (requested_number_ || !selected_number_ || !number || selected_number_ == number) return false;
   selected_number_.reset();
   return true;
@@ -217,7 +219,9 @@ std::optional<std::uint16_t> ProgramFilter::select_program() const {
     return program_maps_.empty() ? std::nullopt : std::optional(entries_.front().program_number);
   }
   std::optional<std::uint16_t> audio_program_number;
-  for (const PatEntry& entry : entries_) {
+  std::vector<PatEntry> entries = entries_;
+  std::ranges::stable_partition(entries, [this](const PatEntry& entry) { return entry.program_number == default_number_; });
+  for (const PatEntry& entry : entries) {
     const auto map = program_maps_.find(entry.program_number);
     if (map == program_maps_.end()) {
       const std::int64_t wait = probe_.duration - probe_.duration_to_pat;

@@ -25,8 +25,8 @@ class ProgramFilter {
     return selected_number_;
   }
   // Without a number in the constructor, selects the first of `numbers` that the PAT lists, even if it
-  // is absent. Returns true if that ends the selection of another program.
-  bool set_preferred_numbers(const std::vector<std::uint16_t>& numbers);
+  // is absent. Otherwise it selects as if the PAT listed `default_number` first. Returns true if that ends the selection of another program.
+  bool set_preferred_numbers(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number);
   [[nodiscard]] bool is_multiplex() const { return entries_.size() > 1; }
   [[nodiscard]] std::vector<std::uint16_t> get_listed_numbers() const;  // In the order of the PAT.
   // Says why no program is selected.
@@ -63,6 +63,7 @@ class ProgramFilter {
 
   std::optional<std::uint16_t> requested_number_;
   std::vector<std::uint16_t> preferred_numbers_;
+  std::optional<std::uint16_t> default_number_;
   std::optional<std::uint16_t> selected_number_;
   std::map<std::uint16_t, SectionAssembler> assemblers_{{pat_pid, {}}};  // By PID.
   std::map<std::uint8_t, PatSection> pat_sections_;                      // By section number.

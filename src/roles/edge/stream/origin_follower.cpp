@@ -7,8 +7,6 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
-// After all origins are lost. The chunks of the outage may be about to miss their deadline.
-constexpr Duration outage_poll_interval = 25ms;
 constexpr Duration answer_timeout = 1s;
 constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
@@ -64,6 +62,7 @@ Duration OriginFollower::get_clock_uncertainty(TimePoint now) const {
 }
 
 void OriginFollower::send_polls(TimePoint now) {
+  poll_time_ = now + poll_interval;
   const std::vector<OriginLink>& links = client_.get_links();
   const auto is_heard = [&](const OriginLink& link) {
     return link.status.role != OriginRole::recovering &&
@@ -88,7 +87,6 @@ void OriginFollower::send_polls(TimePoint now) {
       client_.send_poll(now, index, poll);
     }
   }
-  poll_time_ = now + (has_source || epoch_ == 0 ? poll_interval : outage_poll_interval);
 }
 
 void OriginFollower::add_catalog_tracks(TimePoint now) {
@@ -137,11 +135,14 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   if (status.role == OriginRole::leader && status.epoch == epoch_ && has_no_playable_inheritance) {
     confirmation_time_ = std::max(confirmation_time_, quorum_time);
   }
-  if (status.published_sequence > status_track.latest_header.sequence) {
-    client_.request_chunk(now, {{status.track_id, status.published_sequence},
-                                link_index,
-                                push_arrival_delay,
-                                history_duration_});
+  const SequenceNumber latest = status_track.latest_header.sequence;
+  if (status.published_sequence <= latest) return;
+  // The chunks of a short outage may be about to miss their deadline, so they do not wait for the
+  // newest one to name them.
+  const bool is_short_gap = status.published_sequence.value - latest.value <= gap_window_size;
+  for (SequenceNumber sequence = is_short_gap ? latest.get_next() : status.published_sequence;
+       sequence <= status.published_sequence; sequence = sequence.get_next()) {
+    client_.request_chunk(now, {{status.track_id, sequence}, link_index, push_arrival_delay, history_duration_});
   }
 }
 

@@ -103,6 +103,17 @@ TEST_F(DecoderFeedTest, SimilarStreamsWithDescendingPidsKeepTheirPidsAtASwitch) 
   EXPECT_EQ(packet_counts[0x110], 0);
 }
 
+TEST_F(DecoderFeedTest, ALadderContinuesItsAudioBetweenADiscontinuityAndTheNextKeyframe) {
+  can_switch = true;
+  add_frames({0, 1}, true);
+  const Bytes payload = join_bytes({builder.build_tables(), builder.build_audio(7 * frame_duration)});
+  sequence = sequence.get_next();
+  feed.add_chunk({}, {.sequence = sequence, .payload = payload, .is_discontinuity = true, .can_switch = true});
+  add_frames({8, 9});
+  add_frames({10, 11, 12}, true);
+  EXPECT_EQ(calls, "0 discontinuity 7 10 11 ");
+}
+
 TEST_F(DecoderFeedTest, AGapIsADiscontinuityUnlessASkipReportsIt) {
   add_frames({0, 1}, true);
   feed.handle_gap();

@@ -149,6 +149,64 @@ TEST_F(SenderSelectionTest, ARestartWithOnlyTheBackupConnectedKeepsTheProgramOfT
   EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
 }
 
+TEST_F(SenderSelectionTest, AnEarlierChoiceThatIsListedAgainDoesNotStopThePlayingProgram) {
+  send_multiplex("encoder", 2s, 0);
+  programs = {create_program(3, {2, 3}), create_program(2, {2, 3})};
+  send_multiplex("encoder", 2s, 0);
+  programs = {create_program(1), create_program(2)};
+  output = {};
+  send_multiplex("encoder", 2s, 1);
+  EXPECT_EQ(output.preambles.size(), 50U);
+  EXPECT_THAT(pipeline.get_chosen_programs(), ElementsAre(2, 1));
+}
+
+TEST_F(SenderSelectionTest, ABackupMultiplexRelaysTheOnlyProgramOfThePrimary) {
+  primary = create_program(2, {2});
+  run_for(1s, [&] { send_stream("primary", primary); });
+  output = {};
+  send_multiplex("backup", 2s, 0);
+  EXPECT_THAT(list_output_pids(), Contains(0x200));
+  EXPECT_THAT(list_output_pids(), Not(Contains(0x100)));
+}
+
+TEST_F(SenderSelectionTest, ASenderWithoutCodecHeadersGetsOnlyThoseOfItsOwnEncoder) {
+  Bytes backup_parameter_sets = containers::h264_parameter_sets;
+  backup_parameter_sets[7] = 0x0b;  // level_idc
+  const auto send_backup_frame = [&](const std::string& name, const Bytes& parameter_sets) {
+    pipeline.add_bytes(now, name, backup.build_tables());
+    pipeline.add_bytes(now, name, build_frame(backup, join_bytes({parameter_sets, containers::h264_idr_slice})));
+  };
+  run_for(2s, [&] {
+    send_stream("192.0.2.1:1", primary);
+    send_backup_frame("192.0.2.2:1", backup_parameter_sets);
+  });
+  output = {};
+  run_for(1s, [&] { send_backup_frame("192.0.2.2:2", {}); });
+  ASSERT_FALSE(output.preambles.empty());
+  EXPECT_THAT(to_string_view(output.preambles.back()), HasSubstr(to_string_view(backup_parameter_sets)));
+
+  output = {};
+  run_for(1s, [&] {
+    const Bytes frame = backup.build_video(get_pts() + 9'000'000, join_bytes({containers::h264_idr_slice, Bytes(900, 1)}));
+    pipeline.add_bytes(now, "192.0.2.3:1", join_bytes({backup.build_tables(), frame}));
+  });
+  EXPECT_FALSE(output.bytes.empty());
+  EXPECT_TRUE(output.preambles.empty());
+}
+
+TEST_F(SenderSelectionTest, StoredCodecHeadersApplyOnlyToTheSameAddressAndTimeBase) {
+  const CodecHeaders stored{"192.0.2.1", containers::Codec::h264, containers::h264_parameter_sets};
+  CodecHeaderCache cache;
+  cache.restore_headers(stored);
+  now += 60s;
+  const auto get_parameter_sets = [&](const std::string& host, std::int64_t dts) {
+    return cache.update_sender(host, {host, stored.codec, {}, dts, now, now}).parameter_sets;
+  };
+  EXPECT_EQ(get_parameter_sets("192.0.2.2", get_pts()), Bytes{});
+  EXPECT_EQ(get_parameter_sets(stored.host, 0), Bytes{});
+  EXPECT_EQ(get_parameter_sets(stored.host, get_pts()), stored.parameter_sets);
+}
+
 TEST_F(SenderSelectionTest, SelectsTheFirstProgramAtEachPhaseOfSlowTablesEvenIfOnePmtIsLost) {
   constexpr int table_interval = 12;  // In frames: 0.48 s.
   for (int phase = 0; phase < 2 * table_interval; ++phase) {

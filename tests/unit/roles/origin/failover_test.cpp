@@ -64,16 +64,36 @@ TEST_F(FailoverTest, OnlyAPublishingLeaderConfirmsAnEdgesLatestChunk) {
   EXPECT_LT(edge.get_local_time() - edge.follower->get_confirmation_time(), 150ms);
 }
 
-TEST_F(FailoverTest, EdgeCatchesUpWithin40MsOfTheEndOfAPartition) {
-  for (const Duration duration : {1010ms, 1040ms, 1070ms}) {
-    cluster_.set_isolated(origin_count, true);
-    cluster_.run_for(duration);
-    cluster_.set_isolated(origin_count, false);
-    const SequenceNumber sequence = cluster_.get_published_chunks().back()->header.sequence;
-    cluster_.run_for(40ms);
-    EXPECT_TRUE(cluster_.get_edge(0).received_chunks.contains(sequence));
-    cluster_.run_for(1s);
+TEST_F(FailoverTest, EdgeFetchesTheChunksOfAShortPartitionInOneRoundTrip) {
+  const auto& chunks = cluster_.get_edge(0).received_chunks;
+  cluster_.set_isolated(origin_count, true);
+  cluster_.run_for(500ms);
+  for (std::size_t index = 0; index < origin_count; ++index) {
+    cluster_.get_host(index).receives_input = false;
   }
+  cluster_.run_for(400ms);
+  const SequenceNumber first_missing = chunks.rbegin()->first.get_next();
+  cluster_.set_isolated(origin_count, false);
+  cluster_.run_for(300ms);
+  EXPECT_LE(chunks.at(first_missing).arrival_time, chunks.rbegin()->second.arrival_time);
+}
+
+// The link's rate as a multiple of the stream's, and its queue.
+class SlowCatchUpTest : public FailoverTest, public testing::WithParamInterface<std::tuple<double, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(Links, SlowCatchUpTest, testing::Combine(testing::Values(2.5, 5), testing::Values(20ms, 100ms, 1s)));
+
+TEST_P(SlowCatchUpTest, DelaysNoAcknowledgementOfTheOnlyStandby) {
+  cluster_.run_for(16s);
+  cluster_.kill_origin(standby_, fakes::DiskState::empty);
+  TestHost& host = cluster_.get_host(standby_);
+  host.downlink_rate = std::get<0>(GetParam()) * cluster_.options.input_rate.get_bytes_per_second();
+  host.downlink_queue_duration = std::get<1>(GetParam());
+  cluster_.start_node(standby_);
+  cluster_.run_for(1s);
+  cluster_.kill_origin(other_standby_, fakes::DiskState::kept);
+  cluster_.run_for(25s);
+  EXPECT_FALSE(cluster_.get_host(leader_).has_logged("resigned"));
+  expect_intact_stream(no_gap);
 }
 
 TEST_F(FailoverTest, FencesPausedLeader) {

@@ -47,5 +47,25 @@ TEST(InheritanceTest, FollowsAnEndedEpochOnlyIfALaterOneHasInheritedIt) {
   EXPECT_EQ(log.find_chain_end({}), SequenceNumber::from_parts(3, 1));
 }
 
+TEST(RetentionTest, CountsTheIntervalsBetweenBurstsButNoPause) {
+  for (const Duration spacing : {1ms, 100ms}) {
+    TrackLog log;
+    SequenceNumber predecessor;
+    // Each group has 4 s of input. It is one burst, or it is paced and precedes a pause.
+    const Duration group_interval = spacing == 1ms ? 4s : 10s;
+    for (std::uint32_t index = 0; index < 4000; ++index) {
+      const auto sequence = SequenceNumber::from_parts(1, index);
+      const ChunkHeader header{.sequence = sequence,
+                               .predecessor = std::exchange(predecessor, sequence),
+                               .origin_time = index / 40 * group_interval + index % 40 * spacing,
+                               .declared_mean_rate = Bitrate::from_mbps(0.08)};
+      log.add_chunk({}, {.header = header, .sealed_chunk = Bytes(1000 + chunk_overhead)});
+    }
+    log.observe_publication(predecessor);
+    log.remove_expired_chunks({});
+    EXPECT_NEAR(static_cast<double>(log.get_chunks().size()), 750, 100);
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::origin

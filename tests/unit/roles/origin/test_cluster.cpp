@@ -206,14 +206,20 @@ void TestCluster::transmit_datagram(std::size_t source_index, const Address& des
       (loss_probability > 0 && random.generate_fraction() < loss_probability)) {
     return;
   }
+  const auto size = static_cast<double>(datagram.size());
   const auto receive_datagram = [&host, source = get_address(source_index),
                                  datagram = std::move(datagram)] {
     if (Node* node = host.find_node())
       node->handle_datagram(host.get_local_time(), source, datagram);
     if (host.follower) host.follower->handle_datagram(host.get_local_time(), source, datagram);
   };
-  const Duration delay =
+  Duration delay =
       jitter > 0us ? latency + scale_duration(jitter, random.generate_fraction()) : latency;
+  if (host.downlink_rate) {
+    if (host.downlink_idle_time - now > host.downlink_queue_duration) return;
+    host.downlink_idle_time = std::max(host.downlink_idle_time, now) + from_seconds(size / *host.downlink_rate);
+    delay += host.downlink_idle_time - now;
+  }
   schedule_event(delay, [this, &host, receive_datagram] { deliver_event(host, receive_datagram); });
 }
 

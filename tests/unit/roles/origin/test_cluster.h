@@ -82,6 +82,10 @@ class TestHost final : public Network, public edge::ChunkListener {
   PauseDetector pause_detector;
   bool is_paused = false;
   bool receives_input = true;
+  // Of the link to this host, in bytes per second. Its queue holds downlink_queue_duration.
+  std::optional<double> downlink_rate;
+  Duration downlink_queue_duration{};
+  TimePoint downlink_idle_time;
   Duration input_delay{};
   std::function<void(Bytes& frame)> modify_frame;  // May be empty.
   std::size_t max_send_size = max_datagram_size;  // Larger datagrams are dropped.

@@ -1,0 +1,40 @@
+// Gives a sender the parameter sets that its encoder sent only once, on an earlier connection.
+#pragma once
+
+#include <map>
+
+#include "base/units.h"
+#include "media/containers/ts/video_headers.h"
+
+namespace fogrelay::ingest {
+
+// The address and the time base identify the encoder.
+struct CodecHeaders {
+  std::string host;
+  containers::Codec codec{};
+  Bytes parameter_sets;  // In Annex B format.
+  std::int64_t dts = 0;  // Of a frame that arrived at `time`.
+  TimePoint time;
+  TimePoint start_time;  // When the sender's first frame arrived.
+
+  // The difference between the intervals of `dts` and of `time`.
+  [[nodiscard]] Duration get_time_base_error(const CodecHeaders& other) const;
+};
+
+class CodecHeaderCache {
+ public:
+  // From an earlier process.
+  void restore_headers(const CodecHeaders& headers) { restored_headers_ = headers; }
+  // Call it for the frames of each sender. Returns `headers`,
+  // with the parameter sets of the best matching encoder if it has none.
+  CodecHeaders update_sender(const std::string& sender_name,
+                             CodecHeaders headers);
+
+ private:
+  [[nodiscard]] Bytes find_parameter_sets(const CodecHeaders& headers) const;
+
+  std::map<std::pair<std::string, TimePoint>, CodecHeaders> headers_by_sender_;
+  std::optional<CodecHeaders> restored_headers_;
+};
+
+}  // namespace fogrelay::ingest

@@ -1,0 +1,72 @@
+"""Which of two encoders each track of an origin relays."""
+
+import re
+
+import pytest
+from media_streams import UdpEncoder, encode_stream, read_frames
+from operator_commands import Operator, find_free_port
+from processes import wait_until
+from test_ladder_ingest import ORIGIN_ONLY, read_origin_log
+
+
+@pytest.fixture
+def start_encoder(tmp_path):
+    frames = read_frames(encode_stream(tmp_path / "source.ts", kbps=300))
+    encoders = []
+
+    def start_udp_encoder(cluster, host, port):
+        """Returns once the origin has logged the encoder."""
+        encoder = UdpEncoder(port)
+        encoder.sockets[0].bind((host, 0))
+        encoder.start_sending(frames * 10)
+        encoders.append(encoder)
+        address = f"{host}:{encoder.sockets[0].getsockname()[1]}"
+        wait_until(lambda: address in read_origin_log(cluster), f"input from {address}")
+        return address
+
+    yield start_udp_encoder
+    for encoder in encoders:
+        encoder.stop_sending()
+
+
+def wait_for_takeover(cluster, address):
+    pattern = f"receiving input from .*{address}"
+    wait_until(lambda: re.search(pattern, read_origin_log(cluster)), f"the takeover of {address}")
+
+
+def test_renditions_that_start_with_different_encoders_converge(start_cluster, start_encoder):
+    port = find_free_port(2)
+    inputs = ["--input", f"udp://127.0.0.1:{port}", "--input", f"udp://127.0.0.1:{port + 1}"]
+    cluster = start_cluster(*ORIGIN_ONLY, *inputs, "--lower-renditions-kbps", 500)
+    start_encoder(cluster, "127.0.0.2", port)
+    start_encoder(cluster, "127.0.0.3", port + 1)
+    wait_for_takeover(cluster, start_encoder(cluster, "127.0.0.2", port + 1))
+
+
+def test_restarted_origin_with_a_file_input_keeps_its_preferred_encoder(
+    start_cluster, start_encoder, tmp_path
+):
+    port = find_free_port()
+    inputs = ["--input", f"udp://127.0.0.1:{port}", "--input", tmp_path / "source.ts"]
+    cluster = start_cluster(*ORIGIN_ONLY, *inputs, "--lower-renditions-kbps", 500)
+    operator = Operator(cluster)
+    start_encoder(cluster, "127.0.0.2", port)
+    backup = UdpEncoder(port)
+    backup.sockets[0].bind(("127.0.0.3", 0))
+    backup.start_sending(read_frames(tmp_path / "source.ts") * 10)
+    try:
+        wait_until(lambda: "is a backup" in read_origin_log(cluster), "the backup")
+        operator.send_control("switch-encoder")
+    finally:
+        backup.stop_sending()
+    operator.restart_server(*cluster.get_members("origin"))
+    wait_until(lambda: operator.get_status()["matches"].get("main", {}).get("encoders"), "input")
+    backup.start_sending(read_frames(tmp_path / "source.ts") * 10)
+    try:
+        wait_until(
+            lambda: "primary 127.0.0.3" in operator.run_command("status", check=False).stdout,
+            "the takeover of the preferred encoder",
+            interval_s=0.2,
+        )
+    finally:
+        backup.stop_sending()
