@@ -93,9 +93,9 @@ struct OriginStatus {
   // The origin is alone by configuration, or has the chunks of another that answers it.
   bool is_current = false;
   TrackId track_id;
-  std::optional<OverloadAges> overload;        // From the polls of all edges.
-  std::vector<TrackId> track_ids;              // All that the origin logs. Not sent to edges.
-  std::optional<TimelineStatus> timeline;      // For a poll with a timeline_cursor.
+  std::optional<OverloadAges> overload;       // From the polls of all edges.
+  std::vector<TrackId> track_ids;             // All that the origin logs. Not sent to edges.
+  std::optional<TimelineStatus> timeline;     // For a poll with a timeline_cursor.
   std::vector<std::uint16_t> input_programs;  // See Origin::set_input_programs.
   // How long the answers of both other origins have been overdue.
   Duration isolation_duration{};

@@ -25,7 +25,9 @@ def test_switch_between_open_gops_in_unaligned_pes_packets_shows_only_source_pic
     for options in ("", "-crf 35"):
         multiplex = Multiplex(encode_rendition("h264_open_gop", options))
         frames = multiplex.streams[VIDEO_PID]
-        multiplex.streams[VIDEO_PID] = repacketize_frames(frames, draw_boundaries(frames, Random(0)))
+        multiplex.streams[VIDEO_PID] = repacketize_frames(
+            frames, draw_boundaries(frames, Random(0))
+        )
         renditions.append(multiplex.serialize_stream())
     output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
     wrong_hashes = set(decode_hashes(output.transport_stream)) - set(decode_hashes(*renditions))
@@ -39,7 +41,8 @@ def test_switch_keeps_every_frame_of_several_batched_languages(tmp_path):
     renditions = [encode_rendition("h264", f"{options} {rate}") for rate in ("128k", "48k")]
     output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
     expected_count, frame_count = (
-        len(decode_frames(stream, "a", stream_index=2)) for stream in (renditions[0], output.transport_stream)
+        len(decode_frames(stream, "a", stream_index=2))
+        for stream in (renditions[0], output.transport_stream)
     )
     if frame_count < expected_count:
         raise OpenBugError(f"the output has {frame_count} of {expected_count} frames")

@@ -107,7 +107,9 @@ def test_failovers_neither_lose_nor_repeat_input(pool, start_cluster, stream_pat
     cluster.kill_member(wait_for_leader(origins))
     wait_for_playback([player], 2)
     player.stop()
-    audit_origin(FOGRELAY, cluster.directory / "origin-0.toml", origins.index(leader), cluster.directory)
+    audit_origin(
+        FOGRELAY, cluster.directory / "origin-0.toml", origins.index(leader), cluster.directory
+    )
 
     assert check_record(stream_path, cluster.directory)["epoch_count"] >= 3
     is_contiguous = player.output_path.read_bytes()[MAX_PREAMBLE_SIZE:] in stream_path.read_bytes()

@@ -105,7 +105,11 @@ def test_switches_keep_every_frame_and_the_first_pids(tmp_path, encodings):
 
 
 @pytest.mark.parametrize("options", ["-crf 35 -qmin 20", "-s 96x64"])
-@pytest.mark.parametrize(("video", "codec"), [("h264_open_gop", ""), ("hevc_open_gop", ""), ("h264", OPEN_GOP_MPEG2)], ids=["h264", "hevc", "mpeg2"])
+@pytest.mark.parametrize(
+    ("video", "codec"),
+    [("h264_open_gop", ""), ("hevc_open_gop", ""), ("h264", OPEN_GOP_MPEG2)],
+    ids=["h264", "hevc", "mpeg2"],
+)
 def test_switch_between_open_gops_shows_only_source_pictures(tmp_path, video, codec, options):
     renditions = [encode_rendition(video, f"{codec} -g 24 {extra}") for extra in ("", options)]
     output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])

@@ -135,15 +135,29 @@ class ClusterWriter {
     // The data holds the peer addresses of the last run. Origins restore the epoch from their logs.
     const std::filesystem::path data_directory = options_.state_directory / "data" / name;
     std::filesystem::remove_all(data_directory);
-    processes_.push_back(
-        {.role = "etcd",
-         .name = name,
-         .arguments = {"etcd", "--name", name, "--data-dir", data_directory, "--listen-client-urls",
-                       client_url, "--advertise-client-urls", client_url, "--listen-peer-urls",
-                       peer_url, "--initial-advertise-peer-urls", peer_url, "--heartbeat-interval",
-                       "50", "--election-timeout", "500", "--pre-vote", "--initial-cluster",
-                       fmt::to_string(fmt::join(peers, ","))},
-         .reports_readiness = false});
+    processes_.push_back({.role = "etcd",
+                          .name = name,
+                          .arguments = {"etcd",
+                                        "--name",
+                                        name,
+                                        "--data-dir",
+                                        data_directory,
+                                        "--listen-client-urls",
+                                        client_url,
+                                        "--advertise-client-urls",
+                                        client_url,
+                                        "--listen-peer-urls",
+                                        peer_url,
+                                        "--initial-advertise-peer-urls",
+                                        peer_url,
+                                        "--heartbeat-interval",
+                                        "50",
+                                        "--election-timeout",
+                                        "500",
+                                        "--pre-vote",
+                                        "--initial-cluster",
+                                        fmt::to_string(fmt::join(peers, ","))},
+                          .reports_readiness = false});
   }
 
   void add_origin(std::size_t index) {

@@ -73,9 +73,10 @@ admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
   return {Role::scheduler, scheduler, apply_controls, collect_role_status};
 }
 
-void add_encoder_controls(admin::AdminTarget& target,
-                          const std::unique_ptr<ingest::Ingest>& ingest, std::map<std::string, std::string>& preferred_encoders) {
-  target.apply_controls = [&preferred_encoders, apply_others = target.apply_controls](const admin::Controls& controls) {
+void add_encoder_controls(admin::AdminTarget& target, const std::unique_ptr<ingest::Ingest>& ingest,
+                          std::map<std::string, std::string>& preferred_encoders) {
+  target.apply_controls = [&preferred_encoders,
+                           apply_others = target.apply_controls](const admin::Controls& controls) {
     apply_others(controls);
     preferred_encoders = controls.preferred_encoders;
   };

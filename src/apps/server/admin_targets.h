@@ -16,8 +16,7 @@ namespace fogrelay::server {
 [[nodiscard]] admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve);
 [[nodiscard]] admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler);
 // Adds the encoders to an origin's `target`. `ingest` is null until the input has started.
-void add_encoder_controls(admin::AdminTarget& target,
-                          const std::unique_ptr<ingest::Ingest>& ingest,
- std::map<std::string, std::string>& preferred_encoders);
+void add_encoder_controls(admin::AdminTarget& target, const std::unique_ptr<ingest::Ingest>& ingest,
+                          std::map<std::string, std::string>& preferred_encoders);
 
 }  // namespace fogrelay::server

@@ -25,11 +25,13 @@ CodecHeaderFile::CodecHeaderFile(const std::filesystem::path& state_directory, T
     headers_ = {json.at("host"), json.at("codec"), json.at("parameter_sets").get<Bytes>(),
                 json.at("dts"), TimePoint{wall_time - wall_clock_offset}};
   } catch (const std::exception& error) {
-    spdlog::warn("ignoring {}, which has no readable codec headers: {}", path_.string(), error.what());
+    spdlog::warn("ignoring {}, which has no readable codec headers: {}", path_.string(),
+                 error.what());
   }
 }
 
-void CodecHeaderFile::store_headers(const ingest::CodecHeaders& headers, Duration wall_clock_offset) {
+void CodecHeaderFile::store_headers(const ingest::CodecHeaders& headers,
+                                    Duration wall_clock_offset) {
   const bool is_stored = headers_ && headers_->host == headers.host &&
                          headers_->parameter_sets == headers.parameter_sets &&
                          headers.get_time_base_error(*headers_) <= max_time_base_drift;

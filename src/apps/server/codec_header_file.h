@@ -9,7 +9,8 @@ namespace fogrelay::server {
 
 class CodecHeaderFile {
  public:
-  // An unreadable file is logged and ignored. The wall time is a TimePoint plus `wall_clock_offset`.
+  // An unreadable file is logged and ignored. The wall time is a TimePoint plus
+  // `wall_clock_offset`.
   CodecHeaderFile(const std::filesystem::path& state_directory, TrackId track_id,
                   Duration wall_clock_offset);
 

@@ -16,7 +16,9 @@ class ProgramKeeper {
   ProgramKeeper(const std::filesystem::path& state_directory, std::size_t track_index,
                 TrackId track_id);
 
-  [[nodiscard]] const std::vector<std::uint16_t>& get_program_numbers() const { return program_numbers_; }
+  [[nodiscard]] const std::vector<std::uint16_t>& get_program_numbers() const {
+    return program_numbers_;
+  }
   // Passes another origin's choice to `ingest`, and that of `ingest` to `origin` and the file. Call
   // it several times a second.
   void exchange_choices(ingest::Ingest& ingest, origin::Origin& origin);

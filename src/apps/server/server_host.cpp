@@ -277,7 +277,8 @@ void run_origin(OriginFile file) {
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
     program_keepers.emplace_back(file.host.state_directory, index, file.config.tracks[index].id);
     file.inputs[index].chosen_program_numbers = program_keepers.back().get_program_numbers();
-    header_files.emplace_back(file.host.state_directory, file.config.tracks[index].id, file.config.get_wall_clock_offset());
+    header_files.emplace_back(file.host.state_directory, file.config.tracks[index].id,
+                              file.config.get_wall_clock_offset());
     file.inputs[index].codec_headers = header_files.back().get_headers();
   }
 
@@ -297,7 +298,8 @@ void run_origin(OriginFile file) {
     for (ProgramKeeper& keeper : program_keepers) keeper.exchange_choices(*ingest, *origin);
     ingest->align_encoders();
     for (std::size_t index = 0; index < file.inputs.size(); ++index) {
-      ingest->set_preferred_encoder(index, preferred_encoders[file.config.tracks[index].stream_name]);
+      ingest->set_preferred_encoder(index,
+                                    preferred_encoders[file.config.tracks[index].stream_name]);
       if (const auto headers = ingest->find_codec_headers(index)) {
         header_files[index].store_headers(*headers, file.config.get_wall_clock_offset());
       }

@@ -23,7 +23,8 @@ struct InputData {
   std::optional<std::uint32_t> keyframe_pts;
   bool is_audio_only = false;  // The program has no video stream.
 
-  // The run without its first `size` bytes, and without the marks of its first byte if that is gone.
+  // The run without its first `size` bytes, and without the marks of its first byte if that is
+  // gone.
   [[nodiscard]] InputData get_suffix(std::size_t size) const {
     if (size == 0) return *this;
     return {.bytes = bytes.subspan(size),

@@ -14,7 +14,8 @@ class StreamCursor {
   // chunk.preamble has any, which the reader then also receives after a discontinuity.
   [[nodiscard]] ByteView select_bytes(const PlayedChunk& chunk, bool has_codec_headers = false) {
     follows_discontinuity_ |= chunk.is_discontinuity;
-    if (chunk.random_access_offset && std::exchange(follows_discontinuity_, false) && has_codec_headers) {
+    if (chunk.random_access_offset && std::exchange(follows_discontinuity_, false) &&
+        has_codec_headers) {
       handle_skip();
     }
     if (state_ == State::playing || !chunk.random_access_offset) {

@@ -19,14 +19,14 @@ Duration CodecHeaders::get_time_base_error(const CodecHeaders& other) const {
   return std::abs(containers::subtract_timestamps(dts, expected_dts)) / ticks_per_ms * 1ms;
 }
 
-CodecHeaders CodecHeaderCache::update_sender(const std::string& sender_name,
-                                             CodecHeaders headers) {
+CodecHeaders CodecHeaderCache::update_sender(const std::string& sender_name, CodecHeaders headers) {
   const std::pair key{sender_name, headers.start_time};
   if (headers.parameter_sets.empty()) {
     const auto entry = headers_by_sender_.find(key);
-    headers.parameter_sets = entry != headers_by_sender_.end() && entry->second.codec == headers.codec
-                                 ? entry->second.parameter_sets
-                                 : find_parameter_sets(headers);
+    headers.parameter_sets =
+        entry != headers_by_sender_.end() && entry->second.codec == headers.codec
+            ? entry->second.parameter_sets
+            : find_parameter_sets(headers);
   }
   if (!headers.parameter_sets.empty()) headers_by_sender_[key] = headers;
   if (headers_by_sender_.size() > max_entry_count) {

@@ -27,8 +27,7 @@ class CodecHeaderCache {
   void restore_headers(const CodecHeaders& headers) { restored_headers_ = headers; }
   // Call it for the frames of each sender. Returns `headers`,
   // with the parameter sets of the best matching encoder if it has none.
-  CodecHeaders update_sender(const std::string& sender_name,
-                             CodecHeaders headers);
+  CodecHeaders update_sender(const std::string& sender_name, CodecHeaders headers);
 
  private:
   [[nodiscard]] Bytes find_parameter_sets(const CodecHeaders& headers) const;

@@ -101,7 +101,8 @@ class ThreadedIngest final : public Ingest {
     for (const auto& [key, value] : totals.values) sink.add_metric(key.first, key.second, value);
   }
 
-  void set_chosen_programs(std::size_t track_index, const std::vector<std::uint16_t>& numbers) override {
+  void set_chosen_programs(std::size_t track_index,
+                           const std::vector<std::uint16_t>& numbers) override {
     pipelines_.at(track_index)->set_chosen_programs(numbers);
   }
   [[nodiscard]] std::vector<std::uint16_t> get_chosen_programs(
@@ -111,13 +112,16 @@ class ThreadedIngest final : public Ingest {
   void align_encoders() override {
     for (const auto& [name, pipelines] : pipelines_by_stream_) {
       std::string host;
-      for (const EncoderStatus& encoder : pipelines[0]->list_encoders(posix::get_monotonic_time())) {
+      for (const EncoderStatus& encoder :
+           pipelines[0]->list_encoders(posix::get_monotonic_time())) {
         if (encoder.is_active && encoder.is_sending) host = encoder.get_host();
       }
-      for (InputPipeline* pipeline : std::span{pipelines}.subspan(1)) pipeline->set_default_encoder(host);
+      for (InputPipeline* pipeline : std::span{pipelines}.subspan(1))
+        pipeline->set_default_encoder(host);
     }
   }
-  [[nodiscard]] std::optional<CodecHeaders> find_codec_headers(std::size_t track_index) const override {
+  [[nodiscard]] std::optional<CodecHeaders> find_codec_headers(
+      std::size_t track_index) const override {
     return pipelines_.at(track_index)->find_codec_headers();
   }
   void set_preferred_encoder(std::size_t track_index, const std::string& address) override {

@@ -55,11 +55,13 @@ class Ingest {
   // not share their timestamps. Call it several times a second. Thread-safe.
   virtual void align_encoders() = 0;
   // The following are thread-safe; see InputPipeline.
-  virtual void set_chosen_programs(std::size_t track_index, const std::vector<std::uint16_t>& numbers) = 0;
+  virtual void set_chosen_programs(std::size_t track_index,
+                                   const std::vector<std::uint16_t>& numbers) = 0;
   [[nodiscard]] virtual std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const = 0;
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
-  [[nodiscard]] virtual std::optional<CodecHeaders> find_codec_headers(std::size_t track_index) const = 0;
+  [[nodiscard]] virtual std::optional<CodecHeaders> find_codec_headers(
+      std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<std::string> describe_browser_limits(
       std::size_t track_index) const = 0;

@@ -177,7 +177,8 @@ InputPipeline::NamedSender& InputPipeline::find_or_add_sender(TimePoint now,
     }));
   }
   const auto [sender, is_new] = senders_.try_emplace(sender_name, now, program_number_);
-  if (is_new) sender->second.set_preferred_programs(preferred_program_numbers_, single_program_number_);
+  if (is_new)
+    sender->second.set_preferred_programs(preferred_program_numbers_, single_program_number_);
   return *sender;
 }
 
@@ -233,7 +234,8 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
 }
 
 void InputPipeline::apply_program_choices() {
-  for (auto& [name, sender] : senders_) sender.set_preferred_programs(preferred_program_numbers_, single_program_number_);
+  for (auto& [name, sender] : senders_)
+    sender.set_preferred_programs(preferred_program_numbers_, single_program_number_);
 }
 
 // A stream with one program is no choice among channels, and may be only a test signal. A
@@ -254,7 +256,8 @@ void InputPipeline::follow_active_program() {
     apply_program_choices();
   }
   // An earlier choice that the sender's PAT lists again must not replace it after a restart either.
-  const auto first_listed = std::ranges::find_first_of(preferred_program_numbers_, filter.get_listed_numbers());
+  const auto first_listed =
+      std::ranges::find_first_of(preferred_program_numbers_, filter.get_listed_numbers());
   if (*first_listed != *number) {
     std::iter_swap(first_listed, std::ranges::find(preferred_program_numbers_, *number));
     apply_program_choices();
@@ -308,8 +311,7 @@ bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
   const auto is_preferred = [&](const NamedSender& sender) {
     return EncoderStatus{find_address(sender.first)}.matches_address(address);
   };
-  if (address.empty() || !is_preferred(standby) || is_preferred(*active_sender_))
-    return false;
+  if (address.empty() || !is_preferred(standby) || is_preferred(*active_sender_)) return false;
   const SenderActivity& activity = standby.second.get_activity();
   const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
   if (now - std::exchange(preferred_input_time_, input_time) > max_input_gap)

@@ -47,9 +47,9 @@ class InputPipeline {
   void restore_codec_headers(const CodecHeaders& headers);  // Call it before any input.
   // Those of the active sender, if its keyframes lack them.
   [[nodiscard]] std::optional<CodecHeaders> find_codec_headers() const;
-  // Each sender relays the first of the chosen programs that its PAT lists, and keeps it while it is listed. An active sender of a
-  // multiplex that lists none appends its own. `numbers` take precedence over earlier choices. With
-  // the constructor's `program_number`, there is no choice.
+  // Each sender relays the first of the chosen programs that its PAT lists, and keeps it while it
+  // is listed. An active sender of a multiplex that lists none appends its own. `numbers` take
+  // precedence over earlier choices. With the constructor's `program_number`, there is no choice.
   void set_chosen_programs(const std::vector<std::uint16_t>& numbers);
   [[nodiscard]] std::vector<std::uint16_t> get_chosen_programs() const;
   [[nodiscard]] std::vector<EncoderStatus> list_encoders(TimePoint now) const;
@@ -84,7 +84,7 @@ class InputPipeline {
   std::function<void(const InputData&)> handle_input_;
   std::optional<std::uint16_t> program_number_;
   std::vector<std::uint16_t> preferred_program_numbers_;  // All choices, by descending priority.
-  std::optional<std::uint16_t> single_program_number_;  // Of the last stream with one program.
+  std::optional<std::uint16_t> single_program_number_;    // Of the last stream with one program.
   std::optional<std::uint16_t> logged_program_number_;
   ReadingClock clock_;  // Of all times below, and of the senders.
   std::optional<AacInserter> aac_inserter_;

@@ -58,7 +58,8 @@ void InputSender::handle_timeout(TimePoint now) {
   }
 }
 
-void InputSender::set_preferred_programs(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number) {
+void InputSender::set_preferred_programs(const std::vector<std::uint16_t>& numbers,
+                                         std::optional<std::uint16_t> default_number) {
   if (!filter_.set_preferred_numbers(numbers, default_number)) return;
   queue_.clear();
   queued_size_ = 0;

@@ -35,7 +35,8 @@ class InputSender {
   void handle_timeout(TimePoint now);
 
   // See ProgramFilter::set_preferred_numbers.
-  void set_preferred_programs(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number);
+  void set_preferred_programs(const std::vector<std::uint16_t>& numbers,
+                              std::optional<std::uint16_t> default_number);
   // True if the queue does not start with the sender's first packet.
   [[nodiscard]] bool has_earlier_packets() const { return has_earlier_packets_; }
   // The sender becomes the active one: see HeaderRepeater.
@@ -61,7 +62,7 @@ class InputSender {
   [[nodiscard]] std::optional<std::string> explain_unusable_input(TimePoint now) const;
 
   std::optional<CodecHeaders> codec_headers;  // From CodecHeaderCache.
-  bool is_logged_as_backup = false;  // Since it was last active.
+  bool is_logged_as_backup = false;           // Since it was last active.
 
  private:
   struct RtpStream {

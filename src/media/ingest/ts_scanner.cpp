@@ -98,7 +98,8 @@ void TsScanner::scan_primary_packet(const containers::TsPacket& packet) {
   const std::optional<std::int64_t> dts = fragment.header.value_or(containers::PesHeader{}).dts;
   if (dts) {
     check_timestamp(*dts);
-    if (const auto bytes = std::exchange(next_parameter_sets_, std::nullopt); bytes && !bytes->empty() && keyframe_finder_.lacks_parameter_sets()) {
+    if (const auto bytes = std::exchange(next_parameter_sets_, std::nullopt);
+        bytes && !bytes->empty() && keyframe_finder_.lacks_parameter_sets()) {
       keyframe_finder_.set_parameter_sets(*bytes);
     }
   }

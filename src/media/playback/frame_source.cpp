@@ -26,7 +26,8 @@ void FrameSource::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk&
       timeline_.mark_rendition_switch();
     }
     timeline_.set_capture_time(wall_time - view.delay);
-    demuxer_.demux_packets(cursor_.select_bytes(view, containers::has_parameter_sets(view.preamble)));
+    demuxer_.demux_packets(
+        cursor_.select_bytes(view, containers::has_parameter_sets(view.preamble)));
   });
 }
 

@@ -123,7 +123,8 @@ class LogReader final : public Node, private OriginClientListener {
   void request_chunks(TimePoint now) {
     if (missing_set_.empty()) return check_copy();
     const std::size_t window_size =
-        download_window_size * (1 + client_.get_links().front().min_round_trip_time / window_round_trip_time);
+        download_window_size *
+        (1 + client_.get_links().front().min_round_trip_time / window_round_trip_time);
     for (const SequenceInterval& interval : missing_set_) {
       for (std::uint64_t value = interval.lower(); value < interval.upper(); ++value) {
         if (client_.count_downloads_before(infinite_future) >= window_size) return;

@@ -133,7 +133,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     std::vector<std::uint16_t> numbers;
     for (const OriginLink& peer : peers_.get_links()) {
       const OriginStatus* status = peer.find_track_status(track_id);
-      if (status == nullptr || status->input_programs.empty() || !peer.is_responsive(now_)) continue;
+      if (status == nullptr || status->input_programs.empty() || !peer.is_responsive(now_))
+        continue;
       if (status->role == OriginRole::leader && !is_active()) return status->input_programs;
       if (!input_programs_.contains(track_id)) numbers = status->input_programs;
     }
@@ -483,7 +484,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       status.unverified_epoch = unverified_epoch_;
     }
     status.ended_epoch = ended_epoch_;
-    if (const auto* numbers = find_value(input_programs_, track_id)) status.input_programs = *numbers;
+    if (const auto* numbers = find_value(input_programs_, track_id))
+      status.input_programs = *numbers;
     status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {

@@ -68,7 +68,8 @@ class Origin : public Node {
   // These two throw std::invalid_argument for a track that is not configured.
   virtual void handle_input(TimePoint now, TrackId track_id, InputData input) = 0;
   virtual void set_contract(TrackId track_id, const StreamContract& contract) = 0;
-  // True while this origin leads and reaches a quorum. A lone origin becomes active within 1.5 s of its start.
+  // True while this origin leads and reaches a quorum. A lone origin becomes active within 1.5 s of
+  // its start.
   [[nodiscard]] virtual bool is_active() const = 0;
   // Tells the other origins which programs of a multiplex the ingest has chosen for the track.
   virtual void set_input_programs(TrackId track_id, const std::vector<std::uint16_t>& numbers) = 0;

@@ -19,7 +19,8 @@ bool may_delay_commits(TimePoint now, const OriginClient& client, std::size_t li
   if (link.status.input_count == 0 || !link.status.has_leader) return false;
   return now - link.answered_time > link.min_round_trip_time + max_uncongested_answer_age ||
          (link.status.role == OriginRole::leader &&
-          !std::ranges::all_of(client.get_links(), [&](const OriginLink& peer) { return peer.is_responsive(now); }));
+          !std::ranges::all_of(client.get_links(),
+                               [&](const OriginLink& peer) { return peer.is_responsive(now); }));
 }
 
 void request_chunks(TimePoint now, const SequenceSet& sequences, std::size_t link_index,
@@ -28,7 +29,9 @@ void request_chunks(TimePoint now, const SequenceSet& sequences, std::size_t lin
   for (auto interval = sequences.rbegin(); interval != sequences.rend(); ++interval) {
     for (std::uint64_t end = interval->upper(); end > interval->lower(); --end) {
       const SequenceNumber sequence{end - 1};
-      const std::size_t window_size = is_window_reduced && sequence < status.published_sequence ? reduced_window_size : download_window_size;
+      const std::size_t window_size = is_window_reduced && sequence < status.published_sequence
+                                          ? reduced_window_size
+                                          : download_window_size;
       if (client.get_download_count(status.track_id) >= window_size) return;
       const Duration delay = sequence >= status.published_sequence ? push_arrival_delay : 0us;
       client.request_chunk(now,

@@ -11,7 +11,8 @@ constexpr Duration max_burst_duration = 15s;
 Duration get_burst_duration(const LoggedChunk& chunk, Duration interval) {
   const double rate = chunk.header.declared_mean_rate.get_bytes_per_second();
   if (rate <= 0 || chunk.sealed_chunk.size() < chunk_overhead) return 0us;
-  const Duration duration = from_seconds(static_cast<double>(chunk.sealed_chunk.size() - chunk_overhead) / rate);
+  const Duration duration =
+      from_seconds(static_cast<double>(chunk.sealed_chunk.size() - chunk_overhead) / rate);
   return duration >= min_burst_ratio * interval ? duration : 0us;
 }
 
@@ -170,7 +171,8 @@ std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceN
     if (chunk != nullptr && successor != nullptr && successor->sequence == sequence.get_next()) {
       const Duration interval = std::max(0us, successor->origin_time - chunk->header.origin_time);
       depth += std::min(interval, settings.max_chunk_duration + burst_duration);
-      burst_duration = std::clamp(burst_duration + get_burst_duration(*chunk, interval) - interval, 0us, max_burst_duration);
+      burst_duration = std::clamp(burst_duration + get_burst_duration(*chunk, interval) - interval,
+                                  0us, max_burst_duration);
     }
     chain.push_back({sequence, chunk, depth});
     if (chunk == nullptr || chunk->header.predecessor >= sequence) {

@@ -92,7 +92,8 @@ void ProgramRemapper::update_mapping() {
     for (const ElementaryStream& stream : input.streams) {
       const auto match = std::ranges::find_if(pid_order_, [&](std::uint16_t pid) {
         const auto entry = unassigned_streams.find(pid);
-        return entry != unassigned_streams.end() && get_similarity(stream, entry->second) == similarity;
+        return entry != unassigned_streams.end() &&
+               get_similarity(stream, entry->second) == similarity;
       });
       if (match != pid_order_.end() && output_pids_.try_emplace(stream.pid, *match).second) {
         unassigned_streams.erase(*match);

@@ -61,8 +61,8 @@ class RenditionSplicer {
   bool has_input_ended_ = false;  // The next input starts at a random access point.
   bool follows_gap_ = false;
   bool has_released_partial_frame_ = false;  // Since the current input started.
-  bool omits_video_ = false;  // From a discontinuity to the next random access point.
-  bool is_discontinuity_ = false;            // These two are for the next output chunk.
+  bool omits_video_ = false;       // From a discontinuity to the next random access point.
+  bool is_discontinuity_ = false;  // These two are for the next output chunk.
   bool follows_whole_frame_ = false;
   ProgramRemapper remapper_;
   std::map<std::uint16_t, Stream> streams_;  // By output PID.

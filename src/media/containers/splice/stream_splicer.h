@@ -16,8 +16,8 @@ struct QueuedPacket {
   std::optional<Bytes> preamble;  // Set if a decoder can start at this packet.
 };
 
-// Writes `pes_packet` into `packets`, and drops and removes the remaining ones. No effect if it does
-// not fit.
+// Writes `pes_packet` into `packets`, and drops and removes the remaining ones. No effect if it
+// does not fit.
 void overwrite_packets(std::vector<QueuedPacket*>& packets, ByteView pes_packet);
 
 // Holds the packets of an incomplete frame, so that an input can end without a truncated one.

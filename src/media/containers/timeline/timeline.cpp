@@ -24,14 +24,16 @@ bool contains_pid(const Range& streams, std::uint16_t pid) {
 }
 
 // HLS clients read the language of each index only once, and a backup's PMT can have another order.
-void keep_language_indices(const std::vector<AudioTrack>& previous_tracks, std::vector<AudioTrack>& tracks) {
+void keep_language_indices(const std::vector<AudioTrack>& previous_tracks,
+                           std::vector<AudioTrack>& tracks) {
   const std::size_t count = std::min(previous_tracks.size(), tracks.size());
   const auto has_previous_language = [&](std::size_t index) {
     return index < count && tracks[index].language == previous_tracks[index].language;
   };
   for (std::size_t index = 0; index < count; ++index) {
     for (std::size_t other = 0; other < tracks.size() && !has_previous_language(index); ++other) {
-      if (!has_previous_language(other) && tracks[other].language == previous_tracks[index].language) {
+      if (!has_previous_language(other) &&
+          tracks[other].language == previous_tracks[index].language) {
         std::swap(tracks[index], tracks[other]);
       }
     }

@@ -83,7 +83,8 @@ Bytes ProgramFilter::filter_packets(ByteView packets) {
   return std::exchange(output_, {});
 }
 
-bool ProgramFilter::set_preferred_numbers(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number) {
+bool ProgramFilter::set_preferred_numbers(const std::vector<std::uint16_t>& numbers,
+                                          std::optional<std::uint16_t> default_number) {
   preferred_numbers_ = numbers;
   std::optional<std::uint16_t> number = find_preferred_number();
   const bool has_new_default = std::exchange(default_number_, default_number) != default_number;
@@ -220,7 +221,8 @@ std::optional<std::uint16_t> ProgramFilter::select_program() const {
   }
   std::optional<std::uint16_t> audio_program_number;
   std::vector<PatEntry> entries = entries_;
-  std::ranges::stable_partition(entries, [this](const PatEntry& entry) { return entry.program_number == default_number_; });
+  std::ranges::stable_partition(
+      entries, [this](const PatEntry& entry) { return entry.program_number == default_number_; });
   for (const PatEntry& entry : entries) {
     const auto map = program_maps_.find(entry.program_number);
     if (map == program_maps_.end()) {

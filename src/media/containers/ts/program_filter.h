@@ -24,9 +24,11 @@ class ProgramFilter {
   [[nodiscard]] std::optional<std::uint16_t> get_selected_number() const {
     return selected_number_;
   }
-  // Without a number in the constructor, selects the first of `numbers` that the PAT lists, even if it
-  // is absent. Otherwise it selects as if the PAT listed `default_number` first. Returns true if that ends the selection of another program.
-  bool set_preferred_numbers(const std::vector<std::uint16_t>& numbers, std::optional<std::uint16_t> default_number);
+  // Without a number in the constructor, selects the first of `numbers` that the PAT lists, even if
+  // it is absent. Otherwise it selects as if the PAT listed `default_number` first. Returns true if
+  // that ends the selection of another program.
+  bool set_preferred_numbers(const std::vector<std::uint16_t>& numbers,
+                             std::optional<std::uint16_t> default_number);
   [[nodiscard]] bool is_multiplex() const { return entries_.size() > 1; }
   [[nodiscard]] std::vector<std::uint16_t> get_listed_numbers() const;  // In the order of the PAT.
   // Says why no program is selected.

@@ -140,9 +140,11 @@ bool has_parameter_sets(ByteView preamble) {
   const std::optional<std::size_t> offset = find_video_frame_start(preamble);
   if (!offset) return false;
   PesReader reader;
-  ByteView bytes = reader.read_packet(parse_ts_packet(preamble.subspan(*offset, ts_packet_size))).stream_bytes;
+  ByteView bytes =
+      reader.read_packet(parse_ts_packet(preamble.subspan(*offset, ts_packet_size))).stream_bytes;
   const ByteView unit = take_nal_unit(bytes);
-  return !unit.empty() && (get_nal_type(Codec::h264, unit) == h264_sps || get_nal_type(Codec::hevc, unit) == hevc_vps);
+  return !unit.empty() && (get_nal_type(Codec::h264, unit) == h264_sps ||
+                           get_nal_type(Codec::hevc, unit) == hevc_vps);
 }
 
 ByteView find_sps(Codec codec, ByteView parameter_sets) {

@@ -142,7 +142,8 @@ void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
   const bool is_short_gap = status.published_sequence.value - latest.value <= gap_window_size;
   for (SequenceNumber sequence = is_short_gap ? latest.get_next() : status.published_sequence;
        sequence <= status.published_sequence; sequence = sequence.get_next()) {
-    client_.request_chunk(now, {{status.track_id, sequence}, link_index, push_arrival_delay, history_duration_});
+    client_.request_chunk(
+        now, {{status.track_id, sequence}, link_index, push_arrival_delay, history_duration_});
   }
 }
 

@@ -81,7 +81,8 @@ TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinui
     add_frames({++index});
     output.clear();
     const std::int64_t pts = ++index * frame_duration;
-    const Bytes preamble = join_bytes({builder.build_tables(), builder.build_video(pts, h264_parameter_sets)});
+    const Bytes preamble =
+        join_bytes({builder.build_tables(), builder.build_video(pts, h264_parameter_sets)});
     add_keyframe(preamble, builder.build_video(pts, h264_idr_slice));
     add_frames({++index});
     EXPECT_EQ(!std::ranges::search(output, h264_parameter_sets).empty(), follows_discontinuity);
@@ -91,10 +92,15 @@ TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinui
 TEST_F(DecoderFeedTest, SimilarStreamsWithDescendingPidsKeepTheirPidsAtASwitch) {
   can_switch = true;
   builder.audio_pid = 0x120;
-  const Bytes pmt_body = join_bytes({{0xe1, 0, 0xf0, 0}, {0x1b, 0xe1, 0, 0xf0, 0}, {0x0f, 0xe1, 0x20, 0xf0, 0}, {0x0f, 0xe1, 0x10, 0xf0, 0}});
+  const Bytes pmt_body = join_bytes({{0xe1, 0, 0xf0, 0},
+                                     {0x1b, 0xe1, 0, 0xf0, 0},
+                                     {0x0f, 0xe1, 0x20, 0xf0, 0},
+                                     {0x0f, 0xe1, 0x10, 0xf0, 0}});
   for (const std::uint16_t id : {0, 1}) {
     start_rendition(id);
-    add_keyframe(builder.build_tables(pmt_body), join_bytes({builder.build_video(id * frame_duration, h264_keyframe), builder.build_audio(id * frame_duration)}));
+    add_keyframe(builder.build_tables(pmt_body),
+                 join_bytes({builder.build_video(id * frame_duration, h264_keyframe),
+                             builder.build_audio(id * frame_duration)}));
   }
   start_rendition(0);
   std::map<std::uint16_t, int> packet_counts;
@@ -106,9 +112,11 @@ TEST_F(DecoderFeedTest, SimilarStreamsWithDescendingPidsKeepTheirPidsAtASwitch) 
 TEST_F(DecoderFeedTest, ALadderContinuesItsAudioBetweenADiscontinuityAndTheNextKeyframe) {
   can_switch = true;
   add_frames({0, 1}, true);
-  const Bytes payload = join_bytes({builder.build_tables(), builder.build_audio(7 * frame_duration)});
+  const Bytes payload =
+      join_bytes({builder.build_tables(), builder.build_audio(7 * frame_duration)});
   sequence = sequence.get_next();
-  feed.add_chunk({}, {.sequence = sequence, .payload = payload, .is_discontinuity = true, .can_switch = true});
+  feed.add_chunk(
+      {}, {.sequence = sequence, .payload = payload, .is_discontinuity = true, .can_switch = true});
   add_frames({8, 9});
   add_frames({10, 11, 12}, true);
   EXPECT_EQ(calls, "0 discontinuity 7 10 11 ");

@@ -174,7 +174,8 @@ TEST_F(SenderSelectionTest, ASenderWithoutCodecHeadersGetsOnlyThoseOfItsOwnEncod
   backup_parameter_sets[7] = 0x0b;  // level_idc
   const auto send_backup_frame = [&](const std::string& name, const Bytes& parameter_sets) {
     pipeline.add_bytes(now, name, backup.build_tables());
-    pipeline.add_bytes(now, name, build_frame(backup, join_bytes({parameter_sets, containers::h264_idr_slice})));
+    pipeline.add_bytes(
+        now, name, build_frame(backup, join_bytes({parameter_sets, containers::h264_idr_slice})));
   };
   run_for(2s, [&] {
     send_stream("192.0.2.1:1", primary);
@@ -183,11 +184,13 @@ TEST_F(SenderSelectionTest, ASenderWithoutCodecHeadersGetsOnlyThoseOfItsOwnEncod
   output = {};
   run_for(1s, [&] { send_backup_frame("192.0.2.2:2", {}); });
   ASSERT_FALSE(output.preambles.empty());
-  EXPECT_THAT(to_string_view(output.preambles.back()), HasSubstr(to_string_view(backup_parameter_sets)));
+  EXPECT_THAT(to_string_view(output.preambles.back()),
+              HasSubstr(to_string_view(backup_parameter_sets)));
 
   output = {};
   run_for(1s, [&] {
-    const Bytes frame = backup.build_video(get_pts() + 9'000'000, join_bytes({containers::h264_idr_slice, Bytes(900, 1)}));
+    const Bytes frame = backup.build_video(get_pts() + 9'000'000,
+                                           join_bytes({containers::h264_idr_slice, Bytes(900, 1)}));
     pipeline.add_bytes(now, "192.0.2.3:1", join_bytes({backup.build_tables(), frame}));
   });
   EXPECT_FALSE(output.bytes.empty());

@@ -79,8 +79,11 @@ TEST_F(FailoverTest, EdgeFetchesTheChunksOfAShortPartitionInOneRoundTrip) {
 }
 
 // The link's rate as a multiple of the stream's, and its queue.
-class SlowCatchUpTest : public FailoverTest, public testing::WithParamInterface<std::tuple<double, Duration>> {};
-INSTANTIATE_TEST_SUITE_P(Links, SlowCatchUpTest, testing::Combine(testing::Values(2.5, 5), testing::Values(20ms, 100ms, 1s)));
+class SlowCatchUpTest : public FailoverTest,
+                        public testing::WithParamInterface<std::tuple<double, Duration>> {};
+INSTANTIATE_TEST_SUITE_P(Links, SlowCatchUpTest,
+                         testing::Combine(testing::Values(2.5, 5),
+                                          testing::Values(20ms, 100ms, 1s)));
 
 TEST_P(SlowCatchUpTest, DelaysNoAcknowledgementOfTheOnlyStandby) {
   cluster_.run_for(16s);

@@ -217,7 +217,8 @@ void TestCluster::transmit_datagram(std::size_t source_index, const Address& des
       jitter > 0us ? latency + scale_duration(jitter, random.generate_fraction()) : latency;
   if (host.downlink_rate) {
     if (host.downlink_idle_time - now > host.downlink_queue_duration) return;
-    host.downlink_idle_time = std::max(host.downlink_idle_time, now) + from_seconds(size / *host.downlink_rate);
+    host.downlink_idle_time =
+        std::max(host.downlink_idle_time, now) + from_seconds(size / *host.downlink_rate);
     delay += host.downlink_idle_time - now;
   }
   schedule_event(delay, [this, &host, receive_datagram] { deliver_event(host, receive_datagram); });
@@ -346,7 +347,8 @@ void TestCluster::expect_unbroken_chain(TrackId track_id) const {
     const ChunkHeader& header = chunks[index]->header;
     ASSERT_EQ(header.predecessor.value, previous.sequence.value)
         << "at " << to_seconds(chunks[index]->input_time.time_since_epoch());
-    ASSERT_TRUE(header.sequence == previous.sequence.get_next() || header.sequence.get_index() == 0);
+    ASSERT_TRUE(header.sequence == previous.sequence.get_next() ||
+                header.sequence.get_index() == 0);
     ASSERT_TRUE(header.is_discontinuity ||
                 chunks[index]->input_offset ==
                     chunks[index - 1]->input_offset + chunks[index - 1]->payload.size());

@@ -88,8 +88,8 @@ class TestHost final : public Network, public edge::ChunkListener {
   TimePoint downlink_idle_time;
   Duration input_delay{};
   std::function<void(Bytes& frame)> modify_frame;  // May be empty.
-  std::size_t max_send_size = max_datagram_size;  // Larger datagrams are dropped.
-  std::optional<TokenBucket> stripe_limit;        // In bytes. Stripes beyond it are dropped.
+  std::size_t max_send_size = max_datagram_size;   // Larger datagrams are dropped.
+  std::optional<TokenBucket> stripe_limit;         // In bytes. Stripes beyond it are dropped.
   std::map<TrackId, std::uint64_t> next_input_offsets;
   std::set<TrackId> omitted_track_ids;  // Left out of the configuration at the next start.
   std::vector<std::function<void()>> paused_events;
