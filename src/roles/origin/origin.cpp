@@ -383,6 +383,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
 
   void start_term(TimePoint now) {
     term_ = Term{leadership_.get_epoch(), now - initial_stream_time};
+    for (auto& [stream_name, timeline] : timelines_) timeline.start_term();
     for (auto& [track_id, publisher] : publishers_) {
       publisher.start_term(now, term_->epoch, term_->clock_zero_time);
     }

@@ -60,7 +60,6 @@ TimePoint TrackPublisher::get_chunker_timeout() const {
 void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time) {
   now_ = now;
   const TrackLog& log = services_.log;
-  services_.timeline.start_term();
   term_.emplace(Term{.first_sequence = SequenceNumber::from_parts(epoch, 0),
                      .clock_zero_time = clock_zero_time,
                      .predecessor = log.find_chain_end(settings_),

@@ -65,6 +65,16 @@ TEST_P(InputHistoryTest, KilledLeaderLosesNoInput) {
   expect_lossless_failover();
 }
 
+TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
+  TestHost& packager = cluster_.get_edge(1);
+  packager.timeline_cursor.emplace();
+  start_stream(4800ms);
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  expect_lossless_failover();
+  EXPECT_EQ(packager.timeline_periods.at({0}).at(0).discontinuity_sequence,
+            packager.timeline_periods.at({1}).at(0).discontinuity_sequence);
+}
+
 TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
   start_stream();
   cluster_.tracks.at({1}).origins_without_input = {0};

@@ -65,6 +65,12 @@ class TestHost final : public Network, public edge::ChunkListener {
   void handle_epoch_start(const ChunkHeader& header) override {
     epoch_predecessors[header.sequence.get_epoch()] = header.predecessor;
   }
+  void prepare_poll(OriginPoll& poll) override { poll.timeline_cursor = timeline_cursor; }
+  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
+    if (status.timeline && status.role == OriginRole::leader) {
+      timeline_periods[status.track_id] = status.timeline->periods;
+    }
+  }
 
   [[nodiscard]] Node* find_node() const { return origin ? origin.get() : reader.get(); }
   void advance_time();
@@ -100,6 +106,8 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::map<SequenceNumber, ReceivedChunk> received_chunks;  // Of options.track_id.
   std::set<ChunkId> received_chunk_ids;
   std::map<std::uint32_t, SequenceNumber> epoch_predecessors;
+  std::optional<TimelineCursor> timeline_cursor;  // Set it to poll like a packager.
+  std::map<TrackId, std::vector<TimelinePeriod>> timeline_periods;
   std::vector<std::string> log_messages;
 };
 
