@@ -22,7 +22,8 @@ origin faults, 1.2% more chunks were due, and the share on time fell from 99.07 
 of 7, mostly with other seeds. Two of the new failures were traced to other causes, and four were not traced.
 
 **A mistake.** Each track's start reset the stream's timeline, which erased the period of another track's replayed keyframe. The
-packager then restarted its playlists. A run with real processes showed it.
+packager then restarted its playlists. A run with real processes showed it. It also showed players that reported a
+gap, and waited for a keyframe, before a contiguous epoch (`EpochCrossingTest`).
 
 **A side effect.** `edge-misses-chunks` fell from 36 to 28 carried viewers, because its chunk boundaries moved by 20 ms. The old
 code had 27 with its partition 20 ms later. Faster polls changed nothing. An edge now requests a short gap together with the

@@ -111,8 +111,8 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
-                       timeline, input_program, isolation_duration, retained_sequence, chain_end,
-                       epoch_starts, has_unverified_log, previous_committed_rate,
+                       timeline, input_programs, isolation_duration, retained_sequence, chain_end,
+                       epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))

@@ -339,8 +339,15 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
   } else if (!start->predecessor.is_set() || epoch_start <= stream_.get_expired_sequence() ||
              now - played_origin_time_ > cluster_.settings.playout_deadline / 2) {
     // A new leader inherits only recent chunks. After a longer stall, the old one may have
-    // published chunks after the predecessor that reached no edge.
-    report_gap(get_next_sequence());
+    // published chunks after the predecessor that reached no edge. A first chunk without a
+    // discontinuity rules that out.
+    const bool has_first_chunk = entry != chunks_.end() && entry->first == epoch_start;
+    const auto header = has_first_chunk ? entry->second.header : std::nullopt;
+    if (has_first_chunk && !header &&
+        now - played_origin_time_ < cluster_.settings.playout_deadline) {
+      return false;
+    }
+    if (!header || header->is_discontinuity) report_gap(get_next_sequence());
   }
   log_.cross_to_epoch(epoch_start.get_epoch());
   epoch_wait_time_.reset();

@@ -71,8 +71,7 @@ TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
   start_stream(4800ms);
   cluster_.kill_origin(0, fakes::DiskState::kept);
   expect_lossless_failover();
-  EXPECT_EQ(packager.timeline_periods.at({0}).at(0),
-            packager.timeline_periods.at({1}).at(0));
+  EXPECT_EQ(packager.timeline_periods.at({0}).at(0), packager.timeline_periods.at({1}).at(0));
 }
 
 TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
