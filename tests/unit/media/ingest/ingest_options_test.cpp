@@ -1,4 +1,8 @@
 #include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
 
 #include "media/ingest/ingest.h"
 #include "media/ingest/source_url.h"
@@ -35,6 +39,8 @@ TEST(SourceUrlTest, AcceptsAHostNameForAnSrtCaller) {
 }
 
 TEST(IngestOptionsTest, ErrorsNameTheCauseAndNoSecret) {
+  const std::string path = testing::TempDir() + "invalid-input-" + std::to_string(getpid());
+  std::ofstream{path} << std::string(100'000, 'x');
   const std::vector<std::pair<IngestOptions, std::string>> cases = {
       {{.source = "http://127.0.0.1:80"}, "scheme must be udp, rtp, srt or rtmp"},
       {{.source = "udp://127.0.0.1"}, "a port from 1 to 65535"},
@@ -53,13 +59,14 @@ TEST(IngestOptionsTest, ErrorsNameTheCauseAndNoSecret) {
       {{.source = "srt://127.0.0.1:1?passphrase=secret"}, "has 6 characters"},
       {{.source = "/nonexistent/match.ts"}, "No such file"},
       {{.source = "/"}, "not a regular file"},
-      {{.source = "/proc/self/exe"}, "not an MPEG transport stream"},
+      {{.source = path}, "not an MPEG transport stream"},
       {{.match_clock_rate = {1000}}, "rate 1 kbit/s is outside"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { validate_ingest_options({test_case.first}); },
                 ThrowsMessage<std::runtime_error>(
                     AllOf(HasSubstr(test_case.second), Not(HasSubstr("secret")))));
   }
+  std::filesystem::remove(path);
 }
 
 }  // namespace
