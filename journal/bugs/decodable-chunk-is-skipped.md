@@ -14,5 +14,5 @@ Status: open. Area: Delivery.
 **Fix.** The [most frequent cause](left-subscription-loses-delivered-stripes.md) is fixed. Untried: decoding without each
 node's stripes in turn, and keeping a replaced channel's key while the lease is active.
 
-**Test.** `test_scenario_meets_its_floors[unmeasured-overload]`, with 132 such skips, and the schedules of
-`scenarios/known-bugs/` that name the rule.
+**Test.** `test_scenario_meets_its_floors[unmeasured-overload]`, with 132 such skips, and
+`test_random_fault_scenarios_break_no_rule`. Each is an expected failure if it breaks this rule and no other.
