@@ -58,7 +58,7 @@ void Timeline::handle_streams(const DemuxedStreams& streams) {
         audio_streams_.try_emplace(description.pid, description.codec, clock_, audio_timing_)
             .first->second;
     if (std::exchange(stream.codec, description.codec) != description.codec) {
-      stream.converter.emplace(description.codec);
+      stream.converter.emplace(description.codec, audio_timing_ == AudioTiming::encoder);
     }
   }
 }
