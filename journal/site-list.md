@@ -42,4 +42,4 @@ schedulers have an id that outlasts it, or receipts would have gone to the wrong
 of eight sites without a drain. Neither causes a skip.
 
 Homes do not store the list, since players and static fog nodes may have no writable state. The price is that
-a home whose first four configured sites are all gone needs a new file.
+a home whose configured sites are all gone needs a new file.

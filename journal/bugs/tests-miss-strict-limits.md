@@ -15,9 +15,8 @@ Status: open. Area: Tests.
 | Lateness on sockets, the displayed delay, the household's delay, `find_contiguous_run` and the skip counters | Not restored. [A patch](../unmerged.md) is untested |
 | The smoke scenario with the default thread count | Not restored. [A patch](../unmerged.md) is untested |
 | `fog-short-of-cpu` (0.75) and `many-sites-down` (87) on seed 1 | Both hold now. Any change of a role moves them, so a miss is an expected failure |
-| A player that is 1.8 s late | Still declines its restoration: an expected failure |
+| A player that is 1.8 s late | [Restored](late-player-declines-restoration.md) |
 | Chromium's priority | Not restored |
 | `delivered_chunk_skipped` for fog stripes, the three excuses of [rare-failures.md](../rare-failures.md), and the edge's stated entitlement | Not restored, and without a test |
 
-**Test.** `test_first_seed_meets_the_strict_floors` and
-`PlayerThatIs1800MsLateReturnsToItsEntitlement`.
+**Test.** `test_first_seed_meets_the_strict_floors`.

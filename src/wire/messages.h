@@ -137,6 +137,7 @@ struct EdgeStatus {
   // What the track has taken of a player's link in the last seconds. Zero: the planning rate.
   Bitrate recent_wire_rate;
   SequenceNumber last_match_sequence;  // With StreamError::ended, if the edge knows it exactly.
+  Duration start_age{};                // Since start_sequence reached the origin. Zero: unknown.
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

@@ -322,6 +322,8 @@ void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
   for (PeerIndex peer = 0; peer < grants.size(); ++peer) {
     const auto [mask, track_id, burst_count] = grants[peer];
     if (mask == 0 || track_id != header.track_id) continue;
+    // A new epoch may start with a content key that the player lacks, and could request too late.
+    if (header.sequence.get_index() == 0) announce_status(now, peer);
     push_stripes(now, {peer, {track_id, header.sequence}, mask});
   }
 }

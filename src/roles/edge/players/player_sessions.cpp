@@ -327,6 +327,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   if (status.is_unavailable || now < session.refusal_end_time) {
     status.referral_site_id = context_.referral_site_id;
   }
+  if (session.has_lease() && session.needs_start) status.start_sequence = session.start_sequence;
   if (session.has_lease() || session.is_rejoining()) {
     add_stream_position(context_, now, *session.track, session.playback_epoch, status);
   }
@@ -351,7 +352,6 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   status.direct_mask = session.direct_mask;
   status.is_delayed = context_.is_egress_delayed || now < context_.stale_input_end_time;
   status.queue_delay = std::max(0us, context_.get_excess_backlog());
-  if (session.needs_start) status.start_sequence = session.start_sequence;
   status.awaits_start = session.needs_start && !session.start_sequence.is_set();
   status.admitted_track_id = session.admitted_track_id.value_or(session.track->id);
   if (session.next_track != nullptr) status.next_track_id = session.next_track->id;

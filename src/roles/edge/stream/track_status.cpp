@@ -11,6 +11,10 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
   status.expired_sequence = store.get_expired_sequence();
   status.stream_time = store.get_stream_time(now);
   status.latest_age = status.stream_time - store.get_latest_header().origin_time;
+  const auto start = store.get_chunks().find(status.start_sequence);
+  if (start != store.get_chunks().end() &&
+      start->first.get_epoch() == status.latest_sequence.get_epoch())
+    status.start_age = status.stream_time - start->second.get_header().origin_time;
   status.origin_silence = now - context.origin_answer_time;
   status.chunk_interval = track.meter.get_chunk_interval();
   if (const double ratio = track.meter.get_recent_cost_ratio(); ratio < 1)

@@ -394,6 +394,7 @@ bool ChunkAssembler::is_past_deadline(TimePoint now, ChunkMap::const_iterator en
   const auto& [sequence, chunk] = *entry;
   if (sequence <= stream_.get_expired_sequence()) return true;
   if (!is_certain(sequence, chunk)) return false;
+  now -= stream_.get_disputed_step(now);
   const TimePoint cutoff_time = now - cluster_.settings.playout_deadline;
   const Duration transit_time = std::min(stream_.get_min_rtt() / 2, max_transit_credit);
   if (std::min(chunk.known_time - transit_time, chunk.announcement_time) <= cutoff_time)

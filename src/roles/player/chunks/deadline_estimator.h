@@ -32,6 +32,11 @@ class DeadlineEstimator {
   void add_tentative_bound(SequenceNumber sequence, TimePoint time) {
     tentative_bounds_.add_bound({sequence, time});
   }
+  // Call when the clock behind the bounds proves to be up to `error` late.
+  void lower_bounds(Duration error) {
+    bounds_.lower_bounds(error);
+    tentative_bounds_.lower_bounds(error);
+  }
   // Forgets the bounds that matter only to the chunks before `sequence`.
   void remove_before(SequenceNumber sequence) {
     bounds_.remove_before(sequence);
@@ -65,6 +70,9 @@ class DeadlineEstimator {
   class BoundList {
    public:
     void add_bound(Bound bound);
+    void lower_bounds(Duration error) {
+      for (Bound& bound : bounds_) bound.time -= error;
+    }
     void remove_before(SequenceNumber sequence);
     // The latest bound that applies to `sequence`.
     [[nodiscard]] Bound find_bound(SequenceNumber sequence) const;

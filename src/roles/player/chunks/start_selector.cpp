@@ -25,14 +25,23 @@ void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
   } else if (status.awaits_start) {
     searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);
   } else if (status.start_sequence.is_set() && !is_start_too_old(status)) {
+    // Without a bound, the assembler marks the chunks as a backlog, which edges serve last. That
+    // suits a join, but the chunks after a switch are due.
+    if (is_switch_) add_start_bound(status);
     assembler_.start_playback(now, status.start_sequence);
-    if (status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) return;
-    const Duration start_age = status.latest_age + (status.latest_sequence.get_index() -
-                                                    status.start_sequence.get_index() + 1) *
-                                                       stream_.get_chunk_interval();
-    stream_.get_deadlines().add_bound(status.start_sequence,
-                                      stream_.get_earliest_send_time(status) - start_age);
+    if (!is_switch_) add_start_bound(status);
   }
+}
+
+void StartSelector::add_start_bound(const EdgeStatus& status) {
+  if (status.start_sequence.get_epoch() != status.latest_sequence.get_epoch()) return;
+  // Older edges send no start_age. A burst of the encoder makes the estimate too low.
+  const Duration estimated_age = status.latest_age + (status.latest_sequence.get_index() -
+                                                      status.start_sequence.get_index() + 1) *
+                                                         stream_.get_chunk_interval();
+  stream_.get_deadlines().add_bound(
+      status.start_sequence,
+      stream_.get_earliest_send_time(status) - std::max(status.start_age, estimated_age));
 }
 
 void StartSelector::search_keyframe(TimePoint now) {
@@ -61,7 +70,10 @@ void StartSelector::limit_backlog(TimePoint now, double link_load) {
 bool StartSelector::is_start_too_old(const EdgeStatus& status) const {
   if (status.start_sequence > admission_sequence_) return false;
   if (is_downlink_narrow_) return true;
-  const auto chunk_count = static_cast<std::int64_t>(status.latest_sequence.get_index()) -
+  // An edge that is catching up with the origin understates the backlog.
+  const SequenceNumber latest_sequence = stream_.get_latest_sequence();
+  if (status.latest_sequence.get_epoch() < latest_sequence.get_epoch()) return true;
+  const auto chunk_count = static_cast<std::int64_t>(latest_sequence.get_index()) -
                            status.start_sequence.get_index() + 1;
   return chunk_count * stream_.get_chunk_interval() +
              catch_up_round_trip_count * stream_.get_min_rtt() >

@@ -16,6 +16,11 @@ class StartSelector {
     admission_sequence_ = searched_sequence_ = latest_sequence;
     start_request_time_ = now;
   }
+  // Replaces record_admission for the target of a switch.
+  void record_switch(TimePoint now, SequenceNumber start_sequence) {
+    record_admission(now, {start_sequence.value - 1});
+    is_switch_ = true;
+  }
   void handle_status(TimePoint now, const EdgeStatus& status);
   // Starts, unless playback has, at the first keyframe that follows what edges have searched.
   void search_keyframe(TimePoint now);
@@ -32,6 +37,7 @@ class StartSelector {
  private:
   // True if the start is a past chunk that could not be fetched and repaired by its deadline.
   [[nodiscard]] bool is_start_too_old(const EdgeStatus& status) const;
+  void add_start_bound(const EdgeStatus& status);
 
   const Settings& settings_;
   StreamInfo& stream_;
@@ -39,6 +45,7 @@ class StartSelector {
   SequenceNumber admission_sequence_;
   SequenceNumber searched_sequence_;
   TimePoint start_request_time_;  // Later updates ask for the first start after admission.
+  bool is_switch_ = false;
   bool has_search_gap_ = false;
   bool is_downlink_narrow_ = false;
 };

@@ -109,6 +109,7 @@ void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Dura
 }
 
 void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration rtt) {
+  const bool is_from_announcement = !clock_.min_rtt_time;
   if (status.echoed_send_time == 0us) {
     // An announcement completes no round trip, so the first reply replaces this estimate.
     if (!clock_.min_rtt_time) clock_.min_rtt = rtt;
@@ -127,12 +128,20 @@ void StreamInfo::update_clock(TimePoint now, const EdgeStatus& status, Duration 
   // An edge corrects a clock that it has read through a queue. The old one would skip too early.
   const bool is_corrected = offset - clock_.offset > joint_error;
   const bool is_better =
-      epoch > clock_.epoch ||
-      (epoch == clock_.epoch && (is_more_exact || is_contradicted || is_corrected));
+      epoch > clock_.epoch || (epoch == clock_.epoch && (is_from_announcement || is_more_exact ||
+                                                         is_contradicted || is_corrected));
   if (is_better && (status.echoed_send_time != 0us || clock_.epoch == 0)) {
-    // The bounds from the wrong clock are too late, and would keep requests from becoming due.
-    if (epoch == clock_.epoch && is_contradicted)
-      deadlines_ = DeadlineEstimator{settings_.playout_deadline};
+    if (epoch == clock_.epoch) {
+      const Duration step = clock_.offset - offset;
+      // The bounds from the wrong clock are too late, and would keep requests from becoming due.
+      if (is_from_announcement || is_contradicted)
+        deadlines_.lower_bounds(std::max(0us, step + (rtt - clock_.rtt) / 2));
+      // Two edges disagree. Requests follow the earlier deadlines, and skips the later ones.
+      if (!is_from_announcement && step > joint_error) {
+        clock_.disputed_step = step;
+        clock_.dispute_end_time = now + settings_.playout_deadline;
+      }
+    }
     clock_.epoch = epoch;
     clock_.offset = offset;
     clock_.rtt = rtt;

@@ -36,6 +36,10 @@ class StreamInfo {
   [[nodiscard]] TimePoint get_latest_send_time(const EdgeStatus& status) const;
   // Half the round trip behind the clock estimate, which bounds its error.
   [[nodiscard]] Duration get_clock_error() const { return clock_.rtt / 2; }
+  // By how much an edge has recently moved the deadlines earlier than another reply had allowed.
+  [[nodiscard]] Duration get_disputed_step(TimePoint now) const {
+    return now < clock_.dispute_end_time ? clock_.disputed_step : 0us;
+  }
   // True if the last status came from an edge that may lack chunks which the origin has.
   [[nodiscard]] bool is_edge_behind() const { return is_edge_behind_; }
   // The last status named every chunk that reached the origin before this time.
@@ -93,6 +97,8 @@ class StreamInfo {
     TimePoint time;
     Duration min_rtt{};
     std::optional<TimePoint> min_rtt_time;
+    Duration disputed_step{};
+    TimePoint dispute_end_time = infinite_past;
   };
 
   void update_clock(TimePoint now, const EdgeStatus& status, Duration rtt);

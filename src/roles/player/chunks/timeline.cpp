@@ -49,7 +49,7 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   get_current().set_end_sequence(now, offer.end_sequence);
   append_segment(now, offer.status.track_id);
   get_assembler().set_paused(true);
-  get_current().get_start().record_admission(receive_time, {offer.status.start_sequence.value - 1});
+  get_current().get_start().record_switch(receive_time, offer.status.start_sequence);
   get_current().handle_status(receive_time, offer.status, rtt);
   finish_previous(now);
 }

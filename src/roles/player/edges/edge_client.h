@@ -84,6 +84,7 @@ class EdgeClient {
   [[nodiscard]] TrackId get_track_id() const { return timeline_.get_stream().get_track_id(); }
   [[nodiscard]] std::uint64_t get_requested_count() const { return requested_count_; }
   [[nodiscard]] bool is_discovery_complete() const { return is_discovery_complete_; }
+  [[nodiscard]] bool is_downlink_narrow() const { return downlink_rate_ != Bitrate{}; }
   [[nodiscard]] bool is_downlink_slow() const { return is_downlink_slow_; }
   [[nodiscard]] const PlayerLease& get_lease() const { return lease_; }
   [[nodiscard]] TimePoint get_discovery_start_time() const {

@@ -28,6 +28,10 @@ constexpr double min_loss = 0.15;             // A slow edge causes less, until 
 constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
 constexpr double max_exclusive_peak_ratio = 1.4;
 constexpr double min_burst_peak_ratio = 2.5;
+constexpr double min_unchanged_rate_ratio = 0.9;  // To the estimate.
+// Jitter and control packets make a queue of only the player's own packets measure less than 1.
+constexpr double min_own_queue_share = 0.6;
+constexpr Duration catch_up_duration = 3s;
 
 // Feeds precede a train for up to a chunk interval, and the line has jitter.
 constexpr Duration train_timeout_margin = 60ms;
@@ -52,6 +56,10 @@ Bitrate scale_rate(Bitrate rate, double ratio) {
   return Bitrate::from_bytes_per_second(rate.get_bytes_per_second() * ratio);
 }
 
+bool is_rate_even(const LinkSample& sample) {
+  return sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
+}
+
 bool has_bursts(const LinkSample& sample) {
   return sample.peak_rate > scale_rate(sample.received_rate, min_burst_peak_ratio);
 }
@@ -60,6 +68,7 @@ bool has_bursts(const LinkSample& sample) {
 
 void LinkEstimator::add_packet(TimePoint now, const StripePacket& packet, std::size_t size) {
   meter_.add_packet(now, packet, size);
+  if (rate_) queue_meter_.add_packet(now, size);
   if (state_ != State::monitoring) trains_.add_packet(now, packet, size);
 }
 
@@ -72,7 +81,15 @@ void LinkEstimator::add_rtt_sample(TimePoint now, std::uint32_t site_id, Duratio
   if (now - std::exchange(rtt_sample_time_, now) > rtt_sample_lifetime) queued_sample_count_ = 0;
   queued_sample_count_ = queue_delay_ > min_queue_delay ? queued_sample_count_ + 1 : 0;
   if (queued_sample_count_ == 1) queue_start_time_ = now;
+  if (rate_ && queued_sample_count_ > 0) queue_meter_.add_reply(now, queue_delay_);
   if (is_edge_delayed) edge_delay_end_time_ = now + edge_delay_lifetime;
+}
+
+void LinkEstimator::repeat_measurement(TimePoint now) {
+  if (rate_ || state_ != State::monitoring) return;
+  meter_.restart_peak();
+  set_state(now, State::measuring);
+  failed_train_count_ = max_measurement_count - 1;  // One train: a retry would overlap the switch.
 }
 
 LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
@@ -84,9 +101,13 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   if (sample && is_too_slow && state_ != State::padding &&
       queue_delay_ < settings_->playout_deadline / 4)
     rate_ = std::max(*rate_, sample->received_rate);
+  const bool has_switched =
+      std::exchange(rendition_rate_, input.current_rate) != input.current_rate;
+  if (!input.has_released || input.is_switching || has_switched) catch_up_time_ = now;
   if (state_ == State::measuring) {
     run_measurement(now, input);
   } else if (input.is_switching) {
+    probe_time_ = now;
     set_state(now, State::monitoring);
     min_playback_delay_ = Duration::max();
   } else if (state_ == State::probing) {
@@ -95,7 +116,7 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
     run_padding(now, input);
   } else if (!sample || !check_congestion(now, input, *sample)) {
     const Duration interval = probe_interval_ / (is_insufficient_ ? 3 : 1);
-    if (rate_ && now - state_time_ > interval) {
+    if (rate_ && now - probe_time_ > interval) {
       set_state(now, State::probing);
     } else if (state_ == State::confirming) {
       set_state(now, State::monitoring);
@@ -105,6 +126,9 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
                                                 input.playback_delay > settings_->playout_deadline);
+  is_raise_deferred_ = rate_ && is_policed_ && now - raise_time_ < settings_->playout_deadline &&
+                       input.playback_delay > min_rtt_ + scale_duration(settings_->playout_deadline,
+                                                                        deficit_delay_ratio);
   if (input.supplied_count > 0) supply_time_ = now;
   window_size_.reset();
   // Without a queue there is nothing to overflow, and random loss would stall the window. The peak
@@ -189,7 +213,7 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
                          ((is_queue_standing && !has_bursts(sample)) ||
                           rtt_sample_time_ - queue_delay_ >= sample.start_time);
   // Otherwise the path may only have become longer.
-  const bool is_even = sample.peak_rate < scale_rate(sample.received_rate, max_even_peak_ratio);
+  const bool is_even = is_rate_even(sample);
   const bool is_busy = is_even || sample.loss >= min_loss || queue_delay_ > deadline / 4 ||
                        (input.supplied_count == 0 && queue_delay_ > 2 * repair_queue_duration);
   requests_.poll_interval = has_queue && is_busy ? queue_poll_interval : deficit_poll_interval;
@@ -197,8 +221,10 @@ bool LinkEstimator::check_congestion(TimePoint now, const LinkInput& input,
   if (is_late && has_queue && now - rtt_sample_time_ < max_deciding_sample_age &&
       (is_even || (is_busy && is_queue_standing) || is_skipping_on_narrow_line)) {
     // Without live stripes, the window and not the line may be what limits the rate.
-    const Bitrate min_rate =
-        input.supplied_count == 0 ? scale_rate(rate_.value_or(Bitrate{}), 0.5) : Bitrate{};
+    const Bitrate estimate = rate_.value_or(Bitrate{});
+    Bitrate min_rate = input.supplied_count == 0 ? scale_rate(estimate, 0.5) : Bitrate{};
+    if (queue_meter_.get_drain_rate(sample.start_time) > scale_rate(estimate, min_own_queue_share))
+      min_rate = std::max(min_rate, get_retained_rate(now, sample.peak_rate));
     // A line that delivers most of its peak to this viewer is not shared, unless it is about to
     // skip.
     const bool is_exclusive =
@@ -223,9 +249,11 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
                                  bool is_policed) {
   const TrainCounts& counts = trains_.get_counts();
   if (state_ == State::monitoring) {
-    // A train would overflow the queue of a line that is known to be narrow.
-    const bool is_loss_explained =
-        rate_ && !is_policed_ && sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio);
+    // A train would overflow the queue of a line that is known to be narrow. A lower peak
+    // shows that it has become slower still.
+    const bool is_loss_explained = rate_ && !is_policed_ &&
+                                   sample.peak_rate < scale_rate(peak_rate_, max_even_peak_ratio) &&
+                                   scale_rate(sample.peak_rate, max_even_peak_ratio) > *rate_;
     if (sample.loss < min_loss || is_loss_explained ||
         now - state_time_ < min_confirmation_interval)
       return;
@@ -236,8 +264,10 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   }
   // An edge refuses the train of a player that has used up its repairs. Then only lost direct
   // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes.
-  const bool is_refused = counts.lost_count == counts.requested_count && !(rate_ && is_policed_) &&
-                          sample.lost_direct_count < min_measured_count && has_bursts(sample);
+  const bool is_refused =
+      !(rate_ && is_policed_) && sample.lost_direct_count < min_measured_count &&
+      (counts.is_refused ? !is_rate_even(sample)
+                         : counts.lost_count == counts.requested_count && has_bursts(sample));
   if (counts.received_count >= complete_train_count || is_refused) {
     failed_train_count_ = 0;
     set_state(now, State::monitoring);
@@ -248,8 +278,18 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   } else if (counts.lost_count > 0 &&
              input.playback_delay >
                  scale_duration(settings_->playout_deadline, saturation_delay_ratio)) {
-    record_congestion(now, sample.received_rate, sample.peak_rate, is_policed);
+    record_congestion(now,
+                      std::max(sample.received_rate, get_retained_rate(now, sample.received_rate)),
+                      sample.peak_rate, is_policed);
   }
+}
+
+Bitrate LinkEstimator::get_retained_rate(TimePoint now, Bitrate measured_rate) const {
+  const Bitrate rate = rate_.value_or(Bitrate{});
+  return now - catch_up_time_ < catch_up_duration &&
+                 measured_rate > scale_rate(rate, min_unchanged_rate_ratio)
+             ? rate
+             : Bitrate{};
 }
 
 void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate,
@@ -258,6 +298,7 @@ void LinkEstimator::record_congestion(TimePoint now, Bitrate rate, Bitrate peak_
   rate_ = rate;
   failed_train_count_ = 0;
   is_policed_ = is_policed;
+  probe_time_ = now;
   probe_interval_ = now - std::exchange(raise_time_, infinite_past) < failed_raise_window
                         ? std::min(2 * probe_interval_, max_probe_interval)
                         : min_probe_interval;
@@ -313,6 +354,11 @@ void LinkEstimator::run_padding(TimePoint now, const LinkInput& input) {
                                                            : end_probe(now);
   }
   if (has_ended) {
+    // A line that is this fast has more likely failed because the edge was busy for a moment.
+    if (!is_policed_ && meter_.get_peak_rate() > scale_rate(target_rate, min_burst_peak_ratio) &&
+        failed_train_count_++ == 0) {
+      return set_state(now, State::padding);
+    }
     probe_interval_ = std::min(probe_interval_ * 3 / 2, max_probe_interval / 2);
     return end_probe(now);
   }
@@ -331,6 +377,8 @@ void LinkEstimator::end_probe(TimePoint now) {
     rate_ = padded_rate_;
     peak_rate_ = std::max(peak_rate_, padded_rate_);
   }
+  probe_time_ = now;
+  failed_train_count_ = 0;
   // The queue and the loss that padding leaves are no evidence.
   meter_.restart_window();
   meter_.restart_peak();

@@ -3,6 +3,7 @@
 
 #include "roles/player/renditions/link_meter.h"
 #include "roles/player/renditions/packet_train.h"
+#include "roles/player/renditions/queue_meter.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::player {
@@ -40,6 +41,10 @@ class LinkEstimator {
   // Call for each reply of the home edge. `min_rtt` is the shortest round trip to any edge.
   void add_rtt_sample(TimePoint now, std::uint32_t site_id, Duration rtt, Duration min_rtt,
                       bool is_edge_delayed);
+  // Call for each RepairRefusal of the home edge for the current track.
+  void handle_refusal(const RepairRefusal& refusal) { trains_.handle_refusal(refusal); }
+  // Call when a raise is announced. A lower rendition does not reveal that the line has slowed.
+  void repeat_measurement(TimePoint now);
   [[nodiscard]] LinkRequests run_tick(TimePoint now, const LinkInput& input);
 
   // The wire rate of the line, unless it has ample room for the highest rendition.
@@ -57,6 +62,9 @@ class LinkEstimator {
   [[nodiscard]] bool is_policed() const { return is_insufficient_ && is_policed_; }
   // True if too little has just arrived, while the home edge was in no state to test the line.
   [[nodiscard]] bool has_supply_deficit(TimePoint now) const { return now < deficit_end_time_; }
+  // True while playback is late because a policer has dropped stripes during the padding. A higher
+  // rendition would start with a backlog for which the line has no room.
+  [[nodiscard]] bool is_raise_deferred() const { return is_raise_deferred_; }
   [[nodiscard]] bool is_measured() const { return state_ != State::measuring; }
   // True until the first measurement, unless a busy edge is what delays it.
   [[nodiscard]] bool awaits_measurement() const {
@@ -81,6 +89,9 @@ class LinkEstimator {
   bool check_congestion(TimePoint now, const LinkInput& input, const LinkSample& sample);
   void confirm_loss(TimePoint now, const LinkInput& input, const LinkSample& sample,
                     bool is_policed);
+  // After a join or a switch, the player's own catch-up requests congest the line. Returns the
+  // estimate if `measured_rate` then confirms it, and otherwise zero.
+  [[nodiscard]] Bitrate get_retained_rate(TimePoint now, Bitrate measured_rate) const;
   void record_congestion(TimePoint now, Bitrate rate, Bitrate peak_rate, bool is_policed);
   [[nodiscard]] bool is_below_lowest(const LinkInput& input) const;
   void run_probe(TimePoint now, const LinkInput& input);
@@ -97,7 +108,8 @@ class LinkEstimator {
 
   const Settings* settings_;
   LinkMeter meter_;
-  PacketTrains trains_;  // These three are since the last set_state.
+  QueueMeter queue_meter_;  // Runs only while rate_ is set.
+  PacketTrains trains_;     // These three are since the last set_state.
   TimePoint state_time_;
   std::uint64_t state_byte_count_ = 0;
   State state_ = State::measuring;
@@ -107,14 +119,18 @@ class LinkEstimator {
   Bitrate peak_rate_;  // These two are of the last congestion.
   bool is_policed_ = false;
   bool is_insufficient_ = false;
+  bool is_raise_deferred_ = false;
   Bitrate padded_rate_;         // The highest that the line has carried in this probe.
   int failed_train_count_ = 0;  // Consecutive ones without a result.
   Duration min_playback_delay_ = Duration::max();  // Since the last switch or congestion.
   TimePoint deficit_end_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
   TimePoint raise_time_ = infinite_past;
+  TimePoint probe_time_;  // Of the last probe, congestion or switch.
   Duration probe_interval_{};
-  std::optional<std::uint32_t> site_id_;  // The rest are of the home edge.
+  Bitrate rendition_rate_;                   // At the last tick.
+  TimePoint catch_up_time_ = infinite_past;  // The last tick of a join or a switch.
+  std::optional<std::uint32_t> site_id_;     // The rest are of the home edge.
   Duration min_rtt_{};
   Duration queue_delay_{};
   TimePoint rtt_sample_time_ = infinite_past;

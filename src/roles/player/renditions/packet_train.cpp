@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint32_t rotated_chunk_count = 3;
 constexpr std::size_t max_short_gap_count = 2;  // A shaper passes the first packets at once.
 constexpr double min_equal_gap_ratio = 0.85;
+constexpr Duration coarse_clock_resolution = 1ms;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ StripeRequest PacketTrains::add_train(SequenceNumber newest_sequence, std::uint3
   const StripeRequest request{{newest_sequence.value - age},
                               take_stripes(all_data_stripes_mask, stripe_count)};
   counts_.requested_count += count_stripes(request.mask);
-  trains_.push_back({request, deadline});
+  trains_.push_back({request, deadline, train_count_});
   return request;
 }
 
@@ -30,7 +31,8 @@ void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::si
   const StripeHeader& header = packet.header;
   if (header.stripe_index >= data_stripe_count) return;
   const StripeMask mask = StripeMask{1} << header.stripe_index;
-  for (auto& [missing, deadline] : trains_) {
+  for (Train& train : trains_) {
+    StripeRequest& missing = train.missing;
     // A short header has only the low bits of the sequence number.
     if (static_cast<std::uint16_t>(header.sequence.value - missing.sequence.value) != 0 ||
         (missing.mask & mask) == 0) {
@@ -40,11 +42,18 @@ void PacketTrains::add_packet(TimePoint now, const StripePacket& packet, std::si
     if (packet.is_first_half()) return;
     missing.mask &= ~mask;
     ++counts_.received_count;
-    const StripeRequest previous = std::exchange(last_missing_, missing);
-    if (previous.sequence != missing.sequence)
-      counts_.dropped_count += count_stripes(previous.mask);
+    if (train.is_interrupted) --counts_.dropped_count;  // The stripe was only reordered.
+    const Train previous = std::exchange(last_train_, train);
+    if (previous.missing.sequence == missing.sequence || previous.is_interrupted) return;
+    counts_.dropped_count += count_stripes(previous.missing.mask);
+    for (Train& other : trains_) other.is_interrupted |= other.serial == previous.serial;
     return;
   }
+}
+
+void PacketTrains::handle_refusal(const RepairRefusal& refusal) {
+  for (const Train& train : trains_)
+    counts_.is_refused |= std::ranges::count(refusal.sequences, train.missing.sequence) > 0;
 }
 
 void PacketTrains::remove_expired(TimePoint now) {
@@ -58,9 +67,12 @@ bool PacketTrains::is_spacing_regular() const {
     gaps.push_back(arrival_times_[index] - arrival_times_[index - 1]);
   std::ranges::sort(gaps);
   // Other traffic lengthens some gaps, but a queue makes the shortest ones equal.
-  return gaps.size() > max_short_gap_count &&
-         gaps[max_short_gap_count] >=
-             scale_duration(gaps[gaps.size() * 2 / 5], min_equal_gap_ratio);
+  if (gaps.size() <= max_short_gap_count) return false;
+  const Duration short_gap = gaps[max_short_gap_count];
+  const Duration long_gap = gaps[gaps.size() * 2 / 5];
+  return short_gap >= scale_duration(long_gap, min_equal_gap_ratio) ||
+         (short_gap >= 4 * coarse_clock_resolution &&
+          long_gap - short_gap <= coarse_clock_resolution);
 }
 
 }  // namespace fogrelay::player

@@ -12,9 +12,10 @@ struct TrainCounts {
   std::uint32_t requested_count = 0;  // These four are in stripes.
   std::uint32_t received_count = 0;
   std::uint32_t lost_count = 0;
-  // Missing from a train that had begun when the next began. A busy edge omits only whole trains.
+  // Still missing from a train that another has interrupted. A busy edge omits only whole trains.
   std::uint32_t dropped_count = 0;
   std::size_t received_size = 0;  // In wire bytes.
+  bool is_refused = false;        // The edge has refused one of the trains.
 };
 
 // An edge sends the stripes of one request back to back. A line with spare capacity delivers them
@@ -26,6 +27,7 @@ class PacketTrains {
   [[nodiscard]] StripeRequest add_train(SequenceNumber newest_sequence, std::uint32_t stripe_count,
                                         TimePoint deadline);
   void add_packet(TimePoint now, const StripePacket& packet, std::size_t size);
+  void handle_refusal(const RepairRefusal& refusal);
   void remove_expired(TimePoint now);
 
   // True if the stripes arrived at regular intervals. A queue spreads them so, and jitter does not.
@@ -36,12 +38,14 @@ class PacketTrains {
   struct Train {
     StripeRequest missing;
     TimePoint deadline;
+    std::uint32_t serial = 0;
+    bool is_interrupted = false;  // `missing` counts in dropped_count.
   };
 
   std::deque<Train> trains_;
   std::uint32_t train_count_ = 0;
   TrainCounts counts_;
-  StripeRequest last_missing_;  // Of the train whose stripe arrived last.
+  Train last_train_;  // A copy of the one whose stripe arrived last.
   std::vector<TimePoint> arrival_times_;
 };
 

@@ -7,9 +7,8 @@ namespace {
 
 // A switch takes two round trips, and two more if a stripe is lost.
 constexpr double max_raise_delay_ratio = 0.7;
-constexpr double max_restore_delay_ratio = 0.85;  // A later player is about to skip.
-constexpr double max_fetch_ratio = 0.8;           // By this age, the first chunk must be complete.
-constexpr double max_wait_ratio = 0.3;            // For the chunks before the keyframe.
+constexpr double max_fetch_ratio = 0.8;  // By this age, the first chunk must be complete.
+constexpr double max_wait_ratio = 0.3;   // For the chunks before the keyframe.
 // A player without video that has declined offers for this long takes a keyframe of any age.
 constexpr std::int64_t max_decline_ratio = 2;
 
@@ -69,8 +68,7 @@ OfferAnswer choose_answer(const RenditionState& state, const RateLimit& limit,
     // The edge may have answered a limit that has since changed.
     if (offer.target_rate > state.current_rate
             ? limit.excludes_rate(offer.target_rate) || !state.is_stable ||
-                  state.playback_delay >
-                      scale_duration(playout_deadline, max_restore_delay_ratio) ||
+                  state.playback_delay > playout_deadline ||
                   (has_timed_out && reason == SwitchReason::raised)
             : reason == SwitchReason::revoked && offer.target_rate < state.admitted_rate) {
       return decline;

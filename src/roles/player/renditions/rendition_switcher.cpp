@@ -37,9 +37,15 @@ bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
 void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge,
                                        const ControlMessage& message) {
   const auto* status = std::get_if<EdgeStatus>(&message);
-  if (status != nullptr && client_.get_lease().is_active()) return handle_status(edge, *status);
+  if (status != nullptr && client_.get_lease().is_active())
+    return handle_status(now, edge, *status);
   const auto* offer = std::get_if<TrackSwitch>(&message);
   if (offer != nullptr) handle_offer(now, edge, *offer);
+  const auto* refusal = std::get_if<RepairRefusal>(&message);
+  if (refusal != nullptr && refusal->track_id == client_.get_track_id() &&
+      &edge == &client_.get_edges().get_current()) {
+    link_.handle_refusal(*refusal);
+  }
 }
 
 void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
@@ -49,6 +55,8 @@ void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
       offer.end_sequence < timeline_.get_current().get_start().get_playback_position()) {
     return;
   }
+  // The offer has waited for a suspended player, whose track may have resumed since.
+  if (now - edge.get_request_time() > channel_idle_timeout) return;
   // No catalog that the player has seen need have listed both tracks.
   has_ladder_ = true;
   // A repetition names newer chunks of the target, or a later end of a stopped track.
@@ -63,7 +71,8 @@ void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
   hold_keyframe(now);
 }
 
-void RenditionSwitcher::handle_status(const EdgeConnection& edge, const EdgeStatus& status) {
+void RenditionSwitcher::handle_status(TimePoint now, const EdgeConnection& edge,
+                                      const EdgeStatus& status) {
   if (status.track_id != timeline_.get_stream().get_track_id()) return;
   const Catalog& catalog = client_.get_catalog();
   if (const CatalogStream* stream = find_stream_of_track(catalog, status.track_id)) {
@@ -76,8 +85,14 @@ void RenditionSwitcher::handle_status(const EdgeConnection& edge, const EdgeStat
           status.admitted_track_id ? find_track(catalog, *status.admitted_track_id) : nullptr) {
     rendition_.admitted_rate = track->mean_rate;
   }
-  if (&edge == &client_.get_edges().get_current())
-    is_switch_announced_ = status.next_track_id.has_value();
+  if (&edge != &client_.get_edges().get_current()) return;
+  const CatalogTrack* next_track =
+      status.next_track_id ? find_track(catalog, *status.next_track_id) : nullptr;
+  if (!is_switch_announced_ && next_track != nullptr &&
+      next_track->mean_rate > rendition_.current_rate) {
+    link_.repeat_measurement(now);
+  }
+  is_switch_announced_ = status.next_track_id.has_value();
 }
 
 void RenditionSwitcher::set_rendition(const CatalogTrack& track, SwitchReason reason) {
@@ -114,7 +129,8 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   has_lower_rendition_ = stream != nullptr && stream->renditions.back().id != track_id;
   if (stream != nullptr) {
     rendition_.current_rate = find_track(client_.get_catalog(), track_id)->mean_rate;
-    rendition_.downlink_limit = link_.get_rendition_limit(stream->renditions);
+    if (!link_.is_raise_deferred())
+      rendition_.downlink_limit = link_.get_rendition_limit(stream->renditions);
   }
   const Duration delay = rendition_.playback_delay = timeline_.get_playback_delay(now);
   const DirectPlanner& planner = client_.get_planner();
@@ -213,10 +229,11 @@ OfferState RenditionSwitcher::describe_offer(TimePoint now, const Offer& offer) 
                          find_track(client_.get_catalog(), message.previous_track_id) == nullptr,
           .is_reached = !timeline_.get_assembler().is_started() || position == message.end_sequence,
           .wait_duration = now - offer.first_receive_time,
-          .keyframe_age = now - offer.receive_time + std::max(transit_time, rendition_.rtt / 2) +
-                          status.latest_age +
-                          (status.latest_sequence.get_index() - status.start_sequence.get_index()) *
-                              status.chunk_interval,
+          .keyframe_age =
+              now - offer.receive_time + std::max(transit_time, rendition_.rtt / 2) +
+              std::max(status.start_age, status.latest_age + (status.latest_sequence.get_index() -
+                                                              status.start_sequence.get_index()) *
+                                                                 status.chunk_interval),
           .decline_duration = now - decline_time_.value_or(now)};
 }
 

@@ -16,7 +16,7 @@ class RenditionSwitcher {
  public:
   // The references must outlive *this.
   RenditionSwitcher(const PlayerConfig& config, Timeline& timeline, EdgeClient& client,
-                    const LinkEstimator& link)
+                    LinkEstimator& link)
       : config_(config), timeline_(timeline), client_(client), link_(link) {}
 
   // Call for each message from an edge, after EdgeClient has handled it.
@@ -41,7 +41,7 @@ class RenditionSwitcher {
     TimePoint first_receive_time;  // A repetition replaces the other members.
   };
 
-  void handle_status(const EdgeConnection& edge, const EdgeStatus& status);
+  void handle_status(TimePoint now, const EdgeConnection& edge, const EdgeStatus& status);
   void handle_offer(TimePoint now, const EdgeConnection& edge, const TrackSwitch& offer);
   void set_rendition(const CatalogTrack& track, SwitchReason reason);
   void update_limit(TimePoint now);
@@ -59,7 +59,7 @@ class RenditionSwitcher {
   const Settings& settings_ = config_.cluster->settings;
   Timeline& timeline_;
   EdgeClient& client_;
-  const LinkEstimator& link_;
+  LinkEstimator& link_;
   SwitchState state_ = SwitchState::steady;
   std::unique_ptr<Offer> offer_;
   RenditionState rendition_;

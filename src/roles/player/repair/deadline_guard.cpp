@@ -16,6 +16,10 @@ std::uint32_t count_unrequested(const StripeSet& received, const EdgeEvidence& e
   return count_missing_stripes((received | StripeSet{edge.requested_mask}).count());
 }
 
+StripeMask get_granted_mask(const EdgeConnection& edge, SequenceNumber sequence) {
+  return sequence > edge.grant_sequence ? edge.granted_mask & edge.sent_mask : 0;
+}
+
 }  // namespace
 
 SkipEvidence evaluate_evidence(const StripeSet& received, std::span<const EdgeEvidence> edges) {
@@ -77,20 +81,23 @@ void DeadlineGuard::guard_chunks(TimePoint now, TimePoint horizon, bool counts_g
     if (client_.is_downlink_slow() || deadlines.is_request_due(now, timing, horizon))
       guard_chunk(now, sequence, chunk, counts_grants);
   }
-  guard_unannounced_chunks(now, horizon);
+  // On a narrow line, second copies of the direct stripes would keep the queue full.
+  guard_unannounced_chunks(now, horizon, counts_grants && client_.is_downlink_narrow());
   client_.send_repairs(now, stream.get_track_id(), batch_, queue_weight);
   if (needs_second_edge) client_.connect_second_edge(now);
 }
 
-void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon) {
+void DeadlineGuard::guard_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants) {
   for (const SequenceNumber sequence :
        subscription_.take_unannounced_chunks(horizon, !client_.is_downlink_slow())) {
     const auto& chunks = subscription_.get_assembler().get_chunks();
     if (chunks.contains(sequence) && chunks.at(sequence).is_known()) continue;
     const EdgeSelection selection = edges_.choose_hedge_edges(now);
     for (std::size_t index = 0; index < edges_.size(); ++index) {
-      if (selection[index])
-        batch_.push_back({index, /*is_catch_up=*/true, {sequence, all_data_stripes_mask}});
+      const StripeMask mask =
+          all_data_stripes_mask & ~(counts_grants ? get_granted_mask(edges_[index], sequence) : 0);
+      if (selection[index] && mask != 0)
+        batch_.push_back({index, /*is_catch_up=*/true, {sequence, mask}});
     }
   }
 }
@@ -109,12 +116,12 @@ void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingC
     // A request that precedes the channel's keys may have been lost with the handshake.
     EdgeRequest& request = chunk.edge_requests.at(index);
     if (request.time < edge.get_cookie_time()) request = {};
-    const bool is_granted = counts_grants && !chunk.was_corrupt() &&
-                            sequence > edge.grant_sequence && edge.growth_time <= chunk.known_time;
+    const bool is_granted =
+        counts_grants && !chunk.was_corrupt() && edge.growth_time < chunk.known_time;
     evidence[index] = {
         .is_selected = selection[index],
         .is_refusing = is_current_ && client_.is_refused_by(now, edge),
-        .requested_mask = request.mask | (is_granted ? edge.granted_mask & edge.sent_mask : 0)};
+        .requested_mask = request.mask | (is_granted ? get_granted_mask(edge, sequence) : 0)};
   }
   for (std::size_t index = 0; index < edges_.size(); ++index) {
     const StripeMask mask = choose_due_stripes(received, evidence, index);

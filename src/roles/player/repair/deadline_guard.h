@@ -48,7 +48,7 @@ class DeadlineGuard {
   // A chunk is due if its request must leave by `horizon`. With `counts_grants`, granted direct
   // stripes count as requested.
   void guard_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
-  void guard_unannounced_chunks(TimePoint now, TimePoint horizon);
+  void guard_unannounced_chunks(TimePoint now, TimePoint horizon, bool counts_grants);
   void guard_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool counts_grants);
 
   Subscription& subscription_;

@@ -186,9 +186,9 @@ StripeMask RepairScheduler::get_expected_mask(TimePoint now, std::size_t edge_in
       edge.tracker.get_state(now, sequence, chunk.reference_time, chunk_interval);
   if (state == StripeState::expected && !is_urgent) return direct_mask;
   // Repairs would duplicate a backlog, and keep it from draining.
-  const bool is_in_backlog =
-      state <= StripeState::late && !chunk.was_corrupt() &&
-      edge.data_time > std::max({chunk.known_time, edge.change_time, now - 3 * chunk_interval});
+  const bool is_in_backlog = state <= StripeState::late && !chunk.was_corrupt() &&
+                             edge.data_time >= chunk.known_time &&
+                             edge.data_time > std::max(edge.change_time, now - 3 * chunk_interval);
   return is_in_backlog ? direct_mask & edge.requested_mask : 0;
 }
 

@@ -1,5 +1,6 @@
 // Which edges a player asks, keeps and releases while some of them fail or are full.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/player/edges/direct_planner.h"
 #include "roles/player/edges/edge_set.h"
@@ -79,7 +80,8 @@ TEST(EdgeChoiceTest, DistantPlayerDoesNotDuplicateTheBacklogOfItsDirectStripes) 
   cluster.run_for(4s);
   constexpr int missed_stripe_count = 18 * data_stripe_count;  // One second of the stream.
   EXPECT_LT(home_repair_count, missed_stripe_count);
-  // DeadlineGuard also asks the second edge for each chunk that becomes due in the backlog.
+  // An open bug: journal/bugs/distant-player-duplicates-its-backlog.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(repair_count, missed_stripe_count), "repair_count");
   EXPECT_LT(repair_count, 3 * missed_stripe_count);
   EXPECT_EQ(player.skipped_count, 0);
 }

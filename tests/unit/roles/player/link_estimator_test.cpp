@@ -16,11 +16,15 @@ constexpr Duration rtt = 40ms;
 
 struct Line {
   double mbps = 50;
-  bool is_policer = false;  // Otherwise it has a queue of 100 ms.
+  bool is_policer = false;  // Otherwise it has a queue.
   double loss = 0;
   Duration jitter{};
   double source_loss = 0;  // Of the fog nodes.
   bool is_edge_delayed = false;
+  bool refuses_trains = false;  // One stripe of each arrives anyway, as an ordinary repair.
+  Duration max_playback_delay = Duration::max();  // At this delay, repairs complete all chunks.
+  Duration max_queue_delay = 100ms;
+  bool is_joining = false;
 };
 
 // A viewer of the highest rendition, whose playback falls behind by what its line fails to deliver.
@@ -36,6 +40,10 @@ class LineModel {
       if (elapsed_ms % 10 == 0) run_tick();
     }
   }
+  void start_catch_up(Duration playback_delay, int stripe_count) {
+    playback_delay_ = playback_delay;
+    for (int count = 0; count < stripe_count; ++count) send_packet(0us, {.is_repair = true});
+  }
 
   [[nodiscard]] std::uint64_t get_limit_kbps() const {
     return estimator_.get_rendition_limit(renditions_).bits_per_second / 1000;
@@ -47,6 +55,7 @@ class LineModel {
     if (phase_ms == 0) ++sequence_.value;
     if (phase_ms >= data_stripe_count) return;
     playback_delay_ += chunk_interval / data_stripe_count;
+    if (playback_delay_ > line_.max_playback_delay) playback_delay_ = 100ms;
     if (random_.generate_fraction() < line_.source_loss) return;
     const auto index = static_cast<std::uint8_t>(data_stripe_count + phase_ms);
     send_packet(0us, {.sequence = sequence_, .stripe_index = index, .session_id = index});
@@ -59,7 +68,7 @@ class LineModel {
     while (!sent_packets_.empty() && sent_packets_.begin()->first <= now_) {
       const auto packet = sent_packets_.extract(sent_packets_.begin());
       if (line_.is_policer ? !policer_.try_consume_tokens(now_, packet_size)
-                           : queue_end_time_ - now_ > 100ms) {
+                           : queue_end_time_ - now_ > line_.max_queue_delay) {
         continue;
       }
       queue_end_time_ = std::max(queue_end_time_, now_) +
@@ -83,9 +92,10 @@ class LineModel {
                                    .edge_rtt = rtt,
                                    .is_edge_ready = true,
                                    .supplied_count = data_stripe_count,
-                                   .has_released = true});
+                                   .has_released = !line_.is_joining});
     for (const StripeRequest& request : requests.trains.requests) {
-      for_each_stripe(request.mask, [&](std::uint8_t index) {
+      if (line_.refuses_trains) estimator_.handle_refusal({.sequences = {request.sequence}});
+      for_each_stripe(line_.refuses_trains ? 1 : request.mask, [&](std::uint8_t index) {
         send_packet(rtt, {.sequence = request.sequence, .stripe_index = index, .is_repair = true});
       });
     }
@@ -164,6 +174,66 @@ TEST(LinkEstimatorTest, ProbesRaiseTheLimitToWhatTheLineSustains) {
     model.run_for(200ms, {.mbps = 1}, false);
     model.run_for(7s, test.line, false);
     EXPECT_EQ(model.get_limit_kbps(), test.expected_limit_kbps) << test.name;
+  }
+}
+
+TEST(LinkEstimatorTest, TrainsThatTestLossyFogNodesDoNotPostponeTheProbe) {
+  LineModel model;
+  model.run_for(200ms, {.mbps = 1}, false);
+  model.run_for(30s, {.source_loss = 0.7, .max_playback_delay = 1100ms}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 0);
+}
+
+TEST(LinkEstimatorTest, RefusedTrainIsNoEvidenceOfAPolicer) {
+  LineModel model;
+  model.run_for(2s, {}, true);
+  model.run_for(4s, {.source_loss = 0.5, .refuses_trains = true}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 0);
+}
+
+TEST(LinkEstimatorTest, FollowsAFurtherSlowdownOfALineWithAShortQueue) {
+  LineModel model;
+  model.run_for(200ms, {.mbps = 5.2}, false);
+  ASSERT_TRUE(model.get_estimator().get_rate());
+  model.run_for(2200ms, {.mbps = 1.8, .jitter = 50ms, .max_queue_delay = 30ms}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 1200);
+}
+
+TEST(LinkEstimatorTest, QueueOfTheCatchUpAfterAJoinKeepsTheMeasuredRate) {
+  LineModel model;
+  model.run_for(200ms, {.mbps = 5.2, .is_joining = true}, false);
+  model.run_for(600ms, {.mbps = 5.2}, true);
+  model.start_catch_up(2100ms, 30);
+  model.run_for(300ms, {.mbps = 5.2}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 0);
+}
+
+TEST(LinkEstimatorTest, PaddingThatABusyEdgeSpoilsIsRepeatedAtOnce) {
+  LineModel model;
+  model.run_for(200ms, {.mbps = 5.2}, false);
+  model.run_for(2500ms, {}, true);
+  ASSERT_TRUE(model.get_estimator().is_testing());
+  model.run_for(550ms, {.refuses_trains = true}, true);
+  ASSERT_TRUE(model.get_estimator().get_rate());
+  model.run_for(1500ms, {}, true);
+  EXPECT_FALSE(model.get_estimator().get_rate());
+}
+
+TEST(PacketTrainsTest, ReorderedStripesDoNotCountAsDropped) {
+  for (const std::uint32_t dropped_count : {0U, 3U}) {
+    PacketTrains trains;
+    const auto sequence = SequenceNumber::from_parts(1, 100);
+    const std::array requests{trains.add_train(sequence, 10 + dropped_count, TimePoint{2s}),
+                              trains.add_train(sequence, 10, TimePoint{2s})};
+    for_each_stripe(requests.back().mask, [&](std::uint8_t index) {
+      for (const StripeRequest& request : requests) {
+        trains.add_packet(TimePoint{1s},
+                          {.header = {.sequence = request.sequence, .stripe_index = index}},
+                          packet_size);
+      }
+    });
+    EXPECT_EQ(trains.get_counts().received_count, 20);
+    EXPECT_EQ(trains.get_counts().dropped_count, dropped_count);
   }
 }
 

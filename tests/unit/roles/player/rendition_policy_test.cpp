@@ -1,6 +1,5 @@
 #include "roles/player/renditions/rendition_policy.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace fogrelay::player {
@@ -72,13 +71,11 @@ TEST(RenditionPolicyTest, AnswersAnOffer) {
   }
 }
 
-// Expected to fail: journal/bugs/tests-miss-strict-limits.md
 TEST(RenditionPolicyTest, PlayerThatIs1800MsLateReturnsToItsEntitlement) {
   const RenditionState state{
       .current_rate = from_kbps(500), .admitted_rate = from_kbps(2400), .playback_delay = 1800ms};
   const OfferState offer{.target_rate = from_kbps(2400), .is_usable = true, .wait_duration = 700ms};
-  const OfferAnswer answer = choose_answer(state, get_rate_limit(state, 2s), offer, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, OfferAnswer::take), "OfferAnswer::take");
+  EXPECT_EQ(choose_answer(state, get_rate_limit(state, 2s), offer, 2s), OfferAnswer::take);
 }
 
 TEST(RenditionPolicyTest, LatePlayerReturnsToItsEntitlementOnceItsTrackHasStarted) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "ladder_cluster.h"
 #include "wire/stripe_packet.h"
 
@@ -68,20 +70,37 @@ TEST(SlowLineTest, FollowsItsLineDownAndUp) {
   }
 }
 
-TEST(SlowLineTest, TwoViewersShareOneLine) {
+// Returns at how many of four line rates a viewer's playback was not continuous.
+int count_shared_line_failures(Duration second_join_time) {
+  int failure_count = 0;
   for (const double mbps : {3.2, 4.5, 6.0, 7.5}) {
     SmallCluster cluster = make_ladder_cluster(50, 24);
     TestNode& first_player = cluster.add_player();
     set_downlink(first_player, mbps);
-    cluster.run_for(4300ms);
+    cluster.run_for(second_join_time);
     TestNode& second_player = cluster.add_player();
     second_player.link_owner = &first_player;
     cluster.run_for(40s);
     EXPECT_GT(first_player.renditions.back().first + second_player.renditions.back().first,
               500 * mbps);
-    expect_continuous_playback(first_player);
-    expect_continuous_playback(second_player);
+    bool has_failed = false;
+    for (const TestNode* player : {&first_player, &second_player}) {
+      EXPECT_GT(player->played_count, 0);
+      has_failed |= player->skipped_count + player->frame_jump_count > 0;
+    }
+    failure_count += has_failed ? 1 : 0;
   }
+  return failure_count;
+}
+
+TEST(SlowLineTest, TwoViewersShareOneLine) { EXPECT_EQ(count_shared_line_failures(4300ms), 0); }
+
+// journal/bugs/viewers-skip-on-sufficient-lines.md
+TEST(SlowLineTest, OpenBugTwoViewersShareOneLineAtOtherJoinTimes) {
+  int failure_count = 0;
+  for (const Duration join_time : {4550ms, 4800ms, 5050ms})
+    failure_count += count_shared_line_failures(join_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST(SlowLineTest, SecondViewerOnALineSeldomCausesASkip) {
@@ -122,6 +141,42 @@ TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   EXPECT_THAT(player.renditions, Contains(Pair(testing::_, slow_downlink)).Times(1));
   EXPECT_THAT(player.renditions, Not(Contains(Pair(testing::_, shortage))));
   EXPECT_EQ(player.renditions.back().first, 2400);
+  expect_continuous_playback(player);
+}
+
+TEST(SlowLineTest, DistantViewerOnANarrowLineDoesNotRequestItsDirectStripesAgain) {
+  SmallCluster cluster = make_ladder_cluster(50, 0);
+  TestNode& player = cluster.add_player();
+  player.access_delay = 295ms;
+  player.max_queue_delay = 300ms;
+  cluster.run_for(5s);
+  set_downlink(player, 1.1);
+  cluster.run_for(15s);
+  player.played_count = player.skipped_count = 0;
+  player.max_delay = 0us;
+  cluster.run_for(20s);
+  EXPECT_GT(player.played_count, 70);
+  EXPECT_EQ(player.skipped_count, 0);
+  EXPECT_LT(player.max_delay, 1s);
+}
+
+TEST(SlowLineTest, LineThatSlowedOnALowerRenditionIsMeasuredBeforeARaise) {
+  for (const std::uint32_t fog_count : {0, 24}) {
+    SCOPED_TRACE(fog_count);
+    SmallCluster cluster = make_ladder_cluster(50, fog_count);
+    cluster.set_keyframe_interval(2s);
+    TestNode& player = cluster.add_viewer("main", "viewer", Bitrate{1'200'000});
+    cluster.run_for(3s);
+    set_downlink(player, 2);
+    cluster.run_for(4500ms);
+    set_ceiling(player, 0);
+    cluster.run_for(20s);
+    EXPECT_THAT(player.renditions, ElementsAre(Pair(1200, testing::_)));
+    expect_continuous_playback(player);
+    set_downlink(player, 30);
+    cluster.run_for(20s);
+    EXPECT_EQ(player.renditions.back().first, 4000);
+  }
 }
 
 TEST(SlowLineTest, SlowLineThatBecomesAPolicerRisesOnlyToWhatThePolicerPasses) {

@@ -47,11 +47,12 @@ class SwitchRecorder final : PlayerOutput {
   void hold_keyframe() {
     timeline_.get_assembler().hold_keyframes(SequenceNumber::from_parts(1, end_index));
   }
-  void switch_track(bool has_gap) {
-    timeline_.switch_track(now_,
-                           {old_track, SequenceNumber::from_parts(1, end_index), has_gap,
-                            make_status(new_track, new_start_index)},
-                           now_, 10ms);
+  void switch_track(bool has_gap, std::uint32_t later_chunk_count = 0, Duration start_age = {}) {
+    EdgeStatus status = make_status(new_track, new_start_index);
+    status.latest_sequence.value += later_chunk_count;
+    status.start_age = start_age;
+    timeline_.switch_track(
+        now_, {old_track, SequenceNumber::from_parts(1, end_index), has_gap, status}, now_, 10ms);
     timeline_.set_rendition({.track_id = new_track});
   }
   void run_for(Duration duration) {
@@ -59,6 +60,9 @@ class SwitchRecorder final : PlayerOutput {
       timeline_.run_tick(now_);
   }
 
+  [[nodiscard]] const PendingChunk& get_chunk(std::uint32_t index) {
+    return timeline_.get_assembler().get_chunks().at(SequenceNumber::from_parts(1, index));
+  }
   [[nodiscard]] const std::string& get_events() const { return events_; }
   [[nodiscard]] const Timeline& get_timeline() const { return timeline_; }
 
@@ -92,6 +96,20 @@ class SwitchRecorder final : PlayerOutput {
   Timeline timeline_{cluster_, hooks_, network_, random_, *this};
   std::string events_;
 };
+
+TEST(TimelineTest, FirstChunksAfterASwitchAreNoBacklog) {
+  SwitchRecorder recorder;
+  recorder.switch_track(false, 5);
+  EXPECT_FALSE(recorder.get_chunk(new_start_index).is_backlog);
+}
+
+TEST(TimelineTest, DeadlineOfTheFirstChunkFollowsItsStatedAge) {
+  SwitchRecorder recorder;
+  recorder.switch_track(false, 5, 1400ms);
+  const DeadlineEstimator& deadlines = recorder.get_timeline().get_stream().get_deadlines();
+  EXPECT_LE(deadlines.get_min_origin_time(SequenceNumber::from_parts(1, new_start_index)),
+            TimePoint{10s - 1400ms});
+}
 
 TEST(TimelineTest, RangesOfTwoSubscriptionsMeetAtTheKeyframe) {
   struct Case {
