@@ -138,6 +138,8 @@ struct EdgeStatus {
   Bitrate recent_wire_rate;
   SequenceNumber last_match_sequence;  // With StreamError::ended, if the edge knows it exactly.
   Duration start_age{};                // Since start_sequence reached the origin. Zero: unknown.
+  // Since the edge gave this player's admission to another player of its account.
+  std::optional<Duration> takeover_age;
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

@@ -29,7 +29,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        chunk_interval, keys, overflow_url, epoch_starts, referral_site_id,
                        queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
-                       stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age))
+                       stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age, takeover_age))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))

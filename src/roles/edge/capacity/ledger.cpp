@@ -13,6 +13,7 @@ constexpr std::size_t max_repair_sample_count = 11;
 constexpr double max_grant_repair_ratio = 0.03;
 constexpr double max_paused_share = 0.5;    // Of the reserve.
 constexpr double min_playing_share = 0.95;  // Of the entitlements.
+constexpr double max_held_share = 0.1;      // Of the entitlements.
 constexpr double certain_supply_share = 0.9;
 // While a rendition is stopped, no load tests the supply, part of which may be overstated or out of
 // the audience's reach.
@@ -169,6 +170,12 @@ void Ledger::add_previous_commitments(ByteRate rate, Duration age) {
 void Ledger::set_fog_population(double node_count, double size_variation, double load_variation) {
   load_excess_ = get_cut_excess(fog_loss_reserve_, node_count, load_variation);
   cut_excess_ = get_cut_excess(fog_loss_reserve_, node_count, size_variation);
+}
+
+void Ledger::set_client_shares(double player_share, double node_share) {
+  // player_share omits the players that have left, and the held entitlements need their supply.
+  if (rates_.held_fog > ByteRate{1} + rates_.entitled * max_held_share) return;
+  supply_ratio_ = player_share / node_share;
 }
 
 void Ledger::add_repair_sample(ByteRate repair_rate) {

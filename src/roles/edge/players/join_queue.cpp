@@ -23,8 +23,7 @@ void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& up
   erase_entries(peer, *session.queue_position);
   session.player_start_time = std::min(
       session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
-  if (session.is_first_join && !session.is_restart() &&
-      sessions_.end_previous_session(now, session.key->viewer_id, session.player_start_time)) {
+  if (session.is_first_join && !session.is_restart() && sessions_.take_over_session(now, peer)) {
     session.queue_position->is_first_join = false;
     session.queue_position->is_restart = true;
   }
@@ -39,6 +38,8 @@ void JoinQueue::remove_player(PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
   if (!session.queue_position) return;
   erase_entries(peer, *session.queue_position);
+  if (session.is_rejoining() && !session.is_restart()) rejoin_counter_ = queue_counter_;
+  session.has_inherited_bandwidth = false;
   session.queue_position.reset();
 }
 
@@ -68,12 +69,19 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
   for (const auto& [track_id, queues] : queues_) {
     const WaitingQueue& queue = queues.by_class.at(class_index);
     if (queue.empty() || !has_input(*queues.track)) continue;
-    const auto& [position, peer] = *queue.begin();
+    auto entry = queue.begin();
+    // A freeze stops the players that rejoin, and not the restarts behind them.
+    if (!entry->first.is_first_join &&
+        context_.ledger.get_budget(Demand::join).reason == BudgetReason::frozen) {
+      entry = queue.lower_bound({.is_first_join = false, .is_restart = true});
+      if (entry == queue.end()) continue;
+    }
+    const auto& [position, peer] = *entry;
     if (first != nullptr && first->first < position) continue;
     const EdgeTrack& track = renditions_.get_join_track(sessions_.get_session(peer));
     if (context_.get_stripe_rate(track.id, peer) * data_stripe_count <=
         context_.ledger.get_capacity()) {
-      first = &*queue.begin();
+      first = &*entry;
     }
   }
   return first;
@@ -106,6 +114,13 @@ bool JoinQueue::has_cheap_waiting_player() const {
 bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   const Ledger& ledger = context_.ledger;
   const EdgeSession& session = sessions_.get_session(peer);
+  // The predecessor's fog slots may have gone to a player of another edge. The edges have kept its
+  // bandwidth together, so the restart needs no room at this one, like a player with a lease.
+  if (session.has_inherited_bandwidth &&
+      session.queue_position.value().arrival_index > rejoin_counter_ &&
+      session.join_class != JoinClass::edge_only) {
+    return ledger.get_budget(Demand::restart).reason == BudgetReason::capacity;
+  }
   const EdgeTrack& track = renditions_.get_join_track(session);
   const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
   // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
@@ -115,7 +130,7 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
       ledger.get_successor_rate() >= cost / 2 && session.join_class < JoinClass::fog_unreachable &&
       (ledger.get_headroom() < ByteRate{} || !join_classes_.is_expensive(session.join_class));
   const bool is_revocation_due = cost <= renditions_.get_join_room();
-  // Restarts take the reserve only while it is whole, so together they take at most one stream.
+  // Other restarts take the reserve only while it is whole, so together at most one stream.
   const Demand demand =
       session.is_restart() && (is_successor || ledger.get_headroom() >= ByteRate{})
           ? Demand::restart

@@ -53,6 +53,8 @@ class JoinQueue {
   const RenditionPlanner& renditions_;
   std::map<TrackId, TrackQueues> queues_;
   std::uint64_t queue_counter_ = 0;
+  // Its value when a rejoining player last left the queue, perhaps with a restart's bandwidth.
+  std::uint64_t rejoin_counter_ = 0;
 };
 
 }  // namespace fogrelay::edge

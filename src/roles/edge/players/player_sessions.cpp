@@ -138,10 +138,11 @@ void PlayerSessions::release_to_successor(const EdgeSession& session) {
       std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
 }
 
-bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id,
-                                          TimePoint start_time) {
+bool PlayerSessions::take_over_session(TimePoint now, PeerIndex peer) {
+  EdgeSession& successor = sessions_[peer];
+  const std::uint64_t viewer_id = context_.server.get_peer(peer).id;
   const auto is_predecessor = [&](const EdgeSession& session) {
-    const Duration overlap = session.renewal_time - start_time;
+    const Duration overlap = session.renewal_time - successor.player_start_time;
     return session.has_left ? overlap <= max_leave_overlap
                             : overlap <= max_renewal_overlap && is_silent_session(now, session);
   };
@@ -154,7 +155,17 @@ bool PlayerSessions::end_previous_session(TimePoint now, std::uint64_t viewer_id
   for (auto entry = held_sessions_.lower_bound({viewer_id});
        entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
     if (!is_predecessor(entry->second)) continue;
-    release_to_successor(entry->second);
+    const EdgeSession& predecessor = entry->second;
+    if (predecessor.track->stream == successor.track->stream) {
+      const StripeUsage<std::uint32_t>& counts = predecessor.entitlement.get_usage().stripe_counts;
+      successor.has_inherited_bandwidth =
+          counts.entitled + counts.held_fog + counts.held_direct > 0;
+      if (successor.has_inherited_bandwidth)
+        successor.admitted_track_id = predecessor.entitlement.get_usage().track_id;
+    }
+    if (!predecessor.has_left && takeover_times_.size() < max_held_count)
+      takeover_times_[entry->first] = now;
+    release_to_successor(predecessor);
     held_sessions_.erase(entry);
     return true;
   }
@@ -167,6 +178,10 @@ std::optional<PeerIndex> PlayerSessions::find_peer(const PlayerKey& key) const {
 }
 
 void PlayerSessions::remove_expired(TimePoint now) {
+  // A player that stays out of contact for longer ends its lease itself.
+  std::erase_if(takeover_times_, [&](const auto& entry) {
+    return now - entry.second > 2 * get_hold_duration(context_.settings);
+  });
   // If many have fallen silent together, they have more likely moved to another edge than left.
   const bool have_left =
       static_cast<double>(get_held_count()) < max_silent_share * context_.ledger.get_lease_count();
@@ -349,6 +364,8 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   // The player cannot ask for chunks that this edge has not heard of, so it is told why none come.
   if (context_.is_unavailable)
     status.retry_after = std::max(status.retry_after, unavailable_duration);
+  if (const TimePoint* time = session.key ? find_value(takeover_times_, *session.key) : nullptr)
+    status.takeover_age = now - *time;
   status.direct_mask = session.direct_mask;
   status.is_delayed = context_.is_egress_delayed || now < context_.stale_input_end_time;
   status.queue_delay = std::max(0us, context_.get_excess_backlog());

@@ -67,8 +67,9 @@ struct EdgeSession {
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
   bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
   bool has_played_entitlement = false;
-  bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
-  bool has_left = false;               // The viewer was admitted, and has stopped its player.
+  bool is_admission_reliable = false;    // It was sent on the current, reliable connection.
+  bool has_left = false;                 // The viewer was admitted, and has stopped its player.
+  bool has_inherited_bandwidth = false;  // Of a waiting restart, from its predecessor.
   JoinClass join_class{};
   bool is_home = false;  // These five are as in the last PlayerUpdate.
   bool is_downlink_slow = false;
@@ -143,11 +144,10 @@ class PlayerSessions {
   // Ends the session, and closes its channel. If the player `may_restart`, joins must leave its
   // entitlement free for the grace period.
   void handle_leave(TimePoint now, PeerIndex peer, bool may_restart);
-  // Ends an admitted session of `viewer_id` that has recently left, or whose renewal is overdue, in
-  // favour of a player that started at `start_time`. Returns false if it has none. A player that
-  // has run beside a session is another device, and does not replace it.
-  [[nodiscard]] bool end_previous_session(TimePoint now, std::uint64_t viewer_id,
-                                          TimePoint start_time);
+  // Ends an admitted session of the same viewer that has recently left, or whose renewal is
+  // overdue, and gives its entitlement to the waiting `peer`. Returns false if there is none. A
+  // player that has run beside a session is another device, and does not replace it.
+  [[nodiscard]] bool take_over_session(TimePoint now, PeerIndex peer);
   [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);
@@ -187,6 +187,7 @@ class PlayerSessions {
   std::vector<DirectGrant> direct_grants_;
   std::map<PlayerKey, PeerIndex> attached_peers_;
   std::map<PlayerKey, EdgeSession> held_sessions_;
+  std::map<PlayerKey, TimePoint> takeover_times_;  // Of silent players, which may still run.
 };
 
 }  // namespace fogrelay::edge

@@ -58,6 +58,10 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
                              &EdgeTrack::mean_rate),
             session.track, join_credit_};
   }
+  if (session.admitted_track_id) {  // A restart keeps the entitlement of its predecessor.
+    const EdgeTrack& admitted_track = sessions_.get_admitted_track(session);
+    return {&admitted_track, limit_track(admitted_track, session.max_rate), join_credit_};
+  }
   const Ledger& ledger = context_.ledger;
   const std::vector<ByteRate> rates = list_rates(*stream);
   const Audience audience = estimate_audience();

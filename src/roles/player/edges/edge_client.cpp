@@ -136,6 +136,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
   if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
+  if (is_reply && status.takeover_age) lease_.record_takeover(send_time - *status.takeover_age);
   if (is_reply && send_time < edge.change_time) {
     // It answers an earlier request, so only its news of the stream holds.
     if (lease_.is_active() && status.is_admitted)

@@ -52,14 +52,25 @@ class PlayerLease {
     output_.report_notice(PlayerNotice::waiting, overflow_url);
   }
   // Records that an edge or a fog node received a renewal that the player sent at `send_time`.
-  void record_contact(TimePoint send_time) { contact_time_ = std::max(contact_time_, send_time); }
+  void record_contact(TimePoint send_time) {
+    constexpr Duration min_outage_duration = 3s;  // An edge's renewal_timeout.
+    if (send_time - contact_time_ > min_outage_duration) outage_end_time_ = send_time;
+    contact_time_ = std::max(contact_time_, send_time);
+  }
+  // An edge gave the admission to another player of the account at `time`. That ends the lease,
+  // unless the player has had contact ever since, or has a later admission.
+  void record_takeover(TimePoint time) {
+    is_taken_over_ |= is_active() && time > admission_time_ && time < outage_end_time_;
+  }
   // The stream of a suspended player has stopped, so its next admission starts a new one.
   void record_suspension(Duration duration) {
     if (duration > hold_duration_) stream_start_time_ = infinite_future;
   }
   // Returns true if this call ended the lease.
   [[nodiscard]] bool end_if_expired(TimePoint now) {
-    if (state_ != LeaseState::active || now - contact_time_ <= hold_duration_) return false;
+    if (state_ != LeaseState::active || (now - contact_time_ <= hold_duration_ && !is_taken_over_))
+      return false;
+    is_taken_over_ = false;
     state_ = LeaseState::ended;
     return true;
   }
@@ -89,6 +100,8 @@ class PlayerLease {
   TimePoint admission_time_;
   TimePoint stream_start_time_ = infinite_future;
   TimePoint contact_time_ = infinite_past;
+  TimePoint outage_end_time_ = infinite_past;
+  bool is_taken_over_ = false;
 };
 
 }  // namespace fogrelay::player

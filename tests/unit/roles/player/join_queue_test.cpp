@@ -151,5 +151,94 @@ TEST_P(RestartTest, KeepsItsAdmissionOnAFullClusterForTheGracePeriod) {
 }
 INSTANTIATE_TEST_SUITE_P(FogCounts, RestartTest, testing::Values(0, 24));
 
+TEST(TakeoverTest, DeviceThatReturnsAfterATakeoverJoinsAgain) {
+  SmallCluster cluster{{}, 40, 0, 3};
+  TestNode& first_device = add_device(cluster, "family");
+  cluster.run_for(3s);
+  set_joins_frozen(cluster, true);
+  first_device.is_frozen = true;
+  cluster.run_for(2s);
+  const TestNode& second_device = add_device(cluster, "family");
+  cluster.run_for(8s);
+  first_device.is_frozen = false;
+  cluster.run_for(4s);
+  EXPECT_FALSE(is_playing(cluster, first_device));
+  EXPECT_TRUE(first_device.notices.contains(PlayerNotice::waiting));
+  set_joins_frozen(cluster, false);
+  cluster.run_for(4s);
+  set_joins_frozen(cluster, true);
+  cluster.run_for(5s);
+  EXPECT_TRUE(is_playing(cluster, first_device));
+  expect_continuous_playback(second_device);
+}
+
+TEST(TakeoverTest, RestartPassesAReturningViewerWhileJoinsAreFrozen) {
+  SmallCluster cluster{{}, 40, 0};
+  TestNode& returning = add_device(cluster, "returning");
+  TestNode& leaving = add_device(cluster, "restarting");
+  cluster.run_for(3s);
+  set_joins_frozen(cluster, true);
+  returning.is_frozen = true;
+  cluster.run_for(25s);
+  returning.is_frozen = false;
+  cluster.run_for(4s);
+  cluster.remove_player(leaving);
+  const TestNode& restarted = add_device(cluster, "restarting");
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_playing(cluster, restarted));
+  EXPECT_FALSE(is_playing(cluster, returning));
+}
+
+TEST(TakeoverTest, RestartKeepsItsEntitlementBeyondTheForecast) {
+  SmallCluster cluster{
+      {.expected_viewers = 2}, 12, 0, 1, true, {make_track(7, 4000), make_track(8, 500)}};
+  TestNode& leaving = add_device(cluster, "restarting");
+  for (int index = 0; index < 20; ++index) {
+    cluster.run_for(500ms);
+    add_device(cluster, std::to_string(index));
+  }
+  cluster.run_for(10s);
+  ASSERT_EQ(leaving.last_track_id, TrackId{7});
+  cluster.remove_player(leaving);
+  const TestNode& restarted = add_device(cluster, "restarting");
+  cluster.run_for(20s);
+  EXPECT_EQ(restarted.last_track_id, TrackId{7});
+}
+
+// The parameters are the numbers of sites, and of the players that restart together.
+class FullClusterRestartTest
+    : public testing::TestWithParam<std::pair<std::uint32_t, std::size_t>> {};
+
+TEST_P(FullClusterRestartTest, EveryRestartPlaysAndNobodySkips) {
+  const auto [site_count, group_size] = GetParam();
+  SmallCluster cluster{{}, 7, 2 * site_count, site_count, true, {make_track(7, 1000)}};
+  std::vector<TestNode*> players;
+  while (players.size() < 8 || players.end()[-8]->played_count > 0) {
+    players.push_back(&add_device(cluster, std::to_string(players.size())));
+    cluster.run_for(600ms);
+  }
+  cluster.run_for(12s);
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < players.size(); ++index) {
+    if (players[index]->played_count > 0) indices.push_back(index);
+  }
+  ASSERT_GE(indices.size(), 30);
+  for (std::size_t offset = 0; offset < 10; offset += group_size) {
+    const auto group = std::span{indices}.subspan(offset, std::min(group_size, indices.size()));
+    for (const std::size_t index : group) cluster.remove_player(*players[index]);
+    cluster.run_for(5s);
+    for (const std::size_t index : group) {
+      cluster.set_account(std::to_string(index));
+      players[index] = &cluster.add_player();
+    }
+    cluster.run_for(4s);
+    for (const std::size_t index : group) EXPECT_GT(players[index]->played_count, 0) << index;
+  }
+  cluster.run_for(10s);
+  for (const TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
+}
+INSTANTIATE_TEST_SUITE_P(Sizes, FullClusterRestartTest,
+                         testing::Values(std::pair{3, 100}, std::pair{3, 5}, std::pair{3, 1}));
+
 }  // namespace
 }  // namespace fogrelay::player
