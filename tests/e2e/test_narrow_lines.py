@@ -1,0 +1,48 @@
+"""Simulates browsers on lines of 150 to 350 kbps, as in national-match-day.toml at a tenth."""
+
+from test_bench import run_bench
+
+SCENARIO = """
+name = "narrow-lines"
+duration_s = 70
+
+[stream]
+bitrate_kbps = 4000
+peak_ratio = 1.25
+keyframe_interval_s = 2.0
+keyframe_ratio = 8.0
+lower_renditions_kbps = [2400, 1200, 500]
+expected_viewers = 100
+
+[edges]
+site_count = 4
+total_mbps = 160
+
+[[fog]]
+count = 40
+
+[[players]]
+count = 20
+join_duration_s = 55
+
+[[players]]
+client = "browser"
+count = 80
+join_duration_s = 30
+nat = "port-restricted"
+downlink_mbps = [1.5, 3.5]
+access_rtt_ms = [30, 100]
+jitter_ms = 20
+loss = 0.01
+loss_burst = 3
+"""
+RESTORATION_RULES = {"join_overtook_lowered_player", "rendition_not_restored", "below_entitlement"}
+
+
+def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
+    path = tmp_path / "narrow-lines.toml"
+    path.write_text(SCENARIO)
+    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1)
+    assert report["players"]["admitted"] == 100
+    details = report["violation_details"] + report["liveness"]["violation_details"]
+    assert not RESTORATION_RULES & {detail["rule"] for detail in details}
