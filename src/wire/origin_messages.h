@@ -43,6 +43,7 @@ struct OriginPoll {
   TrackId track_id;
   std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
   std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
+  std::vector<TimelinePeriod> timeline_periods;   // From a packager: the leader's latest list.
 };
 
 struct SequenceRange {

@@ -21,6 +21,7 @@ from media_streams import FFMPEG, encode_stream, start_http_player
 from operator_commands import Operator, find_free_address
 from processes import FOGRELAY, run_command, run_fogrelay, stop_process, wait_until
 from test_configuration import write_config
+from test_origin_failover import wait_for_leader
 from test_player_page import (
     evaluate_on_video,
     get_text,
@@ -265,6 +266,25 @@ def test_packager_without_an_origin_refuses_requests_until_it_returns(start_clus
     cluster.restart_member(origin)
     wait_until(lambda: b"DISCONTINUITY\n" in get_playlist().body, "the next period")
     assert first_uri in get_playlist().body and fetch_url(url + "readyz").status == 200
+
+
+def test_packager_that_starts_after_an_origin_failover_has_the_earlier_segments(start_cluster):
+    cluster = start_cluster(
+        *"--site-count 1 --fog-count 0 --mean-rate-kbps 500 --origin-count 3".split()
+    )
+    secret = ["-H", f"X-Pull-Secret: {read_pull_secret(cluster)}"]
+    url = start_packager(cluster).url + "main/0/"
+
+    def get_playlist():
+        return fetch_url(url + "media.m3u8", *secret).body.decode()
+
+    wait_until(lambda: get_playlist().count("#EXTINF") >= 2, "two segments")
+    name = re.findall(r"segment/\S+", get_playlist())[-1]
+    expected_body = fetch_url(url + name, *secret).body
+    cluster.kill_member(wait_for_leader(cluster.get_members("origin")))
+    wait_until(lambda: "DISCONTINUITY\n" in get_playlist().partition(name)[2], "the next period")
+    response = fetch_url(f"{start_packager(cluster).url}main/0/{name}", *secret)
+    assert (response.status, response.body == expected_body) == (200, True)
 
 
 def test_stalled_packager_judges_neither_a_signature_nor_the_match(start_cluster):

@@ -98,6 +98,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   void prepare_poll(OriginPoll& poll) override {
     const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
     poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
+    poll.timeline_periods = periods_[poll.track_id];
   }
 
   void handle_status(TimePoint now, const OriginStatus& status) override {
@@ -113,6 +114,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
         origin_clock_offset_ = status.timeline->wall_time + round_trip / 2 - now.time_since_epoch();
       }
       server_.add_periods(status.track_id, status.timeline->periods);
+      if (!status.timeline->periods.empty()) periods_[status.track_id] = status.timeline->periods;
     }
     if (!is_leader && now - leader_time_ < leader_timeout) return;
     ChunkSequencer& sequencer = sequencers_[status.track_id];
@@ -180,6 +182,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;
   std::map<TrackId, ChunkSequencer> sequencers_;
+  std::map<TrackId, std::vector<TimelinePeriod>> periods_;  // Echoed for the next leader.
   Bytes buffer_;
   std::uint64_t chunk_count_ = 0;
   std::uint64_t gap_count_ = 0;

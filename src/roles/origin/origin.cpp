@@ -470,6 +470,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (const TrackPublisher* publisher = find_value(publishers_, poll.track_id);
         publisher != nullptr && poll.timeline_cursor) {
       publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
+      publisher->get_timeline().merge_periods(poll.track_id, poll.timeline_periods);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }

@@ -1,6 +1,9 @@
 #include "roles/origin/timeline_sequencer.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/map_lookup.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -52,10 +55,31 @@ void TimelineSequencer::merge_cursor(const TimelineCursor& cursor) {
   cursor_->time_offset = cursor.time_offset;
 }
 
+void TimelineSequencer::merge_periods(TrackId track_id,
+                                      const std::vector<TimelinePeriod>& periods) {
+  if (periods.empty()) return;
+  std::vector<TimelinePeriod>& echoed_periods = echoed_periods_[track_id];
+  if (echoed_periods.empty() ||
+      periods.back().discontinuity_sequence > echoed_periods.back().discontinuity_sequence) {
+    echoed_periods = periods;
+  }
+}
+
 std::vector<TimelinePeriod> TimelineSequencer::list_periods(TrackId track_id) const {
-  const auto entry = tracks_.find(track_id);
-  if (entry == tracks_.end()) return {};
-  return {entry->second.periods.begin(), entry->second.periods.end()};
+  std::vector<TimelinePeriod> periods;
+  if (const Track* track = find_value(tracks_, track_id)) {
+    periods.assign(track->periods.begin(), track->periods.end());
+  }
+  if (const auto* echoed_periods = find_value(echoed_periods_, track_id)) {
+    for (const TimelinePeriod& period : std::views::reverse(*echoed_periods)) {
+      if (periods.empty() ||
+          (periods.size() < max_period_count &&
+           period.discontinuity_sequence < periods.front().discontinuity_sequence)) {
+        periods.insert(periods.begin(), period);
+      }
+    }
+  }
+  return periods;
 }
 
 void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {

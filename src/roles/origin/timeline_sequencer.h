@@ -18,6 +18,8 @@ class TimelineSequencer {
   void add_input(Duration wall_time, TrackId track_id, const InputData& input);
   // Later periods follow `cursor`, unless it is outdated or zero.
   void merge_cursor(const TimelineCursor& cursor);
+  // Keeps the newest list that a packager has echoed, which a starting one needs after a failover.
+  void merge_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods);
   [[nodiscard]] std::vector<TimelinePeriod> list_periods(TrackId track_id) const;
 
  private:
@@ -45,6 +47,7 @@ class TimelineSequencer {
 
   std::map<TrackId, Track> tracks_;
   std::deque<Period> periods_;  // Of all tracks, newest first.
+  std::map<TrackId, std::vector<TimelinePeriod>> echoed_periods_;
   std::optional<TimelineCursor> cursor_;
   Duration input_wall_time_{};
   Duration interruption_wall_time_{};  // When the whole stream last resumed.

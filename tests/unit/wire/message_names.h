@@ -97,7 +97,8 @@ BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
 BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
-                       catalog_version, overload, track_id, timeline_cursor, committed_rate))
+                       catalog_version, overload, track_id, timeline_cursor, committed_rate,
+                       timeline_periods))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))

@@ -17,7 +17,10 @@ constexpr Duration max_capture_lag = 2s;
 void SegmentGrid::add_periods(const std::vector<TimelinePeriod>& periods) {
   for (const TimelinePeriod& period : periods) {
     if (std::ranges::find(periods_, period) != periods_.end()) continue;
-    periods_.push_back(period);
+    // A leader can learn of earlier periods after it has listed its own.
+    const auto position = std::find_first_of(periods_.begin(), periods_.end(),
+                                             std::ranges::find(periods, period), periods.end());
+    periods_.insert(position, period);
     if (periods_.size() > max_period_count) periods_.pop_front();
   }
 }
