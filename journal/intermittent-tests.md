@@ -72,4 +72,3 @@ rate only below 17% at 95% confidence, so these counts do not prove the target o
 - The build downloads Debian sources and npm packages, also in `test_installation.py`.
 - A fog node does not yield while its uplink is nearly full without a standing queue. Its bursts probably caused the
   36 ms above.
-- A player's counts are still lost with an update that the network drops.

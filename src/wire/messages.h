@@ -39,6 +39,15 @@ struct SiteListPage {
   Bytes bytes;
 };
 
+// The sums of the counts in a player's updates to one edge, from the one with first_send_time on.
+struct PlaybackTotals {
+  Duration first_send_time{};
+  std::uint32_t played_count = 0;
+  std::uint32_t skipped_count = 0;
+  std::uint32_t refused_count = 0;
+  std::uint32_t corrupt_count = 0;
+};
+
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
   Duration send_time{};  // On the player's clock; EdgeStatus echoes it.
@@ -85,6 +94,8 @@ struct PlayerUpdate {
   Duration running_duration{};  // Since the player's start. Only in a first request for admission.
   bool may_restart = false;     // With is_leaving: the account's next player will ask this edge.
   Bytes queue_lease;  // In a first request for admission. It proves access, and no admission.
+  // Set while an earlier update with counts is unanswered. It includes this update's counts.
+  std::optional<PlaybackTotals> totals;
 };
 
 struct EpochStart {

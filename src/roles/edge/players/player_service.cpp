@@ -193,7 +193,8 @@ bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
                                                             : update.stream_name);
 }
 
-void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
+void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& message) {
+  PlayerUpdate update = message;
   // An edge without a catalog must still adopt leases.
   if (catalog_.get_catalog().streams.empty() &&
       context_.tracks.get_tracks().size() <= max_track_count &&
@@ -204,6 +205,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
   EdgeSession& session = sessions_.get_session(peer);
   announced_peers_.erase(peer);
+  session.playback_counts.recover_counts(update);
   if (update.is_leaving) {
     const bool has_ended = track->stream != nullptr && ended_streams_.contains(track->stream->name);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);

@@ -50,7 +50,7 @@ class PlayerService {
   };
 
   void push_stripes(TimePoint now, PacedStripes stripes);
-  void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& message);
   // The track of `update`, or in a first join any track of its stream. Returns nullptr, and tells
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,

@@ -9,6 +9,7 @@
 #include "roles/edge/edge_context.h"
 #include "roles/edge/players/join_classes.h"
 #include "transport/lease_issuer.h"
+#include "transport/playback_counts.h"
 
 namespace fogrelay::edge {
 
@@ -96,6 +97,7 @@ struct EdgeSession {
   Reservation supply;       // On `track`.
   Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
   StreamEvidence stream_evidence;
+  PlaybackCountReceiver playback_counts;
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }

@@ -79,7 +79,10 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.is_lease_confirmed = false;
     edge.next_request_time = now;
     // It has not read the updates on the closed channel, so the next one repeats their counts.
-    if (edge.is_home) reported_counters_ = acknowledged_counters_;
+    if (edge.is_home) {
+reported_counters_ = acknowledged_counters_;
+edge.playback_counts.clear_counts();
+}
   } else if (reception.event == ChannelEvent::new_keys) {
     if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
       edge.next_request_time = now;
@@ -90,6 +93,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now + random_.add_jitter(failed_edge_interval);
     edge.set_unavailable(true, now + unavailable_duration);
   } else if (const auto* status = reception.find_message<EdgeStatus>()) {
+    edge.playback_counts.handle_reply(status->echoed_send_time);
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
@@ -453,6 +457,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
         static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
     update.corrupt_count =
         static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
+    edge.playback_counts.add_totals(update);
     update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
     if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
     update.max_delay = timeline_.get_assembler().take_max_delay();

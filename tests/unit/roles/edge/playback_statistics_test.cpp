@@ -2,15 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "support/metric_map.h"
+
 namespace fogrelay::edge {
 namespace {
-
-struct MetricMap final : MetricSink {
-  void add_metric(std::string_view name, std::string_view /*help*/, double value) override {
-    values[std::string{name}] = value;
-  }
-  std::map<std::string, double> values;
-};
 
 TEST(PlaybackStatisticsTest, OneClientsFloodOfReportsCountsAsOnePlayer) {
   PlaybackStatistics statistics;
