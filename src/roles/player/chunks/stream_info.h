@@ -24,7 +24,7 @@ class StreamInfo {
     edge_sequence_ = std::max(edge_sequence_, sequence);
   }
   void add_match_sequence(SequenceNumber sequence) {
-    match_sequence_ = std::max(match_sequence_, sequence);
+    named_match_sequence_ = std::max(named_match_sequence_, sequence);
   }
   void add_verified_chunk(const ChunkHeader& header);
 
@@ -68,7 +68,7 @@ class StreamInfo {
   }
   // The highest chunk that is known to precede the end of the match.
   [[nodiscard]] SequenceNumber get_match_sequence() const {
-    return std::max(latest_sequence_, match_sequence_);
+    return std::max({latest_sequence_, named_match_sequence_, match_sequence_});
   }
   // The highest chunk that an edge's stripe or refusal has named. It may be of a later match.
   [[nodiscard]] SequenceNumber get_edge_named_sequence() const {
@@ -118,8 +118,9 @@ class StreamInfo {
   SequenceNumber verified_sequence_;  // The highest.
   SequenceNumber edge_sequence_;      // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
-  SequenceNumber match_sequence_;
-  std::uint32_t match_key_id_ = 0;  // Of the verified chunk that last raised match_sequence_.
+  SequenceNumber named_match_sequence_;  // From add_match_sequence.
+  SequenceNumber match_sequence_;  // These two are of the highest verified chunk of the match.
+  std::uint32_t match_key_id_ = 0;
   EpochHistory epochs_;
   std::uint32_t listed_epoch_ = 0;
   std::vector<ContentKey> keys_;
