@@ -23,10 +23,12 @@ void PlaybackCountSender::add_totals(PlayerUpdate& update) {
 
 void PlaybackCountReceiver::recover_counts(PlayerUpdate& update) {
   if (!update.is_home) return;
-  const Duration first_send_time = update.totals ? update.totals->first_send_time : update.send_time;
+  const Duration first_send_time =
+      update.totals ? update.totals->first_send_time : update.send_time;
   if (first_send_time != totals_.first_send_time) totals_ = {first_send_time};
   for (const auto& [count, total] : count_members) {
-    if (update.totals) update.*count = std::max((*update.totals).*total, totals_.*total) - totals_.*total;
+    if (update.totals)
+      update.*count = std::max((*update.totals).*total, totals_.*total) - totals_.*total;
     totals_.*total += update.*count;
   }
 }

@@ -261,6 +261,13 @@ struct AudienceReport {
   std::uint32_t covered_count = 0;
 };
 
+// An edge that would admit a new player at once.
+struct JoinReferral {
+  std::uint32_t site_id = 0;
+  std::uint32_t class_mask = 0;  // One bit for each edge::JoinClass that it admits.
+  std::uint32_t hop_count = 0;   // The edges that have relayed it.
+};
+
 // Edge to edge, as a request and as its reply.
 struct HeadroomReport {
   Bitrate committed_rate;
@@ -282,6 +289,7 @@ struct HeadroomReport {
   std::uint32_t impaired_count = 0;
   std::optional<Duration> impairment_age;  // These two are relayed like saturation_age.
   std::optional<Duration> lasting_saturation_age;
+  std::optional<JoinReferral> join_referral;  // To the edge itself, or else a relayed one.
 };
 
 // Fog node to scheduler. A slot is the capacity for one stripe to one player.

@@ -296,6 +296,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
     context_.referral_site_id =
         exchange_.choose_referral(now_, context_.is_unavailable, context_.random);
+    relayed_join_referral_ = exchange_.choose_join_referral(now_, context_.random);
+    players_.get_queue().set_referral(relayed_join_referral_);
     exchange_.update_detector(now_, make_report(), overload_, follower_.are_origins_silent(now_));
     follower_.set_local_overload(overload_.get_history());
     renditions_.set_remote_audience(exchange_.estimate_audience(now_));
@@ -458,6 +460,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         .impaired_count =
             static_cast<std::uint32_t>(players_.get_slow_line_count() + silent_count)};
     report.audience = renditions_.get_report();
+    const std::uint32_t class_mask = players_.get_queue().get_open_class_mask(now_, stream_rate);
+    report.join_referral = class_mask != 0 ? JoinReferral{context_.config.site_id, class_mask}
+                                           : relayed_join_referral_;
     overload_.fill_report(now_, report);
     return report;
   }
@@ -483,6 +488,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   bool is_draining_ = false;
   bool are_joins_frozen_ = false;
   std::uint32_t feed_count_ = 0;
+  std::optional<JoinReferral> relayed_join_referral_;
   std::optional<std::uint32_t> spare_neighbor_id_;
   std::deque<std::pair<TimePoint, std::uint64_t>> sent_byte_counts_;
   ByteRate control_rate_;

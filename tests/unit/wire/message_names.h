@@ -13,7 +13,8 @@ BOOST_DESCRIBE_STRUCT(ContentKey, (), (id, key, track_id))
 BOOST_DESCRIBE_ENUM(NatType, port_restricted, cone, open, symmetric)
 BOOST_DESCRIBE_STRUCT(SiteListProgress, (), (version, offset))
 BOOST_DESCRIBE_STRUCT(SiteListPage, (), (version, offset, is_last, bytes))
-BOOST_DESCRIBE_STRUCT(PlaybackTotals, (), (first_send_time, played_count, skipped_count, refused_count, corrupt_count))
+BOOST_DESCRIBE_STRUCT(PlaybackTotals, (),
+                      (first_send_time, played_count, skipped_count, refused_count, corrupt_count))
 BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                       (send_time, is_home, lease, is_discovery_complete, fog_stripe_count,
                        other_direct_count, direct_mask, is_urgent, is_edge_only, needs_start,
@@ -30,7 +31,8 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        chunk_interval, keys, overflow_url, epoch_starts, referral_site_id,
                        queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
-                       stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age, takeover_age))
+                       stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age,
+                       takeover_age))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
@@ -51,11 +53,12 @@ BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
                        drain_share))
+BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
                        skipping_count, saturation_age, skip_age, request_time, has_spare_stream,
                        referral_site_id, suspicion_age, audience, starvation_age, impaired_count,
-                       impairment_age, lasting_saturation_age))
+                       impairment_age, lasting_saturation_age, join_referral))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,

@@ -8,6 +8,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_neighbor_count = 8;
+constexpr std::uint32_t max_hop_count = 3;  // Ends the circulation of an outdated JoinReferral.
 constexpr Duration report_lifetime = 2s;
 // The last counts of a silent neighbor stand until it is presumed dead.
 constexpr Duration min_suspect_silence = 900ms;
@@ -184,6 +185,18 @@ std::optional<std::uint32_t> HeadroomExchange::choose_referral(TimePoint now, bo
       find_neighbor(now, random, [](const HeadroomReport& /*report*/) { return true; }) == nullptr;
   if (!is_isolated || other_site_ids_.empty()) return std::nullopt;
   return other_site_ids_[random.generate_integer() % other_site_ids_.size()];
+}
+
+std::optional<JoinReferral> HeadroomExchange::choose_join_referral(TimePoint now,
+                                                                   Random& random) const {
+  if (other_site_ids_.size() < max_site_link_count) return std::nullopt;  // Players queue at all.
+  const Neighbor* neighbor = find_neighbor(now, random, [](const HeadroomReport& report) {
+    return report.join_referral && report.join_referral->hop_count < max_hop_count;
+  });
+  std::optional<JoinReferral> referral =
+      neighbor != nullptr ? neighbor->report.join_referral : std::nullopt;
+  if (referral) ++referral->hop_count;
+  return referral;
 }
 
 bool HeadroomExchange::has_silent_neighbor(TimePoint now) const {

@@ -50,6 +50,9 @@ class HeadroomExchange {
   // has the stream will do. nullopt: all edges that it knows of are no better.
   [[nodiscard]] std::optional<std::uint32_t> choose_referral(TimePoint now, bool lacks_stream,
                                                              Random& random) const;
+  // A random one of the neighbors' referrals for waiting players, with its hop_count incremented.
+  [[nodiscard]] std::optional<JoinReferral> choose_join_referral(TimePoint now,
+                                                                 Random& random) const;
 
  private:
   struct Neighbor : PeerConnection {

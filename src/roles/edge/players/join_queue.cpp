@@ -141,10 +141,37 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   // The limits of a class favour other joins, all of which come after this one.
   if (session.is_rejoining() || (is_revocation_due && session.join_class != JoinClass::edge_only))
     return std::min(cost, required_rate) <= free_rate;
+  return has_class_room(now, session.join_class, cost, free_rate);
+}
+
+bool JoinQueue::has_class_room(TimePoint now, JoinClass join_class, ByteRate cost,
+                               ByteRate free_rate) const {
   // The growth of the audience also pauses while cheap joins wait for room.
-  if (join_classes_.is_restricted(session.join_class) && has_cheap_waiting_player()) return false;
-  return required_rate <= free_rate &&
-         (session.join_class != JoinClass::edge_only || cost <= ledger.get_edge_only_room());
+  if (join_classes_.is_restricted(join_class) && has_cheap_waiting_player()) return false;
+  return join_classes_.get_required_rate(now, join_class, cost) <= free_rate &&
+         (join_class != JoinClass::edge_only || cost <= context_.ledger.get_edge_only_room());
+}
+
+std::uint32_t JoinQueue::get_open_class_mask(TimePoint now, ByteRate cost) const {
+  const ByteRate free_rate = context_.ledger.get_budget(Demand::join).rate;
+  if (free_rate <= cost) return 0;
+  std::uint32_t mask = 0;
+  for (std::size_t index = 0; index < join_class_count; ++index) {
+    if (find_first_admissible(index) == nullptr &&
+        has_class_room(now, static_cast<JoinClass>(index), cost, free_rate)) {
+      mask |= 1U << index;
+    }
+  }
+  return mask;
+}
+
+std::optional<std::uint32_t> JoinQueue::take_referral(const EdgeSession& session) {
+  const std::uint32_t class_bit = 1U << static_cast<std::uint32_t>(session.join_class);
+  if (!referral_ || (referral_->class_mask & class_bit) == 0 || !has_input(*session.track))
+    return std::nullopt;
+  const std::uint32_t site_id = referral_->site_id;
+  referral_.reset();
+  return site_id;
 }
 
 }  // namespace fogrelay::edge

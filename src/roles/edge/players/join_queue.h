@@ -31,6 +31,13 @@ class JoinQueue {
   // The same, without the players that wait for their stream's input.
   [[nodiscard]] std::size_t get_admissible_count() const;
 
+  // One bit for each JoinClass of which a new player that takes `cost` would not have to wait.
+  [[nodiscard]] std::uint32_t get_open_class_mask(TimePoint now, ByteRate cost) const;
+  // Each referral goes to at most one player, which limits the rate of arrivals at its site.
+  void set_referral(const std::optional<JoinReferral>& referral) { referral_ = referral; }
+  // Returns the referral's site, if that would admit the player of `session`.
+  [[nodiscard]] std::optional<std::uint32_t> take_referral(const EdgeSession& session);
+
  private:
   using WaitingQueue = std::map<QueuePosition, PeerIndex>;
   struct TrackQueues {
@@ -45,6 +52,8 @@ class JoinQueue {
   [[nodiscard]] const WaitingQueue::value_type* find_first_admissible(
       std::size_t class_index) const;
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer) const;
+  [[nodiscard]] bool has_class_room(TimePoint now, JoinClass join_class, ByteRate cost,
+                                    ByteRate free_rate) const;
   [[nodiscard]] bool has_cheap_waiting_player() const;
 
   const EdgeContext& context_;
@@ -55,6 +64,7 @@ class JoinQueue {
   std::uint64_t queue_counter_ = 0;
   // Its value when a rejoining player last left the queue, perhaps with a restart's bandwidth.
   std::uint64_t rejoin_counter_ = 0;
+  std::optional<JoinReferral> referral_;
 };
 
 }  // namespace fogrelay::edge

@@ -244,6 +244,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     status.catalog = catalog_.get_update(update.catalog_version);
     add_keys(context_, *session.track, update, status);
   }
+  if (session.queue_position && !status.is_unavailable)
+    status.referral_site_id = queue_.take_referral(session);
   status.has_starved_players =
       context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
   if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);

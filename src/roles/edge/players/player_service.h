@@ -40,6 +40,8 @@ class PlayerService {
   [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
   [[nodiscard]] RenditionPlanner& get_renditions() { return renditions_; }
+  [[nodiscard]] JoinQueue& get_queue() { return queue_; }
+  [[nodiscard]] const JoinQueue& get_queue() const { return queue_; }
   void collect_metrics(MetricSink& sink) const;
 
  private:

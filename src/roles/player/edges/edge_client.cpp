@@ -80,9 +80,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now;
     // It has not read the updates on the closed channel, so the next one repeats their counts.
     if (edge.is_home) {
-reported_counters_ = acknowledged_counters_;
-edge.playback_counts.clear_counts();
-}
+      reported_counters_ = acknowledged_counters_;
+      edge.playback_counts.clear_counts();
+    }
   } else if (reception.event == ChannelEvent::new_keys) {
     if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
       edge.next_request_time = now;
@@ -164,8 +164,12 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
       count_stripes(status.direct_mask) < count_stripes(edge.sent_mask) &&
       edges_.find_usable(edges_.get_index(edge) + 1, now) == edges_.size() &&
       edges_.back().granted_mask == 0;
-  if (status.referral_site_id &&
-      (is_refused || is_last_refusal || edges_.find_usable(0, now) == edges_.size())) {
+  // A referral replaces the last edge, which may hold the session of this player's predecessor.
+  const bool is_queued_at_all = !lease_.is_active() && !status.is_admitted && !is_unavailable &&
+                                edges_.back().is_home &&
+                                (!edges_.back().is_awaiting_status || edges_.back().is_silent(now));
+  if (status.referral_site_id && (is_refused || is_last_refusal || is_queued_at_all ||
+                                  edges_.find_usable(0, now) == edges_.size())) {
     sites_.follow_referral(now, *status.referral_site_id);
   }
   // The log of skips goes on while the player waits.
