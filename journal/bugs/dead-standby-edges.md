@@ -16,4 +16,5 @@ chunk's content key once the chunk is verified, and not only when it is the next
 Preferring an open channel in `find_second_edge` changed which edges are hedged, and was not needed. The rule still fails
 for other causes.
 
-**Test.** `SecondEdgeTest.PlayerReplacesDeadStandbyEdgesWhileItsHomeEdgeAnswers`, `ContentKeyTest`, and the saved schedule.
+**Test.** `SecondEdgeTest.PlayerReplacesDeadStandbyEdgesWhileItsHomeEdgeAnswers`, and `ContentKeyTest`. The saved schedule
+still fails for [a late handshake](late-requests-to-edges.md).

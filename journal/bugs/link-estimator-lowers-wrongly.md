@@ -12,7 +12,7 @@ Status: fixed. Area: Ingest and players.
 | Behind a policer, the player's own catch-up replaced a correct estimate by the received rate | For 3 s after a join or a switch, an estimate stays if the received rate is above 90% of it | `PolicerLowersOnceAlthoughItBuildsNoQueue` |
 | A line that was known to be narrow explained any loss, even after it had slowed further | Only if its peak is near the estimate | `FollowsAFurtherSlowdownOfALineWithAShortQueue` |
 | The queue that the catch-up built passed for another viewer's traffic | In those 3 s the estimate also stays if the peak is unchanged, and over 60% of what precedes the delayed replies is the player's own (`QueueMeter`) | `QueueOfTheCatchUpAfterAJoinKeepsTheMeasuredRate` |
-| One padding that a busy edge delayed ended the probe, and lengthened its interval | It is repeated once if the peak is 2.5 times the target | `PaddingThatABusyEdgeSpoilsIsRepeatedAtOnce` |
+| One padding that a busy edge delayed ended the probe, and lengthened its interval | It is repeated once if the peak is 2.5 times the target | `PaddingThatABusyEdgeSpoilsIsRepeatedAtOnce`, which also passes without the fix |
 
 For the catch-up, I first measured the rate only while the queue stood. That changed almost nothing: most wrong verdicts
 rest on one delayed status while the request window limits the rate. Keeping the estimate while the peak is unchanged
