@@ -16,6 +16,7 @@ only if edges refuse it.
 
 These viewers [still skip](../national-match-day.md#slow-lines). In three seeds with 80 of them, 86% of their chunks are on
 time instead of 83%, and two are briefly lowered instead of twelve. Ignoring congestion without loss also ended the violations,
-but caused more skips.
+but caused more skips. With this fix and those of the link estimator, four sites of 1,000 players break the rule 0 times
+instead of 19. Sixteen sites were not run again.
 
 **Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement`.

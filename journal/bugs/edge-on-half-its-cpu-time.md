@@ -2,7 +2,8 @@
 
 Status: open. Area: Delivery.
 
-**Found by** a code review of [the measurements](../site-cores.md#half-the-cpu-time) (K6). They were not repeated.
+**Found by** a code review of [the measurements](../site-cores.md#half-the-cpu-time) (K6). With 600 fog nodes
+instead of 4,000, one run delivered 53%, so a small site does not show it. The full size was not repeated.
 
 **Cause.** Control messages and feeds take most of a core whatever is granted. The capacity estimate is in bytes, and a
 byte of a feed costs six times as much as a coalesced one, so the estimate settles near the feeds' rate.
