@@ -1,12 +1,17 @@
-# Edges may admit viewers while players that reach only fog nodes skip
+# A player that reached only fog nodes for 19 s lost its share of the reserve
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
-A code review listed it (the second half of K7). A unit test reproduces it, and no fix was built.
+**Found by** a code review (the second half of K7).
 
-A player that reaches no edge keeps its lease for as long as fog nodes deliver. Its edge releases its reserve after 19
-s, and does not hear of its skips. No edge can send it anything meanwhile, so those skips are not caused by the joins;
-but its share of the reserve is gone when it returns. A fix would derive the fog load from the slots that nodes report
-as needed, and not only from what players report.
+**Cause.** A player that reaches no edge keeps its lease while fog nodes deliver. Its edge ended the session after 19 s,
+and gave its reserve to joins.
 
-**Test.** `OpenEdgeBugTest.KeepsTheReserveOfAPlayerThatReachesOnlyFogNodes`, expected to fail.
+**Fix.** After the grace period without an answer of an edge, the player sets `is_unreported` in its renewals. Fog nodes
+report the count of those slots, and their edges add it to the fog load. The nodes' `needed_count` was not used instead:
+an edge knows it only for nine sites, whose players use other nodes too, so sampling errors would cost capacity in every match.
+
+**Cost.** The share counts twice for up to 4 s at the start and the end. It needs a new player and new fog nodes. Edges still
+do not hear of such a player's skips, but joins cannot cause those.
+
+**Test.** `FogOnlyPlayerTest.KeepsTheReserveOfAPlayerThatReachesOnlyFogNodes`.

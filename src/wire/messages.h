@@ -231,6 +231,7 @@ struct FeedUpdate {
   std::uint32_t slot_count = 0;
   std::vector<TrackFeed> other_tracks;  // Each is fed the same stripe indices.
   std::uint32_t needed_count = 0;       // The slots that players rely on.
+  std::uint32_t unreported_count = 0;  // The part of needed_count whose players reach no edge.
 };
 
 struct FeedStatus {
@@ -437,6 +438,7 @@ struct SubscriptionUpdate {
   bool lacks_replacement = false;     // With is_leaving: the player has fewer than 20 stripes.
   // The node's scheduler, as far as the player knows. The node answers if it has another.
   std::optional<std::uint32_t> scheduler_site_id;
+  bool is_unreported = false;  // No edge has answered the player for the grace period.
 };
 
 enum class SubscriptionState : std::uint8_t {

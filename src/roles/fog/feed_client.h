@@ -33,9 +33,10 @@ class FeedClient {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   void close_channels() { edges_.close_channels(); }
 
-  void set_slot_counts(std::uint32_t slot_count, std::uint32_t needed_count) {
+  void set_slot_counts(std::uint32_t slot_count, std::uint32_t needed_count, std::uint32_t unreported_count) {
     slot_count_ = slot_count;
     update_.needed_count = needed_count;
+    update_.unreported_count = unreported_count;
   }
   // Also requests the tracks that FeedTracks selects.
   void set_stripe_indices(TimePoint now, const Bytes& stripe_indices);

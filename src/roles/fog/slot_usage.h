@@ -13,9 +13,10 @@ inline constexpr double load_tolerance = 1e-6;  // In slots. It covers rounding 
 struct SubscriptionCounts {
   int served = 0;
   int ending = 0;
-  int needed = 0;  // These three include no ending subscription.
+  int needed = 0;  // These four include no ending subscription.
   int revocable = 0;
   int native = 0;  // Needed, and not on WebRTC.
+  int unreported = 0;  // Needed by a player that reaches no edge.
 };
 
 class SlotUsage {

@@ -102,6 +102,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   }
   count_subscriber(subscriber, -1);
   subscriber.is_revocable = update->is_revocable;
+  subscriber.is_unreported = update->is_unreported;
   subscriber.state = SubscriberState::active;
   count_subscriber(subscriber, 1);
   const std::uint32_t site_id = registration_.get_site_id();
@@ -251,6 +252,7 @@ void SubscriberTable::count_subscriber(const Subscriber& subscriber, int change)
     return;
   }
   (subscriber.is_revocable ? counts.revocable : counts.needed) += change;
+  if (!subscriber.is_revocable && subscriber.is_unreported) counts.unreported += change;
   if (!subscriber.is_revocable && subscriber.path.address.transport != Transport::webrtc) {
     counts.native += change;
   }

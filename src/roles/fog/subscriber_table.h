@@ -24,6 +24,7 @@ struct Subscriber {
   Path path;
   SubscriberState state = SubscriberState::unused;
   bool is_revocable = false;
+  bool is_unreported = false;  // As in the last renewal.
   std::uint8_t stripe_index = 0;
   std::uint8_t session_id = 0;
   TrackId track_id;
@@ -81,9 +82,12 @@ class SubscriberTable {
   // A subscriber keeps its index, and so its position in every chunk's send order.
   [[nodiscard]] std::vector<Subscriber>& get_subscribers() { return subscribers_; }
   [[nodiscard]] std::uint32_t get_slot_count() const { return slot_count_; }
-  // These four are in slots.
+  // These five are in slots.
   [[nodiscard]] std::uint32_t get_needed_count() const {
     return usage_.count_slots(&SubscriptionCounts::needed);
+  }
+  [[nodiscard]] std::uint32_t get_unreported_count() const {
+    return usage_.count_slots(&SubscriptionCounts::unreported);
   }
   [[nodiscard]] std::uint32_t get_revocable_count() const {
     return usage_.count_slots(&SubscriptionCounts::revocable);

@@ -409,6 +409,9 @@ class PlayerImpl final : public Player {
 
   void run_fog_tick(TimePoint now) {
     fog_.set_admission_time(lease_.get_admission_time());
+    for (const EdgeConnection& edge : edges_)
+      edge_contact_time_ = std::max(edge_contact_time_, edge.echo_time);
+    fog_.set_unreported(now - std::max(edge_contact_time_, lease_.get_admission_time()) > settings_.grace_period);
     fog_.set_path_rtt(edges_.get_current().get_rtt());
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
@@ -573,6 +576,7 @@ class PlayerImpl final : public Player {
   Duration report_interval_{};
   TimePoint next_timeout_;
   TimePoint tick_time_;
+  TimePoint edge_contact_time_ = infinite_past;  // The latest echo_time, also of replaced edges.
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
   std::optional<TimePoint> report_time_;

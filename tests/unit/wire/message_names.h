@@ -48,7 +48,7 @@ BOOST_DESCRIBE_STRUCT(AuditRequest, (), (sequence, stripe_indices, hashes, lease
 BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_id))
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
                       (send_time, stripe_indices, resume_sequence, missing_stripes, track_id,
-                       site_list, slot_count, other_tracks, needed_count))
+                       site_list, slot_count, other_tracks, needed_count, unreported_count))
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
@@ -88,8 +88,7 @@ BOOST_DESCRIBE_STRUCT(SourceReport, (),
 BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
-                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
-                       scheduler_site_id))
+                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement, scheduler_site_id, is_unreported))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
                       (state, challenge, first_sequence, session_id, scheduler_site_id))

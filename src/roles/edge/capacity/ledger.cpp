@@ -244,7 +244,7 @@ ByteRate Ledger::get_fog_cover(ByteRate lacking_rate) const {
   });
   if (!has_stopped_entitlements) return std::min(lacking_rate, get_idle_fog_rate());
   // A player that needs direct stripes on a lower rendition will need them on its own too.
-  return std::min(lacking_rate * (rates_.fog / std::max(rates_.playing, ByteRate{1})),
+  return std::min(lacking_rate * (rates_.fog / std::max({rates_.playing, rates_.fog, ByteRate{1}})),
                   clamp_to_positive(get_player_supply() * untested_supply_share - rates_.fog));
 }
 

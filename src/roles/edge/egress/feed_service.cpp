@@ -29,6 +29,7 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   feed.send_time = update.send_time;
   feed.slot_count = std::min(update.slot_count, max_slot_count);
   feed.needed_count = std::min(update.needed_count, feed.slot_count);
+  feed.unreported_count = std::min(update.unreported_count, feed.needed_count);
   const std::vector<TrackFeed> tracks = list_tracks(update);
   const bool has_room =
       update_feed(peer, feed, tracks.empty() ? Bytes{} : update.stripe_indices, tracks);
@@ -65,9 +66,10 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   feed.reservations.resize(is_reserved ? tracks.size() : previous_count);
   if (!is_reserved) return false;
   feed.stripe_indices.assign(stripe_indices.begin(), stripe_indices.end());
-  ledger.update_usage(feed.supply, {context_.tracks.get_largest_track().id,
-                                    context_.get_weight(peer),
-                                    {.supply = stripe_count == 0 ? 0 : feed.slot_count}});
+  Usage supply{context_.tracks.get_largest_track().id, context_.get_weight(peer)};
+  // No edge has a session of the unreported players, so the node's edge keeps their reserve.
+  if (stripe_count > 0) supply.stripe_counts = {.supply = feed.slot_count, .fog = feed.unreported_count};
+  ledger.update_usage(feed.supply, supply);
   if (stripe_count == 0) context_.queue.cancel_all(peer);
   // An edge that has lost capacity sends its feeds elsewhere until the rest fit.
   return ledger.get_rates().feed <= ledger.get_capacity();

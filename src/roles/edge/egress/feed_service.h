@@ -33,6 +33,7 @@ class FeedService {
     boost::container::small_vector<std::uint8_t, 8> stripe_indices;
     boost::container::small_vector<Reservation, 1> reservations;  // One for each track.
     std::uint32_t slot_count = 0;
+    std::uint32_t unreported_count = 0;
     std::uint32_t needed_count = 0;
     Reservation supply;
     std::optional<Duration> send_time;

@@ -422,6 +422,7 @@ void FogSources::send_update(TimePoint now, FogSource& source, SubscriptionUpdat
     update.challenge = source.challenge;
     update.session_age = now - admission_time_.value_or(now);
   }
+  update.is_unreported = is_unreported_;
   source.send_update(now, network_, update);
   source.next_update_time =
       now + (source.state == SourceState::connecting ? connect_interval_

@@ -40,6 +40,7 @@ class FogSources {
   // Connection timeouts grow with the round-trip time to the home edge.
   void set_path_rtt(Duration rtt) { connect_interval_ = std::max<Duration>(180ms, rtt * 3 / 2); }
   void set_admission_time(TimePoint time) { admission_time_ = time; }
+  void set_unreported(bool is_unreported) { is_unreported_ = is_unreported; }
   // Sets these fields of each AssignmentRequest.
   void describe_track(std::uint32_t slot_discount, std::uint32_t stream_index) {
     slot_discount_ = slot_discount;
@@ -109,6 +110,7 @@ class FogSources {
   TimePoint setup_time_ = infinite_past;  // When a browser's connecting source last answered.
   bool has_new_accusation_ = false;
   std::optional<TimePoint> admission_time_;
+  bool is_unreported_ = false;  // As in SubscriptionUpdate.
   // The last source that failed had accepted and sent nothing, so an acceptance is no reason to
   // release a direct stripe.
   bool requires_delivery_ = false;
