@@ -8,6 +8,9 @@ that changed to TCP did so 2.3 s after the others, and skipped 7 or 8 chunks eac
 **Cause.** A measurement takes six full-size replies, and their padding may use 0.5% of an edge's egress. Beyond that,
 the result is `undecided`, and the player measures again after 2 s.
 
+In a second run, 12 players skipped one chunk each, just before their change. That was not traced, and has no test. Their
+fog nodes had probably lost their feeds too, so the probes began only after a grant of direct stripes.
+
 **What failed.** Two changes were rejected by reasoning, and neither was built. A higher limit gives unauthenticated
 probes the bandwidth of admitted players. A change to TCP without a result moves all players of an overloaded edge.
 
