@@ -1,7 +1,7 @@
 # Third review of changed tests
 
 A reviewer who wrote none of the changes read every changed or deleted line of the tests, scenarios, tools and checker
-since `93ab6606`. No floor was lowered, and no saved schedule was deleted. The earlier versions of unit tests were not run again.
+from `93ab6606` to `f470e8c6`. No floor was lowered, and no saved schedule was deleted. The earlier versions of unit tests were not run again.
 
 ## The checker
 
@@ -44,6 +44,7 @@ schedule now fails. No rule requires a minimum entitlement: that shows only in `
 | Key rotation with `--retire-fog-tokens` | A timeout of 120 s | The command now waits 45 s itself, and the test no longer waits for it |
 | The page's true delay | It omits frames while the video has no current data, and accepts a dash as a sample | The first has no bar code to read. The second counts as a miss of the strict limit |
 | Leases, overflow URLs, the isolated server, the stored month, and 404 for an ended match's unknown playlist | New expected values | They follow fixes, and are as exact |
+| A failover's gap and discontinuity | They are no longer required | A failover now loses no input. Without a discontinuity, the input must continue exactly |
 | `OpenBug…` tests that were removed | They became ordinary tests | Their limits are unchanged |
 
 The remaining changes follow an interface or add assertions.
