@@ -15,4 +15,4 @@ Status: open. Area: Delivery.
 node's stripes in turn, and keeping a replaced channel's key while the lease is active.
 
 **Test.** `test_scenario_meets_its_floors[unmeasured-overload]`, with 132 such skips, and
-`test_random_fault_scenarios_break_no_rule`. Each is an expected failure if it breaks this rule and no other.
+the schedules `random-10539` and `random-13959`. Each is an expected failure if it breaks this rule and no other.

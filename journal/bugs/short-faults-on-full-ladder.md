@@ -10,4 +10,5 @@ send the backlog in the remaining half second.
 
 **Fix.** None beyond [the earlier attempts](../short-outages.md). K20's run on an overloaded host was not repeated.
 
-**Test.** `transient-full-ladder-outage.toml` and `transient-fog-cpu-limit.toml` in `scenarios/known-bugs/`, expected to fail.
+**Test.** `scenarios/known-bugs/transient-full-ladder-outage.toml` is expected to fail. `transient-fog-cpu-limit.toml` passes
+and is in `scenarios/random/`, but no change was aimed at it.

@@ -314,9 +314,6 @@ def test_random_fault_scenarios_break_no_rule(part_index):
     paths = sorted((REPOSITORY / "scenarios" / "random").glob("*.toml"))[part_index::3]
     command = [sys.executable, RANDOM_TOOL, "--binary", FOGRELAY, "--jobs", 2, *paths]
     result = run_command(*command, check=False, timeout_s=900)
-    # Which schedules break this rule differs after any change of a role.
-    if set(re.findall(r"^  (\w+) fails \d+: ", result.stdout, re.M)) == {"decodable_chunk_skipped"}:
-        pytest.xfail("journal/bugs/decodable-chunk-is-skipped.md")
     assert result.returncode == 0, result.stdout + result.stderr
 
 

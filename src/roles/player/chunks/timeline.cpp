@@ -5,6 +5,9 @@
 namespace fogrelay::player {
 namespace {
 
+// Without an answer of an edge for this long, held skips count as chunks of the match.
+constexpr Duration skip_hold_timeout = 5s;
+
 void add_counters(PlaybackCounters& total, const PlaybackCounters& counters) {
   for (const auto member :
        {&PlaybackCounters::played_count, &PlaybackCounters::skipped_count,
@@ -119,6 +122,11 @@ void Timeline::run_tick(TimePoint now) {
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
   report_held_skips(get_stream().get_match_sequence());
+  const bool has_break_chunk =
+      get_stream().get_verified_sequence() > get_stream().get_match_sequence();
+  if (now >= hold_end_time_ && !has_break_chunk) report_held_skips();
+  hold_end_time_ =
+      held_skips_.empty() ? TimePoint::max() : std::min(hold_end_time_, now + skip_hold_timeout);
   if (find_previous() == nullptr) get_current().report_gap(now);
   if (!get_assembler().is_started()) start_time_ = now;
 }

@@ -91,6 +91,7 @@ class Timeline final : PlayerOutput {
   std::map<TrackId, LeftTrack> left_tracks_;
   FogSources fog_;                                   // They serve the current subscription.
   std::map<SequenceNumber, SkipReason> held_skips_;  // Of the current subscription.
+  TimePoint hold_end_time_ = TimePoint::max();
   TimePoint switch_time_;
   TimePoint start_time_;  // When the current subscription last lacked its start.
   PlaybackCounters earlier_counters_;

@@ -95,12 +95,11 @@ int count_shared_line_failures(Duration second_join_time) {
 
 TEST(SlowLineTest, TwoViewersShareOneLine) { EXPECT_EQ(count_shared_line_failures(4300ms), 0); }
 
-// journal/bugs/viewers-skip-on-sufficient-lines.md
-TEST(SlowLineTest, OpenBugTwoViewersShareOneLineAtOtherJoinTimes) {
+TEST(SlowLineTest, TwoViewersShareOneLineAtOtherJoinTimes) {
   int failure_count = 0;
   for (const Duration join_time : {4550ms, 4800ms, 5050ms})
     failure_count += count_shared_line_failures(join_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST(SlowLineTest, SecondViewerOnALineSeldomCausesASkip) {
