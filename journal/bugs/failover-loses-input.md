@@ -10,8 +10,8 @@ never published. A lone origin lost nothing in the same pause.
 **Fix.** Each of three origins keeps 2 s of input (`InputHistory`). A new leader searches it for the payload of the last
 100 ms of the chain, and seals what follows with the original arrival times and without a discontinuity. If its input lags,
 it finds that input in the chain instead, and drops the bytes that the chain has. The match must be unique. It ignores
-continuity counters, because each origin numbers a multiplex's tables. A standby now replaces a leader without input after
-0.2 s instead of 0.5 s, so that this failover also fits into 1 s.
+continuity counters, because each origin numbers a multiplex's tables. A leader that merely lacks input
+[still loses it](preemption-loses-input.md).
 
 **What remains.** A failover of over 1 s is treated like any longer stall, because a full system could not catch up. Origins
 with different bytes (other encoders, or RTMP and `add_aac_audio` after different starts) cannot be joined within a GOP. In

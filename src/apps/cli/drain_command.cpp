@@ -45,7 +45,8 @@ bool is_reserved(const admin::ServerReply& reply) {
 }
 
 // Returns the error if a target has no ready replacement. One that reports that it is not ready
-// needs none, because its drain leaves as many ready servers as before.
+// needs none, because its drain leaves as many ready servers as before. An edge that is current
+// with an origin does need one: it admits viewers before it is ready.
 std::optional<std::string> find_missing_replacement(
     const std::vector<admin::ServerReply>& replies,
     const std::vector<admin::AdminEndpoint>& targets) {
@@ -57,7 +58,8 @@ std::optional<std::string> find_missing_replacement(
     };
     const auto is_unready_target = [&](const admin::ServerReply& reply) {
       return reply.endpoint.name == target.name && reply.status &&
-             admin::get_health(reply) != admin::Health::ready;
+             admin::get_health(reply) != admin::Health::ready &&
+             admin::find_metric(reply, "edge_origin_current") != 1;
     };
     if (std::ranges::none_of(replies, is_replacement) &&
         std::ranges::none_of(replies, is_unready_target)) {

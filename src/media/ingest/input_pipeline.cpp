@@ -12,6 +12,7 @@ namespace fogrelay::ingest {
 namespace {
 
 constexpr std::size_t max_sender_count = 8;
+constexpr Duration single_program_timeout = 1s;
 // They must fit into an OriginStatus. A further choice replaces the oldest fallback.
 constexpr std::size_t max_chosen_program_count = 4;
 // A dead sender's last packets can arrive after its successor's first ones, for example from the
@@ -177,8 +178,13 @@ InputPipeline::NamedSender& InputPipeline::find_or_add_sender(TimePoint now,
     }));
   }
   const auto [sender, is_new] = senders_.try_emplace(sender_name, now, program_number_);
-  if (is_new)
-    sender->second.set_preferred_programs(preferred_program_numbers_, single_program_number_);
+  if (!is_new) return *sender;
+  // A stream that has ended was a test signal rather than this sender's primary.
+  if (active_sender_ != nullptr &&
+      active_sender_->second.get_activity().packet_time < now - single_program_timeout) {
+    single_program_number_.reset();
+  }
+  sender->second.set_preferred_programs(preferred_program_numbers_, single_program_number_);
   return *sender;
 }
 
@@ -216,6 +222,7 @@ void InputPipeline::process_queue(TimePoint now, NamedSender& named_sender) {
         std::max(last_active_time_ - overlap, now - max_standby_delay));
     if (can_take_over(now, sender)) {
       if (active_sender_ != nullptr) {
+        active_sender_->second.has_failed = true;
         spdlog::warn("input from {} is replaced, because it sends no {}", active_sender_->first,
                      sender.declares_video() ? "video" : "audio");
       }
@@ -312,6 +319,8 @@ bool InputPipeline::is_switch_due(TimePoint now, const NamedSender& standby) {
     return EncoderStatus{find_address(sender.first)}.matches_address(address);
   };
   if (address.empty() || !is_preferred(standby) || is_preferred(*active_sender_)) return false;
+  // Only the operator's choice returns to an encoder that may fail again.
+  if (preferred_address_.empty() && standby.second.has_failed) return false;
   const SenderActivity& activity = standby.second.get_activity();
   const TimePoint input_time = expects_video_ ? activity.video_time : activity.primary_time;
   if (now - std::exchange(preferred_input_time_, input_time) > max_input_gap)

@@ -63,6 +63,7 @@ class InputSender {
 
   std::optional<CodecHeaders> codec_headers;  // From CodecHeaderCache.
   bool is_logged_as_backup = false;           // Since it was last active.
+  bool has_failed = false;                    // Another sender has taken over from it.
 
  private:
   struct RtpStream {

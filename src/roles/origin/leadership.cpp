@@ -13,9 +13,9 @@ namespace {
 constexpr Duration leader_timeout = 500ms;
 // Each origin that is better placed gets this long to win before the next one campaigns.
 constexpr Duration campaign_stagger = 200ms;
-// A leader is replaced once a standby has had the input of more tracks for this long. With the
-// input's timeout, it must leave time to publish the missed input within the backlog budget.
-constexpr Duration preemption_delay = 200ms;
+// A leader is replaced once a standby has had the input of more tracks for this long. It must
+// exceed the skew between the origins' inputs, or each gap in the input causes two failovers.
+constexpr Duration preemption_delay = 500ms;
 constexpr Duration candidacy_timeout = 1s;
 // A leader without input has no chunk whose commit could time out.
 constexpr Duration isolation_timeout = 1s;

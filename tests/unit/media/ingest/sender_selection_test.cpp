@@ -169,6 +169,31 @@ TEST_F(SenderSelectionTest, ABackupMultiplexRelaysTheOnlyProgramOfThePrimary) {
   EXPECT_THAT(list_output_pids(), Not(Contains(0x100)));
 }
 
+TEST_F(SenderSelectionTest, ATestSignalThatHasEndedSelectsNoProgram) {
+  primary = create_program(2, {2});
+  run_for(1s, [&] { send_stream("test signal", primary); });
+  run_for(3s, [] {});
+  output = {};
+  send_multiplex("encoder", 2s, 0);
+  EXPECT_THAT(list_output_pids(), Contains(0x100));
+  EXPECT_THAT(list_output_pids(), Not(Contains(0x200)));
+}
+
+TEST_F(SenderSelectionTest, ARenditionDoesNotReturnToADefaultEncoderThatHasFailed) {
+  const auto send_both_streams = [&] {
+    send_stream("192.0.2.1:1", primary);
+    send_stream("192.0.2.2:1", backup);
+  };
+  pipeline.set_default_encoder("192.0.2.1");
+  run_for(2s, send_both_streams);
+  run_for(2s, [&] { send_stream("192.0.2.2:1", backup); });
+  run_for(20s, send_both_streams);
+  const std::vector<EncoderStatus> encoders = pipeline.list_encoders(now);
+  ASSERT_EQ(encoders.size(), 2U);
+  for (const EncoderStatus& encoder : encoders)
+    EXPECT_EQ(encoder.is_active, encoder.get_host() == "192.0.2.2");
+}
+
 TEST_F(SenderSelectionTest, ASenderWithoutCodecHeadersGetsOnlyThoseOfItsOwnEncoder) {
   Bytes backup_parameter_sets = containers::h264_parameter_sets;
   backup_parameter_sets[7] = 0x0b;  // level_idc
