@@ -164,7 +164,6 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
 - [test-time](test-time.md): Running all tests at once, at three priorities.
 - [ci-time](ci-time.md): Ordering the checks to shorten CI.
-- [unmerged](unmerged.md): Fixes that are written, but not merged.
 
 ## Bugs
 
@@ -174,15 +173,19 @@ model testers and a code review made at that commit.
 
 ### Origin
 
+- [bursts-make-the-log-grow](bugs/bursts-make-the-log-grow.md): With a sender that works in bursts, the origin's log grew to many times its documented size.
+- [catch-up-delays-commits](bugs/catch-up-delays-commits.md): A replaced origin's catch-up stopped the stream if the third origin failed meanwhile.
 - [deposed-leader-commits-with-replaced-origin](bugs/deposed-leader-commits-with-replaced-origin.md): A deposed leader committed chunks with a replaced origin, and the stream forked.
 - [distant-origins-form-no-quorum](bugs/distant-origins-form-no-quorum.md): Origins with a round trip of 800 ms never formed a quorum.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
-- [failover-loses-input](bugs/failover-loses-input.md): The input that arrives during a failover is lost, although the standbys received it. *Open.*
+- [failover-loses-input](bugs/failover-loses-input.md): The input that arrived during a failover was lost, although the standbys had received it.
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
+- [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
+- [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns. *Open.*
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
@@ -199,51 +202,72 @@ model testers and a code review made at that commit.
 
 ### Delivery
 
+- [break-logged-as-skips](bugs/break-logged-as-skips.md): A player that missed `end-match` logged the chunks of the break as skips.
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
 - [burst-after-stall-counts-as-rate](bugs/burst-after-stall-counts-as-rate.md): The burst after an encoder stall counted as 70 times the stream's rate.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
+- [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps. *Open.*
 - [cut-within-reserve-causes-skips](bugs/cut-within-reserve-causes-skips.md): A cut of 5% can cause skips although the reserve covers it. *Open.*
-- [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stops all joins for 12 s if a few viewers skip. *Open.*
+- [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stopped all joins for 12 s if a few viewers skipped.
+- [decodable-chunk-is-skipped](bugs/decodable-chunk-is-skipped.md): Under severe faults, a player can skip a chunk of which 20 intact stripes arrived in time. *Open.*
 - [delay-step-after-queue-lowers-capacity](bugs/delay-step-after-queue-lowers-capacity.md): A delay step of 50 ms soon after a queue lowered an edge's capacity to 1%.
+- [delayed-status-postpones-skips](bugs/delayed-status-postpones-skips.md): A status that waited at a slow edge postpones skips, so a player that exits then omits them. *Open.*
 - [distant-player-declines-every-switch](bugs/distant-player-declines-every-switch.md): A player with a long round trip declined every switch, even while it had no video.
 - [drain-never-ends-in-break](bugs/drain-never-ends-in-break.md): While the encoder was off, a drain never ended, and every fog node held two feeds.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
-- [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A delay spike can still lower a capacity estimate or a viewer. *Open.*
-- [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): Edges may admit viewers while players that reach only fog nodes skip. *Open.*
+- [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
+- [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
+- [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
+- [fog-stripes-hide-edge-mtu-black-holes](bugs/fog-stripes-hide-edge-mtu-black-holes.md): A player with some fog stripes skipped every chunk if two of its edges lost their large UDP packets.
 - [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
+- [last-chunks-of-match-unlogged](bugs/last-chunks-of-match-unlogged.md): A player that returned soon after `end-match`, or to a restarted edge, omitted skips.
+- [left-subscription-loses-delivered-stripes](bugs/left-subscription-loses-delivered-stripes.md): A player discarded the last stripes of a subscription that it had left, and skipped chunks that they completed.
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
-- [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge can admit viewers for seconds after it has become overloaded. *Open.*
+- [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`. *Open.*
+- [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
+- [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
 - [player-stays-with-edge-behind-mtu-black-hole](bugs/player-stays-with-edge-behind-mtu-black-hole.md): Players stayed with an edge whose large packets were lost, and skipped although another edge was idle.
 - [players-leave-working-fog-nodes](bugs/players-leave-working-fog-nodes.md): If UDP was blocked only to the edges, players left their working fog nodes and starved.
 - [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
+- [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
 - [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm can outlast its fault. *Open.*
 - [repeated-timestamps-keep-stopped-rendition](bugs/repeated-timestamps-keep-stopped-rendition.md): After an encoder restart, viewers stayed on a stopped rendition for up to 32 keyframes.
+- [restart-finds-no-room-at-its-edge](bugs/restart-finds-no-room-at-its-edge.md): On a full cluster of several sites, restarted players lost their admission.
 - [restart-in-break-admits-joins](bugs/restart-in-break-admits-joins.md): A restart of the origin and the edges during a break admitted joins into admitted players' bandwidth.
+- [restart-in-break-strands-viewers](bugs/restart-in-break-strands-viewers.md): After origins and edges restarted in a break, viewers stayed on a rendition that did not resume.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
+- [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
 - [restarted-edge-forgets-default-stream](bugs/restarted-edge-forgets-default-stream.md): After `end-match`, an edge that restarted without an origin told viewers to wait.
 - [restarted-edge-forgets-entitlements](bugs/restarted-edge-forgets-entitlements.md): An edge that restarted while the highest rendition was stopped forgot the entitlements to it.
-- [restoration-is-serialized](bugs/restoration-is-serialized.md): Small edges restore only one or two lowered viewers per keyframe. *Open.*
+- [restoration-is-serialized](bugs/restoration-is-serialized.md): Small edges restore the last lowered viewers of a full cluster one or two per keyframe. *Open.*
+- [returning-device-duplicates-admission](bugs/returning-device-duplicates-admission.md): A device that returned after another had taken over its admission played on beside it.
 - [returning-viewer-blocks-all-joins](bugs/returning-viewer-blocks-all-joins.md): A returning viewer of a track without input blocked every join, and stayed on that track.
+- [returning-viewer-blocks-restarts](bugs/returning-viewer-blocks-restarts.md): While joins were frozen, one returning viewer blocked every restart.
 - [short-faults-on-full-ladder](bugs/short-faults-on-full-ladder.md): Short faults make the viewers of a full ladder skip. *Open.*
 - [silent-fog-node-never-demoted](bugs/silent-fog-node-never-demoted.md): A fog node that answered but lost its stripes was never demoted.
+- [simultaneous-path-probes-delay-tcp](bugs/simultaneous-path-probes-delay-tcp.md): Players that lose large UDP packets at the same moment skip before they change to TCP. *Open.*
 - [single-remaining-rendition-strands-viewers](bugs/single-remaining-rendition-strands-viewers.md): Viewers of a removed rendition were stranded if their stream was left with one rendition.
 - [skips-unlogged-at-match-end](bugs/skips-unlogged-at-match-end.md): A player that was offline at `end-match` never logged the chunks that it had missed.
 - [small-edge-never-raises](bugs/small-edge-never-raises.md): On a nearly empty cluster with small edges, viewers stayed on lower renditions.
+- [small-edges-admit-nobody](bugs/small-edges-admit-nobody.md): Edges that carry a stream only together admit nobody. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
 - [viewers-stay-on-rendition-without-video](bugs/viewers-stay-on-rendition-without-video.md): Viewers never left a rendition that had lost its video while its audio or tables continued.
+- [viewers-wait-beside-idle-edges](bugs/viewers-wait-beside-idle-edges.md): Viewers waited at four full edges while other edges were idle.
+- [viewers-without-fog-nodes-wait](bugs/viewers-without-fog-nodes-wait.md): On a full cluster with a queue, later viewers overtake those without fog nodes indefinitely. *Open.*
 - [waiting-device-ends-admitted-session](bugs/waiting-device-ends-admitted-session.md): An account's waiting device took the bandwidth of its admitted one in a short outage.
 - [waiting-viewer-blocks-all-joins](bugs/waiting-viewer-blocks-all-joins.md): One waiting viewer of a stream without input blocked the viewers behind it.
 
 ### Access
 
+- [account-change-drops-chunks-unlogged](bugs/account-change-drops-chunks-unlogged.md): A token of another account drops chunks without a `skip` event.
 - [bracketed-name-revokes-another-account](bugs/bracketed-name-revokes-another-account.md): `revoke-accounts "[alice]"` revoked the account `alice`.
 - [content-key-decrypts-next-match](bugs/content-key-decrypts-next-match.md): The content keys of one match decrypted the start of the next.
 - [edge-without-catalog-refuses-restricted-lease](bugs/edge-without-catalog-refuses-restricted-lease.md): An edge without a catalog did not adopt the lease of a token that lists streams.
@@ -253,19 +277,30 @@ model testers and a code review made at that commit.
 - [expired-tokens-block-shared-address](bugs/expired-tokens-block-shared-address.md): Players with expired tokens kept valid viewers of their address out.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
+- [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
+- [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
 - [overflow-url-outlasts-revocation](bugs/overflow-url-outlasts-revocation.md): An overflow URL served a revoked account for up to 4 hours.
 - [overflow-url-serves-next-match](bugs/overflow-url-serves-next-match.md): An overflow URL of one match played the next from the CDN.
 - [packager-serves-unsigned-paths](bugs/packager-serves-unsigned-paths.md): The packager served paths without a signature by default.
 - [players-figures-unchecked](bugs/players-figures-unchecked.md): A few clients could make status show millions of skips.
 - [queued-viewer-denied-after-restart](bugs/queued-viewer-denied-after-restart.md): A queued viewer whose token had expired was denied after a rolling restart.
+- [queued-viewer-denied-with-token-for-other-streams](bugs/queued-viewer-denied-with-token-for-other-streams.md): A queued viewer whose new token no longer listed the stream was denied after a rolling restart.
+- [released-edge-lease-ends-running-match](bugs/released-edge-lease-ends-running-match.md): Upgrading a released edge ended the running match for its viewers with expired tokens.
 - [removed-login-key-joins-next-match](bugs/removed-login-key-joins-next-match.md): A token whose login key was removed joined the next match.
 - [repeated-start-match-stops-viewers](bugs/repeated-start-match-stops-viewers.md): A repeated start-match stopped viewers in the middle of the match.
+- [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement. *Open.*
+- [rollback-ends-match-for-early-viewers](bugs/rollback-ends-match-for-early-viewers.md): A rollback ended the match for viewers who had joined in its first second.
+- [rollback-resets-match-serials](bugs/rollback-resets-match-serials.md): A rollback reset the match serials, so an expired token watched a later match.
+- [rotation-keeps-forged-fog-tokens](bugs/rotation-keeps-forged-fog-tokens.md): After a leak of the cluster secret, a rotation keeps or renews a thief's fog token. *Open.*
+- [scheduler-ignores-released-edge-lease](bugs/scheduler-ignores-released-edge-lease.md): After a match change, new schedulers gave no fog nodes to the viewers of an edge of 0.2.0.
 - [strangers-hold-all-tcp-connections](bugs/strangers-hold-all-tcp-connections.md): Sixteen addresses without a token could hold all of an edge's TCP connections.
+- [stream-limit-after-edge-outage](bugs/stream-limit-after-edge-outage.md): After an outage of all edges, the stream limit can stop the earlier stream.
 - [stream-limit-off-while-scheduler-is-down](bugs/stream-limit-off-while-scheduler-is-down.md): The stream limit was not enforced while the account's scheduler was down.
 - [stream-limit-stops-earlier-stream](bugs/stream-limit-stops-earlier-stream.md): After a scheduler's outage, the stream limit stopped the earlier stream.
 - [stream-limit-stops-only-stream](bugs/stream-limit-stops-only-stream.md): After a server's pause, the stream limit stopped an account's only stream.
 - [timeout-counted-as-catch-up](bugs/timeout-counted-as-catch-up.md): A server that heard no peer for 2 s admitted viewers under its old controls.
+- [token-for-other-streams-extends-lease](bugs/token-for-other-streams-extends-lease.md): A token that no longer listed a stream extended the lease of that stream.
 - [token-of-another-account-ignored](bugs/token-of-another-account-ignored.md): A running player ignored the token of another account.
 - [token-plays-renamed-stream](bugs/token-plays-renamed-stream.md): A token for one stream played another after the origin renamed the track's stream.
 - [unknown-track-gets-later-keys](bugs/unknown-track-gets-later-keys.md): An update with an unknown track id got the content keys of later matches.
@@ -282,15 +317,20 @@ model testers and a code review made at that commit.
 - [concurrent-rotations-split-keys](bugs/concurrent-rotations-split-keys.md): Two simultaneous rotations both exited with 0, and left key files that the servers did not use.
 - [delayed-control-reverts-its-undo](bugs/delayed-control-reverts-its-undo.md): A control that had timed out arrived late, and reverted its own undo on every server.
 - [deploy-overwrites-running-keys](bugs/deploy-overwrites-running-keys.md): `configure` without `keys/` created new keys, and `deploy` overwrote those of the running cluster.
+- [deploy-restores-older-key-files](bugs/deploy-restores-older-key-files.md): `deploy` replaced the login key and the operators' keys with those of an older backup.
+- [drain-refused-after-origin-move](bugs/drain-refused-after-origin-move.md): After a lone origin had moved, `drain` refused every site.
 - [enrolled-node-ignores-service-after-restore](bugs/enrolled-node-ignores-service-after-restore.md): An enrolled node ignored the enrolment service after the servers were restored from a backup.
 - [etcd-membership-not-maintained](bugs/etcd-membership-not-maintained.md): A moved, replaced or restored origin left etcd without redundancy, and nothing reported it.
 - [etcd-not-restarted](bugs/etcd-not-restarted.md): etcd kept its old certificates, and stayed down after a boot with a late address.
 - [evicted-undo-lets-old-control-return](bugs/evicted-undo-lets-old-control-return.md): After 60,000 undone controls, a returning edge ended the running match everywhere.
 - [failed-configure-is-deployed](bugs/failed-configure-is-deployed.md): `deploy` copied the invalid file that a failed `configure` had left.
 - [fleet-wakes-late-after-outage](bugs/fleet-wakes-late-after-outage.md): The fleet needed 45 s to wake if all schedulers had been stopped and one stayed down.
+- [fog-token-lost-at-version-change](bugs/fog-token-lost-at-version-change.md): An upgrade or a rollback after a rotation locked a running fog node out.
 - [former-origin-keeps-keys-and-runs](bugs/former-origin-keeps-keys-and-runs.md): A machine that had lost a role kept running it, and received its new keys.
 - [idle-fleet-accepted-during-match](bugs/idle-fleet-accepted-during-match.md): `idle-fleet` was accepted during a match while no origin answered.
+- [large-controls-file-blocks-rollback](bugs/large-controls-file-blocks-rollback.md): A large `controls.json` of 0.2.0 blocked a later rollback to bb1ba53.
 - [limit-of-accounts-cannot-be-revoked](bugs/limit-of-accounts-cannot-be-revoked.md): `revoke-accounts` refused the documented 10,000 accounts if they were UUIDs.
+- [moved-origin-changes-track-ids](bugs/moved-origin-changes-track-ids.md): Moving or rolling back a lone origin gave a control to another track.
 - [new-cluster-file-discards-renewed-token](bugs/new-cluster-file-discards-renewed-token.md): A new `cluster.toml` made a fog node discard its renewed token.
 - [no-start-without-ipv6](bugs/no-start-without-ipv6.md): On a kernel without IPv6, a site with a host name ended each fog node and player at its start.
 - [nodes-counted-twice-after-new-site](bugs/nodes-counted-twice-after-new-site.md): Fog nodes that were off while a site was added counted twice in `status`.
@@ -304,9 +344,11 @@ model testers and a code review made at that commit.
 - [refused-node-listed-offline](bugs/refused-node-listed-offline.md): A running fog node with a retired token was listed as offline.
 - [renewed-token-lost-on-full-disk](bugs/renewed-token-lost-on-full-disk.md): A fog node whose disk was full during a rotation never stored its renewed token.
 - [repeated-switch-encoder-switches-back](bugs/repeated-switch-encoder-switches-back.md): A repeated `switch-encoder` switched back to the first encoder.
+- [restore-forgets-former-machines](bugs/restore-forgets-former-machines.md): After a restore, `deploy` never stopped a role that moved in the same step.
 - [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
 - [rollback-cannot-read-controls](bugs/rollback-cannot-read-controls.md): After a rollback, no server started once `controls.json` exceeded 1 MiB.
 - [rotation-fails-while-machine-is-off](bugs/rotation-fails-while-machine-is-off.md): With one machine off, keys could not be rotated, and nothing could be deployed.
+- [second-upgrade-ends-match-on-cdn](bugs/second-upgrade-ends-match-on-cdn.md): After a second upgrade from bb1ba53, the origin's stored `end-match` ended a running match on the CDN.
 - [second-upgrade-restores-old-controls](bugs/second-upgrade-restores-old-controls.md): A second upgrade after a rollback ended the running match, and undid revocations.
 - [short-overlap-locks-out-idle-nodes](bugs/short-overlap-locks-out-idle-nodes.md): `rotate --retire-fog-tokens` with a short overlap locked out running nodes that idled.
 - [site-list-rejected-after-rotation](bugs/site-list-rejected-after-rotation.md): A fog node that restarted during a download kept rejecting a site list from before a rotation.
@@ -330,7 +372,9 @@ model testers and a code review made at that commit.
 - [credit-to-unknown-isp-in-drain](bugs/credit-to-unknown-isp-in-drain.md): A restart during a drain credited the site's bytes to the ISP `(unknown)`.
 - [delivery-write-failure-not-reported](bugs/delivery-write-failure-not-reported.md): A scheduler's full disk showed nowhere, and a restart then lost all credit since it filled.
 - [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
+- [lost-update-loses-counts](bugs/lost-update-loses-counts.md): A player's counts of played and skipped chunks were lost with an update that the network dropped.
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
+- [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
 - [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.
 - [session-records-lost-with-subdirectory](bugs/session-records-lost-with-subdirectory.md): A subdirectory in `sessions/` made an edge lose every minute of records.
 - [sessions-blame-edge-for-slow-line](bugs/sessions-blame-edge-for-slow-line.md): `sessions` said that an idle edge lacked capacity when the viewer's own line was slow.
@@ -342,68 +386,106 @@ model testers and a code review made at that commit.
 - [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase. *Open.*
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
 - [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.
+- [backup-multiplex-changes-channel](bugs/backup-multiplex-changes-channel.md): A backup multiplex with other program numbers changed the primary's channel permanently.
+- [backup-multiplex-replaces-single-program](bugs/backup-multiplex-replaces-single-program.md): A backup multiplex relayed another channel, although it listed the primary's only program.
+- [chunks-named-after-player-left-track](bugs/chunks-named-after-player-left-track.md): A player gives only a gap notice for chunks that edges name after it has left their track. *Open.*
 - [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
 - [dead-standby-edges](bugs/dead-standby-edges.md): A player whose standby edges were dead skipped chunks without having asked a second live edge.
+- [distant-player-duplicates-its-backlog](bugs/distant-player-duplicates-its-backlog.md): After its edge has paused for 1 s, a distant player fetches more repairs than it has missed. *Open.*
+- [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
+- [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
+- [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
+- [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
+- [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.
+- [hls-language-changes-at-takeover](bugs/hls-language-changes-at-takeover.md): After a takeover, the HLS playlist of one language had another language.
 - [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *Open.*
 - [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
+- [ladder-drops-backup-audio](bugs/ladder-drops-backup-audio.md): In a ladder, the backup's audio did not start before its first keyframe.
+- [ladder-swaps-audio-tracks](bugs/ladder-swaps-audio-tracks.md): In a ladder, two audio streams of one language were exchanged at the first switch.
+- [late-player-declines-restoration](bugs/late-player-declines-restoration.md): A player that was over 1.7 s late never returned to its entitlement.
+- [late-requests-to-edges](bugs/late-requests-to-edges.md): Under severe faults, a player still skips some chunks for which it had not asked two edges in time. *Open.*
 - [library-omits-video-silently](bugs/library-omits-video-silently.md): When a rendition stopped, the library omitted video without a callback.
 - [library-starts-threads](bugs/library-starts-threads.md): The library started threads, which crashed an application that unloaded it.
+- [link-estimator-lacks-evidence](bugs/link-estimator-lacks-evidence.md): A viewer on a narrow line can still be lowered by its own catch-up, or find its rendition too slowly. *Open.*
+- [link-estimator-lowers-wrongly](bugs/link-estimator-lowers-wrongly.md): `LinkEstimator` lowered viewers whose lines were sufficient, and kept them lowered.
+- [lossy-browser-join-unanswered](bugs/lossy-browser-join-unanswered.md): A browser that loses 30% of its packets can wait more than 5 s for an answer to its join. *Open.*
 - [match-boundary-has-broken-frames](bugs/match-boundary-has-broken-frames.md): A match ended inside a frame, and the next one started before its keyframe.
 - [missing-video-not-explained](bugs/missing-video-not-explained.md): Missing video was not explained while the audio continued.
 - [multichannel-opus-becomes-noise](bugs/multichannel-opus-becomes-noise.md): Opus with more than two channels was converted to noise.
 - [ninth-language-without-aac](bugs/ninth-language-without-aac.md): `add_aac_audio` omitted the ninth language.
 - [nonblocking-pipe-ends-player](bugs/nonblocking-pipe-ends-player.md): The player exited when its standard output was a full non-blocking pipe.
 - [origin-pause-replaces-primary](bugs/origin-pause-replaces-primary.md): A pause of the origin replaced a healthy primary encoder.
-- [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` is low by 10 ms or more. *Open.*
+- [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` was low by 10 ms or more.
+- [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
+- [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
+- [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
+- [relisted-program-stops-stream](bugs/relisted-program-stops-stream.md): An earlier choice that the PAT listed again without streams stopped the playing program.
 - [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
+- [restart-forgets-preferred-encoder](bugs/restart-forgets-preferred-encoder.md): A lone origin with a file input ignored `switch-encoder` after a restart.
+- [restart-mixes-encoders-in-ladder](bugs/restart-mixes-encoders-in-ladder.md): A restarted origin took one ladder's renditions from different encoders.
+- [restart-on-backup-changes-channel](bugs/restart-on-backup-changes-channel.md): A restart while only a backup multiplex with other program numbers was connected changed the primary's channel.
 - [rtmp-backup-closed-at-start](bugs/rtmp-backup-closed-at-start.md): An RTMP backup with lookahead was closed before its first frame.
 - [rtmp-key-not-checked](bugs/rtmp-key-not-checked.md): With a final slash in the input URL, RTMP accepted every key.
 - [rtmp-open-gop-never-plays](bugs/rtmp-open-gop-never-plays.md): H.264 over RTMP that had no IDR picture never played.
 - [sequence-numbers-rounded-in-json](bugs/sequence-numbers-rounded-in-json.md): JavaScript and jq rounded the sequence numbers of events and manifests.
+- [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): A session can end although faults kept its player out of contact for less than the grace period. *Open.*
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
+- [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch can omit 0.3 s of a further language. *Open.*
 - [takeover-repeats-and-corrupts-frames](bugs/takeover-repeats-and-corrupts-frames.md): A takeover repeated 0.5 s, and began with frames that could not be decoded.
 - [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
+- [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with throttled UDP, skips although its line carries the stream. *Open.*
 - [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Open GOPs and unaligned PES packets give wrong frames at a switch or a skip. *Open.*
 
 ### Page and packager
 
+- [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Irregular or converted audio differs for up to 9 s after one packager has lost chunks. *Open.*
 - [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
 - [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
 - [ended-page-never-reloads-addresses](bugs/ended-page-never-reloads-addresses.md): A page between two matches never reloaded cluster.json.
-- [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): Under CPU starvation, the HLS page in Firefox steps back or shows a wrong delay. *Open.*
+- [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): With a slow encoder, the HLS page showed a delay that was up to 1 s too high.
 - [firefox-never-retries-hls-download](bugs/firefox-never-retries-hls-download.md): In Firefox, one failed download of hls.js stopped the overflow permanently.
-- [firefox-websocket-keeps-bandwidth](bugs/firefox-websocket-keeps-bandwidth.md): Firefox over a WebSocket keeps its bandwidth for 18 s after a navigation. *Open.*
-- [hls-part-exceeds-target](bugs/hls-part-exceeds-target.md): An HLS part is longer than the part target if frames are missing after it. *Open.*
-- [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hangs delays the requests that reach it by 13 s. *Open.*
-- [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifts, has lost frames or is converted differs between two packagers under one name. *Open.*
+- [firefox-websocket-keeps-bandwidth](bugs/firefox-websocket-keeps-bandwidth.md): Firefox over a WebSocket kept its bandwidth for 18 s after a navigation.
+- [hls-part-exceeds-target](bugs/hls-part-exceeds-target.md): An HLS part was longer than the part target if frames were missing after it.
+- [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hung delayed the requests that reached it by 13 s.
+- [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifted, had lost frames or was converted differed between two packagers under one name.
 - [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
-- [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions. *Open.*
+- [live-button-seeks-outside-the-buffer](bugs/live-button-seeks-outside-the-buffer.md): The live button could seek to a position without media.
+- [looped-file-loses-its-only-tag](bugs/looped-file-loses-its-only-tag.md): A looped file with a single ID3 tag gave that cue only in the first loop.
+- [open-gop-ends-replay](bugs/open-gop-ends-replay.md): With open GOPs, a replay in Chromium returns to the live position. *Open.*
+- [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions.
 - [overflow-never-restarts](bugs/overflow-never-restarts.md): A waiting page never restarted the overflow after an ended playlist or a CDN outage.
+- [overflow-recording-never-restarts](bugs/overflow-recording-never-restarts.md): An overflow URL with a recording never played again after an error.
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
+- [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists change their languages if a backup's PMT has another order. *Open.*
 - [packager-outage-reuses-part-names](bugs/packager-outage-reuses-part-names.md): After a short outage of one packager, an immutable name had different video in two packagers.
 - [page-controls-show-wrong-state](bugs/page-controls-show-wrong-state.md): The page's controls and messages were wrong in six cases.
+- [page-says-ended-late](bugs/page-says-ended-late.md): The page said `ended` late, and then returned to `playing` for a second.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
 - [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
+- [released-edge-overflow-url-refused](bugs/released-edge-overflow-url-refused.md): After a match change, new packagers refused the overflow URLs of edges of 0.2.0.
 - [restarted-packager-lacks-audio-playlists](bugs/restarted-packager-lacks-audio-playlists.md): FFmpeg stopped at a packager's restart if the encoder now had fewer audio tracks.
-- [restarted-packager-lacks-earlier-segments](bugs/restarted-packager-lacks-earlier-segments.md): A packager that restarts after an origin failover or after `end-match` lacks the segments from before it. *Open.*
+- [restarted-packager-lacks-earlier-segments](bugs/restarted-packager-lacks-earlier-segments.md): A packager that restarted after an origin failover lacked the segments from before it.
+- [restarted-packager-lacks-end-of-match](bugs/restarted-packager-lacks-end-of-match.md): If all packagers restart right after `end-match`, a client that is behind misses the last seconds. *Open.*
 - [restarted-packager-serves-break](bugs/restarted-packager-serves-break.md): A restarted packager served the video from between two matches.
 - [rolling-packager-restart-stops-cdn](bugs/rolling-packager-restart-stops-cdn.md): A rolling restart of two packagers took the CDN down for 7 s.
-- [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and a second language, the page of `fogrelay play` freezes again after a pause of the encoder. *Open.*
+- [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and several languages, the pages froze for 1 to 4 s, above all after a pause of the encoder.
 - [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
 - [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
-- [websocket-resumes-late](bugs/websocket-resumes-late.md): A page on wss:// resumed late after an outage. *Open.*
+- [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser cannot decode also excludes the higher ones. *Open.*
+- [websocket-resumes-late](bugs/websocket-resumes-late.md): A page on a WebSocket resumed late after an outage.
 - [websocket-uses-old-host-name](bugs/websocket-uses-old-host-name.md): A page on wss:// never reached a site whose host name had changed.
 
 ### Tests
 
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
-- [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Several tests and checker rules are looser than they first were. *Open.*
+- [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
+- [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
 
 ## Reports of past runs
 

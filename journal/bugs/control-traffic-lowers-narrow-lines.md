@@ -1,6 +1,6 @@
-# A player's own control traffic kept it on a lower rendition on lines below 400 kbps
+# A player's own control traffic keeps it on a lower rendition on lines below 400 kbps
 
-Status: fixed. Area: Delivery.
+Status: open. Area: Delivery.
 
 **Found by** the simulator (K5): `national-match-day.toml`, cut to 16 sites at `--bitrate-scale 0.1`, broke
 `join_overtook_lowered_player` 352 times.
@@ -9,7 +9,7 @@ Status: fixed. Area: Delivery.
 browser's handshakes with its fog nodes take over a second, and a status every 30 ms takes a third of the line.
 `LinkEstimator` counts only stripes, so it halved its estimate, and the same polls then made its padding fail.
 
-**Fix.** The estimator's polls take at most about 5% of a measured line. A player on a line below 400 kbps looks for fog nodes
+**Attempt.** The estimator's polls take at most about 5% of a measured line. A player on a line below 400 kbps looks for fog nodes
 only if edges refuse it.
 
 **Cost.** Such a viewer takes its whole stream from an edge.
@@ -19,4 +19,7 @@ time instead of 83%, and two are briefly lowered instead of twelve. Ignoring con
 but caused more skips. With this fix and those of the link estimator, four sites of 1,000 players break the rule 0 times
 instead of 19. Sixteen sites were not run again.
 
-**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement`.
+We reverted it. On the merged code, the test's cluster admitted only 59 to 94 of its 100 viewers in four seeds, and all of them
+without the change. Why the joins stopped was not traced.
+
+**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail.

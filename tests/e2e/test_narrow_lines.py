@@ -1,5 +1,7 @@
 """Simulates browsers on lines of 150 to 350 kbps, as in national-match-day.toml at a tenth."""
 
+import pytest
+from open_bugs import OpenBugError
 from test_bench import run_bench
 
 SCENARIO = """
@@ -39,10 +41,14 @@ loss_burst = 3
 RESTORATION_RULES = {"join_overtook_lowered_player", "rendition_not_restored", "below_entitlement"}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=OpenBugError, reason="control-traffic-lowers-narrow-lines.md"
+)
 def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     path = tmp_path / "narrow-lines.toml"
     path.write_text(SCENARIO)
     _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1)
     assert report["players"]["admitted"] == 100
     details = report["violation_details"] + report["liveness"]["violation_details"]
-    assert not RESTORATION_RULES & {detail["rule"] for detail in details}
+    if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
+        raise OpenBugError(broken_rules)

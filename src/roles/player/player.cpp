@@ -134,8 +134,7 @@ class PlayerImpl final : public Player {
     // Without sources, only statuses name the new chunks.
     if (link_.get_rate() && (must_avoid_sources_ || is_in_discovery)) {
       edges_.get_current().expedite_request(
-          now, link_.limit_poll_interval(link_.is_insufficient() ? idle_poll_interval
-                                                                 : fetch_poll_interval));
+          now, link_.is_insufficient() ? idle_poll_interval : fetch_poll_interval);
     }
     client_.run_tick(now, planned_supply_,
                      DeadlineGuard{timeline_.get_current(), client_}.select_stream_edges(now));
@@ -230,10 +229,6 @@ class PlayerImpl final : public Player {
            (link_.get_window_size() && timeline_.count_missing_stripes() > 0);
   }
   [[nodiscard]] bool can_use_fog() const {
-    // A narrow line needs little of an edge, so it takes fog nodes only if edges refuse it.
-    if (link_.is_too_narrow_for_fog() && !fog_.has_sources() &&
-        !client_.get_planner().is_refused(tick_time_))
-      return false;
     // UDP may be blocked only to the edges, so a player on TCP keeps fog nodes that deliver.
     return !config_.is_edge_only &&
            (edges_.get_current().get_path().can_reach_fog_nodes() ||
@@ -383,8 +378,7 @@ class PlayerImpl final : public Player {
               .ungranted_mask = ungranted_mask,
               .recent_wire_rate = stream.get_recent_wire_rate()});
     if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
-    if (requests.poll_interval)
-      edge.expedite_request(now, link_.limit_poll_interval(*requests.poll_interval));
+    if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
     if (!timeline_.has_switched())
       timeline_.get_current().get_start().limit_backlog(now, link_.get_load(rate));
     fog_.set_takes_extras(!link_.get_window_size());

@@ -52,9 +52,6 @@ constexpr Duration max_padding_lag = 150ms;
 constexpr Duration repair_queue_duration = 40ms;
 constexpr std::uint32_t min_window_size = 4;
 
-constexpr double min_poll_spacing_size = 6000;  // About 20 statuses, in wire bytes.
-constexpr Bitrate min_fog_rate{400'000};  // A browser's handshakes take about 40 kB, or 0.8 s.
-
 Bitrate scale_rate(Bitrate rate, double ratio) {
   return Bitrate::from_bytes_per_second(rate.get_bytes_per_second() * ratio);
 }
@@ -414,17 +411,6 @@ Bitrate LinkEstimator::get_rendition_limit(std::span<const CatalogTrack> renditi
   });
   if (track == renditions.begin()) return {};
   return (track == renditions.end() ? renditions.back() : *track).mean_rate;
-}
-
-Duration LinkEstimator::limit_poll_interval(Duration interval) const {
-  if (!rate_ || is_policed_) return interval;
-  const Duration spacing =
-      from_seconds(min_poll_spacing_size / std::max(1.0, rate_->get_bytes_per_second()));
-  return std::max(interval, std::min(spacing, deficit_poll_interval));
-}
-
-bool LinkEstimator::is_too_narrow_for_fog() const {
-  return rate_ && !is_policed_ && std::max(*rate_, peak_rate_) < min_fog_rate;
 }
 
 double LinkEstimator::get_load(Bitrate payload_rate) const {

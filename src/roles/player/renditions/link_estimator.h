@@ -53,10 +53,6 @@ class LinkEstimator {
   [[nodiscard]] Bitrate get_rendition_limit(std::span<const CatalogTrack> renditions) const;
   // The share of the line that a stream of `payload_rate` takes, or 0 without get_rate.
   [[nodiscard]] double get_load(Bitrate payload_rate) const;
-  // `interval`, or a longer one if statuses at that interval would congest the line.
-  [[nodiscard]] Duration limit_poll_interval(Duration interval) const;
-  // True if the handshakes with a set of fog nodes would make chunks miss their deadline.
-  [[nodiscard]] bool is_too_narrow_for_fog() const;
   // How many requested stripes may be outstanding.
   [[nodiscard]] std::optional<std::uint32_t> get_window_size() const { return window_size_; }
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
