@@ -184,6 +184,7 @@ model testers and a code review made at that commit.
 - [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
+- [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns. *Open.*
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
@@ -191,6 +192,7 @@ model testers and a code review made at that commit.
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
 - [player-waits-for-expired-predecessor](bugs/player-waits-for-expired-predecessor.md): Players waited for an epoch's long-expired predecessor, and then skipped a delivered chunk.
+- [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe. *Open.*
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
 - [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
 - [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
@@ -318,12 +320,14 @@ model testers and a code review made at that commit.
 - [delayed-control-reverts-its-undo](bugs/delayed-control-reverts-its-undo.md): A control that had timed out arrived late, and reverted its own undo on every server.
 - [deploy-overwrites-running-keys](bugs/deploy-overwrites-running-keys.md): `configure` without `keys/` created new keys, and `deploy` overwrote those of the running cluster.
 - [deploy-restores-older-key-files](bugs/deploy-restores-older-key-files.md): `deploy` replaced the login key and the operators' keys with those of an older backup.
+- [drain-after-origin-restart](bugs/drain-after-origin-restart.md): Just after an origin's restart, the last working edge could be drained.
 - [drain-refused-after-origin-move](bugs/drain-refused-after-origin-move.md): After a lone origin had moved, `drain` refused every site.
 - [enrolled-node-ignores-service-after-restore](bugs/enrolled-node-ignores-service-after-restore.md): An enrolled node ignored the enrolment service after the servers were restored from a backup.
 - [etcd-membership-not-maintained](bugs/etcd-membership-not-maintained.md): A moved, replaced or restored origin left etcd without redundancy, and nothing reported it.
 - [etcd-not-restarted](bugs/etcd-not-restarted.md): etcd kept its old certificates, and stayed down after a boot with a late address.
 - [evicted-undo-lets-old-control-return](bugs/evicted-undo-lets-old-control-return.md): After 60,000 undone controls, a returning edge ended the running match everywhere.
 - [failed-configure-is-deployed](bugs/failed-configure-is-deployed.md): `deploy` copied the invalid file that a failed `configure` had left.
+- [first-deployment-waits-for-absent-site](bugs/first-deployment-waits-for-absent-site.md): A first deployment admits nobody while one of two sites is off, if `configure` ran twice. *Open.*
 - [fleet-wakes-late-after-outage](bugs/fleet-wakes-late-after-outage.md): The fleet needed 45 s to wake if all schedulers had been stopped and one stayed down.
 - [fog-token-lost-at-version-change](bugs/fog-token-lost-at-version-change.md): An upgrade or a rollback after a rotation locked a running fog node out.
 - [former-origin-keeps-keys-and-runs](bugs/former-origin-keeps-keys-and-runs.md): A machine that had lost a role kept running it, and received its new keys.
@@ -424,6 +428,7 @@ model testers and a code review made at that commit.
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
 - [relisted-program-stops-stream](bugs/relisted-program-stops-stream.md): An earlier choice that the PAT listed again without streams stopped the playing program.
 - [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
+- [rendition-returns-to-failing-encoder](bugs/rendition-returns-to-failing-encoder.md): A rendition returned to a failing encoder after every takeover.
 - [restart-forgets-preferred-encoder](bugs/restart-forgets-preferred-encoder.md): A lone origin with a file input ignored `switch-encoder` after a restart.
 - [restart-mixes-encoders-in-ladder](bugs/restart-mixes-encoders-in-ladder.md): A restarted origin took one ladder's renditions from different encoders.
 - [restart-on-backup-changes-channel](bugs/restart-on-backup-changes-channel.md): A restart while only a backup multiplex with other program numbers was connected changed the primary's channel.
@@ -436,6 +441,7 @@ model testers and a code review made at that commit.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
 - [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch can omit 0.3 s of a further language. *Open.*
 - [takeover-repeats-and-corrupts-frames](bugs/takeover-repeats-and-corrupts-frames.md): A takeover repeated 0.5 s, and began with frames that could not be decoded.
+- [test-signal-changes-default-program](bugs/test-signal-changes-default-program.md): After a test signal, the origin relayed another channel of a multiplex.
 - [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with throttled UDP, skips although its line carries the stream. *Open.*
