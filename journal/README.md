@@ -219,6 +219,7 @@ model testers and a code review made at that commit.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
+- [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
 - [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.

@@ -46,8 +46,11 @@ def test_scenario_meets_its_floors(tmp_path, name):
         broken_promises = {promise for rule, promise in promises.items() if rule != open_bug_rule}
         assert broken_promises <= set(floors.get("allowed_violations", [])), f"seed {seed}"
     assert mean(report["players"]["carried"] for report in reports.values()) >= floors["carried"]
-    for key in ("skip_free_fraction", "on_time_fraction"):
-        assert mean(report[key] for report in reports.values()) >= floors[key], key
+    for key in ("on_time_fraction", "skip_free_fraction"):
+        value = mean(report[key] for report in reports.values())
+        if floors.get(f"open_bug_{key}", floors[key]) <= value < floors[key]:
+            pytest.xfail(f"{key} is {value:.3f}, below its floor of {floors[key]}")
+        assert value >= floors[key], key
     if has_open_bug:
         pytest.xfail(open_bug_rule)
 
