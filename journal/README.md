@@ -206,6 +206,7 @@ model testers and a code review made at that commit.
 
 - [break-logged-as-skips](bugs/break-logged-as-skips.md): A player that missed `end-match` logged the chunks of the break as skips.
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
+- [break-without-chunks-omits-skips](bugs/break-without-chunks-omits-skips.md): A player that is offline for a whole break without input logs none of the chunks that it missed. *Open.*
 - [burst-after-stall-counts-as-rate](bugs/burst-after-stall-counts-as-rate.md): The burst after an encoder stall counted as 70 times the stream's rate.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
 - [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps. *Open.*
@@ -244,6 +245,7 @@ model testers and a code review made at that commit.
 - [restart-finds-no-room-at-its-edge](bugs/restart-finds-no-room-at-its-edge.md): On a full cluster of several sites, restarted players lost their admission.
 - [restart-in-break-admits-joins](bugs/restart-in-break-admits-joins.md): A restart of the origin and the edges during a break admitted joins into admitted players' bandwidth.
 - [restart-in-break-strands-viewers](bugs/restart-in-break-strands-viewers.md): After origins and edges restarted in a break, viewers stayed on a rendition that did not resume.
+- [restart-inherits-removed-limit](bugs/restart-inherits-removed-limit.md): A player that restarts without its earlier bitrate limit keeps the lower entitlement. *Open.*
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
 - [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.

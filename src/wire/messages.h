@@ -231,7 +231,7 @@ struct FeedUpdate {
   std::uint32_t slot_count = 0;
   std::vector<TrackFeed> other_tracks;  // Each is fed the same stripe indices.
   std::uint32_t needed_count = 0;       // The slots that players rely on.
-  std::uint32_t unreported_count = 0;  // The part of needed_count whose players reach no edge.
+  std::uint32_t unreported_count = 0;   // The part of needed_count whose players reach no edge.
 };
 
 struct FeedStatus {

@@ -33,7 +33,8 @@ class FeedClient {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   void close_channels() { edges_.close_channels(); }
 
-  void set_slot_counts(std::uint32_t slot_count, std::uint32_t needed_count, std::uint32_t unreported_count) {
+  void set_slot_counts(std::uint32_t slot_count, std::uint32_t needed_count,
+                       std::uint32_t unreported_count) {
     slot_count_ = slot_count;
     update_.needed_count = needed_count;
     update_.unreported_count = unreported_count;

@@ -282,7 +282,8 @@ class FogNodeImpl final : public FogNode {
     uplink_slot_count_ = std::max(static_cast<std::uint32_t>(slot_count), table_.get_slot_count());
     if (table_.get_slot_count() < previous_count || feed_.has_feed(now_) != heartbeat_.has_feed)
       registration_.request_heartbeat(now_);
-    feed_.set_slot_counts(table_.get_slot_count(), table_.get_needed_count(), table_.get_unreported_count());
+    feed_.set_slot_counts(table_.get_slot_count(), table_.get_needed_count(),
+                          table_.get_unreported_count());
     forwarder_.set_stream(now_, stripe_rate, feed_.get_drain_share());
   }
 

@@ -15,7 +15,7 @@ struct SubscriptionCounts {
   int ending = 0;
   int needed = 0;  // These four include no ending subscription.
   int revocable = 0;
-  int native = 0;  // Needed, and not on WebRTC.
+  int native = 0;      // Needed, and not on WebRTC.
   int unreported = 0;  // Needed by a player that reaches no edge.
 };
 

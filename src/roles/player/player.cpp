@@ -405,7 +405,8 @@ class PlayerImpl final : public Player {
     fog_.set_admission_time(lease_.get_admission_time());
     for (const EdgeConnection& edge : edges_)
       edge_contact_time_ = std::max(edge_contact_time_, edge.echo_time);
-    fog_.set_unreported(now - std::max(edge_contact_time_, lease_.get_admission_time()) > settings_.grace_period);
+    fog_.set_unreported(now - std::max(edge_contact_time_, lease_.get_admission_time()) >
+                        settings_.grace_period);
     fog_.set_path_rtt(edges_.get_current().get_rtt());
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(

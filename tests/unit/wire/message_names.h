@@ -88,7 +88,8 @@ BOOST_DESCRIBE_STRUCT(SourceReport, (),
 BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
-                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement, scheduler_site_id, is_unreported))
+                       retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
+                       scheduler_site_id, is_unreported))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
                       (state, challenge, first_sequence, session_id, scheduler_site_id))

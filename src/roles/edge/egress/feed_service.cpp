@@ -68,7 +68,8 @@ bool FeedService::update_feed(PeerIndex peer, Feed& feed, const Bytes& stripe_in
   feed.stripe_indices.assign(stripe_indices.begin(), stripe_indices.end());
   Usage supply{context_.tracks.get_largest_track().id, context_.get_weight(peer)};
   // No edge has a session of the unreported players, so the node's edge keeps their reserve.
-  if (stripe_count > 0) supply.stripe_counts = {.supply = feed.slot_count, .fog = feed.unreported_count};
+  if (stripe_count > 0)
+    supply.stripe_counts = {.supply = feed.slot_count, .fog = feed.unreported_count};
   ledger.update_usage(feed.supply, supply);
   if (stripe_count == 0) context_.queue.cancel_all(peer);
   // An edge that has lost capacity sends its feeds elsewhere until the rest fit.

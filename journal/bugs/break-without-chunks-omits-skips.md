@@ -1,0 +1,11 @@
+# A player that is offline for a whole break without input logs none of the chunks that it missed.
+
+Status: open. Area: Delivery.
+
+**Found by** a model tester. The encoder stops at `end-match` and resumes at `start-match`. Each of 3 players logged `gap` and
+`ended`, but none of its 18 missed chunks. It is a regression of [break-logged-as-skips](break-logged-as-skips.md).
+
+**Cause**, by reading. `MatchBreaks::finish_break` stores the latest chunk's key id K, which is still the old match's. The player
+holds K + 1 in advance, so `find_next_break` treats the break as passed, and the edge names no position.
+
+**Test.** None.
