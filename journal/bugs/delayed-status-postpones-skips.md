@@ -2,12 +2,13 @@
 
 Status: open. Area: Delivery.
 
-**Found by** the simulator: `skip_not_logged` in the saved schedule 1295. It passed until several changes of the player and
-the edge were merged. We have not established whether one of them caused the failure, or only changed the run's course.
+**Found by** the simulator: `skip_not_logged` in the saved schedule 1295. It failed only with the reverted
+[limit on narrow lines](control-traffic-lowers-narrow-lines.md). We have not established whether that caused the failure, or only
+changed the run's course.
 
 **Cause**, from the trace. An edge with 6% of its capacity names a chunk that is 1.4 s old on arrival. The player treats
 the chunks before it as younger than they are, and still requests one 1.3 s after its deadline. It then leaves.
 
 **Fix.** None was attempted.
 
-**Test.** `scenarios/known-bugs/random-1295.toml` is expected to fail.
+**Test.** None. `scenarios/random/random-1295.toml` passes.

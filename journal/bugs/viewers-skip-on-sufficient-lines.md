@@ -11,5 +11,5 @@ its line insufficient, which needs a delay beyond the deadline.
 **Fix.** None was attempted. The first needs pacing for each viewer at the edge.
 
 **Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing` and `ViewerLeavesThrottledUdpWithoutASkip` are
-expected to fail. With two viewers on one line, all 16 original trials pass. One of them skipped a chunk in an
-intermediate build, which was not traced.
+expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
+trials skips one chunk, which was not traced.
