@@ -6,6 +6,6 @@ Status: fixed. Area: Ingest and players.
 
 **Cause.** `Timeline` numbered the audio tracks by the current PMT.
 
-**Fix.** A language keeps its index in the players. The packager [still follows the PMT](packager-language-follows-pmt-order.md).
+**Fix.** A language keeps its index in the players. The packager [puts the language in the name](packager-language-follows-pmt-order.md).
 
 **Test.** `test_hls_languages_keep_their_playlists_if_the_pmt_reorders_them`.

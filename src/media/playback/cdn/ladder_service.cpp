@@ -126,9 +126,13 @@ std::string LadderService::format_rendition_reports(const std::string& own_direc
   for (const CatalogTrack& rendition : renditions_) {
     const HlsService* service = find_listed_service(rendition);
     if (service == nullptr) continue;
-    for (const auto& [name, selection] :
-         service->get_variant("").presentation->list_current_renditions()) {
-      const std::string directory = get_directory(rendition.id) + name;
+    const Presentation& presentation = *service->get_variant("").presentation;
+    for (const auto& [name, selection] : presentation.list_current_renditions()) {
+      const std::string directory =
+          get_directory(rendition.id) +
+          (selection.has_video
+               ? name
+               : presentation.get_listed_audio_rendition(selection.audio_index.value()));
       if (directory == own_directory) continue;
       text += service->get_playlist().format_rendition_report(
           fmt::format("{}{}media.m3u8", root, directory));

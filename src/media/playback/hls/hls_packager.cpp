@@ -21,6 +21,7 @@ http::SharedBytes share_bytes(Bytes bytes) {
 
 HlsPackager::HlsPackager(HlsPlaylist& playlist, SegmentGrid* grid)
     : playlist_(playlist), grid_(grid) {
+  presentation_.names_languages = grid_ != nullptr;
   // A client can have its multivariant playlist from a packager that has seen more audio tracks.
   if (grid_ != nullptr)
     presentation_.max_audio_track_count = containers::max_carried_audio_stream_count;
@@ -67,7 +68,13 @@ void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
   for (const auto& [name, selection] : presentation_.list_current_renditions()) {
     hash = (hash * 31) + hash_stripe(*initializations.at(name));
   }
-  playlist_.start_period(std::move(initializations), hash);
+  std::vector<std::string> languages;
+  for (const containers::AudioTrack& track : tracks.audio) {
+    languages.push_back(track.language);
+    // The languages decide which initialization section a name with a language has.
+    if (tracks.audio.size() > 1) hash = (hash * 31) + hash_stripe(to_byte_view(track.language));
+  }
+  playlist_.start_period(std::move(initializations), hash, std::move(languages));
   is_period_start_ = true;
 }
 

@@ -35,12 +35,27 @@ std::int64_t round_to_seconds(std::int64_t ticks) {
 
 }  // namespace
 
+RenditionName resolve_rendition(const RenditionName& name,
+                                const std::vector<std::string>& languages) {
+  const std::size_t offset = name.find('_');
+  if (offset == std::string::npos) return name;
+  const std::string language = name.substr(offset + 1, name.size() - offset - 2);
+  std::size_t index = name[offset - 1] - '0';
+  const auto match = std::ranges::find(languages, language);
+  if (match != languages.end() && (index >= languages.size() || languages[index] != language)) {
+    index = match - languages.begin();
+  }
+  return fmt::format("audio{}/", index);
+}
+
 HlsPlaylist::HlsPlaylist(bool follows_grid) : follows_grid_(follows_grid) {
   if (follows_grid) target_duration_ = grid_target_duration / 1s;
 }
 
-void HlsPlaylist::start_period(Initializations initializations, std::uint64_t content_hash) {
+void HlsPlaylist::start_period(Initializations initializations, std::uint64_t content_hash,
+                               std::vector<std::string> languages) {
   end_segment();
+  next_languages_ = std::move(languages);
   if (!segments_.empty()) {
     next_discontinuity_sequence_ = segments_.back().discontinuity_sequence + 1;
     next_period_index_ = segments_.back().period_index + 1;
@@ -75,6 +90,7 @@ void HlsPlaylist::add_part(HlsPart part, Duration start_wall_time) {
                     .period_index = next_period_index_,
                     .discontinuity_sequence = next_discontinuity_sequence_,
                     .initializations = next_initializations_,
+                    .languages = next_languages_,
                     .start_time = end_time_,
                     .wall_time = start_wall_time};
     segments_.push_back(std::move(segment));
@@ -148,14 +164,15 @@ bool HlsPlaylist::has_rendition(const RenditionName& rendition) const {
   const std::ptrdiff_t count = is_segment_open_ ? 2 : 1;
   return has_complete_segment() && std::ssize(segments_) >= count &&
          std::all_of(segments_.end() - count, segments_.end(), [&](const Segment& segment) {
-           return segment.initializations->contains(rendition);
+           return segment.initializations->contains(resolve_rendition(rendition));
          });
 }
 
 std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
                                          std::string_view uri_prefix) const {
   const auto is_unlisted = [&](const Segment& segment) {
-    return is_outside_window(segment) || !segment.initializations->contains(rendition);
+    return is_outside_window(segment) ||
+           !segment.initializations->contains(resolve_rendition(rendition));
   };
   const auto first = std::find_if(segments_.rbegin(), segments_.rend(), is_unlisted).base();
   std::string text = fmt::format(
@@ -292,10 +309,11 @@ PlaylistStatistics HlsPlaylist::get_statistics() const {
 std::vector<http::SharedBytes> HlsPlaylist::find_initialization(const RenditionName& rendition,
                                                                 std::uint64_t period_index) const {
   const auto segment = std::ranges::find(segments_, period_index, &Segment::period_index);
-  if (segment == segments_.end() || !segment->initializations->contains(rendition)) {
-    return {};
-  }
-  return {segment->initializations->at(rendition)};
+  if (segment == segments_.end()) return {};
+  const auto entry =
+      segment->initializations->find(resolve_rendition(rendition, segment->languages));
+  if (entry == segment->initializations->end()) return {};
+  return {entry->second};
 }
 
 std::vector<http::SharedBytes> HlsPlaylist::find_segment(
@@ -308,7 +326,7 @@ std::vector<http::SharedBytes> HlsPlaylist::find_segment(
   }
   std::vector<http::SharedBytes> blocks;
   for (const Part& part : segment->parts) {
-    part.append_block(blocks, rendition, variant);
+    part.append_block(blocks, resolve_rendition(rendition, segment->languages), variant);
   }
   return blocks;
 }
@@ -320,7 +338,7 @@ std::vector<http::SharedBytes> HlsPlaylist::find_part(const RenditionName& rendi
   for (const Segment& segment : segments_) {
     if (const auto part = std::ranges::find(segment.parts, part_index, &Part::index);
         part != segment.parts.end()) {
-      part->append_block(blocks, rendition, variant);
+      part->append_block(blocks, resolve_rendition(rendition, segment.languages), variant);
     }
   }
   return blocks;

@@ -16,6 +16,10 @@ namespace fogrelay::playback {
 // The directory of a rendition's resources below /hls/, with a final slash unless it is empty.
 using RenditionName = std::string;
 inline constexpr const char* main_rendition = "";
+// "audio1_spa/" means "audio1/", unless only other indexes of `languages` have "spa": then it means
+// the first of those. A name without a language means itself.
+[[nodiscard]] RenditionName resolve_rendition(const RenditionName& name,
+                                              const std::vector<std::string>& languages = {});
 // Of the segment with index 0. hls.js 1.7.5 reloads the parts of media sequence number 0 in a loop:
 // see journal/page-recovery.md.
 inline constexpr std::uint64_t first_media_sequence = 1;
@@ -56,8 +60,9 @@ class HlsPlaylist {
   explicit HlsPlaylist(bool follows_grid = false);
 
   // Ends the current segment. The next one starts a discontinuity and has these renditions. With a
-  // grid, `content_hash` names them.
-  void start_period(Initializations initializations, std::uint64_t content_hash = 0);
+  // grid, `content_hash` names them. `languages` has one entry for each audio track.
+  void start_period(Initializations initializations, std::uint64_t content_hash = 0,
+                    std::vector<std::string> languages = {});
   // The first part after end_segment() or start_period() starts a segment. So does one that would
   // break a duration rule in the current one.
   void add_part(HlsPart part, Duration start_wall_time);
@@ -131,6 +136,7 @@ class HlsPlaylist {
     std::uint64_t period_index;
     std::uint64_t discontinuity_sequence;
     std::shared_ptr<const Initializations> initializations;
+    std::vector<std::string> languages;
     std::int64_t start_time;  // The duration of all earlier segments, in ticks.
     std::int64_t end_time;
     Duration wall_time;
@@ -150,6 +156,7 @@ class HlsPlaylist {
   bool follows_grid_;
   std::deque<Segment> segments_;
   std::shared_ptr<const Initializations> next_initializations_;
+  std::vector<std::string> next_languages_;
   std::uint64_t next_period_index_ = 0;  // With a grid, a hash of the initializations.
   DateRanges date_ranges_;
   std::uint64_t complete_segment_count_ = 0;

@@ -80,8 +80,8 @@ void HlsService::handle_media_request(TimePoint now, std::string_view path,
       const auto redirect = get_overflow_redirect();
       return redirect ? redirect : get_multivariant_playlist("");
     });
-  } else if (name == "media.m3u8" &&
-             packager_.get_presentation().list_renditions().contains(rendition)) {
+  } else if (name == "media.m3u8" && packager_.get_presentation().list_renditions().contains(
+                                         resolve_rendition(rendition))) {
     block_playlist_request(now, request, std::move(responder),
                            [=, this] { return get_media_playlist(rendition, ""); });
   } else if (const auto part_index = parse_index(name, "part/", ".m4s")) {

@@ -41,10 +41,10 @@ std::string format_variant(const Variant& variant, std::string_view group_suffix
     for (std::size_t index = 0; index < tracks.audio.size(); ++index) {
       text += fmt::format("{},URI=\"{}{}media.m3u8\"\n",
                           format_audio_tag(tracks.audio, index, group_id), variant.uri_prefix,
-                          get_audio_rendition(index));
+                          presentation.get_listed_audio_rendition(index));
     }
     attributes += fmt::format(R"(,AUDIO="{}")", group_id);
-    rendition = tracks.video ? video_rendition : get_audio_rendition(0);
+    rendition = tracks.video ? video_rendition : presentation.get_listed_audio_rendition(0);
   }
   if (tracks.video && presentation.captions.any()) {
     for (std::size_t index = 0; index < containers::caption_service_names.size(); ++index) {
@@ -88,10 +88,18 @@ std::map<RenditionName, containers::TrackSelection> Presentation::list_current_r
   return Presentation{tracks, tracks.audio.size()}.list_renditions();
 }
 
+RenditionName Presentation::get_listed_audio_rendition(std::size_t index) const {
+  const std::string& language = tracks.audio.at(index).language;
+  return names_languages && !language.empty() ? fmt::format("audio{}_{}/", index, language)
+                                              : get_audio_rendition(index);
+}
+
 RenditionName find_rendition(std::string_view path) {
+  RenditionName directory{path.substr(0, path.find('/') + 1)};
   for (std::size_t index = 0; index < containers::max_carried_audio_stream_count; ++index) {
-    if (path.starts_with(get_audio_rendition(index))) {
-      return get_audio_rendition(index);
+    if (directory == get_audio_rendition(index) ||
+        directory.starts_with(fmt::format("audio{}_", index))) {
+      return directory;
     }
   }
   return path.starts_with(video_rendition) ? video_rendition : main_rendition;

@@ -13,10 +13,13 @@ struct Presentation {
   [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_renditions() const;
   // Omits those that only earlier tracks have needed.
   [[nodiscard]] std::map<RenditionName, containers::TrackSelection> list_current_renditions() const;
+  // The name that playlists give to the rendition of tracks.audio[index].
+  [[nodiscard]] RenditionName get_listed_audio_rendition(std::size_t index) const;
 
   containers::TrackSet tracks;
   std::size_t max_audio_track_count = 0;
   containers::CaptionServices captions;
+  bool names_languages = false;  // Set if a language can move to another index.
 };
 
 // Returns the rendition whose directory contains `path`, which is relative to /hls/.

@@ -30,6 +30,31 @@ struct Encoder {
   bool is_running = true;
   bool has_stopped = false;  // These two concern the time since its last frame.
   bool changes_match = false;
+  // One audio stream for each, whose frames contain the code. Empty: one stream without a language.
+  std::vector<std::string> languages;
+
+  Bytes build_tables() {
+    if (languages.empty()) return builder.build_tables();
+    Bytes body{0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0};
+    for (std::uint8_t pid = 0; const std::string& language : languages) {
+      append_bytes(body, Bytes{0x0f, 0xe1, ++pid, 0xf0, 6, 0x0a, 4});
+      append_bytes(body, to_byte_view(language + '\0'));
+    }
+    return builder.build_tables(body);
+  }
+
+  Bytes build_audio(std::int64_t pts) {
+    if (languages.empty()) return builder.build_audio(pts);
+    Bytes packets;
+    builder.audio_pid = 0x100;
+    for (const std::string& language : languages) {
+      Bytes frame = containers::adts_frame;
+      std::ranges::copy(language, frame.end() - 3);
+      ++builder.audio_pid;
+      append_bytes(packets, builder.build_audio(pts, frame));
+    }
+    return packets;
+  }
 };
 
 // What the origin has published.
@@ -79,12 +104,12 @@ class LadderServiceTest : public testing::TestWithParam<int> {
     const bool is_keyframe =
         index % keyframe_interval == 0 || index % encoder.scene_cut_interval == 0;
     const std::int64_t pts = (index * frame_ticks) + encoder.pts_offset;
-    Bytes packets = encoder.builder.build_tables();
+    Bytes packets = encoder.build_tables();
     for (auto audio_pts = (pts + audio_frame_ticks - 1) / audio_frame_ticks * audio_frame_ticks;
          audio_pts < pts + frame_ticks; audio_pts += audio_frame_ticks) {
       if (const std::optional<std::int64_t> stream_pts = map_audio_pts(audio_pts)) {
-        containers::append_bytes(packets, encoder.builder.build_audio(
-                                              *stream_pts - (*stream_pts % audio_pts_resolution)));
+        containers::append_bytes(
+            packets, encoder.build_audio(*stream_pts - (*stream_pts % audio_pts_resolution)));
       }
     }
     containers::append_bytes(
@@ -566,6 +591,35 @@ TEST_P(LadderServiceTest, ARestartedPackagerListsThePreviousLeadersSegments) {
   replay_log(1, 20s, /*has_loss=*/true);
   EXPECT_GE(read_positions("0/", 1).size(), 6);
   EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+}
+
+TEST_P(LadderServiceTest, AnAudioPlaylistKeepsItsLanguageIfThePmtReordersThem) {
+  encoders[0].languages = {"eng", "spa"};
+  run_for(10s);
+  const std::string playlist = packagers[0].get_multivariant_playlist("").value();
+  const std::string video_playlist = get_resource("0/video/media.m3u8");
+  interrupt_encoders(1s);
+  encoders[0].languages = {"spa", "eng"};
+  start_packager();
+  run_for(8s);
+  for (const std::string language : {"eng", "spa"}) {
+    std::smatch match;
+    const std::regex uri_pattern{"LANGUAGE=\"" + language + "\".*URI=\"(.*)media.m3u8"};
+    ASSERT_TRUE(std::regex_search(playlist, match, uri_pattern));
+    const std::string directory = match[1];
+    EXPECT_THAT(video_playlist, HasSubstr("REPORT:URI=\"../../" + directory));
+    for (const std::size_t index : {0, 1}) {
+      std::istringstream lines(get_resource(directory + "media.m3u8", index));
+      int segment_count = 0;
+      for (std::string line; std::getline(lines, line);) {
+        if (line.starts_with('#')) continue;
+        EXPECT_THAT(get_resource(directory + line, index), HasSubstr(language + language)) << line;
+        ++segment_count;
+      }
+      EXPECT_GE(segment_count, 2);
+    }
+    EXPECT_THAT(find_conflicting_names(directory), testing::IsEmpty());
+  }
 }
 
 // The last expectation of each following test is expected to fail.
