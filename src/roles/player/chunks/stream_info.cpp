@@ -54,17 +54,17 @@ void StreamInfo::handle_match_end(const EdgeStatus& status) {
 }
 
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
-  verified_sequence_ = std::max(verified_sequence_, header.sequence);
   // An earlier chunk may hold this one back until it is too late to ask for its key.
   const bool has_key = std::ranges::count(keys_, header.key_id, &ContentKey::id) > 0;
   if (!missing_key_id_ && !has_key) missing_key_id_ = header.key_id;
-  // Within an epoch, a rotation advances the key id by one, and the end of a match by two.
+  // A rotation advances the key id by one. The end of a match and a new epoch advance it by two.
   if (header.sequence > match_sequence_ &&
       (has_key || header.key_id <= match_key_id_ + 1 ||
-       header.sequence.get_epoch() != match_sequence_.get_epoch())) {
+       (header.sequence.get_epoch() != match_sequence_.get_epoch() && !has_break_chunk()))) {
     match_sequence_ = header.sequence;
     match_key_id_ = header.key_id;
   }
+  verified_sequence_ = std::max(verified_sequence_, header.sequence);
   if (header.sequence.get_index() == 0) {
     epochs_.add_start({header.sequence.get_epoch(), header.predecessor});
   }

@@ -70,6 +70,8 @@ class StreamInfo {
   [[nodiscard]] SequenceNumber get_match_sequence() const {
     return std::max({latest_sequence_, named_match_sequence_, match_sequence_});
   }
+  // True if the key id of a verified chunk shows the end of the match.
+  [[nodiscard]] bool has_break_chunk() const { return verified_sequence_ > get_match_sequence(); }
   // The highest chunk that an edge's stripe or refusal has named. It may be of a later match.
   [[nodiscard]] SequenceNumber get_edge_named_sequence() const {
     return std::max(edge_sequence_, expired_sequence_);

@@ -122,9 +122,7 @@ void Timeline::run_tick(TimePoint now) {
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
   report_held_skips(get_stream().get_match_sequence());
-  const bool has_break_chunk =
-      get_stream().get_verified_sequence() > get_stream().get_match_sequence();
-  if (now >= hold_end_time_ && !has_break_chunk) report_held_skips();
+  if (now >= hold_end_time_ && !get_stream().has_break_chunk()) report_held_skips();
   hold_end_time_ =
       held_skips_.empty() ? TimePoint::max() : std::min(hold_end_time_, now + skip_hold_timeout);
   if (find_previous() == nullptr) get_current().report_gap(now);

@@ -121,6 +121,39 @@ TEST_P(MatchEndLogTest, OutageSpansABreak) {
   expect_complete_logs();
 }
 
+TEST_P(MatchEndLogTest, OutageSpansABreakWithoutInput) {
+  set_filter(drop_datagram);
+  cluster.run_for(4s);
+  cluster.stop_input();
+  cluster.run_for(1s);
+  end_match();
+  cluster.run_for(3s);
+  start_match();
+  cluster.start_input();
+  cluster.run_for(4s);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, OutageSpansABreakBetweenTwoChunks) {
+  end_match_during_outage();
+  start_match();
+  cluster.run_for(4s);
+  end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, NextMatchPlaysIfTheOriginMissedBothControls) {
+  for (const bool has_ended : {true, false}) {
+    for (TestNode* edge : edges) set_ended(*edge, has_ended);
+    cluster.run_for(3s);
+  }
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  EXPECT_GT(player.played_count, 100);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::ended));
+}
+
 TEST_P(MatchEndLogTest, OutageSpansTwoBreaksAndTheGracePeriod) {
   end_match_during_outage();
   const int first_due_count = due_count;
@@ -143,6 +176,18 @@ TEST_P(MatchEndLogTest, PlayerWithoutEdgesSkipsNoChunkOfTheBreak) {
   end_match();
   cluster.run_for(60ms);
   set_filter([&](const Address& source, Bytes&) { return !cluster.is_edge(source); });
+  cluster.run_for(8s);
+  set_filter(nullptr);
+  expect_complete_logs();
+  expect_no_skips();
+}
+
+TEST_P(MatchEndLogTest, PlayerWithoutEdgesSkipsNoChunkAfterAnOriginRestartInTheBreak) {
+  end_match();
+  cluster.run_for(60ms);
+  set_filter([&](const Address& source, Bytes&) { return !cluster.is_edge(source); });
+  cluster.run_for(500ms);
+  cluster.start_origin();
   cluster.run_for(8s);
   set_filter(nullptr);
   expect_complete_logs();
