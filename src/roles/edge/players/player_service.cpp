@@ -109,7 +109,8 @@ const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) con
   const auto entry = breaks_.find(update.track_id);
   return entry == breaks_.end() || is_first_join(update)
              ? nullptr
-             : entry->second.find_next_break(context_.tracks.get_tracks().at(update.track_id).store, update.newest_key_id);
+             : entry->second.find_next_break(context_.tracks.get_tracks().at(update.track_id).store,
+                                             update.newest_key_id);
 }
 
 SequenceNumber PlayerService::get_last_match_sequence(TrackId track_id) const {

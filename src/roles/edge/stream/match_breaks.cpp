@@ -26,7 +26,9 @@ void MatchBreaks::start_break(const ChunkStore& store, bool is_current) {
     }
     previous = &chunk.get_header();
   }
-  breaks_.push_back({.last_match_sequence = last_header->sequence, .is_exact = is_current, .next_match_key_id = get_next_match_key_id(*last_header)});
+  breaks_.push_back({.last_match_sequence = last_header->sequence,
+                     .is_exact = is_current,
+                     .next_match_key_id = get_next_match_key_id(*last_header)});
 }
 
 void MatchBreaks::finish_break(const ChunkStore& store) {
@@ -35,7 +37,8 @@ void MatchBreaks::finish_break(const ChunkStore& store) {
   while (breaks_.size() > max_break_count) breaks_.pop_front();
 }
 
-const MatchBreak* MatchBreaks::find_next_break(const ChunkStore& store, std::uint32_t newest_key_id) const {
+const MatchBreak* MatchBreaks::find_next_break(const ChunkStore& store,
+                                               std::uint32_t newest_key_id) const {
   const auto entry = std::ranges::find_if(breaks_, [&](const MatchBreak& candidate) {
     if (!candidate.last_key_id) return true;
     // After a break without chunks, only the next match advances the key id. Until then, its

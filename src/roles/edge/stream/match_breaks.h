@@ -22,7 +22,8 @@ class MatchBreaks {
   // Call at `start-match`, also without a call of start_break.
   void finish_break(const ChunkStore& store);
   // The first break that a player with PlayerUpdate::newest_key_id has not passed, or nullptr.
-  [[nodiscard]] const MatchBreak* find_next_break(const ChunkStore& store, std::uint32_t newest_key_id) const;
+  [[nodiscard]] const MatchBreak* find_next_break(const ChunkStore& store,
+                                                  std::uint32_t newest_key_id) const;
 
  private:
   std::deque<MatchBreak> breaks_;
