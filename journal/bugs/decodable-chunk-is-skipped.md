@@ -1,18 +1,22 @@
-# Under severe faults, a player can skip a chunk of which 20 intact stripes arrived in time.
+# Under severe faults, a player skipped chunks of which 20 intact stripes had arrived in time.
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
-**Found by** the simulator: 4 of 300 schedules from seed 9,900,000 break `decodable_chunk_skipped`, and 3 saved ones.
+**Found by** the simulator: `decodable_chunk_skipped` in 33 of 1,500 schedules. We traced each stripe of the first such skip in each.
 
-**Cause.** We read the assembler's state at the first such skip of each.
+| Cause | Fix |
+|---|---|
+| A corrupt stripe spoiled the chunk, and no audit was answered in time. The player discarded all its fog stripes | It keeps them apart, and applies a late audit reply to them. Before the skip, `StripeSearch` tries subsets of the nodes |
+| A corrupt stripe displaced an intact one with the same index | The duplicate is kept for that search |
+| A source could not expand a short sequence number: of the previous epoch, of an epoch whose long headers it had missed, or after a switch | Each source gets the playback position and the latest chunk as references |
+| Stripes of a left track were dropped, and the player returned to it | `Timeline` keeps up to 1,024 for the playout deadline |
+| The key of an ended subscription was gone after two switches, or after 10 s | 192 keys are kept, and a stripe renews the oldest |
 
-- In four, a corrupt stripe had spoiled the chunk, and the player discarded intact stripes with it. If no edge answers the
-  audit, it discards every fog stripe of the chunk.
-- In three, it had stored only 18 or 19 stripes. The others probably came on an edge's channel that it had replaced, and whose key
-  `ChannelClient` erases. That is not confirmed.
+Four schedules had [no content key](fog-only-player-lacks-key-of-new-epoch.md), and two had [other causes](closed-connection-loses-stripes.md).
 
-**Fix.** The [most frequent cause](left-subscription-loses-delivered-stripes.md) is fixed. Untried: decoding without each
-node's stripes in turn, and keeping a replaced channel's key while the lease is active.
+**Cost.** Up to 64 signature checks for a corrupt chunk that would otherwise be skipped. The search always excludes one corrupt node,
+and those that an audit has named. With several unknown ones among many nodes, it can miss the intact subset.
 
-**Test.** `test_scenario_meets_its_floors[unmeasured-overload]`, with 132 such skips, and
-the schedules `random-10539` and `random-13959`. Each is an expected failure if it breaks this rule and no other.
+**Wrong guess.** We had blamed replaced edge channels for the missing stripes. They explain 1 of the 33.
+
+**Test.** `DeliveredStripesTest`, and `test_scenario_meets_its_floors[unmeasured-overload]`, which had 132 such skips.

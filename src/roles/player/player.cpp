@@ -266,14 +266,7 @@ class PlayerImpl final : public Player {
         timeline_.handle_edge_stripe(now, retired, packet);
     }
     if (!lease_.is_active()) return;
-    const auto received = fog_.get_retired_sources().receive_packet(now, packet);
-    if (!received) return;
-    for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
-      if (subscription != nullptr &&
-          subscription->get_stream().get_track_id() == received->stripe.header.track_id) {
-        subscription->get_assembler().add_stripe(now, received->stripe, received->node_id);
-      }
-    }
+    timeline_.handle_retired_stripe(now, packet);
   }
 
   void replay_held_stripes(TimePoint now) {

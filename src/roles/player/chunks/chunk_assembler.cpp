@@ -54,9 +54,7 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
   }
   const TimePoint reference_time = std::min(now, chunk.reference_time);
 
-  const bool is_trusted = !sender || chunk.audit_state != AuditState::abandoned;
-  if (!chunk.header && is_trusted &&
-      chunk.stripes.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
+  if (!chunk.header && chunk.add_stripe(stripe.header.stripe_index, stripe.data, sender) &&
       chunk.stripes.get_count() >= data_stripe_count && is_started()) {
     const Duration lag = now - reference_time;
     min_completion_lag_ = std::min(
@@ -97,7 +95,14 @@ void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
 
 std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& reply) {
   if (reply.track_id != stream_.get_track_id()) return {};
+  std::vector<std::uint64_t> node_ids = remove_corrupt_stripes(reply);
+  for (const std::uint64_t node_id : node_ids) search_.add_corrupt_node(node_id);
+  return node_ids;
+}
+
+std::vector<std::uint64_t> ChunkAssembler::remove_corrupt_stripes(const AuditReply& reply) {
   const auto entry = chunks_.find(reply.sequence);
+  if (entry != chunks_.end()) (void)entry->second.suspect_stripes.remove_corrupt(reply);
   const auto evidence = unaudited_stripes_.extract(reply.sequence);
   if (entry == chunks_.end() || !entry->second.needs_audit()) {
     return evidence ? evidence.mapped().remove_corrupt(reply) : std::vector<std::uint64_t>{};
@@ -115,6 +120,7 @@ std::vector<std::uint64_t> ChunkAssembler::handle_audit_reply(const AuditReply& 
 
 void ChunkAssembler::abandon_audit(SequenceNumber sequence, PendingChunk& chunk) {
   chunk.audit_state = AuditState::abandoned;
+  chunk.suspect_stripes.copy_all_stripes(chunk.stripes);
   chunk.stripes.remove_fog_stripes();
   if (chunk.stripes.get_count() >= data_stripe_count) verify_pending(sequence, chunk);
   if (!chunk.needs_audit()) return;
@@ -255,25 +261,39 @@ void ChunkAssembler::set_reference_time(TimePoint now, SequenceNumber sequence) 
 void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk) {
   if (chunk.needs_audit()) return;
   chunk.sealed_chunk.swap(get_spare_buffer());
-  if (chunk.stripes.decode_chunk(chunk.sealed_chunk)) {
-    const std::optional<ChunkHeader> header = parse_chunk_header(chunk.sealed_chunk);
-    if (header && header->sequence == sequence && header->track_id == stream_.get_track_id() &&
-        hooks_.verify_chunk(chunk.sealed_chunk,
-                            hooks_.trusted_keys != nullptr
-                                ? hooks_.trusted_keys->get_chunk_key(header->key_id)
-                                : cluster_.origin_public_key)) {
-      chunk.header = header;
-      stream_.add_verified_chunk(*header);
-      cancel_requests(sequence, chunk);
-      return;
-    }
-  }
+  if (verify_stripes(sequence, chunk)) return;
   ++corrupt_count_;
   chunk.audit_state = AuditState::pending;
   unaudited_stripes_[sequence] = chunk.stripes;
   if (unaudited_stripes_.size() > max_unaudited_count) {
     unaudited_stripes_.erase(unaudited_stripes_.begin());
   }
+}
+
+bool ChunkAssembler::verify_stripes(SequenceNumber sequence, PendingChunk& chunk) {
+  if (!chunk.stripes.decode_chunk(chunk.sealed_chunk)) return false;
+  const std::optional<ChunkHeader> header = parse_chunk_header(chunk.sealed_chunk);
+  if (!header || header->sequence != sequence || header->track_id != stream_.get_track_id() ||
+      !hooks_.verify_chunk(chunk.sealed_chunk,
+                           hooks_.trusted_keys != nullptr
+                               ? hooks_.trusted_keys->get_chunk_key(header->key_id)
+                               : cluster_.origin_public_key)) {
+    return false;
+  }
+  chunk.header = header;
+  stream_.add_verified_chunk(*header);
+  cancel_requests(sequence, chunk);
+  return true;
+}
+
+bool ChunkAssembler::recover_chunk(SequenceNumber sequence, PendingChunk& chunk) {
+  if (chunk.header || !chunk.was_corrupt()) return false;
+  chunk.stripes.copy_all_stripes(chunk.suspect_stripes);
+  search_.search_subsets(std::exchange(chunk.stripes, {}), [&](const StripeBuffer& subset) {
+    chunk.stripes = subset;
+    return verify_stripes(sequence, chunk);
+  });
+  return chunk.header.has_value();
 }
 
 bool ChunkAssembler::release_next(TimePoint now) {
@@ -291,6 +311,7 @@ bool ChunkAssembler::release_next(TimePoint now) {
     log_.set_start(entry->first.get_next());
   } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
     if (!is_past_deadline(now, entry)) return false;
+    if (recover_chunk(entry->first, chunk)) return true;
     const bool was_refused = chunk.was_refused || chunk.evidence == SkipEvidence::refused;
     skip_next(chunk.was_corrupt() ? SkipReason::corrupt
               : was_refused       ? SkipReason::refused

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "roles/player/chunks/release_log.h"
+#include "roles/player/chunks/stripe_search.h"
 #include "roles/player/player.h"
 #include "wire/stripe_packet.h"
 
@@ -32,7 +33,7 @@ class ChunkAssembler {
                           TimePoint announcement_time = infinite_future);
   // Returns the fog nodes that sent corrupt stripes.
   [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
-  // Gives up the pending audit of `chunk`, and every stripe from fog nodes with it.
+  // Gives up the pending audit of `chunk`, and moves the fog nodes' stripes to suspect_stripes.
   void abandon_audit(SequenceNumber sequence, PendingChunk& chunk);
   void start_playback(TimePoint now, SequenceNumber start_sequence);
   // Waits for another start. Requires !has_released().
@@ -112,6 +113,12 @@ class ChunkAssembler {
   [[nodiscard]] Duration get_reference_wait() const;
   void set_reference_time(TimePoint now, SequenceNumber sequence);
   void verify_pending(SequenceNumber sequence, PendingChunk& chunk);
+  // Returns true, and sets chunk.header, if the first 20 stripes rebuild the chunk.
+  [[nodiscard]] bool verify_stripes(SequenceNumber sequence, PendingChunk& chunk);
+  // Returns the fog nodes that sent them.
+  [[nodiscard]] std::vector<std::uint64_t> remove_corrupt_stripes(const AuditReply& reply);
+  // The last attempt before the skip of a corrupt chunk. Returns true if it has set chunk.header.
+  [[nodiscard]] bool recover_chunk(SequenceNumber sequence, PendingChunk& chunk);
   // Each returns false if the player must wait.
   [[nodiscard]] bool release_next(TimePoint now);
   [[nodiscard]] bool cross_epoch(TimePoint now);
@@ -134,6 +141,7 @@ class ChunkAssembler {
   // Of the latest failed verifications. An audit's reply may come after its chunk has been
   // replaced.
   std::map<SequenceNumber, StripeBuffer> unaudited_stripes_;
+  StripeSearch search_;
   std::vector<ChunkMap::node_type> unused_nodes_;  // Keep their buffers.
   std::array<ReleasedChunk, 32> released_chunks_{};
   std::vector<RepairCancellation> cancellations_;

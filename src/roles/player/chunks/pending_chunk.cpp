@@ -24,6 +24,17 @@ bool StripeBuffer::add_stripe(std::uint8_t index, ByteView data, StripeSender se
   return true;
 }
 
+void StripeBuffer::copy_stripes(const StripeBuffer& source, StripeSender sender) {
+  for (const Entry& entry : source.entries_) {
+    if (entry.sender == sender) add_stripe(entry.index, source.get_data(entry), sender);
+  }
+}
+
+void StripeBuffer::copy_all_stripes(const StripeBuffer& source) {
+  for (const Entry& entry : source.entries_)
+    add_stripe(entry.index, source.get_data(entry), entry.sender);
+}
+
 bool StripeBuffer::decode_chunk(Bytes& sealed_chunk) const {
   std::array<IndexedStripe, data_stripe_count> stripes{};
   const std::size_t size = entries_.front().size;
@@ -70,6 +81,15 @@ void StripeBuffer::clear_stripes() {
   indices_.reset();
   entries_.clear();
   data_.clear();
+}
+
+std::vector<std::uint64_t> StripeBuffer::list_fog_nodes() const {
+  std::vector<std::uint64_t> node_ids;
+  for (const Entry& entry : entries_) {
+    if (entry.sender && std::ranges::count(node_ids, *entry.sender) == 0)
+      node_ids.push_back(*entry.sender);
+  }
+  return node_ids;
 }
 
 std::size_t StripeBuffer::get_fog_count() const {

@@ -34,6 +34,9 @@ class StripeBuffer {
  public:
   // Returns false, with no effect, for a duplicate.
   bool add_stripe(std::uint8_t index, ByteView data, StripeSender sender);
+  // Adds the stripes that `sender` has contributed to `source`.
+  void copy_stripes(const StripeBuffer& source, StripeSender sender);
+  void copy_all_stripes(const StripeBuffer& source);
   // Rebuilds the sealed chunk from the first 20 stripes. Returns false if their sizes differ.
   [[nodiscard]] bool decode_chunk(Bytes& sealed_chunk) const;
   [[nodiscard]] AuditRequest make_audit_request(SequenceNumber sequence) const;
@@ -44,6 +47,7 @@ class StripeBuffer {
 
   [[nodiscard]] const StripeSet& get_indices() const { return indices_; }
   [[nodiscard]] std::size_t get_count() const { return entries_.size(); }
+  [[nodiscard]] std::vector<std::uint64_t> list_fog_nodes() const;
   // How many of the first 20 stripes came from fog nodes.
   [[nodiscard]] std::size_t get_fog_count() const;
 
@@ -95,7 +99,7 @@ enum class AuditState : std::uint8_t {
   none,
   pending,    // Verification has failed, and an edge must name the corrupt stripes.
   complete,   // They have been removed.
-  abandoned,  // No time was left for it, so only edges' stripes are used.
+  abandoned,  // No time was left for it, so all stripes are requested from edges.
 };
 
 // What DeadlineGuard had done for a chunk when it was skipped. The first three are the reasons for
@@ -126,6 +130,9 @@ struct PendingChunk {
   StripeSender first_fog_node;
 
   StripeBuffer stripes;
+  // Fog stripes with a duplicate index, and all after an abandoned audit. No request relies on
+  // them.
+  StripeBuffer suspect_stripes;
   std::optional<ChunkHeader> header;  // Set once verified.
   Bytes sealed_chunk;
   AuditState audit_state = AuditState::none;
@@ -147,6 +154,13 @@ struct PendingChunk {
     StripeMask mask = 0;
     for (const OutstandingRepair& repair : repairs) mask |= repair.mask;
     return mask;
+  }
+  // Returns true if `stripes` has gained the stripe.
+  bool add_stripe(std::uint8_t index, ByteView data, StripeSender sender) {
+    const bool is_trusted = !sender || audit_state != AuditState::abandoned;
+    if (is_trusted && stripes.add_stripe(index, data, sender)) return true;
+    if (sender) suspect_stripes.add_stripe(index, data, sender);
+    return false;
   }
   void add_request(TimePoint now, std::size_t edge_index, StripeMask mask, Duration timeout) {
     repairs.push_back({.edge_index = edge_index, .mask = mask, .expiry_time = now + timeout});

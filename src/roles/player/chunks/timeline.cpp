@@ -7,6 +7,7 @@ namespace {
 
 // Without an answer of an edge for this long, held skips count as chunks of the match.
 constexpr Duration skip_hold_timeout = 5s;
+constexpr std::size_t max_left_stripe_count = 1024;
 
 void add_counters(PlaybackCounters& total, const PlaybackCounters& counters) {
   for (const auto member :
@@ -54,6 +55,10 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   get_assembler().set_paused(true);
   get_current().get_start().record_switch(receive_time, offer.status.start_sequence);
   get_current().handle_status(receive_time, offer.status, rtt);
+  for (const LeftStripe& stripe : left_stripes_) {
+    if (stripe.header.track_id == offer.status.track_id)
+      get_assembler().add_stripe(now, {stripe.header, stripe.data}, stripe.node_id);
+  }
   finish_previous(now);
 }
 
@@ -76,6 +81,19 @@ std::optional<Stripe> Timeline::handle_edge_stripe(TimePoint now, EdgeConnection
       track.discarded_sequence = std::max(track.discarded_sequence, stripe->header.sequence);
   }
   return get_current().handle_edge_stripe(now, edge, packet);
+}
+
+void Timeline::handle_retired_stripe(TimePoint now, const StripePacket& packet) {
+  const auto received = fog_.get_retired_sources().receive_packet(now, packet);
+  if (!received) return;
+  const auto& [header, data] = received->stripe;
+  if (header.track_id != get_stream().get_track_id() &&
+      left_stripes_.size() < max_left_stripe_count)
+    left_stripes_.push_back({now, header, {data.begin(), data.end()}, received->node_id});
+  for (Subscription* subscription : {find_previous(), &get_current()}) {
+    if (subscription != nullptr && subscription->get_stream().get_track_id() == header.track_id)
+      subscription->get_assembler().add_stripe(now, received->stripe, received->node_id);
+  }
 }
 
 SequenceNumber Timeline::get_discarded_sequence(TrackId track_id) const {
@@ -119,6 +137,9 @@ void Timeline::forget_repairs() {
 }
 
 void Timeline::run_tick(TimePoint now) {
+  std::erase_if(left_stripes_, [&](const LeftStripe& stripe) {
+    return now - stripe.receive_time > cluster_.settings.playout_deadline;
+  });
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
   report_held_skips(get_stream().get_match_sequence());

@@ -29,6 +29,8 @@ class Timeline final : PlayerOutput {
   // Returns the stripe, if `packet` completes one of the current track.
   std::optional<Stripe> handle_edge_stripe(TimePoint now, EdgeConnection& edge,
                                            const StripePacket& packet);
+  // Ignores `packet` unless it is of an ended fog subscription.
+  void handle_retired_stripe(TimePoint now, const StripePacket& packet);
   // No chunk of the current track from `end_sequence` on is played or logged after this call.
   void set_match_end(TimePoint now, SequenceNumber end_sequence);
   // Requires set_match_end.
@@ -74,6 +76,14 @@ class Timeline final : PlayerOutput {
     SequenceNumber discarded_sequence;
   };
 
+  // A fog node's stripe of a track that the player has left, and may return to.
+  struct LeftStripe {
+    TimePoint receive_time;
+    StripeHeader header;
+    Bytes data;
+    std::uint64_t node_id = 0;
+  };
+
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;
@@ -89,6 +99,7 @@ class Timeline final : PlayerOutput {
   Segment previous_;
   Segment current_;
   std::map<TrackId, LeftTrack> left_tracks_;
+  std::vector<LeftStripe> left_stripes_;
   FogSources fog_;                                   // They serve the current subscription.
   std::map<SequenceNumber, SkipReason> held_skips_;  // Of the current subscription.
   TimePoint hold_end_time_ = TimePoint::max();

@@ -69,8 +69,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   if (id == session_ids_.end()) return history_.handle_stray_stripe(now, packet.header.session_id);
   FogSource& source = sources_[static_cast<std::size_t>(id - session_ids_.begin())];
   if (packet.header.stripe_index != source.grant.ticket.stripe_index) return;
-  if (source.state != SourceState::live || !source.has_delivered)
-    source.receiver.add_reference(stream_->get_latest_sequence());
+  add_references(source);
   const std::optional<Stripe> stripe = source.receiver.receive_packet(packet, source.grant.key);
   if (!stripe) return;
 
@@ -91,6 +90,13 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
   source.tracker.add_arrival(now, stripe->header, reference_time, stream_->get_chunk_interval());
   if (source.grant.replaced_node_id) end_replaced_source(source);
   if (source.state != SourceState::live) set_state(now, source, SourceState::live);
+}
+
+// A node may retransmit a chunk of an earlier epoch, and may have missed a new epoch's long
+// headers.
+void FogSources::add_references(FogSource& source) const {
+  source.receiver.add_reference(assembler_->get_next_sequence());
+  source.receiver.add_reference(stream_->get_confirmed_sequence());
 }
 
 void FogSources::handle_status_packet(TimePoint now, const Address& address, ByteView datagram) {
@@ -296,6 +302,7 @@ void FogSources::leave_all(TimePoint now) {
 }
 
 void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAssembler& assembler) {
+  for (FogSource& source : sources_) add_references(source);
   stream_ = &stream;
   assembler_ = &assembler;
   for (std::size_t index = sources_.size(); index-- > 0;) {
@@ -469,7 +476,7 @@ void FogSources::mark_ending(FogSource& source, bool is_tolerated) {
 void FogSources::remove_source(TimePoint now, std::size_t index) {
   history_.record_removal(sources_[index]);
   if (sources_[index].grant.ticket.track_id == stream_->get_track_id())
-    sources_[index].receiver.add_reference(stream_->get_latest_sequence());
+    add_references(sources_[index]);
   retired_sources_.add_source(now, std::move(sources_[index]));
   sources_.erase(sources_.begin() + static_cast<std::ptrdiff_t>(index));
   session_ids_.erase(session_ids_.begin() + static_cast<std::ptrdiff_t>(index));

@@ -76,6 +76,7 @@ class FogSources {
  private:
   void send_update(TimePoint now, FogSource& source, SubscriptionUpdate update = {});
   void set_state(TimePoint now, FogSource& source, SourceState state);
+  void add_references(FogSource& source) const;
   void record_answer(FogSource& source);
   void end_replaced_source(FogSource& replacement);
   void mark_ending(FogSource& source, bool is_tolerated);

@@ -22,7 +22,16 @@ class RetiredSources {
                                                             const StripePacket& packet);
 
  private:
-  std::vector<FogSource> sources_;  // By state_time, which is the time of the retirement.
+  struct Source {
+    std::uint8_t session_id = 0;
+    std::uint8_t stripe_index = 0;
+    std::uint64_t node_id = 0;
+    TimePoint use_time;  // Of the retirement, or of the latest stripe.
+    Key128 key{};
+    StripeReceiver receiver;
+  };
+
+  std::vector<Source> sources_;  // In the order of their retirement.
 };
 
 }  // namespace fogrelay::player
