@@ -26,7 +26,7 @@ The violations are `no_second_edge_asked` and `join_overtook_lowered_player`. Th
 viewers on slow lines, as [before](../national-match-day.md#slow-lines), and this change does nothing for them. With all
 of these admission fixes, `final.toml` carries 3,628 and `match-day.toml` 3,995, without a violation (seed 1).
 
-A starved player, a lowered one that its edge cannot restore, and a lasting saturation while over 1% skip still stop all
+A starved player [in a nearly full cluster](starved-viewer-stops-all-joins.md), a lowered one that its edge cannot restore, and a lasting saturation while over 1% skip still stop all
 edges. The checker's rules `join_overtook_lowered_player` and `admitted_during_overload` concern the whole cluster, so
 they require it. Pacing the catch-up of joins below 90% was considered, but raises at one keyframe cause the same burst.
 

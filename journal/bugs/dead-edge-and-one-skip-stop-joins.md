@@ -13,7 +13,4 @@ relay that. A silent neighbor is suspected only if its last report was delayed.
 **Cost.** An edge of version 0.2.0 does not report itself so. If it is partitioned and cannot measure its saturation,
 newer edges go on admitting.
 
-A starved viewer still stops the joins at all edges. That is intended: referrals can send it to any edge, and
-`join_overtook_lowered_player` concerns the whole cluster.
-
 **Test.** `HeadroomExchangeTest.ADeadNeighborAndOneSkippingViewerAreNoOverload`.

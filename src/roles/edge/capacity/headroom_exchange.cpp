@@ -17,14 +17,22 @@ constexpr Duration max_suspect_silence = 10s;
 // queue instead. Among hundreds of sites some report is always delayed, so others do not count.
 constexpr std::uint32_t min_measuring_feed_count = 20;
 constexpr Duration saturated_queue_delay = 40ms;
+// The burst of each chunk delays some reports on a slow link, even at half of its capacity.
+constexpr int min_lasting_delay_count = 4;
+constexpr double min_spare_share = 0.1;  // Of all edges' capacity. Less may be an estimation error.
 
 double get_headroom(const HeadroomReport& report) {
   return report.capacity.get_bytes_per_second() - report.committed_rate.get_bytes_per_second();
 }
 
-// True if the edge owes its players more than it can give them itself.
-bool lacks_capacity(const HeadroomReport& report) {
-  return report.has_starved_players ||
+double get_spare_rate(const HeadroomReport& report) {
+  return get_headroom(report) - min_spare_share * report.capacity.get_bytes_per_second();
+}
+
+// True if joins at other edges could take what the edge owes its players. With `spare_rate`, the
+// cluster's sum of get_spare_rate, the deficit shares keep enough for its starved players.
+bool lacks_capacity(const HeadroomReport& report, double spare_rate) {
+  return (report.has_starved_players && spare_rate <= 0) ||
          (report.audience && report.audience->lowered_count > report.audience->covered_count);
 }
 
@@ -56,8 +64,9 @@ bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, Byt
   if (const auto* report = message ? std::get_if<HeadroomReport>(&*message) : nullptr) {
     neighbor->report = *report;
     neighbor->report_time = now;
-    neighbor->queue_delay =
+    const Duration queue_delay =
         neighbor->rtt_baseline.add_sample(now, now.time_since_epoch() - report->request_time);
+    neighbor->delayed_count = queue_delay > saturated_queue_delay ? neighbor->delayed_count + 1 : 0;
   }
   return message.has_value();
 }
@@ -65,6 +74,7 @@ bool HeadroomExchange::handle_datagram(TimePoint now, const Address& source, Byt
 void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
   report.request_time = now.time_since_epoch();
   reported_surplus_ = std::max(0.0, get_headroom(report));
+  reported_spare_rate_ = get_spare_rate(report);
   for (Neighbor& neighbor : neighbors_) {
     if (neighbors_.update_address(now, neighbor)) neighbor.rtt_baseline = {};
     neighbor.send_request(now, report);
@@ -73,7 +83,8 @@ void HeadroomExchange::send_reports(TimePoint now, HeadroomReport report) {
 
 void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_report,
                                        OverloadDetector& detector, bool are_origins_silent) const {
-  if (lacks_capacity(own_report) && neighbors_.size() < other_site_ids_.size()) {
+  if (neighbors_.size() < other_site_ids_.size() &&
+      lacks_capacity(own_report, estimate_spare_rate(now))) {
     detector.record_starvation(now);
   }
   double skipping_count = own_report.skipping_count;
@@ -87,11 +98,12 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
     ++(silence > min_suspect_silence ? silent_count : current_count);
     if (silence > min_suspect_silence) {
       // A queue that drops reports has delayed them first, unlike a crash.
-      if (neighbor.queue_delay > saturated_queue_delay) detector.record_suspicion(now);
-    } else if (neighbor.queue_delay > saturated_queue_delay &&
+      if (neighbor.delayed_count > 0) detector.record_suspicion(now);
+    } else if (neighbor.delayed_count > 0 &&
                std::min(own_report.feed_count, neighbor.report.feed_count) <
                    min_measuring_feed_count) {
-      detector.record_saturation(now);
+      detector.record_burst(now);
+      if (neighbor.delayed_count >= min_lasting_delay_count) detector.record_saturation(now);
     }
     detector.merge_report(neighbor.report_time, neighbor.report);
     skipping_count += neighbor.report.skipping_count;
@@ -126,6 +138,10 @@ double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_valu
   }
   return sum * static_cast<double>(other_site_ids_.size()) /
          static_cast<double>(std::max<std::size_t>(neighbors_.size(), 1));
+}
+
+double HeadroomExchange::estimate_spare_rate(TimePoint now) const {
+  return reported_spare_rate_ + estimate_sum(now, get_spare_rate);
 }
 
 RemoteAudience HeadroomExchange::estimate_audience(TimePoint now) const {
@@ -212,8 +228,10 @@ bool HeadroomExchange::has_starved_players(TimePoint now) const {
 }
 
 bool HeadroomExchange::has_uncovered_players(TimePoint now) const {
+  const double spare_rate = estimate_spare_rate(now);
   return std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
-    return lacks_capacity(neighbor.report) && now - neighbor.report_time <= report_lifetime;
+    return lacks_capacity(neighbor.report, spare_rate) &&
+           now - neighbor.report_time <= report_lifetime;
   });
 }
 

@@ -40,7 +40,8 @@ class HeadroomExchange {
   [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;
   [[nodiscard]] RemoteAudience estimate_audience(TimePoint now) const;
   [[nodiscard]] bool has_starved_players(TimePoint now) const;
-  // True if a neighbor has starved players, or lowered ones that it cannot restore by itself.
+  // True if a neighbor has lowered players that it cannot restore by itself, or starved ones while
+  // the cluster is nearly full.
   [[nodiscard]] bool has_uncovered_players(TimePoint now) const;
   [[nodiscard]] bool has_silent_neighbor(TimePoint now) const;
   // A random neighbor that could send one more stream.
@@ -59,9 +60,12 @@ class HeadroomExchange {
     HeadroomReport report;
     TimePoint report_time = infinite_past;
     DelayBaseline rtt_baseline;
-    Duration queue_delay{};  // Of the last round trip, which passes both edges' egress queues.
+    // The latest consecutive round trips that have waited in either edge's egress queue.
+    int delayed_count = 0;
   };
 
+  // The headroom of all edges, less an allowance for its error.
+  [[nodiscard]] double estimate_spare_rate(TimePoint now) const;
   // A random one among those whose current report satisfies `is_match`, or nullptr.
   [[nodiscard]] const Neighbor* find_neighbor(TimePoint now, Random& random,
                                               bool (*is_match)(const HeadroomReport&)) const;
@@ -70,6 +74,7 @@ class HeadroomExchange {
   PeerSet<Neighbor> neighbors_;
   std::vector<std::uint32_t> other_site_ids_;
   double reported_surplus_ = 0;
+  double reported_spare_rate_ = 0;
 };
 
 }  // namespace fogrelay::edge

@@ -132,6 +132,16 @@ TEST_F(HeadroomExchangeTest, CountsADelayedReportAsSaturationOnlyIfEitherEdgeHas
   EXPECT_FALSE(is_saturated(400, 400));
 }
 
+TEST_F(HeadroomExchangeTest, ImpairedPlayersStopJoinsOnlyWithConsecutiveDelayedReports) {
+  edges[1].report = {.player_count = 100, .skipping_count = 5, .impaired_count = 5};
+  for (int report_index = 0; report_index < 9; ++report_index) {
+    exchange_reports(0, report_index % 4 == 0 ? 0ms : 60ms);
+    EXPECT_FALSE(is_overloaded()) << "report_index=" << report_index;
+  }
+  for (int report_index = 0; report_index < 4; ++report_index) exchange_reports(0, 60ms);
+  EXPECT_TRUE(is_overloaded());
+}
+
 TEST_F(HeadroomExchangeTest, CountsASilentNeighborAsSaturatedUntilItIsPresumedDead) {
   edges[1].report = {.player_count = 10, .skipping_count = 5};
   exchange_reports();
@@ -284,6 +294,22 @@ TEST_F(CountryTest, AllEdgesKnowOfOneEdgesStarvedPlayersWhileItHasAny) {
   EXPECT_EQ(run_for(3s), site_count);
   edges[7].report.has_starved_players = false;
   EXPECT_EQ(run_for(2s), 0);
+}
+
+TEST_F(CountryTest, StarvedPlayerStopsOtherEdgesOnlyIfTheClusterIsNearlyFull) {
+  const auto set_utilization = [&](std::uint64_t percentage) {
+    for (RelayingEdge& edge : edges) {
+      edge.report.capacity = Bitrate{100'000'000};
+      edge.report.committed_rate = Bitrate{percentage * 1'000'000};
+    }
+    run_for(1s);
+  };
+  set_utilization(50);
+  edges[7].report.has_starved_players = true;
+  EXPECT_EQ(run_for(1s), 0);
+  for (const RelayingEdge& edge : edges) EXPECT_FALSE(edge.exchange.has_uncovered_players(now));
+  set_utilization(95);
+  EXPECT_EQ(run_for(1s), site_count);
 }
 
 TEST_F(CountryTest, NoEdgeAdmitsWhileOneCannotRestoreALoweredPlayer) {
