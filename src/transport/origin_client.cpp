@@ -103,6 +103,11 @@ std::size_t OriginClient::count_downloads_before(TimePoint time) const {
   }));
 }
 
+bool OriginClient::is_downloading(ChunkId chunk_id) const {
+  const auto entry = downloads_.find(chunk_id);
+  return entry != downloads_.end() && !entry->second.is_unavailable;
+}
+
 std::size_t OriginClient::get_download_count(TrackId track_id) const {
   return static_cast<std::size_t>(std::distance(downloads_.lower_bound({track_id, {}}),
                                                 downloads_.upper_bound({track_id, {UINT64_MAX}})));

@@ -86,6 +86,8 @@ class OriginClient {
 
   // Downloads that started before `time`, apart from those that every responsive origin refused.
   [[nodiscard]] std::size_t count_downloads_before(TimePoint time) const;
+  // False if every responsive origin has refused the chunk.
+  [[nodiscard]] bool is_downloading(ChunkId chunk_id) const;
   [[nodiscard]] std::size_t get_download_count(TrackId track_id) const;
   [[nodiscard]] const std::vector<OriginLink>& get_links() const { return links_; }
   [[nodiscard]] EpochClocks& get_clocks() { return clocks_; }

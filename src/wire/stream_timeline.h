@@ -53,10 +53,17 @@ struct TimelineCursor {
   Duration time_offset{};  // The timeline's time minus the wall time.
 };
 
+// The newest chunk of a track that an origin has sealed during a match, as opposed to a break.
+struct LastMatchChunk {
+  std::uint32_t match_serial = 0;  // MatchId::serial.
+  SequenceNumber sequence;
+};
+
 // The part of an OriginStatus that only packagers get.
 struct TimelineStatus {
   Duration wall_time{};                 // When the status was sent.
   std::vector<TimelinePeriod> periods;  // The latest of the track, oldest first.
+  std::optional<LastMatchChunk> last_match_chunk;
 };
 
 }  // namespace fogrelay::inline wire

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "transport/origin_client.h"
 #include "wire/coding/chunk.h"
 #include "wire/trusted_keys.h"
 
@@ -37,6 +38,14 @@ class ChunkSequencer {
   // True while the first chunk waits for its predecessors.
   [[nodiscard]] bool is_starting() const {
     return !released_sequence_.is_set() && !chunks_.empty();
+  }
+
+  // The predecessor of the next chunk, if it is missing.
+  [[nodiscard]] std::optional<ChunkId> find_missing_predecessor() const {
+    if (chunks_.empty()) return std::nullopt;
+    const ChunkHeader& header = chunks_.begin()->second.header;
+    if (header.predecessor <= released_sequence_) return std::nullopt;
+    return ChunkId{header.track_id, header.predecessor};
   }
 
   [[nodiscard]] std::optional<SequencedChunk> release_chunk(TimePoint now) {

@@ -113,7 +113,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
       if (round_trip < leader_timeout) {
         origin_clock_offset_ = status.timeline->wall_time + round_trip / 2 - now.time_since_epoch();
       }
-      server_.add_periods(status.track_id, status.timeline->periods);
+      server_.update_timeline(status.track_id, *status.timeline);
       if (!status.timeline->periods.empty()) periods_[status.track_id] = status.timeline->periods;
     }
     if (!is_leader && now - leader_time_ < leader_timeout) return;
@@ -122,9 +122,18 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     package_chunks(now, sequencer);
   }
 
+  // A skip would make the following audio differ from that of other packagers, so no deadline
+  // applies while an origin can still supply the predecessor.
+  [[nodiscard]] std::optional<SequencedChunk> release_chunk(TimePoint now,
+                                                            ChunkSequencer& sequencer) const {
+    const std::optional<ChunkId> predecessor = sequencer.find_missing_predecessor();
+    if (predecessor && follower_.is_downloading(*predecessor)) return std::nullopt;
+    return sequencer.release_chunk(now);
+  }
+
   void package_chunks(TimePoint now, ChunkSequencer& sequencer) {
     sequencer.confirm_controls(control_time_);
-    while (const std::optional<SequencedChunk> chunk = sequencer.release_chunk(now)) {
+    while (const std::optional<SequencedChunk> chunk = release_chunk(now, sequencer)) {
       const ChunkHeader& header = chunk->header;
       const ContentKey key = config_.keys->derive_content_key(header.track_id, header.key_id);
       const std::optional<ChunkContent> content = open_chunk(chunk->sealed_chunk, key, buffer_);

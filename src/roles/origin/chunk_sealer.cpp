@@ -30,6 +30,9 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
       draft.sequence.get_index() == 0 ? 0us : draft.first_byte_time - first_byte_time_;
   first_byte_time_ = draft.first_byte_time;
   header.key_id = rotate_key(now, header.track_id);
+  if (const std::uint32_t serial = get_current_match(header.track_id).serial; serial % 2 == 0) {
+    last_match_chunk_ = {serial, header.sequence};
+  }
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
   header.is_discontinuity = draft.is_discontinuity;

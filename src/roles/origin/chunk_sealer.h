@@ -3,6 +3,7 @@
 
 #include "roles/origin/chunker.h"
 #include "roles/origin/packing_monitor.h"
+#include "wire/stream_timeline.h"
 
 namespace fogrelay::origin {
 
@@ -19,6 +20,9 @@ class ChunkSealer {
   // the unpacked rates.
   [[nodiscard]] Bytes seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header);
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const { return packing_monitor_; }
+  [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
+    return last_match_chunk_;
+  }
 
  private:
   [[nodiscard]] MatchId get_current_match(TrackId track_id) const;
@@ -31,6 +35,7 @@ class ChunkSealer {
   TimePoint key_start_time_;
   std::optional<MatchId> match_;  // Whose viewers have key_id_ and its successor, if known.
   TimePoint first_byte_time_;     // Of the previous draft.
+  std::optional<LastMatchChunk> last_match_chunk_;
   PackingMonitor packing_monitor_;
 };
 

@@ -523,6 +523,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     TimelineStatus status{.wall_time = config_.get_wall_time(now)};
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
       status.periods = publisher->get_timeline().list_periods(track_id);
+      status.last_match_chunk = publisher->get_last_match_chunk();
     }
     return status;
   }

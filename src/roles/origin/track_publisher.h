@@ -48,6 +48,9 @@ class TrackPublisher {
   [[nodiscard]] SequenceNumber get_chain_end() const;
   // This term's newest chunk. Not set if there is none.
   [[nodiscard]] SequenceNumber get_sealed_sequence() const;
+  [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
+    return sealer_.get_last_match_chunk();
+  }
   [[nodiscard]] TimelineSequencer& get_timeline() const { return services_.timeline; }
   [[nodiscard]] TrackInput& get_input() { return input_; }
   [[nodiscard]] const TrackInput& get_input() const { return input_; }

@@ -107,7 +107,8 @@ BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
 BOOST_DESCRIBE_STRUCT(TimelineCursor, (), (discontinuity_sequence, next_segment_index, time_offset))
-BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods))
+BOOST_DESCRIBE_STRUCT(LastMatchChunk, (), (match_serial, sequence))
+BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods, last_match_chunk))
 BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)

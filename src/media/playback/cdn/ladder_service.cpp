@@ -12,16 +12,26 @@ std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id
 
 }  // namespace
 
-void LadderService::add_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods) {
-  periods_[track_id] = periods;
-  if (!has_ended()) get_track(track_id).grid.add_periods(periods);
+void LadderService::update_timeline(TrackId track_id, const TimelineStatus& status) {
+  timelines_[track_id] = status;
+  get_track(track_id).grid.add_periods(status.periods);
+}
+
+// An origin knows only of the chunks of its own epoch whether they belong to the match.
+bool LadderService::extends_ended_match(const PlayedChunk& chunk) {
+  const std::optional<LastMatchChunk>& last_chunk = timelines_[chunk.track_id].last_match_chunk;
+  return last_chunk && last_chunk->match_serial + 1 == match_.value().serial &&
+         chunk.sequence.get_epoch() == last_chunk->sequence.get_epoch() &&
+         chunk.sequence <= last_chunk->sequence &&
+         !get_track(chunk.track_id).service.get_playlist().has_ended();
 }
 
 void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
                               bool can_change_match) {
   const TrackId track_id = chunk.get_view().track_id;
   const Duration origin_wall_time = wall_time - chunk.get_view().delay;
-  if (has_ended() || origin_wall_time < min_start_wall_time_) return;
+  if (origin_wall_time < min_start_wall_time_) return;
+  if (has_ended() && !extends_ended_match(chunk.get_view())) return;
   if (can_change_match && origin_wall_time < max_start_wall_time_) {
     get_track(track_id).service.reject_blocked_requests(get_unavailable_response());
     tracks_.erase(get_directory(track_id));
@@ -32,6 +42,10 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
     track.grid.hide_segments_before(wall_time - max_history_age);
   }
   track.source.add_chunk(now, wall_time, chunk);
+  if (has_ended() &&
+      chunk.get_view().sequence == timelines_[track_id].last_match_chunk.value().sequence) {
+    track.service.end_playlist(now);
+  }
   track.service.answer_blocked_requests(now);
 }
 
@@ -44,11 +58,8 @@ void LadderService::set_match(TimePoint now, Duration wall_time, const MatchStat
     reject_blocked_requests(get_unavailable_response());
     tracks_.clear();
   }
-  if (!match.has_ended) return;
-  for (auto& [directory, track] : tracks_) {
-    track.service.truncate_segment();
-    track.service.end_playlist(now);
-  }
+  if (!match.has_ended || previous == match) return;
+  for (auto& [directory, track] : tracks_) track.service.end_playlist(now);
 }
 
 void LadderService::reject_blocked_requests(const http::HttpResponse& response) {
@@ -71,7 +82,7 @@ LadderService::Track& LadderService::get_track(TrackId track_id) {
     return format_rendition_reports(directory + name);
   };
   const auto [entry, is_new] = tracks_.try_emplace(directory, format_reports);
-  if (is_new) entry->second.grid.add_periods(periods_[track_id]);
+  if (is_new) entry->second.grid.add_periods(timelines_[track_id].periods);
   return entry->second;
 }
 

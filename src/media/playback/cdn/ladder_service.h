@@ -16,16 +16,17 @@ class LadderService {
   // The multivariant playlist lists these. A track that leaves keeps its resources.
   void set_renditions(std::vector<CatalogTrack> renditions) { renditions_ = std::move(renditions); }
   // A period must be added before the chunk with its first keyframe.
-  void add_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods);
+  void update_timeline(TrackId track_id, const TimelineStatus& status);
   // The chunks of each track must be in order. `wall_time` is the present time since the Unix
   // epoch, on the origin's clock. Without `can_change_match`, the origin has sealed the chunk for
   // the same match as its predecessor.
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
                  bool can_change_match = false);
   void handle_timeout(TimePoint now);  // Call it several times a second.
-  // The end of the match ends the playlists, and later chunks are discarded. The next match starts
-  // with empty playlists, and gets no chunk from before its start. `wall_time` is when the packager
-  // has learned of `match`.
+  // The end of the match ends the playlists, and later chunks are discarded. A packager that starts
+  // in the break takes chunks up to TimelineStatus::last_match_chunk. The next match starts with
+  // empty playlists, and gets no chunk from before its start. `wall_time` is when the packager has
+  // learned of `match`.
   void set_match(TimePoint now, Duration wall_time, const MatchState& match);
   void reject_blocked_requests(const http::HttpResponse& response);
 
@@ -50,6 +51,7 @@ class LadderService {
     HlsService service;
   };
 
+  [[nodiscard]] bool extends_ended_match(const PlayedChunk& chunk);
   [[nodiscard]] Track& get_track(TrackId track_id);
   [[nodiscard]] const HlsService* find_listed_service(const CatalogTrack& rendition) const;
   [[nodiscard]] std::string format_rendition_reports(const std::string& own_directory) const;
@@ -58,7 +60,7 @@ class LadderService {
   // The origin has started the match between these two.
   Duration min_start_wall_time_{};
   Duration max_start_wall_time_{};
-  std::map<TrackId, std::vector<TimelinePeriod>> periods_;  // The latest, for a new Track.
+  std::map<TrackId, TimelineStatus> timelines_;  // The latest.
   std::vector<CatalogTrack> renditions_;
   std::map<std::string, Track, std::less<>> tracks_;  // By directory, with the final slash.
 };

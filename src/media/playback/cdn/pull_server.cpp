@@ -76,9 +76,10 @@ void PullServer::set_matches(Duration wall_time, MatchStates matches) {
   });
 }
 
-void PullServer::add_periods(TrackId track_id, std::vector<TimelinePeriod> periods) {
-  server_.post([this, track_id, periods = std::move(periods)] {
-    if (LadderService* stream = find_track_stream(track_id)) stream->add_periods(track_id, periods);
+void PullServer::update_timeline(TrackId track_id, TimelineStatus status) {
+  server_.post([this, track_id, status = std::move(status)] {
+    if (LadderService* stream = find_track_stream(track_id))
+      stream->update_timeline(track_id, status);
   });
 }
 

@@ -34,7 +34,7 @@ class PullServer {
   void set_keys(KeyRing keys);
   // These three have the preconditions of LadderService.
   void set_matches(Duration wall_time, MatchStates matches);
-  void add_periods(TrackId track_id, std::vector<TimelinePeriod> periods);
+  void update_timeline(TrackId track_id, TimelineStatus status);
   void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
                  bool can_change_match);
   // Also answers the requests that have timed out. Call it several times a second.

@@ -176,6 +176,7 @@ void HlsService::truncate_segment() {
 }
 
 void HlsService::end_playlist(TimePoint now) {
+  truncate_segment();
   playlist_.end_playlist();
   answer_blocked_requests(now);
 }

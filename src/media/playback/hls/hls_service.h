@@ -49,7 +49,7 @@ class HlsService {
   // Publishes the retained frames and ends the segment, which another packager may continue.
   // Requires a grid. Frames can follow only in a new period.
   void truncate_segment();
-  // No frame may follow.
+  // Truncates the segment first. No frame may follow.
   void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.
   void set_admission_wait(std::optional<AdmissionWait> wait) { admission_wait_ = std::move(wait); }

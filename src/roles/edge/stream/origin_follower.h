@@ -46,6 +46,9 @@ class OriginFollower final : private OriginClientListener {
   // True if an origin with a quorum has answered within the last second, and the edge has the
   // chunks that the origins reported within the playout deadline, apart from those still in flight.
   [[nodiscard]] bool is_current(TimePoint now) const;
+  [[nodiscard]] bool is_downloading(ChunkId chunk_id) const {
+    return client_.is_downloading(chunk_id);
+  }
   // When the edge sent the last poll that a leader with no inherited chunk has answered, or the
   // latest chunk reached the origin.
   [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }

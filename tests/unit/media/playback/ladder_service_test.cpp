@@ -131,13 +131,16 @@ class LadderServiceTest : public testing::TestWithParam<int> {
 
   void deliver_chunk(std::size_t packager_index, const LoggedChunk& chunk, bool follows_skip) {
     const PlayedChunk view{
+        .sequence = {static_cast<std::uint64_t>(&chunk - log.data())},
         .payload = chunk.packets,
         .random_access_offset = chunk.is_keyframe ? std::optional(0U) : std::nullopt,
         .delay = get_wall_time() - chunk.wall_time,
         .track_id = chunk.track_id};
     const Duration clock_error = static_cast<int>(packager_index + 1) * 17ms;
     LadderService& packager = packagers.at(packager_index);
-    packager.add_periods(chunk.track_id, origin.list_periods(chunk.track_id));
+    packager.update_timeline(chunk.track_id,
+                             {.periods = origin.list_periods(chunk.track_id),
+                              .last_match_chunk = last_match_chunks[chunk.track_id]});
     packager.add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
                        chunk.can_change_match);
   }
@@ -251,7 +254,8 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   }
 
   origin::TimelineSequencer origin;
-  std::vector<LoggedChunk> log;
+  std::vector<LoggedChunk> log;  // The index is the sequence number.
+  std::map<TrackId, std::optional<LastMatchChunk>> last_match_chunks;
   std::deque<LadderService> packagers;
   std::optional<std::size_t> isolated_index;
   std::array<Encoder, 2> encoders;
@@ -622,6 +626,24 @@ TEST_P(LadderServiceTest, AnAudioPlaylistKeepsItsLanguageIfThePmtReordersThem) {
   }
 }
 
+TEST_P(LadderServiceTest, ARestartedPackagerServesTheEndOfTheMatch) {
+  run_for(20s + 400ms);
+  const MatchState match{.serial = 1, .has_ended = true};
+  packagers[0].set_match(get_time(), get_wall_time(), match);
+  last_match_chunks[{0}] = {.match_serial = 0, .sequence = {log.size() - 2}};
+  run_for(5s);
+  start_packager(match);
+  replay_log(1, 32s);
+  EXPECT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
+  EXPECT_EQ(read_positions("0/", 1), read_positions("0/"));
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+  EXPECT_EQ(request_resource("1/media.m3u8", 1)->response.value().status, 404);
+
+  start_packager({.serial = 3, .has_ended = true});
+  replay_log(2, 32s);
+  EXPECT_EQ(request_resource("0/media.m3u8", 2)->response.value().status, 404);
+}
+
 // The last expectation of each following test is expected to fail.
 
 // journal/bugs/audio-differs-after-packager-loss.md
@@ -636,15 +658,6 @@ TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   run_for(8s);
   ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
-}
-
-// journal/bugs/restarted-packager-lacks-end-of-match.md
-TEST_P(LadderServiceTest, OpenBugARestartedPackagerServesTheEndOfTheMatch) {
-  run_for(20s);
-  start_packager({.serial = 1, .has_ended = true});
-  replay_log(1, 20s);
-  const auto status = request_resource("0/media.m3u8", 1)->response.value().status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "404");
 }
 
 }  // namespace

@@ -1,0 +1,100 @@
+"""A packager fetches what it has missed from the origin's log."""
+
+import re
+import select
+import socket
+import threading
+import time
+
+from cdn import fetch_url, read_pull_secret, start_packager
+from operator_commands import Operator
+from processes import wait_until
+
+CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 1500".split()
+
+
+class OriginProxy(threading.Thread):
+    """Forwards the datagrams of one packager. Later packagers of `cluster` use it as the origin."""
+
+    def __init__(self, cluster):
+        super().__init__()
+        self.socket = socket.socket(type=socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+        self.socket.bind(("127.0.0.1", 0))
+        path = cluster.directory / "packager.toml"
+        address = re.search(r'origins = \["(.*?)"', path.read_text())[1]
+        host, port = address.split(":")
+        self.origin_address = (host, int(port))
+        proxy_address = f"127.0.0.1:{self.socket.getsockname()[1]}"
+        path.write_text(path.read_text().replace(address, proxy_address))
+        self.remaining_datagram_count = float("inf")  # Further datagrams are dropped.
+        self.is_running = True
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        self.is_running = False
+        self.join()
+        self.socket.close()
+
+    def run(self):
+        while self.is_running:
+            if not select.select([self.socket], [], [], 0.1)[0]:
+                continue
+            datagram, source = self.socket.recvfrom(65536)
+            is_request = source != self.origin_address
+            if is_request:
+                packager_address = source
+            if self.remaining_datagram_count > 0:
+                self.remaining_datagram_count -= 1
+                self.socket.sendto(
+                    datagram, self.origin_address if is_request else packager_address
+                )
+
+
+def fetch_resource(cluster, packager, name):
+    header = f"X-Pull-Secret: {read_pull_secret(cluster)}"
+    return fetch_url(f"{packager.url}main/0/{name}", "-H", header).body
+
+
+def list_segments(cluster, packager):
+    return re.findall(r"segment/\S+", fetch_resource(cluster, packager, "media.m3u8").decode())
+
+
+def test_packager_skips_no_chunk_if_an_outage_interrupts_its_catch_up(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS)
+    reference = start_packager(cluster)
+    with OriginProxy(cluster) as proxy:
+        packager = start_packager(cluster)
+        proxy.remaining_datagram_count = 0
+        time.sleep(4)
+        proxy.remaining_datagram_count = 200  # The newest of the missing chunks.
+        time.sleep(3)
+        names = list_segments(cluster, reference)[-4:]
+        expected_bodies = [fetch_resource(cluster, reference, name) for name in names]
+        proxy.remaining_datagram_count = float("inf")
+        wait_until(lambda: list_segments(cluster, packager)[-1:] >= names[-1:], "the catch-up")
+        for name, expected_body in zip(names, expected_bodies, strict=True):
+            is_equal = fetch_resource(cluster, packager, name) == expected_body
+            assert is_equal, name
+
+
+def test_packager_that_starts_in_the_break_serves_the_end_of_the_match(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS)
+    reference = start_packager(cluster)
+    wait_until(lambda: len(list_segments(cluster, reference)) >= 2, "two segments")
+    Operator(cluster).send_control("end-match")
+
+    def read_duration(packager):
+        wait_until(lambda: b"ENDLIST" in fetch_resource(cluster, packager, "media.m3u8"), "the end")
+        playlist = fetch_resource(cluster, packager, "media.m3u8")
+        return sum(map(float, re.findall(rb"#EXTINF:([\d.]+)", playlist)))
+
+    expected_duration = read_duration(reference)
+    time.sleep(4)  # The origin logs video of the break.
+    packager = start_packager(cluster)
+    assert abs(read_duration(packager) - expected_duration) < 1
+    name = list_segments(cluster, reference)[-2]
+    assert fetch_resource(cluster, packager, name) == fetch_resource(cluster, reference, name)
