@@ -1,7 +1,5 @@
 """Open bugs of the ingest and the players. journal/bugs says why each remains."""
 
-from random import Random
-
 import pytest
 from media_streams import (
     H264,
@@ -13,26 +11,9 @@ from media_streams import (
 )
 from open_bugs import OpenBugError
 from operator_commands import find_free_port
-from repackaging import RelayOutput, decode_frames, decode_hashes
+from repackaging import RelayOutput, decode_frames
 from test_contribution import get_origin_metric
 from test_rendition_splicing import encode_rendition
-from ts_remuxer import VIDEO_PID, Multiplex, draw_boundaries, repacketize_frames
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="wrong-frames-in-unusual-streams.md")
-def test_switch_between_open_gops_in_unaligned_pes_packets_shows_only_source_pictures(tmp_path):
-    renditions = []
-    for options in ("", "-crf 35"):
-        multiplex = Multiplex(encode_rendition("h264_open_gop", options))
-        frames = multiplex.streams[VIDEO_PID]
-        multiplex.streams[VIDEO_PID] = repacketize_frames(
-            frames, draw_boundaries(frames, Random(0))
-        )
-        renditions.append(multiplex.serialize_stream())
-    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
-    wrong_hashes = set(decode_hashes(output.transport_stream)) - set(decode_hashes(*renditions))
-    if wrong_hashes:
-        raise OpenBugError(f"{len(wrong_hashes)} decoded pictures are in no source")
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBugError, reason="switch-loses-second-language.md")

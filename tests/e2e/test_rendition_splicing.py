@@ -118,6 +118,31 @@ def test_switch_between_open_gops_shows_only_source_pictures(tmp_path, video, co
     assert len(hashes) >= FRAME_COUNT - 6 * 4  # Each of 6 switches omits its leading pictures.
 
 
+@pytest.mark.parametrize("seed", [0, 1, 4, 5, 7, 11])
+@pytest.mark.parametrize(
+    ("video", "codec"),
+    [("h264_open_gop", ""), ("hevc_open_gop", ""), ("h264", OPEN_GOP_MPEG2)],
+    ids=["h264", "hevc", "mpeg2"],
+)
+def test_switch_between_open_gops_in_unaligned_pes_packets_shows_only_source_pictures(
+    tmp_path, video, codec, seed
+):
+    # With `-crf 51`, several pictures share a transport packet.
+    originals = [
+        encode_rendition(video, f"{codec} -g 24 {extra}") for extra in ("", "-crf 51 -qmin 20")
+    ]
+    renditions = []
+    for multiplex in map(Multiplex, originals):
+        frames = multiplex.streams[VIDEO_PID]
+        boundaries = draw_boundaries(frames, Random(seed))
+        multiplex.streams[VIDEO_PID] = repacketize_frames(frames, boundaries)
+        renditions.append(multiplex.serialize_stream())
+    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
+    hashes = set(decode_hashes(output.transport_stream))
+    assert hashes <= set(decode_hashes(*originals))
+    assert len(hashes) >= FRAME_COUNT - 6 * 4
+
+
 def test_other_audio_is_cut_between_pes_packets(tmp_path):
     renditions = [encode_rendition(options=f"-c:a ac3 {extra}") for extra in ("", OTHER_PROGRAM)]
     assert_seamless_switches(tmp_path, renditions, has_aac=False)

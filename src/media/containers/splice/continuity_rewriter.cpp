@@ -37,6 +37,12 @@ void ContinuityRewriter::omit_packet(ByteView packet) {
   }
 }
 
+void ContinuityRewriter::insert_packet(MutableByteView packet) {
+  Counter& counter = counters_[parse_ts_packet(packet).pid];
+  counter.offset = counter.offset.value_or(0) + 1;
+  write_continuity_counter(packet, ++counter.last_value);
+}
+
 void ContinuityRewriter::rewrite_preamble(MutableByteView preamble) const {
   for (; preamble.size() >= ts_packet_size; preamble = preamble.subspan(ts_packet_size)) {
     const TsPacket fields = parse_ts_packet(preamble);

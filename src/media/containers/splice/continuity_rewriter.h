@@ -15,6 +15,8 @@ class ContinuityRewriter {
   void rewrite_packet(MutableByteView packet);
   // The counters continue as if `packet` did not exist.
   void omit_packet(ByteView packet);
+  // For a packet with a payload that the input lacks. One of its PID must have been rewritten.
+  void insert_packet(MutableByteView packet);
   // For packets that only a new reader receives, before the next packet.
   void rewrite_preamble(MutableByteView preamble) const;
 

@@ -159,6 +159,10 @@ void RenditionSplicer::output_packets() {
     } else {
       rewriter_.rewrite_packet(packet.bytes);
       append_bytes(output_, packet.bytes);
+      for_each_packet(packet.inserted_packets, [this](ByteView bytes) {
+        append_bytes(output_, bytes);
+        rewriter_.insert_packet(MutableByteView{output_}.last(ts_packet_size));
+      });
     }
   }
   if (output_.empty() && !chunk.random_access_offset) return;

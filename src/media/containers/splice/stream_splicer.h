@@ -14,6 +14,7 @@ struct QueuedPacket {
   std::array<std::uint8_t, ts_packet_size> bytes{};
   State state = State::released;
   std::optional<Bytes> preamble;  // Set if a decoder can start at this packet.
+  Bytes inserted_packets;         // The rest of a payload that has grown.
 };
 
 // Writes `pes_packet` into `packets`, and drops and removes the remaining ones. No effect if it

@@ -21,13 +21,22 @@ class VideoSplicer final : public StreamSplicer {
  private:
   // Offsets count the bytes of the elementary stream.
   struct HeldPacket {
+    // The part of `payload` between two offsets. No replacement may follow `start`.
+    [[nodiscard]] MutableByteView select_bytes(std::uint64_t start, std::uint64_t end);
+
     QueuedPacket* packet;
     std::uint64_t start_offset;
     std::uint64_t end_offset;
+    // These two are set only while leading_filter_ is.
+    Bytes payload;                           // With the replacements so far. It ends at end_offset.
+    std::optional<std::int64_t> unused_pts;  // Of its PES header, until a frame has taken it.
   };
 
   void adjust_dts(QueuedPacket& packet);
-  void filter_held_frame(LeadingPictureFilter& filter);
+  void end_frame(std::uint64_t end_offset);
+  void filter_held_frame(LeadingPictureFilter& filter, std::uint64_t end_offset);
+  [[nodiscard]] bool try_replace_pes_packets(std::uint64_t end_offset, ByteView replacement);
+  void overwrite_frame(std::uint64_t end_offset, Bytes replacement);
   void find_frame_starts(bool is_unit_start, std::uint64_t packet_offset);
 
   Codec codec_;

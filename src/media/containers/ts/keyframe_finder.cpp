@@ -1,5 +1,7 @@
 #include "media/containers/ts/keyframe_finder.h"
 
+#include <utility>
+
 #include "media/containers/ts/nal_unit.h"
 
 namespace fogrelay::containers {
@@ -39,6 +41,7 @@ void KeyframeFinder::add_bytes(ByteView bytes) {
 void KeyframeFinder::handle_loss() {
   buffer_.clear();
   search_offset_ = 0;
+  awaits_picture_header_ = false;
   is_frame_pending_ = false;
 }
 
@@ -47,7 +50,7 @@ KeyframeFinder::Event KeyframeFinder::poll_event() {
   if (is_frame_pending_ && (has_sequence_header || search_offset_ > max_frame_prefix_size)) {
     is_frame_pending_ = false;
     search_offset_ = std::max(search_offset_, nal_start_code.size());
-    return has_sequence_header ? Event::keyframe : Event::other_frame;
+    return has_sequence_header && awaits_picture_header_ ? Event::keyframe : Event::other_frame;
   }
   for (; const auto unit = find_unit(); search_offset_ += nal_start_code.size()) {
     const UnitRole role = get_unit_role(*unit);
@@ -56,6 +59,8 @@ KeyframeFinder::Event KeyframeFinder::poll_event() {
         return classify_frame(role == UnitRole::first_slice);
       }
     } else if (role == UnitRole::frame_prefix || role == UnitRole::first_slice) {
+      const bool is_picture_header = is_mpeg2_picture_header(*unit);
+      if (std::exchange(awaits_picture_header_, !is_picture_header) && is_picture_header) continue;
       discard_searched_bytes();
       is_frame_pending_ = true;
       return Event::frame_start;
@@ -110,11 +115,17 @@ KeyframeFinder::UnitRole KeyframeFinder::get_unit_role(ByteView unit) const {
       return get_slice_role(unit[2]);
     }
     is_frame_prefix = type <= 35 || type == 39;  // VPS, SPS, PPS, delimiter and prefix SEI.
+  } else if (is_mpeg2_picture_header(unit)) {
+    is_frame_prefix = true;
   } else {
     is_frame_prefix = !stream_.sequence_header.empty() &&
                       to_string_view(unit).starts_with(stream_.sequence_header);
   }
   return is_frame_prefix ? UnitRole::frame_prefix : UnitRole::other;
+}
+
+bool KeyframeFinder::is_mpeg2_picture_header(ByteView unit) const {
+  return stream_.codec == Codec::mpeg2_video && unit[0] == 0;
 }
 
 // search_offset_ is at the start code of a slice.

@@ -7,8 +7,8 @@
 namespace fogrelay::containers {
 
 // FFmpeg's parsers report a frame only when the next one starts. This class needs only the first
-// slice header. Of codecs other than H.264 and HEVC, it reports only the frames with a sequence
-// header.
+// slice header. Of codecs other than H.264, HEVC and MPEG-2, it reports only the frames with a
+// sequence header.
 class KeyframeFinder {
  public:
   enum class Event : std::uint8_t {
@@ -45,6 +45,7 @@ class KeyframeFinder {
   void discard_searched_bytes();
   [[nodiscard]] std::optional<ByteView> find_unit();
   [[nodiscard]] UnitRole get_unit_role(ByteView unit) const;
+  [[nodiscard]] bool is_mpeg2_picture_header(ByteView unit) const;
   [[nodiscard]] Event classify_frame(bool is_first_slice);
 
   ElementaryStream stream_;
@@ -54,6 +55,8 @@ class KeyframeFinder {
   Bytes buffer_;
   std::size_t search_offset_ = 0;  // In `buffer_`.
   std::uint64_t stream_size_ = 0;
+  bool awaits_picture_header_ =
+      false;  // Without NAL units: the frame has started with a sequence header.
   bool is_frame_pending_ = false;  // `buffer_` starts with a frame that is not yet classified.
 };
 
