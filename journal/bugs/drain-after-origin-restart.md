@@ -9,4 +9,4 @@ it has become current, although it serves viewers.
 
 **Fix.** An edge that is current with an origin needs a replacement.
 
-**Test.** The tester's script only.
+**Test.** `test_last_edge_is_not_drained_after_a_restart_of_the_origin`.

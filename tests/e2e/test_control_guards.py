@@ -109,6 +109,41 @@ def test_origin_with_an_empty_disk_confirms_no_outdated_controls(start_cluster) 
     assert stale_edge.get_metrics()["controls_digest"] == expected_digest
 
 
+def test_new_origin_waits_for_sites_only_after_the_first_deployment(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    edge = cluster.get_members("edge")[0]
+    for server in (origin, *cluster.get_members("edge"), *cluster.get_members("scheduler")):
+        cluster.kill_member(server)
+        shutil.rmtree(cluster.directory / "data" / server.name)
+    text = (cluster.directory / "cluster.toml").read_text()
+    (cluster.directory / "cluster.toml").write_text(f"site_list_version = 2\n{text}")
+    (cluster.directory / "first-cluster.toml").write_text(f"site_list_version = 1\n{text}")
+    for server in (origin, edge):
+        cluster.restart_member(server)
+    wait_until(lambda: "metrics" in operator.get_status()["servers"][1], "the status of the edge")
+    wait_until(lambda: edge.get_metrics()["uptime_seconds"] > 4, "4 s of uptime")
+    assert edge.get_metrics()["controls_catching_up"] == 1
+    cluster.kill_member(origin)
+    shutil.copy(cluster.directory / "cluster.toml", cluster.directory / "first-cluster.toml")
+    cluster.restart_member(origin)
+    operator.wait_until_ready(edge)
+
+
+def test_last_edge_is_not_drained_after_a_restart_of_the_origin(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, (origin,) = Operator(cluster), cluster.get_members("origin")
+    edge = cluster.get_members("edge")[0]
+    operator.run_command("drain", "--site", 1)
+    cluster.kill_member(origin)
+    for name in ("ready", "edge_origin_current"):
+        wait_until(lambda name=name: edge.get_metrics()[name] == 0, f"{name} = 0")
+    cluster.restart_member(origin)
+    wait_until(lambda: edge.get_metrics()["edge_origin_current"] == 1, "edge_origin_current = 1")
+    result = operator.run_command("drain", "--site", 0, "--role", "edge", check=False)
+    assert result.returncode == 1 and "no other edge is ready" in result.stderr
+
+
 def test_origin_takes_end_match_from_the_edges_again_after_a_rollback(start_cluster) -> None:
     cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
     operator = Operator(cluster)

@@ -91,6 +91,17 @@ def test_machine_that_is_off_does_not_hold_up_the_others(deployment):
     assert "fogrelay-edge" in deployment.read_file("10.0.1.3", "systemctl-calls")
 
 
+def test_only_the_first_deployment_records_its_site_list_version(deployment):
+    deployment.run_configure(site_ips=SITE_IPS[:1])
+    for site_ips in (SITE_IPS, (*SITE_IPS, "10.0.1.3")):
+        deployment.deploy_machines(site_ips=site_ips)
+        text = deployment.read_file(ORIGIN_IPS[0], "fogrelay/first-cluster.toml")
+        assert tomllib.loads(text)["site_list_version"] == 1
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
+    with pytest.raises(FileNotFoundError):
+        deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-cluster.toml")
+
+
 def test_other_keys_never_replace_those_of_the_machines(deployment):
     deployment.deploy_machines()
     secret = deployment.read_file(SITE_IPS[0], "fogrelay/keys/cluster_secret")

@@ -117,16 +117,17 @@ void ControlReplica::update_peers() {
   gossip_.set_peers(std::move(peers), config_.name.role == Role::origin);
 }
 
-// A changed site list or any control shows that the cluster is older than a new origin. At a first
-// deployment, no server has controls, so sites that are off must not block the others.
+// A site list from after the first deployment, or any control, shows that the cluster is older than
+// a new origin. At a first deployment, no server has controls, so sites that are off must not block
+// the others.
 void ControlReplica::update_replacement_state() {
   if (is_new_origin_ && !gossip_.is_catching_up() && !store_.has_write_failed()) {
     is_new_origin_ = false;
     std::error_code error;  // After a failure, the next start also waits for the other servers.
     std::filesystem::remove(get_new_origin_path(config_.state_directory), error);
   }
-  gossip_.set_replacement(is_new_origin_ &&
-                          (site_list_version_ > 0 || !controls_->state.versions.empty()));
+  gossip_.set_replacement(is_new_origin_ && (site_list_version_ > config_.first_site_list_version ||
+                                             !controls_->state.versions.empty()));
 }
 
 void ControlReplica::update_gate() {

@@ -16,8 +16,9 @@ namespace fogrelay::admin {
 struct ReplicaConfig {
   const ServerConfig& server;  // It must outlive the replica.
   ServerName name;
-  std::vector<Address> origins;           // Without this server.
-  std::filesystem::path state_directory;  // Empty: nothing is stored.
+  std::vector<Address> origins;               // Without this server.
+  std::filesystem::path state_directory;      // Empty: nothing is stored.
+  std::uint32_t first_site_list_version = 0;  // Of the first deployment.
   // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
   // rejects the site list.
   std::function<void(const Controls& controls)> apply_controls;

@@ -56,6 +56,8 @@ ETCD_PEER_KEY_FILE=/etc/etcd/etcd.key
 
 // It exists while `configure` runs, and after it has failed. It is not empty if the sites changed.
 constexpr std::string_view incomplete_file_name = "configure-incomplete";
+// It exists from the creation of the keys until `deploy` has reached an origin.
+constexpr std::string_view undeployed_file_name = "never-deployed";
 // In each machine's directory. It is empty if the machine has left the deployment.
 constexpr std::string_view services_file_name = "services";
 
@@ -102,6 +104,7 @@ class DeploymentWriter {
     if (fs::exists(cluster_path_)) check_keys();
     write_scripts();
     if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
+    if (!had_keys) write_plain_file(directory_ / undeployed_file_name, "");
     write_keys();
     write_cluster_file(had_keys);
     clear_machines();

@@ -141,6 +141,7 @@ class ServerHost {
                                    .name = name_,
                                    .origins = std::move(other_origins),
                                    .state_directory = options_.state_directory,
+                                   .first_site_list_version = options_.first_site_list_version,
                                    .apply_controls = target.apply_controls},
                                   role,
                                   loop_};

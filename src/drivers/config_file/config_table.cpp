@@ -418,7 +418,11 @@ std::optional<std::filesystem::path> ConfigTable::find_path(std::string_view key
   const std::optional<std::string> text = find_string(key);
   if (!text) return std::nullopt;
   if (text->empty() || text->find('\0') != std::string::npos) reject_value(key, "expected a path");
-  return implementation_->document->path.parent_path() / *text;
+  return get_directory() / *text;
+}
+
+std::filesystem::path ConfigTable::get_directory() const {
+  return implementation_->document->path.parent_path();
 }
 
 std::filesystem::path ConfigTable::get_path(std::string_view key) const {

@@ -61,6 +61,7 @@ class ConfigTable {
                                        const std::vector<std::string_view>& choices) const;
   [[nodiscard]] std::optional<Address> find_address(std::string_view key) const;
   [[nodiscard]] Address get_address(std::string_view key) const;
+  [[nodiscard]] std::filesystem::path get_directory() const;  // Of the file.
   // A relative path starts at the directory of the file.
   [[nodiscard]] std::optional<std::filesystem::path> find_path(std::string_view key) const;
   [[nodiscard]] std::filesystem::path get_path(std::string_view key) const;
