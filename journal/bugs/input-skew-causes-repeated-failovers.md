@@ -8,6 +8,6 @@ lost a third of the frames. The same skew lost a smooth stream's first GOP, and 
 **Cause.** That fix had cut `preemption_delay` from 500 to 200 ms. The origin with the earlier input then counts as the only
 one with input at each end of a gap.
 
-**Fix.** The delay is 500 ms again, which reopens [preemption-loses-input](preemption-loses-input.md).
+**Fix.** The delay is 500 ms again, unless the standby's input is [continuous](preemption-loses-input.md).
 
-**Test.** The tester's scripts only. `OpenBugLeaderWithoutOneInputLosesNoInput` fails with the shorter delay, but does not show this bug.
+**Tests.** `InputHistoryTest.GapsInSkewedInputsCauseNoFailover` and `LeaderWithLaterInputPublishesTheFirstKeyframe`.

@@ -1,12 +1,19 @@
 # While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester. It needs both faults.
 
 **Cause.** The leader resigns because its last chunk has expired, and a new epoch needs etcd.
 
-**Attempt.** None was built. A sealed chunk cannot be taken out of its epoch, so continuing would publish it after its deadline. `TrackLog` also
-relies on that resignation to tell which chunks were published. The manual says that no origin becomes active without etcd.
+**Fix.** Each election proposes at least the known epoch plus 8, so its winner owns seven more epochs. If a later campaign fails with an
+error, and the process has seen no newer epoch, it becomes a candidate in the next of them. It still needs another origin's vote, so this is
+the same as an election whose result arrives late. Earlier releases may propose those epochs, so both other origins must have reported
+`omits_reserved_epochs`.
 
-**Test.** `OpenOriginBugTest.LeaderContinuesAfterAPauseWhileEtcdIsDown`, which is expected to fail.
+Continuing the old epoch would publish a chunk after its deadline, and `TrackLog` relies on the resignation.
+
+**Cost and limit.** Elections that are under 8 s apart put the epoch ahead of the wall clock, which matters only if all origins, etcd and all edges
+then lose their state. The eighth resignation since the last election, or a restart of the leader, still needs etcd.
+
+**Tests.** `ReservedEpochTest`.

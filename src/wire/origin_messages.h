@@ -112,6 +112,8 @@ struct OriginStatus {
   Duration previous_commitment_age{};
   // Bit n: published_sequence is final for the epoch of stored_ranges[n], as for ended_epoch.
   std::uint64_t ended_range_mask = 0;
+  // This origin proposes none of the epochs that an election reserves for its winner.
+  bool omits_reserved_epochs = false;
 };
 
 // Client to origin: asks for data stripes of one chunk.

@@ -60,7 +60,9 @@ std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
   // No earlier id exceeds the one from the wall clock, even if all state is lost.
   const Duration wall_time = std::max(config_.get_wall_time(now), 0us);
   const Duration id_duration = std::max(interval / clock_ids_per_interval, min_clock_id_duration);
-  auto key_id = key_id_.value_or(static_cast<std::uint32_t>(wall_time / id_duration));
+  const auto clock_id = static_cast<std::uint32_t>(wall_time / id_duration);
+  std::uint32_t key_id = key_id_.value_or(clock_id);
+  const bool is_first_key = !match_;
   const MatchId match = get_current_match(track_id);
   const bool is_new_match = std::exchange(match_, match) != match;
   if (key_id_ && (is_new_match || now - key_start_time_ >= 2 * interval)) {
@@ -69,7 +71,12 @@ std::uint32_t ChunkSealer::rotate_key(TimePoint now, TrackId track_id) {
   } else if (key_id_ && now - key_start_time_ >= interval) {
     key_id = increment_key_id(key_id);
   }
-  key_id = move_key_id(key_id, config_.keys->get_phase().active);
+  const Generation generation = config_.keys->get_phase().active;
+  key_id = move_key_id(key_id, generation);
+  // The log and the edges may predate another origin, which took its ids from the wall clock.
+  if (is_first_key && get_key_generation(clock_id) == 0) {
+    key_id = std::max(key_id, move_key_id(clock_id, generation));
+  }
   observe_key(now, key_id);
   if (signing_generation_ != get_key_generation(key_id)) {
     signing_generation_ = get_key_generation(key_id);

@@ -139,6 +139,7 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
   if (poll.kind == OriginClientKind::origin) {
+    status.omits_reserved_epochs = true;
     status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);
     for (std::size_t index = 0; index < status.stored_ranges.size(); ++index) {
       const bool has_ended = log.has_epoch_ended(status.stored_ranges[index].first.get_epoch());

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration input_timeout = 500ms;
 constexpr Duration video_timeout = 1200ms;  // Permits one frame a second.
+constexpr Duration max_continuous_silence = 200ms;
+constexpr Duration min_continuous_duration = 2s;
 // A queued backlog is read without waiting, so it ends soon after the stall does.
 constexpr Duration backlog_read_timeout = 100ms;
 constexpr Duration window_duration = 1s;
@@ -27,6 +29,7 @@ void InputMonitor::handle_stall(TimePoint now) {
 }
 
 void InputMonitor::add_input(TimePoint now, const InputData& input) {
+  if (!has_input(now)) resume_time_ = now;
   input_time_ = now;
   if (input.has_video) video_time_ = now;
   figures_.byte_count += static_cast<double>(input.bytes.size());
@@ -112,6 +115,11 @@ void InputMonitor::update_alarm(TimePoint now) {
     write_track_log(config_, track_, OriginLogLevel::info,
                     "the input is within the declared rates again");
   }
+}
+
+bool InputMonitor::is_input_continuous(TimePoint now) const {
+  return now - video_time_ < max_continuous_silence &&
+         now - resume_time_ >= min_continuous_duration;
 }
 
 bool InputMonitor::has_input(TimePoint now) const {

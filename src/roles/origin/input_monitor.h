@@ -25,6 +25,8 @@ class InputMonitor {
 
   // Input without video does not count: see InputData::has_video.
   [[nodiscard]] bool has_input(TimePoint now) const;
+  // True if input is arriving now, and has_input has been true for longer than any input's skew.
+  [[nodiscard]] bool is_input_continuous(TimePoint now) const;
   [[nodiscard]] InputFigures get_figures() const;
 
  private:
@@ -37,7 +39,8 @@ class InputMonitor {
   const TrackConfig& track_;
   TimePoint input_time_ = infinite_past;
   TimePoint video_time_ = infinite_past;
-  TimePoint window_start_time_;  // In the future while input is held back.
+  TimePoint resume_time_ = infinite_past;  // When has_input last became true.
+  TimePoint window_start_time_;            // In the future while input is held back.
   std::size_t window_size_ = 0;
   std::deque<double> window_rates_;         // Bytes per second in the last windows, newest last.
   std::int64_t compared_window_count_ = 0;  // Whole windows under the current contract.

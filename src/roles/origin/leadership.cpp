@@ -16,6 +16,8 @@ constexpr Duration campaign_stagger = 200ms;
 // A leader is replaced once a standby has had the input of more tracks for this long. It must
 // exceed the skew between the origins' inputs, or each gap in the input causes two failovers.
 constexpr Duration preemption_delay = 500ms;
+// This delay suffices while the standby's input is continuous, because no gap then explains it.
+constexpr Duration continuous_preemption_delay = 200ms;
 constexpr Duration candidacy_timeout = 1s;
 // A leader without input has no chunk whose commit could time out.
 constexpr Duration isolation_timeout = 1s;
@@ -28,6 +30,11 @@ constexpr Duration third_origin_timeout = 1s;
 // An origin that has not recovered its fence acknowledges nothing.
 bool can_acknowledge(const OriginLink& peer) {
   return peer.status.role != OriginRole::recovering || peer.status.epoch != 0;
+}
+
+// A lone origin's election cannot fail, and its epochs must not be ahead of the wall clock.
+std::uint32_t get_reserved_count(const std::vector<OriginLink>& peers) {
+  return peers.empty() ? 0 : reserved_epoch_count;
 }
 
 Duration get_longest_round_trip(const std::vector<OriginLink>& peers) {
@@ -60,6 +67,7 @@ void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
     role_ = OriginRole::standby;
   }
   epoch_ = epoch;
+  remaining_epoch_count_ = 0;
   leader_link_index_.reset();
   leader_contact_time_ = now;
   campaign_cause_time_.reset();
@@ -68,6 +76,11 @@ void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
 void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
                                     const OriginStatus& status) {
   observe_epoch(now, status.epoch);
+  if (status.omits_reserved_epochs) {
+    reserving_link_indices_.insert(link_index);
+  } else {
+    reserving_link_indices_.erase(link_index);
+  }
   if (status.epoch == epoch_ && status.role >= OriginRole::candidate) {
     leader_link_index_ = link_index;
     leader_contact_time_ = now;
@@ -212,7 +225,9 @@ std::optional<Duration> Leadership::get_campaign_delay(TimePoint now) const {
     const bool should_preempt =
         leader_link_index_ && peers_[*leader_link_index_].is_responsive(now) &&
         peers_[*leader_link_index_].status.input_count < health_.input_count;
-    return should_preempt ? std::optional{preemption_delay + stagger} : std::nullopt;
+    const Duration delay =
+        health_.is_input_continuous ? continuous_preemption_delay : preemption_delay;
+    return should_preempt ? std::optional{delay + stagger} : std::nullopt;
   }
   // An origin that alone has lost the leader must not depose it.
   const bool has_support = std::ranges::any_of(peers_, [&](const OriginLink& peer) {
@@ -252,7 +267,8 @@ void Leadership::consider_campaign(TimePoint now) {
   // three, and when etcd loses its data.
   const std::uint32_t wall_epoch = to_wall_epoch(config_.get_wall_time(now));
   election_.start_campaign(
-      now, {.known_epoch = epoch_, .proposed_epoch = std::max(epoch_ + 1, wall_epoch)});
+      now, {.known_epoch = epoch_,
+            .proposed_epoch = std::max(epoch_ + get_reserved_count(peers_) + 1, wall_epoch)});
 }
 
 void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& result) {
@@ -262,6 +278,9 @@ void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& res
     if (!std::exchange(has_election_failed_, true)) {
       write_log(config_, OriginLogLevel::warning, "no origin can be elected: {}", result.error);
     }
+    if (remaining_epoch_count_ > 0 && reserving_link_indices_.size() == peers_.size()) {
+      start_candidacy(now, epoch_ + 1, remaining_epoch_count_ - 1);
+    }
     return;
   }
   has_election_failed_ = false;
@@ -270,7 +289,13 @@ void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& res
   // Another origin can learn of this campaign's epoch from the election, and report it first.
   const bool is_elected = result.is_elected && result.epoch >= epoch_;
   observe_epoch(now, result.epoch);
-  if (!is_elected) return;
+  if (is_elected) start_candidacy(now, result.epoch, get_reserved_count(peers_));
+}
+
+void Leadership::start_candidacy(TimePoint now, std::uint32_t epoch,
+                                 std::uint32_t remaining_epoch_count) {
+  observe_epoch(now, epoch);
+  remaining_epoch_count_ = remaining_epoch_count;
   role_ = OriginRole::candidate;
   candidacy_time_ = now;
 }

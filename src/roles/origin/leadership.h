@@ -4,6 +4,8 @@
 // seen an epoch acknowledges nothing to the leader of an earlier one.
 #pragma once
 
+#include <set>
+
 #include "roles/origin/origin.h"
 #include "transport/origin_client.h"
 
@@ -11,9 +13,13 @@ namespace fogrelay::origin {
 
 // Of the polls between origins.
 inline constexpr Duration peer_poll_interval = 50ms;
+// The winner of an epoch also owns this many of its successors, which need no election. Elections
+// that are fewer seconds apart put the epochs ahead of the wall clock.
+inline constexpr std::uint32_t reserved_epoch_count = 7;
 
 struct LocalHealth {
-  std::uint32_t input_count = 0;  // Tracks that have input.
+  std::uint32_t input_count = 0;    // Tracks that have input.
+  bool is_input_continuous = true;  // On each of those tracks.
   bool is_storage_healthy = false;
   bool has_caught_up = false;  // With every responsive origin.
 };
@@ -65,6 +71,7 @@ class Leadership {
   [[nodiscard]] std::size_t count_preferred_peers(TimePoint now) const;
   void consider_campaign(TimePoint now);
   void handle_campaign_result(TimePoint now, const CampaignResult& result);
+  void start_candidacy(TimePoint now, std::uint32_t epoch, std::uint32_t remaining_epoch_count);
 
   const OriginConfig& config_;
   Election& election_;
@@ -73,6 +80,8 @@ class Leadership {
   LocalHealth health_;
   OriginRole role_ = OriginRole::recovering;
   std::uint32_t epoch_ = 0;
+  std::uint32_t remaining_epoch_count_ = 0;       // Successors of epoch_ that this process owns.
+  std::set<std::size_t> reserving_link_indices_;  // See OriginStatus::omits_reserved_epochs.
   bool has_recovered_fence_ = false;
   bool has_empty_register_ = false;
   bool is_campaigning_ = false;

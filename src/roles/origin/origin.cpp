@@ -324,7 +324,10 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
                        .has_caught_up = replicate_chunks(now, log_, pager_, peers_)};
     bool has_expired_chunk = false;
     for (auto& [track_id, publisher] : publishers_) {
-      health.input_count += publisher.get_input().has_input(now) ? 1 : 0;
+      if (publisher.get_input().has_input(now)) {
+        ++health.input_count;
+        health.is_input_continuous &= publisher.get_input().is_continuous(now);
+      }
       has_expired_chunk |= publisher.has_expired_chunk(now);
     }
     const bool was_recovering = leadership_.get_role() == OriginRole::recovering;

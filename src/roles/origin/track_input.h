@@ -31,6 +31,9 @@ class TrackInput {
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }
+  [[nodiscard]] bool is_continuous(TimePoint now) const {
+    return monitor_.is_input_continuous(now);
+  }
   // The rates for the catalog and the chunk headers, before packing.
   [[nodiscard]] CatalogTrack get_catalog_entry() const;
   [[nodiscard]] InputFigures get_figures() const;

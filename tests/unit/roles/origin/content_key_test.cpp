@@ -1,5 +1,4 @@
 // Viewers have the current content key and the next one. Neither may decrypt a later match.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/chunk_sealer.h"
@@ -47,6 +46,13 @@ TEST_F(ContentKeyTest, RestartedOriginUsesNoKeyOfItsLog) {
   EXPECT_EQ(seal_chunk_at(2s), 72);
 }
 
+TEST_F(ContentKeyTest, StandbyKeepsAKeyBelowThatOfTheWallClock) {
+  sealer->observe_key(TimePoint{10h}, 70);
+  sealer->continue_match({});
+  EXPECT_EQ(seal_chunk_at(10h), 70);
+  EXPECT_EQ(seal_chunk_at(10h + 5min), 71);
+}
+
 TEST(StandbyKeyTest, FailoverKeepsTheKey) {
   TestCluster cluster{{.origin_count = 3}};
   cluster.run_for(6s);
@@ -58,13 +64,13 @@ TEST(StandbyKeyTest, FailoverKeepsTheKey) {
   EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id);
 }
 
-TEST_F(ContentKeyTest, OpenBugOriginThatMovesBackUsesNoKeyOfItsReplacement) {
+TEST_F(ContentKeyTest, OriginThatMovesBackUsesNoKeyOfItsReplacement) {
   const std::uint32_t logged_id = seal_chunk_at(1h);
   sealer.emplace(config);
   const std::uint32_t replacement_id = seal_chunk_at(2h);
   sealer.emplace(config);
   sealer->observe_key(TimePoint{1h}, logged_id);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(seal_chunk_at(3h), replacement_id + 1), "replacement_id");
+  EXPECT_GT(seal_chunk_at(3h), replacement_id + 1);
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -20,6 +19,10 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
   void start_stream(Duration duration = 4300ms) {
     cluster_.run_for(duration);
     ASSERT_EQ(cluster_.get_leader_index(), 0U);
+  }
+
+  void set_input_enabled(bool is_enabled) {
+    for (TestHost* host : {&leader_, standbys_[0], standbys_[1]}) host->receives_input = is_enabled;
   }
 
   void shut_down_leader() {
@@ -75,12 +78,39 @@ TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
   EXPECT_EQ(packager.timeline_periods.at({0}).at(0), packager.timeline_periods.at({1}).at(0));
 }
 
-// journal/bugs/preemption-loses-input.md
-TEST_P(InputHistoryTest, OpenBugLeaderWithoutOneInputLosesNoInput) {
+TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
   start_stream();
   cluster_.tracks.at({1}).origins_without_input = {0};
-  const auto discontinuities = finish_failover();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(discontinuities.empty()), "discontinuities");
+  expect_lossless_failover();
+}
+
+TEST_P(InputHistoryTest, LeaderWithLaterInputPublishesTheFirstKeyframe) {
+  set_input_enabled(false);
+  leader_.input_delay = 300ms;
+  start_stream(3990ms);
+  const double epoch = leader_.get_metric("origin_epoch");
+  set_input_enabled(true);
+  cluster_.run_for(3s);
+  EXPECT_EQ(leader_.get_metric("origin_epoch"), epoch);
+  EXPECT_EQ(cluster_.get_published_chunks().at(0)->input_time, TimePoint{4s});
+}
+
+TEST_P(InputHistoryTest, GapsInSkewedInputsCauseNoFailover) {
+  start_stream();
+  const double epoch = leader_.get_metric("origin_epoch");
+  for (const Duration skew : {300ms, 450ms, -300ms, -450ms}) {
+    for (const Duration gap : {600ms, 760ms, 900ms, 2000ms}) {
+      for (const Duration input_duration : {40ms, 40ms, 3000ms}) {
+        set_input_enabled(false);
+        cluster_.run_for(gap);
+        leader_.input_delay = std::max(skew, 0us);
+        for (TestHost* standby : standbys_) standby->input_delay = std::max(-skew, 0us);
+        set_input_enabled(true);
+        cluster_.run_for(input_duration);
+        ASSERT_EQ(leader_.get_metric("origin_epoch"), epoch) << "skew " << skew << ", gap " << gap;
+      }
+    }
+  }
 }
 
 TEST_P(InputHistoryTest, StandbyWithEarlierInputOmitsNothing) {

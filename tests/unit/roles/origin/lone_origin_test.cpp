@@ -165,7 +165,7 @@ TEST(LoneOriginTest, DiscardsBacklogOfLongPause) {
   cluster.expect_complete_edge(0, {});
 }
 
-TEST(LoneOriginTest, RotatesKeyByOneAndByTwoAcrossRestart) {
+TEST(LoneOriginTest, RotatesKeyByOneAndToTheClockIdAcrossRestart) {
   TestCluster cluster{{.settings = {.key_rotation_interval = 3s}}};
   cluster.run_for(9s);
   cluster.kill_origin(0, fakes::DiskState::kept);
@@ -174,7 +174,8 @@ TEST(LoneOriginTest, RotatesKeyByOneAndByTwoAcrossRestart) {
   cluster.run_for(6s);
   cluster.expect_unbroken_chain();
   const auto chunks = cluster.get_published_chunks();
-  EXPECT_EQ(chunks.back()->header.key_id - chunks.front()->header.key_id, 5U);
+  // The clock's id has advanced by 10 at the restart, and one rotation follows.
+  EXPECT_EQ(chunks.back()->header.key_id - chunks.front()->header.key_id, 11U);
 }
 
 TEST(LoneOriginTest, RaisesAndClearsRateAlarm) {

@@ -22,19 +22,6 @@ TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(host.get_metric("origin_epoch"), old_epoch), "old_epoch");
 }
 
-// journal/bugs/leader-pause-without-etcd-stops-stream.md
-TEST(OpenOriginBugTest, LeaderContinuesAfterAPauseWhileEtcdIsDown) {
-  TestCluster cluster{{.origin_count = 3}};
-  cluster.run_for(4s);
-  ASSERT_EQ(cluster.get_leader_index(), 0U);
-  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).election.set_reachable(false);
-  cluster.set_paused(0, true);
-  cluster.run_for(2s);
-  cluster.set_paused(0, false);
-  cluster.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_host(0).origin->is_active()), "is_active");
-}
-
 // journal/bugs/fetch-refused-without-input.md
 TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown) {
   TestCluster cluster{{.origin_count = 3}};

@@ -281,6 +281,11 @@ void TestCluster::handle_sealed_chunk(TimePoint /*now*/, const SealedChunk& chun
       .payload = {chunk.payload.begin(), chunk.payload.end()},
       .input_time = std::prev(track.frame_times.upper_bound(chunk.input_offset))->second,
       .input_offset = chunk.input_offset};
+  const Duration id_duration = std::max<Duration>(options.settings.key_rotation_interval / 4, 2s);
+  record.has_clock_key_id = std::ranges::any_of(hosts_, [&](const auto& host) {
+    const Duration wall_time = initial_wall_time + host->wall_clock_error + now.time_since_epoch();
+    return host->origin && chunk.header.key_id == wall_time / id_duration;
+  });
   EXPECT_TRUE(track.sealed_chunks.emplace(chunk.header.sequence, std::move(record)).second)
       << "sequence number reused: " << chunk.header.sequence.value;
 }
@@ -352,7 +357,12 @@ void TestCluster::expect_unbroken_chain(TrackId track_id) const {
     ASSERT_TRUE(header.is_discontinuity ||
                 chunks[index]->input_offset ==
                     chunks[index - 1]->input_offset + chunks[index - 1]->payload.size());
-    // An origin that has not followed its predecessor omits the key that viewers have in advance.
+    // An origin that has not followed its predecessor omits the key that viewers have in advance,
+    // or continues from its wall clock if that gives a higher id.
+    if (header.sequence.get_index() == 0 && chunks[index]->has_clock_key_id &&
+        header.key_id > previous.key_id) {
+      continue;
+    }
     ASSERT_LE(header.key_id - previous.key_id, header.sequence.get_index() == 0 ? 2U : 1U);
   }
 }

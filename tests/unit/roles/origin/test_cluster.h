@@ -35,7 +35,8 @@ struct RecordedChunk {
   TimePoint input_time;  // When the encoder produced the first byte.
   std::uint64_t input_offset = 0;
   std::optional<TimePoint> publication_time;
-  bool is_received = false;  // By any edge.
+  bool has_clock_key_id = false;  // Its key id is that of an origin's wall clock.
+  bool is_received = false;       // By any edge.
 };
 
 struct TestTrack {
