@@ -6,7 +6,7 @@ foreach(program faulty_fog repair_flooder)
 endforeach()
 
 add_executable(offline_relay offline_relay.cpp)
-target_link_libraries(offline_relay PRIVATE fogrelay_ingest fogrelay_playback)
+target_link_libraries(offline_relay PRIVATE fogrelay_origin fogrelay_ingest fogrelay_playback)
 target_include_directories(offline_relay PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 # This codec back end takes precedence over the library's.

@@ -16,8 +16,8 @@
 #include "media/containers/splice/rendition_splicer.h"
 #include "media/ingest/input_pipeline.h"
 #include "media/playback/hls/hls_service.h"
+#include "roles/origin/chunker.h"
 #include "unit/media/playback/recording_responder.h"
-#include "wire/coding/chunk.h"
 
 namespace fogrelay {
 namespace {
@@ -116,7 +116,7 @@ std::vector<KeyframeInterval> scan_file(const std::string& path) {
 }
 
 void extend_preambles(std::vector<std::vector<KeyframeInterval>>& renditions) {
-  containers::AudioOverlap overlap(max_preamble_size);
+  containers::AudioOverlap overlap(origin::get_max_unpacked_preamble_size({}));
   const auto process_run = [&](std::size_t id, InputRun& run) {
     run.preamble = OwnedInputData(overlap.extend_preamble(id, run.get_view())).preamble;
   };

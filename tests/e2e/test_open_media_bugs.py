@@ -11,22 +11,8 @@ from media_streams import (
 )
 from open_bugs import OpenBugError
 from operator_commands import find_free_port
-from repackaging import RelayOutput, decode_frames
+from repackaging import RelayOutput
 from test_contribution import get_origin_metric
-from test_rendition_splicing import encode_rendition
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="switch-loses-second-language.md")
-def test_switch_keeps_every_frame_of_several_batched_languages(tmp_path):
-    options = "-map 0 -map 1 -map 1 -map 1 -pes_payload_size 2930 -b:a"
-    renditions = [encode_rendition("h264", f"{options} {rate}") for rate in ("128k", "48k")]
-    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
-    expected_count, frame_count = (
-        len(decode_frames(stream, "a", stream_index=2))
-        for stream in (renditions[0], output.transport_stream)
-    )
-    if frame_count < expected_count:
-        raise OpenBugError(f"the output has {frame_count} of {expected_count} frames")
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBugError, reason="input-state-unknown-to-origin.md")

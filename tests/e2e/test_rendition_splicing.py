@@ -143,6 +143,17 @@ def test_switch_between_open_gops_in_unaligned_pes_packets_shows_only_source_pic
     assert len(hashes) >= FRAME_COUNT - 6 * 4
 
 
+def test_switch_keeps_every_frame_of_several_batched_languages(tmp_path):
+    options = "-map 0 -map 1 -map 1 -map 1 -pes_payload_size 2930 -b:a"
+    renditions = [encode_rendition("h264", f"{options} {rate}") for rate in ("128k", "48k")]
+    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
+    expected_count, frame_count = (
+        len(decode_frames(stream, "a", stream_index=2))
+        for stream in (renditions[0], output.transport_stream)
+    )
+    assert frame_count == expected_count
+
+
 def test_other_audio_is_cut_between_pes_packets(tmp_path):
     renditions = [encode_rendition(options=f"-c:a ac3 {extra}") for extra in ("", OTHER_PROGRAM)]
     assert_seamless_switches(tmp_path, renditions, has_aac=False)

@@ -23,6 +23,7 @@
 #include "drivers/storage/file_storage.h"
 #include "drivers/webrtc/endpoint.h"
 #include "drivers/webrtc/gcm/gcm_sender.h"
+#include "roles/origin/chunker.h"
 #include "wire/catalog.h"
 #include "wire/stream_access.h"
 
@@ -185,8 +186,12 @@ std::unique_ptr<ingest::Ingest> start_origin_ingest(const OriginFile& file, posi
   const auto handle_end = [&loop](const std::string& error) {
     if (!error.empty()) loop.post([error](TimePoint) { throw std::runtime_error(error); });
   };
-  return ingest::start_ingest(file.inputs,
-                              {.handle_input = handle_input, .handle_end = handle_end});
+  std::vector<ingest::IngestOptions> inputs = file.inputs;
+  for (ingest::IngestOptions& input : inputs) {
+    input.preamble_size_limit =
+        origin::get_max_unpacked_preamble_size(file.config.cluster->settings);
+  }
+  return ingest::start_ingest(inputs, {.handle_input = handle_input, .handle_end = handle_end});
 }
 
 void log_planning_rates(const origin::OriginConfig& config) {

@@ -143,9 +143,11 @@ class ThreadedIngest final : public Ingest {
   };
 
   struct Ladder {
+    explicit Ladder(std::size_t preamble_size_limit) : overlap(preamble_size_limit) {}
+
     std::mutex mutex;  // Each source has its own thread.
     SwitchPointAligner aligner;
-    containers::AudioOverlap overlap{max_preamble_size};
+    containers::AudioOverlap overlap;
   };
 
   std::function<void(const InputData&)> create_input_handler(
@@ -154,7 +156,9 @@ class ThreadedIngest final : public Ingest {
     if (std::ranges::count(tracks, stream_name, &IngestOptions::stream_name) == 1) {
       return std::bind_front(callbacks_.handle_input, index);
     }
-    return [this, index, &ladder = ladders_[stream_name]](const InputData& input) {
+    Ladder& ladder =
+        ladders_.try_emplace(stream_name, tracks[index].preamble_size_limit).first->second;
+    return [this, index, &ladder](const InputData& input) {
       const std::scoped_lock lock(ladder.mutex);
       callbacks_.handle_input(index, ladder.overlap.extend_preamble(
                                          index, ladder.aligner.align_switch_point(index, input)));

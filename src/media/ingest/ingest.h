@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "media/containers/ts/ts_packet.h"
 #include "media/ingest/codec_header_cache.h"
+#include "wire/coding/chunk.h"
 
 namespace fogrelay::ingest {
 
@@ -35,6 +36,8 @@ struct IngestOptions {
   // more for each language. Turn it on to give every browser sound from an encoder without AAC. See
   // journal/page-formats.md.
   bool adds_aac_audio = false;
+  // Limits the audio that a ladder repeats at a keyframe.
+  std::size_t preamble_size_limit = max_preamble_size;
 };
 
 // The callbacks run on one thread for each source, and must not block. Messages are logged by

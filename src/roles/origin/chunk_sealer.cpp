@@ -39,7 +39,9 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   header.packing = draft.packed ? Packing::transport_stream : Packing::none;
   const ChunkContent content = draft.packed.value_or(ChunkContent{draft.preamble, draft.payload});
   // The declared rate excludes preambles, so the saving must cover them.
-  const std::size_t preamble_size = draft.packed ? content.preamble.size() : 0;
+  const std::size_t preamble_size =
+      uses_packing(config_.cluster->settings, config_.payload_alignment) ? content.preamble.size()
+                                                                         : 0;
   packing_monitor_.add_chunk(draft.payload.size(), preamble_size + content.payload.size(),
                              header.declared_mean_rate);
   for (Bitrate* rate : {&header.declared_mean_rate, &header.planning_rate}) {

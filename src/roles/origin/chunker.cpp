@@ -8,6 +8,11 @@
 
 namespace fogrelay::origin {
 
+std::size_t get_max_unpacked_preamble_size(const Settings& settings) {
+  return (data_stripe_count * get_max_stripe_size(settings, {})) - chunk_overhead -
+         packable_packet_size;
+}
+
 Chunker::Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
                  Duration max_duration)
     : settings_{settings},
@@ -49,6 +54,10 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
 // The chunk that marks a random access point holds its preamble and its first byte.
 void Chunker::mark_random_access(TimePoint arrival_time, ByteView preamble,
                                  const DraftHandler& handle_draft) {
+  if (preamble.size() > max_preamble_size) {
+    emit_draft(arrival_time, handle_draft);
+    is_packing_ = false;
+  }
   Bytes stored_preamble =
       is_packing_ ? pack_packets(preamble) : Bytes(preamble.begin(), preamble.end());
   if (get_free_size(stored_preamble.size()) == 0) emit_draft(arrival_time, handle_draft);
@@ -84,11 +93,13 @@ void Chunker::emit_draft(TimePoint end_time, const DraftHandler& handle_draft) {
   previous_end_time_ = end_time;
   if (is_packing_) draft_.packed = {.preamble = stored_preamble_, .payload = packer_.get_output()};
   handle_draft(draft_);
+  is_packing_ = uses_packing(settings_, payload_alignment_);
   stored_preamble_.clear();
   packer_.start_run();
   draft_.sequence = draft_.sequence.get_next();
   draft_.preamble.clear();
   draft_.payload.clear();
+  draft_.packed.reset();
   draft_.random_access_offset.reset();
   draft_.switch_point.reset();
   draft_.is_discontinuity = false;

@@ -24,6 +24,9 @@ struct ChunkDraft {
   Duration duration{};
 };
 
+// The longest preamble that fits into any chunk with one packet. It exceeds max_preamble_size.
+[[nodiscard]] std::size_t get_max_unpacked_preamble_size(const Settings& settings);
+
 class Chunker {
  public:
   using DraftHandler = std::function<void(const ChunkDraft& draft)>;
@@ -49,7 +52,7 @@ class Chunker {
   const Settings& settings_;
   std::size_t payload_alignment_;
   Duration max_duration_;
-  bool is_packing_;
+  bool is_packing_;  // Concerns draft_.
   ChunkDraft draft_;
   Bytes stored_preamble_;  // Packed, if the payload is.
   TsPacker packer_;

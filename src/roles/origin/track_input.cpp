@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "roles/origin/chunker.h"
 #include "roles/origin/logging.h"
 
 namespace fogrelay::origin {
@@ -22,10 +23,11 @@ void TrackInput::set_contract(const StreamContract& contract) {
 
 void TrackInput::add_input(TimePoint now, InputData input) {
   input.is_discontinuity |= std::exchange(has_lost_input_, false);
-  if (input.preamble.size() > max_preamble_size) {
+  const std::size_t max_size = get_max_unpacked_preamble_size(config_.cluster->settings);
+  if (input.preamble.size() > max_size) {
     write_track_log(config_, track_, OriginLogLevel::warning,
                     fmt::format("omitted a preamble of {} bytes: the limit is {}",
-                                input.preamble.size(), max_preamble_size));
+                                input.preamble.size(), max_size));
     input.preamble = {};
   }
   const bool was_discarding = shaper_.is_discarding();

@@ -21,7 +21,7 @@ namespace fogrelay::inline wire {
 inline constexpr std::size_t chunk_header_size = 48;
 inline constexpr std::size_t chunk_signature_size = 64;
 inline constexpr std::size_t chunk_overhead = chunk_header_size + chunk_signature_size;
-inline constexpr std::size_t max_preamble_size = 8192;
+inline constexpr std::size_t max_preamble_size = 8192;  // In a packed chunk, after unpacking.
 
 enum class Packing : std::uint8_t {
   none,

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <zstd.h>
 
+#include "base/byte_writer.h"
 #include "base/stripes.h"
 #include "roles/origin/chunk_sealer.h"
 #include "roles/origin/logged_payload.h"
@@ -82,6 +83,30 @@ TEST(PackingTest, FillsEveryChunkAndEachOpensByItself) {
     }
     EXPECT_EQ(random_access_count, input.size() / run_size);
   }
+}
+
+TEST(PackingTest, LeavesOnlyTheChunkWithALongPreambleUnpacked) {
+  const Bytes input = generate_packets(1, 500, {});
+  const Bytes preamble =
+      generate_packets(2, get_max_unpacked_preamble_size({}) / packable_packet_size, {});
+  SealedStream stream;
+  stream.add_input({.bytes = input});
+  stream.add_input({.bytes = input, .is_random_access = true, .preamble = preamble});
+  stream.add_input({.is_discontinuity = true});
+  Bytes output;
+  int preamble_count = 0;
+  for (const Bytes& chunk : stream.chunks) {
+    const ChunkHeader header = parse_chunk_header(chunk).value();
+    const ChunkContent content = stream.open_content(chunk);
+    append_bytes(output, content.payload);
+    preamble_count += std::ranges::equal(content.preamble, preamble) ? 1 : 0;
+    EXPECT_EQ(header.packing == Packing::none, header.random_access_offset.has_value());
+    EXPECT_LE(chunk.size(), data_stripe_count * get_max_stripe_size({}, header.sequence));
+  }
+  EXPECT_EQ(preamble_count, 1);
+  Bytes expected_output = input;
+  append_bytes(expected_output, input);
+  EXPECT_EQ(output, expected_output);
 }
 
 TEST(PackingTest, CutsPaddingAtTheLimitOfTheUnpackedSize) {
