@@ -13,4 +13,8 @@ is off by default. The manual says to use SRT on a network that is not private.
 address as that encoder. Removing the exemption would break the released tutorial. An origin's own configuration has it
 off.
 
+A second review confirmed this, and rejected three safer defaults. Requiring the primary's programs or RTP source would refuse the documented
+backups with other tables. Requiring a backup to overlap its primary would refuse a cold standby, and a stranger can overlap too. Allowing only private
+addresses would not change a private network, the only one for which the manual permits UDP.
+
 `test_stray_udp_sender_does_not_replace_a_paused_encoder` shows the first, and is expected to fail.

@@ -16,6 +16,9 @@ restart of the replaced origin no longer lets `fetch` succeed with missing chunk
 off, they publish further chunks, and then stop. Once one of them has lost its disk, only the third can tell the runs apart.
 Success would be a wrong answer in the second run. `--allow-incomplete` reads the log.
 
+A second review confirmed this. A leader's notice that it has no input proves nothing, because the input can return just after the standby is
+cut off. etcd could record each return, but the stream could then not resume while etcd is down, and its members share these machines.
+
 **Tests.** `PublishedChainTest.CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown`. The two runs are
 `OpenOriginBugTest.CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown`, which is expected to fail, and
 `PublishedChainTest.CopyFailsUntilTheOnlyHolderOfPublishedChunksReturns`.

@@ -15,5 +15,8 @@ are then exactly those of its previous start, so any rule gives the same epoch. 
 break the order of epochs after an ordinary loss of the disk. The clock must hit the second of an earlier start, and three origins do not
 have the problem. Chunks that the origin stored before a witness reached it keep their repeated numbers in its log.
 
+A second review confirmed this. Players and fog nodes are no further witnesses: they can all be offline during the start, and return
+later with the old chunks. Finer clock units only shorten the interval that the clock must hit, and released players fix the epoch at 32 bits.
+
 **Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, `LeavesAnEpochOfWhichALaterEdgeHasMoreChunks`, and
 `OpenOriginBugTest.LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch`, which is expected to fail.

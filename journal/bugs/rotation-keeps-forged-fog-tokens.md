@@ -11,5 +11,8 @@ accepts the thief, and one that renews a running node's token renews the thief's
 and `revoke-nodes` both connected ones. Making the first the default would lock out every home that is off during a routine
 rotation. A fog token cannot watch the stream.
 
-**Test.** `KeyRotationTest.HomesWithTheFirstKeysJoinAfterManyRotationsOverALossyLink` requires this behaviour for honest nodes, whose
-tokens it derives just as a thief would. An expected failure would be the same test with the opposite assertion.
+A second review confirmed this for nodes that have only a token. An enrolled node also has its code, which the cluster secret does not reveal.
+A rotation that renews no token would therefore exclude the thief, but also every running node without a code. Servers have no list of those.
+
+**Tests.** `KeyRotationTest.OpenBugForgedFogTokenDoesNotOutlastItsGeneration` is expected to fail.
+`HomesWithTheFirstKeysJoinAfterManyRotationsOverALossyLink` requires the opposite for an honest node with the same token.

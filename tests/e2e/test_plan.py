@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from open_bugs import OpenBugError
 from processes import run_fogrelay
 from test_bench import SMOKE, run_bench
 
@@ -16,6 +17,17 @@ fog = [
   {{ count = 50, uplink_mbps = [1, 5], nat = "port-restricted" }},
 ]
 players = [{{ count = 400, join_start_s = 0, join_duration_s = 15, nat = "{player_nat}" }}]
+"""
+SMALL_EDGES_SCENARIO = """
+name = "small-edges"
+duration_s = 40
+stream = { bitrate_kbps = 1500 }
+edges = { site_count = 5, total_mbps = 44.8 }
+fog = [{ count = 69, uplink_mbps = [2.89, 16.35], nat = "open" }]
+players = [
+  { count = 20, join_start_s = 0, join_duration_s = 30, edge_only = true },
+  { count = 592, join_start_s = 0, join_duration_s = 30, nat = "open" },
+]
 """
 
 
@@ -48,6 +60,19 @@ def test_plan_of_a_scenario_is_within_3_percent_of_bench(
     assert report["skip_free_fraction"] == 1 and report["on_time_fraction"] == 1
     assert not any(report["violations"].values())
     assert plan["carried_viewers"] == pytest.approx(report["players"]["carried"], rel=0.03)
+
+
+@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="plan-errs-by-13-percent.md")
+def test_plan_is_within_5_percent_of_bench_for_edges_of_six_streams(tmp_path):
+    scenario = tmp_path / "small-edges.toml"
+    scenario.write_text(SMALL_EDGES_SCENARIO)
+    for seed in range(1, 6):
+        plan = json.loads(run_fogrelay("plan", scenario, "--seed", seed, "--json").stdout)
+        _, report = run_bench(tmp_path, scenario, "--mode", "sim", "--seed", seed)
+        planned_count, carried_count = plan["carried_viewers"], report["players"]["carried"]
+        assert carried_count > 0
+        if planned_count != pytest.approx(carried_count, rel=0.05):
+            raise OpenBugError(f"seed {seed}: {planned_count} planned, {carried_count} carried")
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ import pytest
 from cluster import wait_for_playback
 from host_stalls import measure_stall_s, read_stalls
 from namespaces import SERVER_IPV4
+from open_bugs import OpenBugError
 from processes import wait_until
 from stream_checks import assert_flawless_playback, get_percentile
 from strict_limits import check_strict_limit
@@ -110,6 +111,14 @@ def test_household_flow_waits_under_25_ms_after_three_seconds(internet, loaded_h
 
     assert delay_s < MAX_DELAY_S
     assert subscriber_count > 0
+
+
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="nearly-full-uplink.md")
+def test_household_flow_waits_under_25_ms_on_a_barely_overloaded_link(internet, loaded_home):
+    home, _ = loaded_home
+    delay_s = get_adapted_delay_s(measure_household_flow(internet, home, 2.95, duration_s=13))
+    if delay_s >= MAX_DELAY_S:
+        raise OpenBugError(f"the p95 after 3 s is {1000 * delay_s:.1f} ms")
 
 
 def test_fog_node_leaves_the_link_to_a_tcp_upload(internet, loaded_home):

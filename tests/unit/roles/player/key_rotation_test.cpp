@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
@@ -59,6 +60,19 @@ TEST(KeyRotationTest, HomesWithTheFirstKeysJoinAfterManyRotationsOverALossyLink)
   cluster.run_for(5s);
   EXPECT_TRUE(fog.node->is_ready());
   EXPECT_FALSE(late_fog.node->is_ready());
+}
+
+// journal/bugs/rotation-keeps-forged-fog-tokens.md. add_fog_node derives the token from the first
+// cluster secret, as any holder of that secret can.
+TEST(KeyRotationTest, OpenBugForgedFogTokenDoesNotOutlastItsGeneration) {
+  SmallCluster cluster{{}, 30, 0};
+  const TestNode& forged_node = cluster.add_fog_node();
+  cluster.run_for(3s);
+  ASSERT_TRUE(forged_node.node->is_ready());
+  rotate_keys(cluster);
+  cluster.distribute_keys(cluster.get_keys().retire_fog_tokens(), 0s);
+  cluster.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(forged_node.node->is_ready()), "is_ready");
 }
 
 TEST(KeyRotationTest, OriginRestartsFromALogWithSeveralGenerations) {

@@ -1,4 +1,5 @@
 // An edge counts each chunk that its player has played or skipped once.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "small_cluster.h"
@@ -30,6 +31,41 @@ TEST(PlaybackCountTest, LostUpdatesAndRepliesDoNotChangeTheEdgesCounts) {
   ASSERT_GT(player.skipped_count, 100);
   EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
   EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
+}
+
+// Blocks one direction between a player and its home edge permanently. Returns the played chunks
+// minus those that the edges have counted.
+double count_unreported_chunks(bool are_updates_dropped) {
+  SmallCluster cluster{{}, 100, 0, 2};
+  TestNode& player = cluster.add_player(true);
+  const auto get_played_count = [](const TestNode* edge) {
+    MetricMap metrics;
+    edge->node->collect_metrics(metrics);
+    return metrics.values["edge_player_played_chunks_total"];
+  };
+  cluster.run_for(5s);
+  const auto& edges = cluster.get_edges();
+  TestNode* sender = std::ranges::max(edges, {}, get_played_count);
+  TestNode* receiver = &player;
+  if (are_updates_dropped) std::swap(sender, receiver);
+  receiver->filter_datagram = [sender](const Address& source, Bytes&) {
+    return source.ip != sender->address.ip;
+  };
+  cluster.run_for(15s);
+  cluster.set_stopped_track(SmallCluster::track_id);
+  cluster.run_for(4s);
+  EXPECT_GT(std::min(get_played_count(edges[0]), get_played_count(edges[1])), 0);
+  return player.played_count - get_played_count(edges[0]) - get_played_count(edges[1]);
+}
+
+TEST(PlaybackCountTest, NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost) {
+  EXPECT_EQ(count_unreported_chunks(/*are_updates_dropped=*/false), 0);
+}
+
+// journal/bugs/counts-lost-with-home-edge.md
+TEST(PlaybackCountTest, OpenBugNewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
+  const double unreported_count = count_unreported_chunks(/*are_updates_dropped=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
 }
 
 }  // namespace
