@@ -9,8 +9,11 @@ Status: fixed. Area: Ingest and players.
 **Fix.** A preamble can fill its chunk, about 26 kB by default. The first guess was that released players reject a longer
 one, but they apply that limit only to packed chunks. So the origin does not pack such a chunk.
 
+The tester's script then still lost 3 frames once: the origin assumed that a rendition lags no more than at earlier keyframes.
+It now adds one PES packet of each rendition, unless they are interleaved alike.
+
 **Cost.** Such a ladder sends up to 18 kB more at a keyframe, which the planning rate includes. Audio beyond one chunk is still
 omitted; three such languages fit.
 
-**Test.** `test_switch_keeps_every_frame_of_several_batched_languages` and
+**Test.** `test_switch_keeps_every_frame_of_several_batched_languages`, `AudioOverlapTest.CoversALagThatExceedsTheEarlierOnes` and
 `PackingTest.LeavesOnlyTheChunkWithALongPreambleUnpacked`.

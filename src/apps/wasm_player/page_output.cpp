@@ -15,16 +15,22 @@ void post_event(std::string_view name, const nlohmann::json& detail) {
 }
 
 void post_segment(const remux::MediaSegment& segment) {
-  post_message({{"type", "segment"},
-                {"mimeType", segment.mime_type},
-                {"hasRawAudio", segment.has_raw_audio},
-                {"rawAudioSeconds", segment.raw_audio_time
-                                        ? nlohmann::json(to_seconds(*segment.raw_audio_time))
-                                        : nlohmann::json()},
-                {"timeSeconds", to_seconds(segment.decoding_time)},
-                {"originTimeMs", to_milliseconds(segment.capture_time)},
-                {"isReordered", segment.is_reordered}},
-               segment.bytes);
+  Bytes bytes = segment.bytes;
+  append_bytes(bytes, segment.start_bytes);
+  post_message(
+      {{"type", "segment"},
+       {"startBytesOffset", segment.bytes.size()},
+       {"openGopSeconds", segment.open_gop_time ? nlohmann::json(to_seconds(*segment.open_gop_time))
+                                                : nlohmann::json()},
+       {"mimeType", segment.mime_type},
+       {"hasRawAudio", segment.has_raw_audio},
+       {"rawAudioSeconds", segment.raw_audio_time
+                               ? nlohmann::json(to_seconds(*segment.raw_audio_time))
+                               : nlohmann::json()},
+       {"timeSeconds", to_seconds(segment.decoding_time)},
+       {"originTimeMs", to_milliseconds(segment.capture_time)},
+       {"isReordered", segment.is_reordered}},
+      bytes);
 }
 
 }  // namespace

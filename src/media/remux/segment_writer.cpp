@@ -17,6 +17,7 @@ void SegmentWriter::select_audio_track(std::size_t index) {
 
 void SegmentWriter::restart_output() {
   fragment_ = {};
+  start_fragment_ = {};
   raw_audio_ = {};
   selection_ = {};
   filter_.reset();
@@ -32,8 +33,18 @@ void SegmentWriter::add_frames(const containers::FrameGroup& group) {
     flush_frames();
     select_tracks();
     if (!filter_) filter_.emplace(tracks_.video.value_or(containers::VideoTrack{}).format.codec);
+    start_filter_.reset();
+    if (tracks_.video && group.video.is_open_gop) {
+      start_filter_.emplace(tracks_.video->format.codec);
+      next_segment_.open_gop_time = containers::to_duration(group.video.pts);
+    }
   }
   if (!filter_) return;
+  if (start_filter_) {
+    containers::VideoFrame start_video = group.video;
+    is_start_fragment_modified_ |= start_filter_->filter_frame(start_video);
+    if (!start_video.bytes.empty()) start_fragment_.add_video_frame(start_video);
+  }
   containers::VideoFrame video = group.video;
   filter_->filter_frame(video);
   if (selection_.video && !video.bytes.empty()) {
@@ -51,7 +62,10 @@ void SegmentWriter::add_frames(const containers::FrameGroup& group) {
 
 void SegmentWriter::add_audio_frame(const containers::AudioFrame& frame) {
   const containers::AudioConfig& config = *selection_.audio;
-  if (!has_raw_audio()) return fragment_.add_audio_frame(frame, config.get_frame_sample_count());
+  if (!has_raw_audio()) {
+    if (start_filter_) start_fragment_.add_audio_frame(frame, config.get_frame_sample_count());
+    return fragment_.add_audio_frame(frame, config.get_frame_sample_count());
+  }
   if (!raw_audio_.raw_audio_time)
     raw_audio_.raw_audio_time = Duration{1s} * frame.sample_index / config.get_sample_rate();
   append_bytes(raw_audio_.bytes, frame.bytes);
@@ -71,7 +85,12 @@ void SegmentWriter::flush_frames() {
   }
   if (fragment_.is_empty()) return;
   next_segment_.bytes = fragment_.take_boxes(++fragment_count_);
+  next_segment_.start_bytes = std::exchange(is_start_fragment_modified_, false)
+                                  ? start_fragment_.take_boxes(fragment_count_)
+                                  : Bytes{};
+  start_fragment_ = {};
   handle_segment_(next_segment_);
+  next_segment_.open_gop_time.reset();
 }
 
 // The requested language stays selected if a rendition or a new PMT has it at another index.

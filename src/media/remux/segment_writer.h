@@ -18,6 +18,9 @@ struct MediaSegment {
   Duration decoding_time{};
   Duration capture_time{};
   bool is_reordered = false;  // The video has had B-frames since the initialization segment.
+  std::optional<Duration> open_gop_time;  // Set if the fragment starts an open GOP: its PTS.
+  // If not empty, it replaces `bytes` for a decoder that starts at the latest open GOP.
+  Bytes start_bytes;
 };
 
 // Writes the video and one audio track.
@@ -61,6 +64,10 @@ class SegmentWriter final : public containers::FrameSink {
   std::optional<containers::StrictDecoderFilter> filter_;  // Unset until a keyframe.
   bool uses_raw_mpeg_audio_ = false;
   Mp4Fragment fragment_;
+  // These three produce MediaSegment::start_bytes. The filter is set only in an open GOP.
+  std::optional<containers::StrictDecoderFilter> start_filter_;
+  Mp4Fragment start_fragment_;
+  bool is_start_fragment_modified_ = false;
   MediaSegment raw_audio_;
   MediaSegment next_segment_;
   std::uint32_t fragment_count_ = 0;

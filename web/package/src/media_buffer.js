@@ -1,5 +1,6 @@
 // One MediaSource of the video element, which it keeps at the live position or in a replay.
 import { LivePositionController, MIN_TARGET_SECONDS } from "../../player/live_position.js";
+import { OpenGopHistory } from "./open_gop_history.js";
 
 /** @import {Segment} from "./messages.js" */
 
@@ -7,6 +8,7 @@ export const REPLAY_SECONDS = 60;
 const BACK_BUFFER_SECONDS = REPLAY_SECONDS + 10; // A removal extends to the next keyframe.
 const MIN_REPLAY_DELAY_SECONDS = 2; // A seek to a later time returns to the live position.
 const SEEK_TOLERANCE_SECONDS = 0.1;
+const MAX_SEEK_ERROR_DELAY_SECONDS = 1; // A later decoding error has another cause.
 const EVICTION_INTERVAL_SECONDS = 5;
 // A browser may not open the MediaSource of a tab that has never been visible.
 const MAX_QUEUED_COUNT = 512;
@@ -46,6 +48,10 @@ export class MediaBuffer {
   /** @type {number | undefined} */
   #firstPictureSeconds;
   #seekSeconds = NaN; // The target of the seek in progress, if it has been handled.
+  #viewerSeekSeconds = NaN; // The target of the last seek that this object has not made.
+  #history = new OpenGopHistory();
+  #replaySeconds = NaN; // The position that this object takes over from its predecessor.
+  #replaySegmentCount = 0; // Of the queued segments that come from the history.
 
   /**
    * @param {HTMLVideoElement} video
@@ -75,8 +81,26 @@ export class MediaBuffer {
 
   /** @param {Segment} segment */
   appendSegment(segment) {
-    if (this.#queue.push(segment) > MAX_QUEUED_COUNT) return this.#handleFailure();
+    this.#history.addSegment(segment, BACK_BUFFER_SECONDS);
+    if (this.#queue.push(segment) > MAX_QUEUED_COUNT + this.#replaySegmentCount) return this.#handleFailure();
     this.#processQueue();
+  }
+
+  /** Returns a replacement that plays from the target of the last seek, if that is in an open GOP. */
+  createReplayBuffer() {
+    const seconds = this.#video.currentTime;
+    const isNewSeek = Math.abs(seconds - this.#viewerSeekSeconds) < MAX_SEEK_ERROR_DELAY_SECONDS;
+    const segments = this.isLive || !isNewSeek ? [] : this.#history.listSegments(this.#viewerSeekSeconds);
+    if (!segments[0]) return undefined;
+    const buffer = new MediaBuffer(this.#video, segments[0], this.#handleFailure);
+    buffer.isLive = false;
+    buffer.#history = this.#history;
+    buffer.#timeMappings = this.#timeMappings;
+    buffer.#firstPictureSeconds = this.#firstPictureSeconds;
+    buffer.#queue = segments;
+    buffer.#replaySegmentCount = segments.length;
+    buffer.#replaySeconds = this.#viewerSeekSeconds;
+    return buffer;
   }
 
   /** When the current picture reached the origin, by the module's clock. */
@@ -90,9 +114,15 @@ export class MediaBuffer {
   handleSeek() {
     const { currentTime } = this.#video;
     if (Math.abs(currentTime - this.#seekSeconds) < SEEK_TOLERANCE_SECONDS) return;
-    this.#seekSeconds = currentTime;
+    this.#seekSeconds = this.#viewerSeekSeconds = currentTime;
     this.isLive = this.#isNearEnd;
     this.#video.playbackRate = 1;
+  }
+
+  /** True if only the history has the target of a seek. */
+  get isSeekBeforeBuffer() {
+    const { buffered, currentTime } = this.#video;
+    return !this.isLive && currentTime === this.#viewerSeekSeconds && currentTime >= this.#history.startSeconds && buffered.length > 0 && currentTime < buffered.start(0);
   }
 
   /** Seeks at once, because no further segment may arrive. */
@@ -156,8 +186,14 @@ export class MediaBuffer {
     while ((mappings[1]?.timeSeconds ?? Infinity) <= startSeconds) mappings.shift();
     const video = this.#video;
     if (video.buffered.length === 0 || video.readyState === video.HAVE_NOTHING) return;
-    this.#mediaSource.setLiveSeekableRange(video.buffered.start(0), video.buffered.end(0));
+    this.#mediaSource.setLiveSeekableRange(Math.min(video.buffered.start(0), this.#history.startSeconds), video.buffered.end(0));
+    if (!Number.isNaN(this.#replaySeconds)) {
+      if (this.#replaySegmentCount > 0 && video.buffered.end(0) < this.#replaySeconds + MIN_TARGET_SECONDS) return;
+      video.currentTime = this.#seekSeconds = this.#replaySeconds;
+      this.#replaySeconds = NaN;
+    }
     if (video.seeking) this.handleSeek();
+    if (this.isSeekBeforeBuffer) return;
     if (this.isLive) this.#followLivePosition();
     else if (!video.paused) this.#continueReplay();
     this.#seekSeconds = video.seeking ? video.currentTime : NaN;
@@ -205,8 +241,10 @@ export class MediaBuffer {
     const buffer = this.#sourceBuffers.at(segment?.rawAudioSeconds === null ? 0 : -1);
     if (!segment || !buffer) return;
     const { mimeType, rawAudioSeconds, timeSeconds, originTimeMs } = segment;
+    const isRepeated = this.#replaySegmentCount > 0;
+    if (isRepeated) this.#replaySegmentCount--;
     if (!mimeType) {
-      this.#timeMappings.push({ timeSeconds, originTimeMs });
+      if (!isRepeated || timeSeconds > this.#endSeconds) this.#timeMappings.push({ timeSeconds, originTimeMs });
       this.#positionController.isReordered = segment.isReordered;
     } else if (mimeType !== this.#mimeType) {
       buffer.changeType((this.#mimeType = mimeType));
@@ -218,6 +256,6 @@ export class MediaBuffer {
     ) {
       buffer.timestampOffset = rawAudioSeconds;
     }
-    buffer.appendBuffer(segment.bytes);
+    buffer.appendBuffer(segment.bytes.subarray(0, segment.startBytesOffset));
   }
 }

@@ -57,6 +57,7 @@ export class MediaElement {
     const addListener = (target, type, listener) =>
       target.addEventListener(type, listener, { signal: this.#listeners.signal });
     addListener(video, "error", () => {
+      if (this.#tryRestartReplay()) return;
       console.warn(`fogrelay: the video element failed: ${video.error?.message}`);
       if (this.#buffer) this.decodingErrorCount++;
       this.#handleFailure();
@@ -66,7 +67,10 @@ export class MediaElement {
       this.isPaused = video.paused && !isPausedByBrowser;
     });
     addListener(video, "play", () => (this.isPaused = false));
-    addListener(video, "seeking", () => this.#buffer?.handleSeek());
+    addListener(video, "seeking", () => {
+      this.#buffer?.handleSeek();
+      if (this.#buffer?.isSeekBeforeBuffer) this.#tryRestartReplay();
+    });
     addListener(video, "loadstart", () => this.#playVideo());
     addListener(document, "resume", () => this.#playVideo());
     addListener(document, "visibilitychange", () => this.#playVideo());
@@ -217,6 +221,14 @@ export class MediaElement {
     this.#video.play().catch((error) => {
       this.isPaused ||= error.name === "NotAllowedError"; // The other errors also cause an event.
     });
+  }
+
+  #tryRestartReplay() {
+    const buffer = this.#buffer?.createReplayBuffer();
+    if (!buffer) return false;
+    this.#buffer = buffer;
+    this.#stallDetector.resetDuration();
+    return true;
   }
 
   #handleFailure() {

@@ -38,6 +38,10 @@ export interface Segment {
   timeSeconds: number;
   originTimeMs: number;
   isReordered: boolean;
+  // Unless it is null, the fragment starts an open GOP, whose keyframe is presented at this time.
+  openGopSeconds: number | null;
+  // Any bytes from here on replace the earlier ones for a decoder that starts at the latest open GOP.
+  startBytesOffset: number;
 }
 
 // The cc_data of one frame (ATSC A/53). Frames arrive in decoding order.

@@ -88,17 +88,23 @@ void AudioOverlap::AudioStream::finish_pes_packet() {
   open_packets.clear();
 }
 
+std::int64_t AudioOverlap::AudioStream::get_last_pes_duration() const {
+  return sent.size() > 1 ? subtract_timestamps(sent[0].end_pts, sent[1].end_pts) : 0;
+}
+
 // If this rendition has yet to reach the keyframe, it lags at most as it did at recent keyframes.
+// Unless both are interleaved alike, the phases of their PES packets can add one packet of each.
 std::int64_t AudioOverlap::AudioStream::predict_end_pts(const AudioStream& other) const {
   const KeyframePosition& latest = other.positions.front();
   std::optional<std::int64_t> max_lag;
+  const std::int64_t margin = get_last_pes_duration() + other.get_last_pes_duration();
   for (const KeyframePosition& position : other.positions) {
     const auto own =
         std::ranges::find(positions, position.switch_point, &KeyframePosition::switch_point);
     if (own == positions.end()) continue;
     if (&position == &latest) return own->audio_end_pts;
-    max_lag = std::max(max_lag.value_or(0),
-                       subtract_timestamps(position.audio_end_pts, own->audio_end_pts));
+    const std::int64_t lag = subtract_timestamps(position.audio_end_pts, own->audio_end_pts);
+    max_lag = std::max(max_lag.value_or(0), lag + (std::abs(lag) >= min_audio_lag ? margin : 0));
   }
   const std::int64_t current_lag = subtract_timestamps(latest.audio_end_pts, sent.front().end_pts);
   return latest.audio_end_pts - std::min(current_lag, max_lag.value_or(current_lag));

@@ -32,6 +32,7 @@ class AudioOverlap {
   struct AudioStream {
     void add_packet(ByteView bytes, std::size_t max_size);
     void finish_pes_packet();
+    [[nodiscard]] std::int64_t get_last_pes_duration() const;
     // The audio that this stream will have sent at the latest keyframe of `other`.
     [[nodiscard]] std::int64_t predict_end_pts(const AudioStream& other) const;
 

@@ -46,8 +46,14 @@ TEST_F(AudioOverlapTest, RenditionsThatAreInterleavedAlikeRepeatNothing) {
 TEST_F(AudioOverlapTest, RepeatsWhatTheOtherRenditionLacksWhicheverArrivesFirst) {
   EXPECT_THAT(send_keyframe(1, 1, 48), IsEmpty());
   EXPECT_THAT(send_keyframe(0, 1, 50), ElementsAre(48, 49));
-  EXPECT_THAT(send_keyframe(0, 2, 100), ElementsAre(98, 99));
+  EXPECT_THAT(send_keyframe(0, 2, 100), ElementsAre(96, 97, 98, 99));  // With the margin.
   EXPECT_THAT(send_keyframe(1, 2, 98), IsEmpty());
+}
+
+TEST_F(AudioOverlapTest, CoversALagThatExceedsTheEarlierOnes) {
+  EXPECT_THAT(send_keyframe(1, 1, 49), IsEmpty());
+  EXPECT_THAT(send_keyframe(0, 1, 50), ElementsAre(49));
+  EXPECT_THAT(send_keyframe(0, 2, 100), testing::IsSupersetOf({98, 99}));
 }
 
 TEST_F(AudioOverlapTest, KeepsTheLatestAudioAtTheSizeLimit) {
