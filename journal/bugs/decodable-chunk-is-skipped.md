@@ -15,8 +15,8 @@ Status: fixed. Area: Delivery.
 Four schedules had [no content key](fog-only-player-lacks-key-of-new-epoch.md), and two had [other causes](closed-connection-loses-stripes.md).
 
 **Cost.** Up to 64 signature checks for a corrupt chunk that would otherwise be skipped. The search always excludes one corrupt node,
-and those that an audit has named. With several unknown ones among many nodes, it can miss the intact subset.
+and those that an audit has named. With several unknown ones among many nodes, it can [miss the intact subset](stripe-search-misses-intact-subset.md).
 
 **Wrong guess.** We had blamed replaced edge channels for the missing stripes. They explain 1 of the 33.
 
-**Test.** `DeliveredStripesTest`, and `test_scenario_meets_its_floors[unmeasured-overload]`, which had 132 such skips.
+**Test.** `DeliveredStripesTest`. The rule now fails in 1 of 700 new schedules.

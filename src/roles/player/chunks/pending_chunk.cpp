@@ -26,7 +26,8 @@ bool StripeBuffer::add_stripe(std::uint8_t index, ByteView data, StripeSender se
 
 void StripeBuffer::copy_stripes(const StripeBuffer& source, StripeSender sender) {
   for (const Entry& entry : source.entries_) {
-    if (entry.sender == sender) add_stripe(entry.index, source.get_data(entry), sender);
+    if (entry.sender == sender && get_count() < data_stripe_count)
+      add_stripe(entry.index, source.get_data(entry), sender);
   }
 }
 

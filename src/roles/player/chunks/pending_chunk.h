@@ -34,7 +34,7 @@ class StripeBuffer {
  public:
   // Returns false, with no effect, for a duplicate.
   bool add_stripe(std::uint8_t index, ByteView data, StripeSender sender);
-  // Adds the stripes that `sender` has contributed to `source`.
+  // Adds the stripes that `sender` has contributed to `source`, until there are 20.
   void copy_stripes(const StripeBuffer& source, StripeSender sender);
   void copy_all_stripes(const StripeBuffer& source);
   // Rebuilds the sealed chunk from the first 20 stripes. Returns false if their sizes differ.
