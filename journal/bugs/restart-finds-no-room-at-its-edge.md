@@ -10,10 +10,9 @@ restart needed a whole stream at its own edge. If many left, the edges also divi
 and together counted it twice.
 
 **Fix.** A restart that inherits a reservation needs no room at its edge. Like a player with a lease, it takes stripes from any of
-its edges, which have covered the held bandwidth through their headroom reports. It loses that right if a rejoining player goes
-first. An edge keeps its share of the supply while over a tenth of its entitlements are held.
+its edges, which have covered the held bandwidth through their headroom reports.
+An edge keeps its share of the supply while over a tenth of its entitlements are held.
 
-**Cost.** The edges cover a held stream with the sum of their surpluses, so one of them may still admit a waiting viewer. In the
-test, ten restarts raised 34 admissions to between 35 and 37, without a skip. The excess comes from the reserve.
+**Cost.** At first the other edges [admitted waiting viewers into the same bandwidth](restarts-overcommit-full-cluster.md).
 
 **Test.** `FullClusterRestartTest`.

@@ -14,5 +14,5 @@ another edge. The age keeps a later admission in force, and so the lease of a pl
 **Cost.** The first device waits if there is no room, although it returned within the grace period. Released and modified players
 ignore the field, and only `max_streams_per_account` stops them.
 
-**Test.** `TakeoverTest.DeviceThatReturnsAfterATakeoverJoinsAgain`. In the tester's case, 35 admissions stay 35, and nobody skips. One
-household still plays on both devices: its first rejoins ahead of another household's second device, which then waits.
+**Test.** `TakeoverTest.DeviceThatReturnsAfterATakeoverJoinsAgain`. In the tester's case, 35 admissions stay 35, and nobody skips. The
+rejoining device could still [take another account's bandwidth](rejoin-takes-bandwidth-of-restart.md).

@@ -322,7 +322,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const OverloadHistory remote_history =
         exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
     context_.ledger.set_conditions(
-        now_, {.foreign_rate = exchange_.get_deficit_share(now_),
+        now_, {.foreign_rate = exchange_.get_deficit_share(now_, get_largest_stream_rate()),
                .backlog = context_.get_excess_backlog(),
                .stream_backlog = context_.tracks.get_largest_track().meter.get_backlog(),
                .is_available = !context_.is_unavailable,
@@ -440,14 +440,18 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
            exchange_.estimate_sum(now_, &HeadroomReport::player_count) > 0;
   }
 
+  [[nodiscard]] ByteRate get_largest_stream_rate() const {
+    return context_.ledger.get_stripe_rate(context_.tracks.get_largest_track().id) *
+           data_stripe_count;
+  }
+
   [[nodiscard]] HeadroomReport make_report() const {
     const Ledger& ledger = context_.ledger;
     // Silent players and a silent neighbor are each only a suspicion, and stop no joins together.
     const std::size_t silent_count =
         overload_.is_any_edge_saturated(now_) ? players_.get_silent_count() : 0;
     const ByteRate capacity = ledger.get_admission_capacity();
-    const ByteRate stream_rate =
-        ledger.get_stripe_rate(context_.tracks.get_largest_track().id) * data_stripe_count;
+    const ByteRate stream_rate = get_largest_stream_rate();
     HeadroomReport report{
         .committed_rate = ledger.get_claimed_rate().to_bitrate(),
         .capacity = context_.is_unavailable ? Bitrate{} : capacity.to_bitrate(),

@@ -121,13 +121,22 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
 
 // Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
 // spend it, so each covers a part in proportion to the surplus that it last reported.
-ByteRate HeadroomExchange::get_deficit_share(TimePoint now) const {
-  const double surplus = estimate_sum(
-      now, [](const HeadroomReport& report) { return std::max(0.0, get_headroom(report)); });
-  const double deficit = surplus - estimate_sum(now, get_headroom);
+// A player reaches another edge's surplus only by a referral, which needs a whole spare stream, so
+// deficits count in multiples of `stream_rate`, and a surplus below it covers none.
+ByteRate HeadroomExchange::get_deficit_share(TimePoint now, ByteRate stream_rate) const {
+  const auto round_up_to_streams = [&](double rate) {
+    return stream_rate.bytes_per_second *
+           std::ceil(std::max(0.0, rate) / stream_rate.bytes_per_second);
+  };
+  const double surplus = estimate_sum(now, [&](const HeadroomReport& report) {
+    return std::max(0.0, get_headroom(report) - stream_rate.bytes_per_second);
+  });
+  const double deficit = estimate_sum(now, [&](const HeadroomReport& report) {
+    return round_up_to_streams(-get_headroom(report));
+  });
   const double proportional_share =
       reported_surplus_ > 0 ? deficit * reported_surplus_ / (reported_surplus_ + surplus) : 0;
-  return {std::max(proportional_share, deficit - surplus)};
+  return {round_up_to_streams(std::max(proportional_share, deficit - surplus))};
 }
 
 double HeadroomExchange::estimate_sum(TimePoint now, const ValueGetter& get_value) const {

@@ -33,8 +33,9 @@ class HeadroomExchange {
   void update_detector(TimePoint now, const HeadroomReport& own_report, OverloadDetector& detector,
                        bool are_origins_silent = false) const;
 
-  // What this edge must keep free for other edges that are overcommitted.
-  [[nodiscard]] ByteRate get_deficit_share(TimePoint now) const;
+  // What this edge must keep free for other edges that are overcommitted: a multiple of
+  // `stream_rate`.
+  [[nodiscard]] ByteRate get_deficit_share(TimePoint now, ByteRate stream_rate) const;
   using ValueGetter = std::function<double(const HeadroomReport&)>;
   // The estimated sum over all other edges.
   [[nodiscard]] double estimate_sum(TimePoint now, const ValueGetter& get_value) const;

@@ -70,9 +70,12 @@ bool Ledger::try_reserve_excess_repair(TimePoint now, double wire_size) {
 void Ledger::change_usage(Reservation& reservation, const Usage& usage) {
   const StripeUsage<std::uint32_t>& before = reservation.usage_.stripe_counts;
   const StripeUsage<std::uint32_t>& after = usage.stripe_counts;
-  const bool may_have_moved =
-      after.feed < before.feed || (after.playing < before.playing && before.fog > 0) ||
-      (after.direct < before.direct && after.fog + after.direct < data_stripe_count);
+  // A settled player's new fog slots may be those of a leaver, whose edge has yet to report its
+  // hold.
+  const bool may_have_moved = after.feed < before.feed ||
+                              (after.playing < before.playing && before.fog > 0) ||
+                              (after.direct < before.direct &&
+                               (usage.is_settled || after.fog + after.direct < data_stripe_count));
   const ByteRate committed_rate = may_have_moved ? get_committed() : ByteRate{};
   // A client that comes and goes is counted once.
   moved_rate_ =
@@ -269,7 +272,11 @@ ByteRate Ledger::get_entitlement_reserve() const {
   // Raises are revocable, so they offset what other players lack.
   const ByteRate lacking_rate =
       clamp_to_positive(rates_.entitled + rates_.held_fog + rates_.held_direct - rates_.playing);
-  const ByteRate fog_rate = get_fog_cover(clamp_to_positive(lacking_rate - rates_.held_direct));
+  // Players with direct stripes take a leaver's fog slots before it restarts.
+  const ByteRate taken_fog_rate = clamp_to_positive(
+      rates_.held_fog - clamp_to_positive(get_idle_fog_rate() - (rates_.playing - rates_.fog)));
+  const ByteRate fog_rate =
+      get_fog_cover(clamp_to_positive(lacking_rate - rates_.held_direct - taken_fog_rate));
   const ByteRate lost_fog_rate =
       are_fog_stripes_verified_ ? ByteRate{} : clamp_to_positive(rates_.fog - get_player_supply());
   // Lines recover one by one, so a part of the reserve bridges the return of paused players.

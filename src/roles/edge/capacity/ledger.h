@@ -56,6 +56,7 @@ struct Usage {
   double weight = 1;  // The get_stripe_weight of its connection.
   StripeUsage<std::uint32_t> stripe_counts;
   bool has_debt = false;
+  bool is_settled = false;  // Its player is past the search that follows a join or a switch.
 };
 
 // After it the audience must shrink, until the reserve covers the next cut.

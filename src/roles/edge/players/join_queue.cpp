@@ -16,16 +16,18 @@ void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& up
   EdgeSession& session = sessions_.get_session(peer);
   if (!session.queue_position) {
     sessions_.read_admitted_track(peer, update.lease);
-    session.queue_position = {.is_first_join = !sessions_.was_admitted(now, peer, update.lease),
+    session.queue_position = {.priority = sessions_.was_admitted(now, peer, update.lease)
+                                              ? JoinPriority::rejoin
+                                              : JoinPriority::first_join,
                               .arrival_index = ++queue_counter_};
   }
   // The player's class changes once it knows its NAT type.
   erase_entries(peer, *session.queue_position);
   session.player_start_time = std::min(
       session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
-  if (session.is_first_join && !session.is_restart() && sessions_.take_over_session(now, peer)) {
-    session.queue_position->is_first_join = false;
-    session.queue_position->is_restart = true;
+  if (session.is_first_join && !session.is_restart()) {
+    if (const auto priority = sessions_.take_over_session(now, peer))
+      session.queue_position->priority = *priority;
   }
   TrackQueues& queues = queues_[session.track->id];
   queues.track = session.track;
@@ -38,8 +40,6 @@ void JoinQueue::remove_player(PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
   if (!session.queue_position) return;
   erase_entries(peer, *session.queue_position);
-  if (session.is_rejoining() && !session.is_restart()) rejoin_counter_ = queue_counter_;
-  session.has_inherited_bandwidth = false;
   session.queue_position.reset();
 }
 
@@ -71,9 +71,9 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
     if (queue.empty() || !has_input(*queues.track)) continue;
     auto entry = queue.begin();
     // A freeze stops the players that rejoin, and not the restarts behind them.
-    if (!entry->first.is_first_join &&
+    if (entry->first.priority == JoinPriority::rejoin &&
         context_.ledger.get_budget(Demand::join).reason == BudgetReason::frozen) {
-      entry = queue.lower_bound({.is_first_join = false, .is_restart = true});
+      entry = queue.lower_bound({.priority = JoinPriority::restart});
       if (entry == queue.end()) continue;
     }
     const auto& [position, peer] = *entry;
@@ -94,7 +94,7 @@ std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
     if (entry == nullptr) continue;
     const auto& [position, peer] = *entry;
     if ((first == nullptr || position < first->first) &&
-        (!position.is_first_join || has_room(now, peer))) {
+        (position.priority != JoinPriority::first_join || has_room(now, peer))) {
       first = entry;
     }
   }
@@ -116,8 +116,7 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
   const EdgeSession& session = sessions_.get_session(peer);
   // The predecessor's fog slots may have gone to a player of another edge. The edges have kept its
   // bandwidth together, so the restart needs no room at this one, like a player with a lease.
-  if (session.has_inherited_bandwidth &&
-      session.queue_position.value().arrival_index > rejoin_counter_ &&
+  if (session.has_priority(JoinPriority::reserved_restart) &&
       session.join_class != JoinClass::edge_only) {
     return ledger.get_budget(Demand::restart).reason == BudgetReason::capacity;
   }

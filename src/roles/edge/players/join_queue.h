@@ -23,8 +23,8 @@ class JoinQueue {
   void add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // Has no effect if the player does not wait.
   void remove_player(PeerIndex peer);
-  // The first player for which there is room. Nobody passes one that rejoins, unless no departure
-  // could make room for it.
+  // The first player for which there is room. No lower JoinPriority passes one that rejoins, unless
+  // no departure could make room for it.
   [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now) const;
   // A player waits at several edges, and one of them counts it.
   [[nodiscard]] std::size_t get_waiting_count() const;
@@ -62,8 +62,6 @@ class JoinQueue {
   const RenditionPlanner& renditions_;
   std::map<TrackId, TrackQueues> queues_;
   std::uint64_t queue_counter_ = 0;
-  // Its value when a rejoining player last left the queue, perhaps with a restart's bandwidth.
-  std::uint64_t rejoin_counter_ = 0;
   std::optional<JoinReferral> referral_;
 };
 

@@ -138,7 +138,7 @@ void PlayerSessions::release_to_successor(const EdgeSession& session) {
       std::max(get_stream_rate(session.supply), get_stream_rate(session.entitlement)));
 }
 
-bool PlayerSessions::take_over_session(TimePoint now, PeerIndex peer) {
+std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, PeerIndex peer) {
   EdgeSession& successor = sessions_[peer];
   const std::uint64_t viewer_id = context_.server.get_peer(peer).id;
   const auto is_predecessor = [&](const EdgeSession& session) {
@@ -156,20 +156,20 @@ bool PlayerSessions::take_over_session(TimePoint now, PeerIndex peer) {
        entry != held_sessions_.end() && entry->first.viewer_id == viewer_id; ++entry) {
     if (!is_predecessor(entry->second)) continue;
     const EdgeSession& predecessor = entry->second;
-    if (predecessor.track->stream == successor.track->stream) {
-      const StripeUsage<std::uint32_t>& counts = predecessor.entitlement.get_usage().stripe_counts;
-      successor.has_inherited_bandwidth =
-          counts.entitled + counts.held_fog + counts.held_direct > 0;
-      if (successor.has_inherited_bandwidth)
-        successor.admitted_track_id = predecessor.entitlement.get_usage().track_id;
+    const StripeUsage<std::uint32_t>& counts = predecessor.entitlement.get_usage().stripe_counts;
+    const bool is_reserved = predecessor.track->stream == successor.track->stream &&
+                             counts.entitled + counts.held_fog + counts.held_direct > 0;
+    if (is_reserved) {
+      successor.admitted_track_id = get_admitted_track(predecessor).id;
+      successor.reserved_track_id = predecessor.entitlement.get_usage().track_id;
     }
     if (!predecessor.has_left && takeover_times_.size() < max_held_count)
       takeover_times_[entry->first] = now;
     release_to_successor(predecessor);
     held_sessions_.erase(entry);
-    return true;
+    return is_reserved ? JoinPriority::reserved_restart : JoinPriority::restart;
   }
-  return false;
+  return std::nullopt;
 }
 
 std::optional<PeerIndex> PlayerSessions::find_peer(const PlayerKey& key) const {
@@ -240,7 +240,8 @@ Usage PlayerSessions::describe_supply(PeerIndex peer, StripeMask direct_mask) co
   Usage usage{.track_id = session.track->id,
               .weight = context_.get_weight(peer),
               .stripe_counts = {.direct = count_stripes(direct_mask)},
-              .has_debt = session.debt.has_value()};
+              .has_debt = session.debt.has_value(),
+              .is_settled = !session.is_settling(session.renewal_time)};
   if (!session.has_lease() || !session.is_home) return usage;
   StripeUsage<std::uint32_t>& counts = usage.stripe_counts;
   counts.playing = data_stripe_count;

@@ -24,9 +24,16 @@ struct PlayerKey {
   auto operator<=>(const PlayerKey&) const = default;
 };
 
+// In the order of admission.
+enum class JoinPriority : std::uint8_t {
+  reserved_restart,  // A viewer's new process, for which the edges have held the bandwidth.
+  rejoin,            // A running player whose earlier session has ended.
+  restart,
+  first_join,
+};
+
 struct QueuePosition {
-  bool is_first_join = true;  // Players whose earlier session has ended sort first.
-  bool is_restart = false;    // Among those, a viewer's new process follows the running ones.
+  JoinPriority priority = JoinPriority::first_join;
   std::uint64_t arrival_index = 0;
   auto operator<=>(const QueuePosition&) const = default;
 };
@@ -66,11 +73,11 @@ struct EdgeSession {
   bool is_first_join = false;
   SessionState state = SessionState::unadmitted;
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
-  bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
+  TrackId reserved_track_id;  // Of the predecessor. Valid for JoinPriority::reserved_restart.
+  bool is_searching = false;  // It has yet to report its first fog nodes on `track`.
   bool has_played_entitlement = false;
-  bool is_admission_reliable = false;    // It was sent on the current, reliable connection.
-  bool has_left = false;                 // The viewer was admitted, and has stopped its player.
-  bool has_inherited_bandwidth = false;  // Of a waiting restart, from its predecessor.
+  bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
+  bool has_left = false;               // The viewer was admitted, and has stopped its player.
   JoinClass join_class{};
   bool is_home = false;  // These five are as in the last PlayerUpdate.
   bool is_downlink_slow = false;
@@ -112,10 +119,15 @@ struct EdgeSession {
   [[nodiscard]] std::uint32_t count_supplied_stripes(StripeMask mask) const {
     return count_stripes(mask) + fog_stripe_count + other_direct_count;
   }
+  [[nodiscard]] bool has_priority(JoinPriority priority) const {
+    return queue_position && queue_position->priority == priority;
+  }
   // True if the player waits in place of an admitted one of the same viewer.
-  [[nodiscard]] bool is_restart() const { return queue_position && queue_position->is_restart; }
+  [[nodiscard]] bool is_restart() const {
+    return has_priority(JoinPriority::reserved_restart) || has_priority(JoinPriority::restart);
+  }
   [[nodiscard]] bool is_rejoining() const {
-    return queue_position && !queue_position->is_first_join;
+    return queue_position && !has_priority(JoinPriority::first_join);
   }
 };
 
@@ -147,9 +159,10 @@ class PlayerSessions {
   // entitlement free for the grace period.
   void handle_leave(TimePoint now, PeerIndex peer, bool may_restart);
   // Ends an admitted session of the same viewer that has recently left, or whose renewal is
-  // overdue, and gives its entitlement to the waiting `peer`. Returns false if there is none. A
-  // player that has run beside a session is another device, and does not replace it.
-  [[nodiscard]] bool take_over_session(TimePoint now, PeerIndex peer);
+  // overdue, and gives its entitlement to the waiting `peer`. Returns its new priority, or nullopt
+  // if there is none. A player that has run beside a session is another device, and does not
+  // replace it.
+  [[nodiscard]] std::optional<JoinPriority> take_over_session(TimePoint now, PeerIndex peer);
   [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);

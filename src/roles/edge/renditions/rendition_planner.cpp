@@ -58,8 +58,8 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
                              &EdgeTrack::mean_rate),
             session.track, join_credit_};
   }
-  if (session.admitted_track_id) {  // A restart keeps the entitlement of its predecessor.
-    const EdgeTrack& admitted_track = sessions_.get_admitted_track(session);
+  if (session.admitted_track_id) {  // A restart has it from its predecessor.
+    const EdgeTrack& admitted_track = choose_restart_entitlement(session);
     return {&admitted_track, limit_track(admitted_track, session.max_rate), join_credit_};
   }
   const Ledger& ledger = context_.ledger;
@@ -87,6 +87,21 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
   return {stream->renditions[index],
           stream->renditions[std::max(index, find_rendition_index(*stream, session.max_rate))],
           join_credit_ + budget - rates[index]};
+}
+
+// A predecessor with a bitrate limit reserved less than its entitlement. The restart keeps the
+// entitlement, unless its own max_rate permits a rendition for which the edge lacks the capacity.
+const EdgeTrack& RenditionPlanner::choose_restart_entitlement(const EdgeSession& session) const {
+  const EdgeTrack& admitted_track = sessions_.get_admitted_track(session);
+  if (admitted_track.id == session.reserved_track_id) return admitted_track;
+  const Ledger& ledger = context_.ledger;
+  const ByteRate free_rate =
+      std::max(ledger.get_stripe_rate(session.reserved_track_id) * data_stripe_count,
+               ledger.get_admission_capacity() - ledger.get_claimed_rate());
+  if (limit_track(admitted_track, session.max_rate)->get_stream_rate() <= free_rate)
+    return admitted_track;
+  const EdgeStream& stream = *admitted_track.stream;
+  return *stream.renditions[find_rendition(list_rates(stream), free_rate)];
 }
 
 ByteRate RenditionPlanner::get_join_room() const {

@@ -14,6 +14,8 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+constexpr ByteRate stream_rate{100};
+
 // `headroom` is in bytes per second.
 HeadroomReport make_report(double headroom = 0) {
   return {.committed_rate = Bitrate::from_bytes_per_second(10'000 - headroom),
@@ -85,19 +87,26 @@ class HeadroomExchangeTest : public testing::Test {
 };
 
 TEST_F(HeadroomExchangeTest, CoversADeficitInProportionToItsSurplus) {
-  edges[1].report = make_report(3000);
+  edges[1].report = make_report(3100);
   exchange_reports(1000);
-  EXPECT_EQ(exchange.get_deficit_share(now).bytes_per_second, 0);
+  EXPECT_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 0);
   edges[2].report = make_report(-800);
   exchange_reports(1000);
-  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now).bytes_per_second, 200);
+  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 200);
 }
 
 TEST_F(HeadroomExchangeTest, CoversThePartOfADeficitThatExceedsTheOtherSurpluses) {
-  edges[1].report = make_report(300);
+  edges[1].report = make_report(400);
   edges[2].report = make_report(-800);
   exchange_reports();
-  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now).bytes_per_second, 500);
+  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 500);
+}
+
+TEST_F(HeadroomExchangeTest, KeepsWholeStreamsForADeficitBesideSurplusesBelowOneStream) {
+  edges[1].report = edges[3].report = make_report(90);
+  edges[2].report = make_report(-130);
+  exchange_reports(150);
+  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 200);
 }
 
 TEST_F(HeadroomExchangeTest, IgnoresExpiredReports) {
@@ -106,7 +115,7 @@ TEST_F(HeadroomExchangeTest, IgnoresExpiredReports) {
   exchange_reports();
   EXPECT_TRUE(exchange.has_starved_players(now + 1s));
   EXPECT_FALSE(exchange.has_starved_players(now + 3s));
-  EXPECT_EQ(exchange.get_deficit_share(now + 3s).bytes_per_second, 0);
+  EXPECT_EQ(exchange.get_deficit_share(now + 3s, stream_rate).bytes_per_second, 0);
 }
 
 TEST_F(HeadroomExchangeTest, CombinesTheSkipsOfOneNeighborWithTheSaturationOfAnother) {

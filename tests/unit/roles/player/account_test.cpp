@@ -97,7 +97,7 @@ TEST(AccountTest, RestartPassesFrozenJoinsAtOneOfManySitesOnlyWithinTheGracePeri
   }
 }
 
-TEST(AccountTest, RestartFollowsAPlayerThatWaitsToRejoin) {
+TEST(AccountTest, RestartPrecedesAPlayerThatWaitsToRejoin) {
   SmallCluster cluster{{.grace_period = 5s}, 10, 0};  // Room for two.
   TestNode& returning = add_player(cluster, "returning");
   TestNode& leaving = add_player(cluster, "restarting");
@@ -111,8 +111,8 @@ TEST(AccountTest, RestartFollowsAPlayerThatWaitsToRejoin) {
   const TestNode& restarted = add_player(cluster, "restarting");
   returning.is_frozen = cluster.get_nodes().front().is_frozen = false;
   cluster.run_for(10s);
-  EXPECT_TRUE(is_playing(cluster, returning));
-  EXPECT_EQ(restarted.played_count, 0);
+  EXPECT_TRUE(is_playing(cluster, restarted));
+  EXPECT_FALSE(is_playing(cluster, returning));
 }
 
 }  // namespace

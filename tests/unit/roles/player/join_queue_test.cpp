@@ -205,6 +205,51 @@ TEST(TakeoverTest, RestartKeepsItsEntitlementBeyondTheForecast) {
   EXPECT_EQ(restarted.last_track_id, TrackId{7});
 }
 
+// The parameter is the number of viewers that join before the restart, of 3 that fit.
+class RemovedLimitTest : public testing::TestWithParam<int> {};
+
+TEST_P(RemovedLimitTest, RestartGetsItsWholeEntitlementOnlyIfThereIsRoom) {
+  SmallCluster cluster{{}, 16, 0, 1, true, {make_track(7, 4000), make_track(8, 500)}};
+  cluster.set_account("restarting");
+  TestNode& leaving = cluster.add_player();
+  set_ceiling(leaving, 600);
+  cluster.set_account({});
+  std::vector<TestNode*> others = add_players(cluster, GetParam());
+  cluster.run_for(4s);
+  ASSERT_EQ(leaving.last_track_id, TrackId{8});
+  cluster.remove_player(leaving);
+  cluster.run_for(1s);
+  const TestNode& restarted = add_device(cluster, "restarting");
+  cluster.set_account({});
+  cluster.run_for(10s);
+  std::ranges::copy(add_players(cluster, 4), std::back_inserter(others));
+  cluster.run_for(20s);
+  EXPECT_EQ(restarted.last_track_id, GetParam() < 3 ? TrackId{7} : TrackId{8});
+  expect_continuous_playback(restarted);
+  for (const TestNode* player : others) EXPECT_EQ(player->skipped_count, 0);
+}
+INSTANTIATE_TEST_SUITE_P(ViewerCounts, RemovedLimitTest, testing::Values(0, 3));
+
+TEST(TakeoverTest, ReplacedDeviceDoesNotTakeTheBandwidthOfAnotherAccountsRestart) {
+  SmallCluster cluster{{}, 10, 0};  // Room for two.
+  TestNode& first_device = add_device(cluster, "family");
+  TestNode& leaving = add_device(cluster, "restarting");
+  cluster.run_for(3s);
+  first_device.is_frozen = true;
+  cluster.run_for(2s);
+  const TestNode& second_device = add_device(cluster, "family");
+  cluster.run_for(8s);
+  first_device.is_frozen = false;
+  cluster.run_for(10s);
+  cluster.remove_player(leaving);
+  cluster.run_for(2s);
+  const TestNode& restarted = add_device(cluster, "restarting");
+  cluster.run_for(4s);
+  EXPECT_TRUE(is_playing(cluster, restarted));
+  EXPECT_TRUE(is_playing(cluster, second_device));
+  EXPECT_FALSE(is_playing(cluster, first_device));
+}
+
 // The parameters are the numbers of sites, and of the players that restart together.
 class FullClusterRestartTest
     : public testing::TestWithParam<std::pair<std::uint32_t, std::size_t>> {};
@@ -239,6 +284,29 @@ TEST_P(FullClusterRestartTest, EveryRestartPlaysAndNobodySkips) {
 }
 INSTANTIATE_TEST_SUITE_P(Sizes, FullClusterRestartTest,
                          testing::Values(std::pair{3, 100}, std::pair{3, 5}, std::pair{3, 1}));
+
+TEST(RepeatedRestartTest, LeavesTheReserveOfSmallFullEdges) {
+  SmallCluster cluster{{}, 3, 6, 8, true, {make_track(7, 500)}};
+  std::vector<TestNode*> players;
+  while (players.size() < 40 || players.end()[-40]->played_count > 0)
+    players.push_back(&add_device(cluster, std::to_string(players.size())));
+  cluster.run_for(12s);
+  const auto count_playing = [&] {
+    return std::ranges::count_if(players,
+                                 [](const TestNode* player) { return player->played_count > 0; });
+  };
+  const auto initial_count = count_playing();
+  ASSERT_LE(initial_count, std::ssize(players) - 10);
+  for (std::size_t offset = 0; offset < 20; offset += 2) {
+    for (const std::size_t index : {offset, offset + 1}) cluster.remove_player(*players[index]);
+    cluster.run_for(4s);
+    for (const std::size_t index : {offset, offset + 1})
+      players[index] = &add_device(cluster, std::to_string(index));
+  }
+  cluster.run_for(5s);
+  EXPECT_EQ(count_playing(), initial_count);
+  for (const TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
+}
 
 }  // namespace
 }  // namespace fogrelay::player
