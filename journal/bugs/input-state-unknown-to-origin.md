@@ -14,4 +14,8 @@ advanced with the wall clock. An encoder that has restarted fails that check, an
 | After a deliberate change to audio only, the input counts as failed until a restart | An encoder that restarts without its video looks the same. A timeout would clear the alert for that fault. |
 | Audio that is over 3 s late at the encoder's start is lost in HLS | The video would have to wait longer at each start without audio. |
 
+For a lone origin, no fix of the first exists: a slice has neither the picture size, nor the entropy coder, nor the base
+quantizer, so the same slices give different pictures with different headers. The other two have the same form. Until the
+missing stream arrives, the bytes equal those of an input that needs the opposite response.
+
 `test_origin_that_starts_after_the_only_codec_headers_plays` shows the first, and is expected to fail.

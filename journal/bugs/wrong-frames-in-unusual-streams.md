@@ -18,3 +18,5 @@ those frames. `test_switch_between_open_gops_shows_only_source_pictures` shows i
 | After a skip, a keyframe that starts inside a PES packet has its first bytes twice | The player cannot tell them from the parameter sets in the preamble, which it may need. |
 | A browser once lacked a frame after a pause | It was not reproduced. |
 | The reference filter's fuzz property excludes a replaced first frame | It was not examined again. |
+
+`test_switch_keeps_audio_frames_that_span_pes_packets` shows the first, and is expected to fail.
