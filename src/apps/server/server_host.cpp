@@ -10,6 +10,7 @@
 #include "apps/server/admin_targets.h"
 #include "apps/server/codec_header_file.h"
 #include "apps/server/fleet_records.h"
+#include "apps/server/match_break_file.h"
 #include "apps/server/origin_run_marker.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
@@ -329,6 +330,7 @@ void run_edge(EdgeFile file) {
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
   persist_default_stream_name(file.config, file.host.state_directory / "default-stream");
+  persist_match_breaks(file.config, file.host.state_directory / "match-breaks.json");
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());

@@ -267,6 +267,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
       poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
   }
   void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
+    if (status.chain_end)
+      context_.tracks.add_track(status.track_id).chain_end = status.chain_end->sequence;
     context_.ledger.add_previous_commitments(
         {status.previous_committed_rate.get_bytes_per_second()}, status.previous_commitment_age);
   }

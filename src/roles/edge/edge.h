@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/node.h"
+#include "roles/edge/stream/match_breaks.h"
 #include "transport/datagram_deferrer.h"
 #include "wire/cluster.h"
 #include "wire/messages.h"
@@ -33,7 +34,9 @@ struct EdgeConfig : ServerConfig {
   // The first stream of the previous process's catalog. It counts until an origin sends a catalog.
   std::string default_stream_name;
   std::function<void(const std::string& name)> save_default_stream_name;  // Optional.
-  DatagramDeferrer defer_datagram;  // Optional; see ChannelServer.
+  BreaksByTrack breaks;                                          // Of the previous process.
+  std::function<void(const BreaksByTrack& breaks)> save_breaks;  // Optional.
+  DatagramDeferrer defer_datagram;                               // Optional; see ChannelServer.
 };
 
 struct TrackAudience {

@@ -43,6 +43,11 @@ std::optional<CatalogChunk> join_observations(Observations observations, Violati
   const ChunkObservation* previous = nullptr;
   for (const ChunkObservation& entry : observations) {
     if (entry.source == ChunkSource::fetched) continue;
+    if (entry.source == ChunkSource::offered) {
+      if (std::ranges::count(observations, ChunkSource::fetched, &ChunkObservation::source) > 0)
+        chunk.publish_time = std::min(chunk.publish_time, entry.time);
+      continue;
+    }
     chunk.publish_time = std::min(chunk.publish_time, entry.time);
     if (entry.source != ChunkSource::published) {
       chunk.edge_time = std::min(chunk.edge_time, entry.time);

@@ -145,6 +145,12 @@ class EdgeRecorder final : public GrantRecorder {
   void handle_message(RunTime now, NodeIndex /*player*/, const Address& /*address*/,
                       const TrackSwitch& message) {
     record_latest_sequence(now, message.status.track_id, message.status.latest_sequence);
+    if (!message.has_gap || message.end_sequence.get_index() == 0) return;
+    shard_.add_observation({.track = message.previous_track_id,
+                            .sequence = {message.end_sequence.value - 1},
+                            .source = ChunkSource::offered,
+                            .time = now,
+                            .node = node_});
   }
 
   void handle_message(RunTime /*now*/, NodeIndex player, const Address& /*address*/,

@@ -44,6 +44,7 @@ enum class ChunkSource : std::uint8_t {
   played,
   announced,  // An edge named it as its latest chunk. The content is unknown.
   fetched,    // Returned in the audit at `time`.
+  offered,    // An edge named it as a stopped track's last chunk. It counts only if it is fetched.
 };
 
 // All observations of one content under one track and sequence number, by one kind of source.

@@ -92,25 +92,34 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
 }
 
 void PlayerService::set_ended_streams(std::set<std::string> names) {
+  bool has_changed = false;
   for (const auto& [id, track] : context_.tracks.get_tracks()) {
     if (track.stream == nullptr) continue;
     const bool has_ended = names.contains(track.stream->name);
     if (has_ended == ended_streams_.contains(track.stream->name)) continue;
+    has_changed = true;
     if (!has_ended) {
       breaks_[id].finish_break(track.store);
     } else if (context_.ledger.has_been_warm()) {  // Otherwise the end may precede this process.
-      breaks_[id].start_break(track.store, !context_.is_unavailable);
+      breaks_[id].start_break(track.stream->name, track.store, !context_.is_unavailable);
     }
   }
+  // A saved break can end before a catalog has named its track.
+  for (auto& [id, breaks] : breaks_) {
+    const MatchBreak* open_break = breaks.find_open_break();
+    if (open_break == nullptr || names.contains(open_break->stream_name)) continue;
+    breaks.finish_break(ChunkStore{context_.settings});
+    has_changed = true;
+  }
+  if (has_changed && context_.config.save_breaks) context_.config.save_breaks(breaks_);
   ended_streams_ = std::move(names);
 }
 
 const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) const {
   const auto entry = breaks_.find(update.track_id);
-  return entry == breaks_.end() || is_first_join(update)
-             ? nullptr
-             : entry->second.find_next_break(context_.tracks.get_tracks().at(update.track_id).store,
-                                             update.newest_key_id);
+  const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+  if (entry == breaks_.end() || track == nullptr || is_first_join(update)) return nullptr;
+  return entry->second.find_next_break(track->store, update.newest_key_id);
 }
 
 SequenceNumber PlayerService::get_last_match_sequence(TrackId track_id) const {

@@ -97,7 +97,7 @@ class PlayerService {
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
   std::set<std::string> ended_streams_;
-  std::map<TrackId, MatchBreaks> breaks_;
+  BreaksByTrack breaks_ = context_.config.breaks;
   TimePoint catch_up_end_time_;
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;

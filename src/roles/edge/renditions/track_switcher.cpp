@@ -171,6 +171,12 @@ void TrackSwitcher::send_pending_offer(TimePoint now, PeerIndex peer, const Pend
 void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
                                TrackSwitch message) {
   if (sessions_.authorize_track(now, peer, target) != MatchAccess::granted) return;
+  // No status names the last chunks of an earlier epoch until the stopped track resumes.
+  if (const EdgeTrack* previous = context_.tracks.find_track(message.previous_track_id);
+      message.has_gap && previous != nullptr && previous->chain_end.is_set() &&
+      previous->chain_end.get_epoch() < message.status.start_sequence.get_epoch()) {
+    message.end_sequence = std::max(message.end_sequence, previous->chain_end.get_next());
+  }
   EdgeStatus& status = message.status;
   status.is_admitted = true;
   status.track_id = target.id;

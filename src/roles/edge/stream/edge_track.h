@@ -42,6 +42,8 @@ struct EdgeTrack {
   bool is_live = false;     // It is among its stream's renditions.
   bool has_been_live = false;
   TimePoint latest_origin_time;  // Of the newest chunk.
+  // The leader's ChainEnd. It publishes inherited chunks only together with its own first one.
+  SequenceNumber chain_end;
   ChunkStore store;
   StreamMeter meter;
   EpochHistory epochs;

@@ -12,21 +12,32 @@ struct MatchBreak {
   SequenceNumber last_match_sequence;        // Not set if the edge did not observe the end.
   bool is_exact = false;                     // Otherwise the match may have had later chunks.
   std::optional<std::uint32_t> last_key_id;  // Of the break's last chunk. Set at `start-match`.
-  std::uint32_t next_match_key_id = 0;       // The lowest that a chunk after the match has.
+  std::uint32_t match_key_id = 0;            // Of last_match_sequence.
+  bool has_expired_chunk = false;            // At `start-match`.
+  std::string stream_name;
 };
 
 class MatchBreaks {
  public:
+  MatchBreaks() = default;
+  explicit MatchBreaks(std::deque<MatchBreak> breaks) : breaks_(std::move(breaks)) {}
+
   // Call at `end-match`. `is_current` is false if `store` may lag behind the origin.
-  void start_break(const ChunkStore& store, bool is_current);
+  void start_break(const std::string& stream_name, const ChunkStore& store, bool is_current);
   // Call at `start-match`, also without a call of start_break.
   void finish_break(const ChunkStore& store);
   // The first break that a player with PlayerUpdate::newest_key_id has not passed, or nullptr.
   [[nodiscard]] const MatchBreak* find_next_break(const ChunkStore& store,
                                                   std::uint32_t newest_key_id) const;
+  [[nodiscard]] const MatchBreak* find_open_break() const {
+    return breaks_.empty() || breaks_.back().last_key_id ? nullptr : &breaks_.back();
+  }
+  [[nodiscard]] const std::deque<MatchBreak>& get_breaks() const { return breaks_; }
 
  private:
   std::deque<MatchBreak> breaks_;
 };
+
+using BreaksByTrack = std::map<TrackId, MatchBreaks>;
 
 }  // namespace fogrelay::edge

@@ -119,7 +119,7 @@ struct PendingChunk {
   TimePoint known_time;
   // It became known after an outage that cost chunks anyway, so its repair must delay nobody else.
   bool is_backlog = false;
-  // No earlier than when an edge first named it. A queued status puts this before known_time.
+  // No earlier than its origin time, according to the statuses that have named it.
   TimePoint announcement_time = infinite_future;
   // An estimate that errs on the late side, from how many chunks are known to follow this one.
   TimePoint max_origin_time = infinite_future;

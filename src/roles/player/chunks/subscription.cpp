@@ -32,7 +32,8 @@ void Subscription::expire_chunks(TimePoint now) {
 void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
   stream_.handle_status(now, status, rtt);
   start_.handle_status(now, status);
-  assembler_.add_known_sequence(now, status.latest_sequence, stream_.get_latest_send_time(status));
+  assembler_.add_known_sequence(now, status.latest_sequence,
+                                stream_.get_latest_send_time(status) - status.latest_age);
   for (const EpochStart& start : status.epoch_starts) {
     if (start.predecessor.is_set()) assembler_.add_known_sequence(now, start.predecessor);
   }

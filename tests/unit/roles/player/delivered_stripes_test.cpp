@@ -152,6 +152,18 @@ TEST_F(DeliveredStripesTest, NineteenIntactStripesGiveASkip) {
   EXPECT_THAT(skipped, ElementsAre(start));
 }
 
+TEST_F(DeliveredStripesTest, ChunkThatASlowEdgeNamesLateIsSkippedSoonAfterItsDeadline) {
+  deliver_stripes(start, 0, 20);
+  now += 1400ms;
+  EdgeStatus status = make_status(first_track, start.get_next());
+  status.stream_time = status.latest_age = 1400ms;
+  timeline.get_current().handle_status(now, status, 10ms);
+  timeline.run_tick(now += 600ms);
+  EXPECT_TRUE(skipped.empty());
+  timeline.run_tick(now += 300ms);
+  EXPECT_THAT(skipped, ElementsAre(start.get_next()));
+}
+
 TEST_F(DeliveredStripesTest, NewSourcesRetransmitAChunkOfThePreviousEpoch) {
   timeline.get_current().handle_status(
       now, make_status(first_track, SequenceNumber::from_parts(2, 0)), 10ms);

@@ -1,6 +1,5 @@
 // A player logs every chunk of its match as played or skipped, and no chunk of the break.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
@@ -78,6 +77,7 @@ TEST_P(MatchEndLogTest, OutageEndsBeforeTheDeadlineOfTheLastChunk) {
 
 TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   end_match_during_outage();
+  cluster.erase_saved_breaks(0);
   cluster.restart_edge(0);
   set_ended(*edges[0], true);
   cluster.run_for(7s);
@@ -85,18 +85,27 @@ TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   expect_complete_logs();
 }
 
-// journal/bugs/match-end-lost-when-all-edges-restart.md
-TEST_P(MatchEndLogTest, OpenBugAllEdgesRestartedAfterTheEnd) {
+TEST_P(MatchEndLogTest, AllEdgesRestartedAfterTheEnd) {
   end_match_during_outage();
   cluster.restart_edges();
   for (TestNode* edge : edges) set_ended(*edge, true);
   cluster.run_for(7s);
   end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, AllEdgesRestartedAtTheStartOfTheNextMatch) {
+  end_match_during_outage();
+  cluster.run_for(3s);
+  cluster.restart_edges();
+  start_match();
+  cluster.run_for(4s);
+  end_outage();
+  const TestNode& new_player = cluster.add_player();
+  expect_complete_logs();
   cluster.run_for(10s);
-  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::gap));
-  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::ended));
-  ASSERT_LE(players[0]->released_count_at_end, due_count + 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(players[0]->released_count_at_end, due_count), "due_count");
+  EXPECT_GT(new_player.played_count, 0);
+  EXPECT_FALSE(new_player.notices.contains(PlayerNotice::ended));
 }
 
 TEST_P(MatchEndLogTest, FirstEdgeAppliedTheEndLate) {

@@ -80,6 +80,9 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     edge_config.max_stream_count = max_stream_count;
     edge_config.origins = {origin.address};
     edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
+    edge_config.save_breaks = [this, index = edge_configs_.size()](const auto& breaks) {
+      edge_configs_.at(index).second.breaks = breaks;
+    };
     edge.node = edge::create_edge(edge_config, edge, now_);
     edge_configs_.emplace_back(&edge, edge_config);
     auto scheduler_config = make_config<scheduler::SchedulerConfig>();

@@ -109,6 +109,7 @@ class SmallCluster {
   void start_origin();                              // Replaces the running one.
   void restart_edge(std::size_t index);
   void restart_edges();
+  void erase_saved_breaks(std::size_t index) { edge_configs_.at(index).second.breaks.clear(); }
   // Applies from the next start of the origin.
   void rename_stream(const std::string& name) {
     for (origin::TrackConfig& track : tracks_) track.stream_name = name;

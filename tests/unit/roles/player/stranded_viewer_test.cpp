@@ -1,6 +1,7 @@
 // An admitted viewer without video moves to a rendition or an edge that has some.
 #include "ladder_cluster.h"
 #include "roles/player/renditions/rendition_policy.h"
+#include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
 namespace {
@@ -46,6 +47,30 @@ TEST(StrandedViewerTest, LeavesARenditionThatAnEncoderWithRepeatedTimestampsRepl
   cluster.set_input_lag(low_id, 20s);
   cluster.run_for(3s);
   expect_playback(cluster, player, low_id);
+}
+
+TEST(StrandedViewerTest, LogsTheChunksOfAStoppedRenditionThatOnlyTheNewOriginHas) {
+  SmallCluster cluster = make_two_rendition_cluster();
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(3s);
+  TestNode& edge = *cluster.get_edges()[0];
+  const Address origin_address = cluster.get_nodes().front().address;
+  edge.filter_datagram = [&](const Address& source, Bytes& datagram) {
+    const auto packet = parse_stripe_packet(datagram);
+    return source != origin_address || !packet ||
+           packet->header.session_id != get_session_id(high_id);
+  };
+  cluster.run_for(1s);
+  const SequenceNumber played_sequence = player.last_sequence;
+  cluster.set_stopped_track(high_id);
+  cluster.start_origin();
+  cluster.run_for(8s);
+  expect_playback(cluster, player, low_id);
+  const auto sequences = dynamic_cast<origin::Origin&>(*cluster.get_nodes().front().node)
+                             .list_stream_chunks(high_id)
+                             .value_or(std::vector{played_sequence});
+  ASSERT_GT(std::ranges::max(sequences), played_sequence);
+  EXPECT_EQ(player.skipped_count, std::ranges::max(sequences).value - played_sequence.value);
 }
 
 TEST(StrandedViewerTest, LeavesTheOnlyRenditionThatItHasSeenListed) {

@@ -340,6 +340,27 @@ TEST_F(SkipTest, DetectsLoggedSkipsThatDidNotHappen) {
                                            {"skip_logged_for_unpublished_chunk", 1}}));
 }
 
+// The parameters say whether an offer names the chunk, and whether an audit returns it.
+class InheritedChunkTest : public SkipTest,
+                           public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(InheritedChunkTest, SkipRequiresAnOfferAndAnAudit) {
+  const auto [is_offered, is_fetched] = GetParam();
+  const auto sequence = SequenceNumber::from_parts(get_sequence(0).get_epoch() + 1, 0);
+  play_chunks(player, 100, end_index);
+  if (is_offered) {
+    trace_message(edge, 19s, Direction::sent, player,
+                  TrackSwitch{.end_sequence = sequence.get_next(), .has_gap = true});
+  }
+  if (is_fetched) get_recorder().record_fetched_chunk(20s, sequence, get_payload(end_index));
+  get_node(player).record_skip(20s, sequence, SkipReason::deadline);
+  EXPECT_EQ(find_violations("skip")["skip_logged_for_unpublished_chunk"],
+            is_offered && is_fetched ? 0 : 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Evidence, InheritedChunkTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(SkipTest, DetectsAPlayerThatStallsUntilTheEnd) {
   EXPECT_EQ(find_violations("skip"), (RuleCounts{{"skip_not_logged", 69}}));
   EXPECT_EQ(json["chunks"]["due"], 180);

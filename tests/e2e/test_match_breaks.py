@@ -1,0 +1,35 @@
+"""An edge remembers across a restart where a match has ended."""
+
+import signal
+
+import pytest
+from cluster import wait_for_playback
+from operator_commands import Operator
+from processes import wait_until
+
+
+def read_logged_sequences(player):
+    return {event["sequence"] for kind in ("play", "skip") for event in player.read_events(kind)}
+
+
+@pytest.mark.parametrize("has_origin", [True, False])
+def test_restarted_edge_names_the_last_chunk_of_the_match(start_cluster, has_origin):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    (origin,), (edge,) = cluster.get_members("origin"), cluster.get_members("edge")
+    players = reference, suspended_player = cluster.start_player(), cluster.start_player()
+    wait_for_playback(players, 1)
+    suspended_player.process.send_signal(signal.SIGSTOP)
+    try:
+        wait_for_playback([reference], 8)  # The edge stops sending to a silent player after 5 s.
+        Operator(cluster).send_control("end-match")
+        wait_until(lambda: reference.read_events("ended"), "the reference player's ended event")
+        if not has_origin:
+            cluster.kill_member(origin)
+        cluster.kill_member(edge)
+        cluster.restart_member(edge)
+    finally:
+        suspended_player.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: suspended_player.read_events("ended"), "the resumed player's ended event")
+    logged = read_logged_sequences(suspended_player)
+    expected = {sequence for sequence in read_logged_sequences(reference) if sequence > min(logged)}
+    assert expected <= logged
