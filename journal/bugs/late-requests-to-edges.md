@@ -2,7 +2,7 @@
 
 Status: open. Area: Ingest and players.
 
-**Found by** the simulator: `no_second_edge_asked`, `no_edge_asked` and `too_few_stripes_asked`, in about 1% of the severe
+**Found by** the simulator: `no_second_edge_asked`, `no_edge_asked` and `too_few_stripes_asked`, in 1 to 2% of the severe
 schedules.
 
 **Cause.** [Dead standby edges](dead-standby-edges.md), [a keyframe's age](first-chunks-after-a-switch.md) and
@@ -13,6 +13,7 @@ schedules.
   `--bitrate-scale 0.1`, where one chunk occupies a slow line for 0.7 s, and handshakes keep their size.
 - A player without video takes an offer of any age after 4 s. On a TCP connection with a long queue, the first chunks of
   the new rendition are then too old to request (9700343).
+- An origin publishes each chunk 1.6 s late, and the player still gives a new one its usual time to arrive (11000130).
 - After a readmission, the player counts stripes that the checker does not (9801085). Which is right was not established.
 
 **Fix.** None. The first needs a permanent second connection, which would double the edges' WebRTC sessions. Declining

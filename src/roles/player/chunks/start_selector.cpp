@@ -23,6 +23,8 @@ void StartSelector::handle_status(TimePoint now, const EdgeStatus& status) {
     // itself.
     search_keyframe(now);
   } else if (status.awaits_start) {
+    // An edge that announces a later admission has not searched the chunks before it.
+    if (status.echoed_send_time == 0us && searched_sequence_.is_set()) return;
     searched_sequence_ = std::max(searched_sequence_, status.latest_sequence);
   } else if (status.start_sequence.is_set() && !is_start_too_old(status)) {
     // Without a bound, the assembler marks the chunks as a backlog, which edges serve last. That

@@ -74,6 +74,13 @@ TEST_F(SubscriptionTest, OverlappingSubscriptionsEachPlayTheirOwnTrack) {
   EXPECT_EQ(first.get_assembler().get_counters().stripe_count, data_stripe_count);
 }
 
+TEST_F(SubscriptionTest, LaterAdmissionAtAnotherEdgeDoesNotMoveTheKeyframeSearch) {
+  first.get_start().record_admission(now, sequence);
+  first.handle_status(now + 600ms, {.latest_sequence = {sequence.value + 12}, .awaits_start = true},
+                      10ms);
+  EXPECT_EQ(first.get_start().get_playback_position(), sequence.get_next());
+}
+
 TEST_F(SubscriptionTest, CountsASignedChunkOfAnotherTrackAsCorrupt) {
   start_subscription(first);
   deliver_chunk({2}, {1});
