@@ -150,7 +150,8 @@ bool ChannelClient::exchange_keys() {
 }
 
 ByteView ChannelClient::get_lease() const {
-  return identity_->lease.empty() && uses_queue_lease_ ? identity_->queue_lease : identity_->lease;
+  return uses_queue_lease_ && !identity_->queue_lease.empty() ? identity_->queue_lease
+                                                              : identity_->lease;
 }
 
 std::optional<LeaseKey> ChannelClient::find_lease_key() const {
@@ -176,9 +177,13 @@ void ChannelClient::handle_denial_packet(TimePoint now, ByteView body) {
 void ChannelClient::handle_denial(TimePoint now, DenialCause cause) {
   const bool is_current_token = to_string_view(credential_.bytes) == identity_->token;
   // The token precedes a queue lease, because servers do not defer the key exchanges of leases.
-  uses_queue_lease_ = is_current_token && !is_lease_refused_ && identity_->lease.empty() &&
-                      !identity_->queue_lease.empty() && !ends_session(cause);
-  is_lease_refused_ = credential_.kind == CredentialKind::lease;
+  // So does the lease of a returning viewer, which no edge renews while the viewer is queued.
+  const bool is_lease = credential_.kind == CredentialKind::lease;
+  const bool is_queue_lease_next = identity_->lease.empty() ? is_current_token && !is_lease_refused_
+                                                            : is_lease && !uses_queue_lease_;
+  uses_queue_lease_ =
+      is_queue_lease_next && !identity_->queue_lease.empty() && !ends_session(cause);
+  is_lease_refused_ = is_lease && !uses_queue_lease_;
   if ((is_current_token && !uses_queue_lease_) || ends_session(cause)) {
     denial_backoff_end_time_ =
         now + first_denial_backoff * (1 << std::min(denial_count_++, max_denial_doubling_count));

@@ -28,7 +28,7 @@ struct ClientIdentity {
   mutable std::string token;                // May change at any time.
   mutable std::uint32_t token_version = 0;  // Increases when the token is replaced.
   Bytes lease;        // If not empty, new channels present it first, in place of the token.
-  Bytes queue_lease;  // Without `lease`, new channels present it if the token is refused.
+  Bytes queue_lease;  // New channels present it if `lease`, or else the token, is refused.
   mutable TrustedKeys keys;
   Key128 nonce_key;
   mutable noise::KeyPairGenerator ephemeral_keys;

@@ -111,6 +111,10 @@ int run_fetch(const FetchOptions& options) {
   write_output(options.manifest_path, manifest);
   if (!copy.warning.empty())
     fmt::print(stderr, "the origin's log is incomplete: {}\n", copy.warning);
+  if (copy.unconfirmed_count > 0) {
+    fmt::print(stderr, "no origin confirms the publication of the last {} chunks\n",
+               copy.unconfirmed_count);
+  }
   fmt::print(stderr, "fetched {} chunks, {} bytes\n", copy.sealed_chunks.size(), stream.size());
   return 0;
 }

@@ -13,6 +13,10 @@ class ChunkSealer {
 
   // Keeps key ids continuous across failover and restart: `key_id` was in use at `time`.
   void observe_key(TimePoint time, std::uint32_t key_id);
+  // Corrects the start of `key_id`, which observe_key misses if this origin was down at `time`.
+  void backdate_key(TimePoint time, std::uint32_t key_id) {
+    if (key_id == key_id_) key_start_time_ = std::min(key_start_time_, time);
+  }
   // The leader is sealing `track_id` for the stream of this origin's configuration. Without this
   // call, the sealer's first key is one that no viewer has, as is its first of each match.
   void continue_match(TrackId track_id) { match_ = get_current_match(track_id); }

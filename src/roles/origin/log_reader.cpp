@@ -14,6 +14,8 @@ constexpr Duration poll_interval = 100ms;
 constexpr std::size_t download_window_size = 8;
 // The window grows by its size for each such part of the path's round trip.
 constexpr Duration window_round_trip_time = 40ms;
+// Within this time, a failover publishes or abandons the last chunks of the previous leader.
+constexpr Duration confirmation_timeout = 3s;
 
 // Such as "1800000000:17".
 std::string format_sequence(SequenceNumber sequence) {
@@ -66,6 +68,12 @@ class LogReader final : public Node, private OriginClientListener {
       for (const TrackId track_id : status.track_ids) ids.push_back(track_id.value);
       return finish_copy(fmt::format("it has no track with the id {}, only {}",
                                      config_.track_id.value, fmt::join(ids, ", ")));
+    }
+    published_sequence_ = std::max(published_sequence_, status.published_sequence);
+    if (!chain_end_ && status.chain_end && status.chain_end->sequence > published_sequence_) {
+      confirmation_end_time_ = std::min(confirmation_end_time_, now + confirmation_timeout);
+      progress_time_ = now;
+      if (now < confirmation_end_time_) return;
     }
     if (!chain_end_) start_listing(status);
     for (const EpochStart& start : status.epoch_starts) log_.observe_epoch_start(start);
@@ -148,7 +156,9 @@ class LogReader final : public Node, private OriginClientListener {
       copy_.warning = hole_description_;
     }
     for (const ChainLink& link : std::span{chain.begin(), is_complete ? hole : chain.end()}) {
-      if (link.chunk != nullptr) copy_.sealed_chunks[link.sequence] = link.chunk->sealed_chunk;
+      if (link.chunk == nullptr) continue;
+      copy_.sealed_chunks[link.sequence] = link.chunk->sealed_chunk;
+      if (link.sequence > published_sequence_) ++copy_.unconfirmed_count;
     }
     if (config_.includes_abandoned_chunks) {
       for (const auto& [sequence, chunk] : log_.get_chunks()) {
@@ -195,6 +205,8 @@ class LogReader final : public Node, private OriginClientListener {
   TimePoint start_time_;
   TimePoint poll_time_;
   TimePoint progress_time_;
+  TimePoint confirmation_end_time_ = infinite_future;
+  SequenceNumber published_sequence_;
   SequenceNumber range_cursor_;
   bool is_listed_ = false;
   std::optional<SequenceNumber> chain_end_;  // Fixed by the first status that is accepted.

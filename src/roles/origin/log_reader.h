@@ -24,6 +24,7 @@ struct LogCopy {
   std::map<SequenceNumber, Bytes> sealed_chunks;  // Verified.
   std::string error;                              // Empty if the copy is complete or accepted.
   std::string warning;                            // What an accepted incomplete copy lacks.
+  std::size_t unconfirmed_count = 0;  // The last chunks, which a failed leader may have published.
 };
 
 // Calls `handle_copy` once. `network` must outlive the result.

@@ -17,6 +17,19 @@ Duration get_chunk_duration_limit(const OriginConfig& config, const TrackConfig&
                             : settings.max_chunk_duration;
 }
 
+// When the content key of chain.front() came into use, or infinite_past if that is unknown.
+TimePoint find_key_start_time(const std::vector<ChainLink>& chain, const EpochClocks& clocks) {
+  const ChunkHeader* first = &chain.front().chunk->header;
+  bool has_earlier_key = false;
+  for (const ChainLink& link : chain) {
+    has_earlier_key = link.chunk != nullptr && link.chunk->header.key_id != first->key_id;
+    if (link.chunk == nullptr || has_earlier_key) break;
+    first = &link.chunk->header;
+  }
+  if (!has_earlier_key && first->predecessor.is_set()) return infinite_past;
+  return clocks.find_origin_time(*first).value_or(infinite_past);
+}
+
 }  // namespace
 
 TrackPublisher::TrackPublisher(PublisherServices services, const TrackConfig& track, TimePoint now)
@@ -69,6 +82,12 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
     term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
+  }
+  if (!chain.empty() && chain.front().chunk != nullptr) {
+    // A key of unknown age is replaced by the next one, which players have already.
+    sealer_.backdate_key(std::max(find_key_start_time(chain, services_.peers.get_clocks()),
+                                  now - settings_.key_rotation_interval),
+                         chain.front().chunk->header.key_id);
   }
   replay_input(chain);
 }

@@ -28,6 +28,7 @@ class PlayerLease {
   // `bytes` is a new or extended lease.
   void accept_lease(TimePoint now, const Bytes& bytes) {
     bytes_ = bytes;
+    queue_bytes_.clear();
     if (std::exchange(state_, LeaseState::active) == LeaseState::active) return;
     admission_time_ = now;
     stream_start_time_ = std::min(stream_start_time_, now);

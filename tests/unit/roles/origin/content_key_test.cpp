@@ -64,6 +64,27 @@ TEST(StandbyKeyTest, FailoverKeepsTheKey) {
   EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id);
 }
 
+TEST(StandbyKeyTest, RollingRestartDoesNotProlongTheKey) {
+  constexpr Duration interval = 100s;
+  for (const auto& [restart_time, disk_state] :
+       {std::pair{90s, fakes::DiskState::kept}, std::pair{30s, fakes::DiskState::empty}}) {
+    TestCluster cluster{{.origin_count = 3,
+                         .edge_count = 1,
+                         .input_rate = Bitrate::from_mbps(1),
+                         .settings = {.key_rotation_interval = interval}}};
+    cluster.run_for(restart_time);
+    const std::size_t leader_index = cluster.get_leader_index();
+    for (const std::size_t offset : {1, 2, 0}) {
+      cluster.kill_origin((leader_index + offset) % 3, disk_state);
+      cluster.start_node((leader_index + offset) % 3);
+      cluster.run_for(2s);
+    }
+    cluster.run_for(TimePoint{interval + 2s} - cluster.now);
+    const auto chunks = cluster.get_published_chunks();
+    EXPECT_EQ(chunks.back()->header.key_id, chunks.front()->header.key_id + 1) << restart_time;
+  }
+}
+
 TEST_F(ContentKeyTest, OriginThatMovesBackUsesNoKeyOfItsReplacement) {
   const std::uint32_t logged_id = seal_chunk_at(1h);
   sealer.emplace(config);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/track_log.h"
@@ -65,6 +66,25 @@ TEST(RetentionTest, CountsTheIntervalsBetweenBurstsButNoPause) {
     log.remove_expired_chunks({});
     EXPECT_NEAR(static_cast<double>(log.get_chunks().size()), 750, 100);
   }
+}
+
+// journal/bugs/pause-counts-as-stream-time.md
+TEST(RetentionTest, OpenBugCountsNoPauseBetweenBurstsAboveTheDeclaredRate) {
+  TrackLog log;
+  SequenceNumber predecessor;
+  // Each burst has 2 s of input at twice the declared rate. A pause of 16 s follows every tenth.
+  for (std::uint32_t index = 0; index < 2000; ++index) {
+    const auto sequence = SequenceNumber::from_parts(1, index);
+    const ChunkHeader header{.sequence = sequence,
+                             .predecessor = std::exchange(predecessor, sequence),
+                             .origin_time = index / 200 * 16s + index / 20 * 2s + index % 20 * 1ms,
+                             .declared_mean_rate = Bitrate::from_mbps(0.04)};
+    log.add_chunk({}, {.header = header, .sealed_chunk = Bytes(1000 + chunk_overhead)});
+  }
+  log.observe_publication(predecessor);
+  log.remove_expired_chunks({});
+  const std::size_t chunk_count = log.get_chunks().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(chunk_count, 600U), "chunk_count");
 }
 
 }  // namespace

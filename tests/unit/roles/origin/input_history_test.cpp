@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -118,6 +119,17 @@ TEST_P(InputHistoryTest, StandbyWithEarlierInputOmitsNothing) {
   start_stream();
   shut_down_leader();
   expect_lossless_failover();
+}
+
+// journal/bugs/input-skew-over-one-second.md
+TEST_P(InputHistoryTest, OpenBugStandbyWithMuchEarlierInputOmitsNothing) {
+  leader_.input_delay = 300ms;
+  start_stream();
+  for (; leader_.input_delay < 1300ms; leader_.input_delay += 100ms) cluster_.run_for(1s);
+  start_stream();
+  shut_down_leader();
+  const std::size_t discontinuity_count = finish_failover().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0U), "discontinuity_count");
 }
 
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {

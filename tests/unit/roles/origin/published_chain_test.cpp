@@ -1,5 +1,6 @@
 // Which chunks belong to the published stream, after faults that hide that from a new leader.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -212,6 +213,31 @@ TEST_F(PublishedChainTest, CopyOmitsChunksThatTheSurvivorNeverPublished) {
   cluster_.start_node(other_standby_);
   cluster_.run_for(3s);
   EXPECT_EQ(cluster_.read_log(standby_).sealed_chunks.size(), published_count);
+}
+
+TEST_F(PublishedChainTest, CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandons) {
+  cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
+  cluster_.run_for(600ms);
+  const LogCopy copy = cluster_.read_log(standby_);
+  ASSERT_EQ(copy.error, "");
+  EXPECT_EQ(copy.unconfirmed_count, 0U);
+  cluster_.run_for(3s);
+  for (const auto& [sequence, chunk] : copy.sealed_chunks)
+    EXPECT_TRUE(cluster_.sealed_chunks.at(sequence).is_received);
+}
+
+// journal/bugs/fetch-during-failover-lists-abandoned-chunks.md
+TEST_F(PublishedChainTest, OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACrashedLeader) {
+  cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
+  cluster_.run_for(200ms);
+  set_input_enabled(false);
+  cluster_.run_for(400ms);
+  cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  cluster_.run_for(3s);
+  const LogCopy copy = cluster_.read_log(standby_);
+  const std::size_t published_count = cluster_.get_published_chunks().size();
+  ASSERT_EQ(copy.sealed_chunks.size() - copy.unconfirmed_count, published_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy.sealed_chunks.size(), published_count), "published_count");
 }
 
 // No edge remembers the chunks that only the stopped leader still has.

@@ -1,5 +1,6 @@
 // Which viewers play when tokens, accounts, matches and stream names change.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "transport/connection.h"
 #include "unit/roles/player/small_cluster.h"
@@ -173,6 +174,48 @@ TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
     EXPECT_EQ(count_played_chunks(cluster, player, 15s) > 0, is_same_match);
     EXPECT_EQ(player.notices.contains(PlayerNotice::access_denied), !is_same_match);
   }
+}
+
+void replace_cluster_secret(SmallCluster& cluster) {
+  const KeyRing staged =
+      cluster.get_keys().stage_generation(expand_test_seed(2000), expand_test_seed(2001));
+  const KeyRing activated = staged.activate_generation();
+  for (const KeyRing& keys : {staged, activated, activated.retire_generations()}) {
+    cluster.distribute_keys(keys, 0s);
+    cluster.run_for(6s);
+  }
+}
+
+TEST(ViewerAccessTest, ReturningViewerInTheQueueOutlastsARotationButNotTheMatch) {
+  for (const bool is_same_match : {true, false}) {
+    SmallCluster cluster({}, 40, 0, 2);
+    cluster.set_token_lifetime("expiring", 3s);
+    TestNode& player = cluster.add_viewer("", "expiring");
+    ASSERT_GT(count_played_chunks(cluster, player, 5s), 0);
+    freeze_joins(cluster, true);
+    player.is_frozen = true;
+    cluster.run_for(25s);
+    player.is_frozen = false;
+    replace_cluster_secret(cluster);
+    ASSERT_EQ(count_played_chunks(cluster, player, 2s), 0);
+    cluster.restart_edges();
+    if (!is_same_match) cluster.advance_match("main");
+    EXPECT_EQ(count_played_chunks(cluster, player, 15s) > 0, is_same_match);
+  }
+}
+
+// journal/bugs/rotation-stops-offline-viewer.md
+TEST(ViewerAccessTest, OpenBugOfflineViewerOutlastsItsTokenAndARotation) {
+  SmallCluster cluster({}, 40, 0, 2);
+  cluster.set_token_lifetime("expiring", 3s);
+  TestNode& player = cluster.add_viewer("", "expiring");
+  ASSERT_GT(count_played_chunks(cluster, player, 5s), 0);
+  player.is_frozen = true;
+  replace_cluster_secret(cluster);
+  player.is_frozen = false;
+  cluster.run_for(15s);
+  const int played_count = count_played_chunks(cluster, player, 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_count, 0), "played_count");
 }
 
 TEST(ViewerAccessTest, QueuedViewerWithATokenForOtherStreamsOutlastsARestartButNotTheMatch) {
