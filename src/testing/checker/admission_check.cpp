@@ -136,8 +136,12 @@ class AdmissionChecker {
           stripe_count;
       // A player that never noticed the withdrawal is restored when the sending resumes.
       const bool is_noticed = end != nullptr && end->time < withdrawal.resume_time;
+      // One that has missed the notice replaces the silent source, and goes on probing it.
+      const RunTime replacement_time =
+          end != nullptr && end->replacement_time > withdrawal.time ? end->replacement_time : never;
       check_freed_room(withdrawal, is_edge,
-                       std::min(is_noticed ? restore_time : withdrawal.resume_time, end_time));
+                       std::min({is_noticed ? restore_time : withdrawal.resume_time,
+                                 replacement_time, end_time}));
     } else {
       record_.evicted_players.push_back(withdrawal.player);
       add_violation(fmt::format("{}_stripe_{}", is_edge ? "direct" : "fog",

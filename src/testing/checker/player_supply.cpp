@@ -45,6 +45,11 @@ std::uint32_t PlayerSupply::add_stripe(const StripeHeader& header, std::uint32_t
 void PlayerSupply::confirm_subscription(RunTime now, std::uint8_t session_id) {
   if (live_sessions_[session_id]) return;
   live_sessions_[session_id] = true;
+  for (Subscription& subscription : subscriptions_) {
+    if (subscription.session_id != session_id) continue;
+    subscription.is_silent = false;
+    subscription.replacement_time = never;
+  }
   check_restoration(now);
 }
 
@@ -63,11 +68,15 @@ void PlayerSupply::limit_direct_stripes(RunTime now, NodeIndex edge, TrackId tra
 void PlayerSupply::add_subscription_update(RunTime now, NodeIndex fog,
                                            const SubscriptionUpdate& update) {
   if (!update.ticket && !update.is_leaving) return;
+  const bool was_live = live_sessions_[update.session_id];
   live_sessions_[update.session_id] = false;
   const auto known =
       std::ranges::find(subscriptions_, update.session_id, &Subscription::session_id);
   if (known != subscriptions_.end()) {
-    if (update.ticket && known->fog == fog && known->serial == update.ticket->serial) return;
+    if (update.ticket && known->fog == fog && known->serial == update.ticket->serial) {
+      known->is_silent |= was_live;
+      return;
+    }
     // A node that gave notice long ago may still be sending, and misses a leave that is lost.
     if (update.is_leaving) known->has_ended = false;
     end_subscription(now, *known);
@@ -105,8 +114,7 @@ void PlayerSupply::add_subscription_status(RunTime now, NodeIndex fog,
   } else if (std::exchange(known->has_ended, false)) {
     live_sessions_[status.session_id] = false;  // The source counts again from its next stripe.
   } else if (!std::exchange(known->is_accepted, true)) {
-    live_sessions_[status.session_id] = true;
-    check_restoration(now);
+    confirm_subscription(now, status.session_id);
   }
 }
 
@@ -145,12 +153,17 @@ void PlayerSupply::replace_direct_source(RunTime now, const DirectSource& source
 
 void PlayerSupply::end_subscription(RunTime now, Subscription& subscription) {
   if (std::exchange(subscription.has_ended, true)) return;
-  source_ends_.push_back({subscription.fog, get_grant_mask(subscription.session_id), now, never});
+  source_ends_.push_back({subscription.fog, get_grant_mask(subscription.session_id), now, never,
+                          subscription.replacement_time});
   check_restoration(now);
 }
 
 void PlayerSupply::check_restoration(RunTime now) {
-  if (restored_count_ == source_ends_.size()) return;
+  const auto lacks_replacement = [](const Subscription& subscription) {
+    return subscription.is_silent && subscription.replacement_time == never;
+  };
+  const bool has_open_end = restored_count_ < source_ends_.size();
+  if (!has_open_end && std::ranges::none_of(subscriptions_, lacks_replacement)) return;
   const auto is_reachable = [&](NodeIndex server) {
     return !is_ever_unreachable(description_.nodes[server], Role::player, now, now);
   };
@@ -167,6 +180,10 @@ void PlayerSupply::check_restoration(RunTime now) {
           stripes, [](const auto& entry) { return entry.second.count() < data_stripe_count; })) {
     return;
   }
+  for (Subscription& subscription : subscriptions_) {
+    if (lacks_replacement(subscription)) subscription.replacement_time = now;
+  }
+  if (!has_open_end) return;
   shortage_end_time_ = get_shortage_time(now);
   for (; restored_count_ < source_ends_.size(); ++restored_count_) {
     source_ends_[restored_count_].restore_time = now;

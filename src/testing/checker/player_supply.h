@@ -66,6 +66,8 @@ class PlayerSupply {
     std::uint8_t stripe_index = 0;
     bool is_accepted = false;
     bool has_ended = false;
+    bool is_silent = false;            // It was live, and the player has repeated its ticket since.
+    RunTime replacement_time = never;  // See SourceEnd.
   };
   struct SessionTicket {
     NodeIndex fog = 0;
@@ -86,7 +88,8 @@ class PlayerSupply {
   DirectSource& get_direct_source(NodeIndex edge);
   void replace_direct_source(RunTime now, const DirectSource& source);
   void end_subscription(RunTime now, Subscription& subscription);
-  // Sets the restore_time of the open source ends if the sources cover a chunk.
+  // Sets the restore_time of the open source ends, and the replacement_time of the silent
+  // subscriptions, if the sources cover a chunk.
   void check_restoration(RunTime now);
 
   const RunDescription& description_;

@@ -123,12 +123,16 @@ struct SourceEnd {
   std::uint32_t grant_mask = 0;  // See get_grant_mask.
   RunTime time{};
   RunTime restore_time{};  // The first time from `time` on with sources for 20 stripes, or `never`.
+  // If the player was probing a silent fog node at `time`: the first time in that silence at which
+  // other sources had 20 stripes.
+  RunTime replacement_time = never;
 
   static void visit_fields(auto& self, auto&& visit) {
     visit(1, self.server);
     visit(2, self.grant_mask);
     visit(3, self.time);
     visit(4, self.restore_time);
+    visit(5, self.replacement_time);
   }
 };
 

@@ -53,7 +53,8 @@ class WithdrawalTest : public ScriptedRun {
     receive_grant(15s + path_rtt / 2, edge, 0);
   }
   // The player renews a needed subscription until 15 s. The node sends the first 100 chunks.
-  void stop_subscription(std::optional<SubscriptionState> notice, std::uint32_t fed_count = 150) {
+  void stop_subscription(std::optional<SubscriptionState> notice, std::uint32_t fed_count = 150,
+                         bool is_notice_lost = false) {
     admit_player(player, -1s);
     const SubscriptionUpdate first_update{.session_id = 1,
                                           .ticket = Ticket{1, get_parity_index(1)}};
@@ -67,8 +68,10 @@ class WithdrawalTest : public ScriptedRun {
       trace_message(fog, now, Direction::received, player, SubscriptionUpdate{.session_id = 1});
       if (index == 90 && notice) {
         send_subscription_status(now, player, *notice);
-        trace_message(player, now, Direction::received, fog,
-                      SubscriptionStatus{.state = *notice, .session_id = 1});
+        if (!is_notice_lost) {
+          trace_message(player, now, Direction::received, fog,
+                        SubscriptionStatus{.state = *notice, .session_id = 1});
+        }
       }
       if (index < fed_count) get_node(fog).record_receive(now, edge, create_feed_stripe(index, 1));
       if (index < 100)
@@ -287,6 +290,26 @@ TEST_F(WithdrawalTest, AFogNodeThatHasShedFreesNoRoomForAJoin) {
                 SubscriptionUpdate{.session_id = 1, .ticket = Ticket{2}});
   send_subscription_status(16s, second_player, SubscriptionState::accepted);
   EXPECT_EQ(find_violations("admission"), (RuleCounts{{"join_took_withdrawn_room", 1}}));
+}
+
+TEST_F(WithdrawalTest, APlayerThatProbesAShedSubscriptionLacksItOnlyUntilItsReplacement) {
+  description.nodes[fog].slowdowns = {{8s, never, 0.0004}};
+  for (const RunTime replacement_time : {15500ms, 19000ms}) {
+    stop_subscription(SubscriptionState::ending, 150, /*is_notice_lost=*/true);
+    trace_message(player, 1s, Direction::received, fog,
+                  SubscriptionStatus{.state = SubscriptionState::accepted, .session_id = 1});
+    trace_message(player, 15s, Direction::sent, fog,
+                  SubscriptionUpdate{.session_id = 1, .ticket = Ticket{1, get_parity_index(1)}});
+    replace_stripes(replacement_time);
+    trace_message(player, 19500ms, Direction::sent, fog,
+                  SubscriptionUpdate{.session_id = 1, .is_leaving = true});
+    admit_player(second_player, 15s);
+    trace_message(fog, 16s, Direction::received, second_player,
+                  SubscriptionUpdate{.session_id = 1, .ticket = Ticket{2}});
+    send_subscription_status(16s, second_player, SubscriptionState::accepted);
+    EXPECT_EQ(find_violations("admission")["join_took_withdrawn_room"],
+              replacement_time < 16s ? 0 : 1);
+  }
 }
 
 TEST_F(WithdrawalTest, AFogNodeMayHandOverIfTheReplacementPrecedesTheStop) {
