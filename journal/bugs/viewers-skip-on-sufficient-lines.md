@@ -1,15 +1,22 @@
-# A viewer with a very short queue, or with throttled UDP, skips although its line carries the stream.
+# A viewer with a very short queue, or with mildly throttled UDP, skips although its line carries the stream.
 
 Status: open. Area: Ingest and players.
 
 **Found by** a code review. Without fog nodes, at an RTT of 410 ms and with a queue of 7.5 kB on 10 Mbps, a viewer skips 482
-of 494 chunks. One whose UDP is limited to half the stream's rate skips 57 chunks before it has moved to TCP.
+of 494 chunks. Of eight viewers whose UDP is limited to between 2.5 and 3.9 Mbps, two skip 5 and 34 chunks.
 
-**Cause.** An edge sends a chunk, and each repair, as one burst of up to 28 kB. A player tries TCP only once it has judged
-its line insufficient, which needs a delay beyond the deadline.
+**Cause.** An edge sends a chunk, and each repair, as one burst of up to 28 kB. At a mild limit, the policer's bucket passes
+some packet trains whole, which restarts the player's test. A policed line that delivers over 90% of the stream is never
+judged too slow, because random loss measures the same.
 
-**Fix.** None was attempted. The first needs pacing for each viewer at the edge.
+**What failed.** For the short queue, a prototype sent four direct stripes every 10 ms to every viewer. The viewer still
+skipped 9 of 253 chunks, probably those of its join, because repairs and catch-up remained bursts. The prototype also needs
+an edge tick of 5 ms in place of 25 ms, and five send calls in place of one for each whole stream. It was not kept. A fix
+needs a test that tells a short queue from a policer within the join, and a paced queue for all of that viewer's stripes.
 
-**Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing` and `ViewerLeavesThrottledUdpWithoutASkip` are
-expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
+[The fix for throttled UDP](throttled-udp-causes-skips.md) covers limits up to half of the stream's rate, and six of the
+eight cases above.
+
+**Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing` and `OpenBugLimitAboveHalfTheStreamRateCausesNoSkip`
+are expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original
 trials skips one chunk, which was not traced.

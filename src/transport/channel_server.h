@@ -86,6 +86,10 @@ class ChannelServer {
   void handle_resume(TimePoint now, Duration pause_duration);
 
   [[nodiscard]] const Peer& get_peer(PeerIndex peer) const { return channels_[peer].peer; }
+  // The open channel of `address`.
+  [[nodiscard]] std::optional<PeerIndex> find_peer(const Address& address) const {
+    return indices_by_address_.find_index(address);
+  }
   // The names of the metrics start with `role_name`.
   void collect_metrics(std::string_view role_name, MetricSink& sink) const;
 

@@ -35,15 +35,19 @@ std::optional<std::uint64_t> parse_path_probe_reply(ByteView datagram) {
   return channel_packet::read_identifier(datagram);
 }
 
-PathProbeResponder::PathProbeResponder(Network& network, Bitrate egress_cap)
-    : network_(network), padding_limit_(make_padding_limit(egress_cap)) {}
+PathProbeResponder::PathProbeResponder(Network& network, Bitrate egress_cap,
+                                       PaddingAllowance try_use_allowance)
+    : network_(network),
+      padding_limit_(make_padding_limit(egress_cap)),
+      try_use_allowance_(std::move(try_use_allowance)) {}
 
 bool PathProbeResponder::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
   if (!has_packet_type(datagram, PacketType::path_probe)) return false;
   const std::size_t size = datagram.size();
   if (size < small_path_probe_size || size > max_datagram_size) return true;
   const bool is_padded = size > small_path_probe_size &&
-                         padding_limit_.try_consume_tokens(now, static_cast<double>(size));
+                         (padding_limit_.try_consume_tokens(now, static_cast<double>(size)) ||
+                          (try_use_allowance_ && try_use_allowance_(now, source)));
   send_padded(network_, source, PacketType::path_probe_reply,
               channel_packet::read_identifier(datagram), is_padded ? size : path_probe_header_size);
   return true;

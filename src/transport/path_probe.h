@@ -3,6 +3,8 @@
 // Probe and reply: type (1), nonce (8), padding. A reply is never larger than its probe.
 #pragma once
 
+#include <functional>
+
 #include "base/token_bucket.h"
 #include "wire/channel_packet.h"
 
@@ -23,16 +25,20 @@ void send_path_probe(Network& network, const Address& edge, std::uint64_t nonce,
 
 class PathProbeResponder {
  public:
+  // Returns true if `source` has an allowance of its own, and charges one padded reply to it.
+  using PaddingAllowance = std::function<bool(TimePoint now, const Address& source)>;
+
   // Padding takes a small share of `egress_cap`. `network` must outlive *this.
-  PathProbeResponder(Network& network, Bitrate egress_cap);
+  PathProbeResponder(Network& network, Bitrate egress_cap, PaddingAllowance try_use_allowance = {});
 
   // Returns false if `datagram` is no probe. The reply to a probe above small_path_probe_size has
-  // the probe's size, unless padding has used its share of the egress.
+  // the probe's size, unless padding has used its share of the egress and the source's allowance.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
 
  private:
   Network& network_;
   TokenBucket padding_limit_;
+  PaddingAllowance try_use_allowance_;
 };
 
 }  // namespace fogrelay::inline transport

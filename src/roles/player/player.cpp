@@ -89,7 +89,7 @@ class PlayerImpl final : public Player {
     if (now < next_timeout_ || stop_if_denied(now)) return;
     if (client_.end_expired_session(now, std::exchange(tick_time_, now))) restart_join(now);
     can_defer_tick_ = false;
-    const bool has_switched = transport_.check_transport(now, link_.is_policed());
+    const bool has_switched = transport_.check_transport(now, link_);
     if (has_switched) change_transport(now);
     if (can_use_fog()) schedulers_.locate_site(now);
     update_sites(now, has_switched && !transport_.has_reached_server());
@@ -428,7 +428,9 @@ class PlayerImpl final : public Player {
         DeadlineGuard{*subscription, client_}.prepare_reconnect(now);
     }
     reconnect_edges(now);
-    link_ = LinkEstimator{settings_};
+    // A line that is policed on both transports is the same on both.
+    if (transport_.get_transport() == Transport::tcp || !link_.is_policed())
+      link_ = LinkEstimator{settings_};
   }
 
   void reconnect_edges(TimePoint now) {

@@ -30,6 +30,14 @@ void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlM
   }
 }
 
+bool PlayerService::try_use_padding_allowance(TimePoint now, const Address& source) {
+  const std::optional<PeerIndex> peer = context_.server.find_peer(source);
+  // A padded reply that the egress limit drops would look like a limit of the path.
+  if (!peer || context_.paced_network.get_available_size() < 0) return false;
+  EdgeSession& session = sessions_.get_session(*peer);
+  return session.has_lease() && session.padded_reply_bucket.try_consume_tokens(now, 1);
+}
+
 void PlayerService::handle_close(PeerIndex peer) {
   queue_.remove_player(peer);
   for (auto& [track_id, peers] : seeking_peers_) peers.erase(peer);

@@ -23,6 +23,8 @@ class PlayerService {
 
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
   void handle_close(PeerIndex peer);
+  // As PathProbeResponder::PaddingAllowance. Only admitted players have one.
+  [[nodiscard]] bool try_use_padding_allowance(TimePoint now, const Address& source);
   void push_chunk(TimePoint now, const ChunkHeader& header);
   // Admits waiting players, and queues the paced stripes that are due.
   void run_tick(TimePoint now);

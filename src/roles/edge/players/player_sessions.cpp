@@ -75,6 +75,7 @@ bool PlayerSessions::attach_session(TimePoint now, PeerIndex peer, const PlayerU
       session = std::move(held.mapped());
       session.has_left = false;
       session.is_admission_reliable = false;  // The old channel delivers nothing more.
+      session.may_overdraw_repairs = context_.server.get_peer(peer).is_reliable();
       direct_grants_[peer] = {session.direct_mask, session.track->id};
     }
     session.key = key;

@@ -78,6 +78,8 @@ struct EdgeSession {
   bool has_played_entitlement = false;
   bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
   bool has_left = false;               // The viewer was admitted, and has stopped its player.
+  // The session has moved to TCP. Repairs that UDP lost may have emptied repair_bucket.
+  bool may_overdraw_repairs = false;
   JoinClass join_class{};
   bool is_home = false;  // These five are as in the last PlayerUpdate.
   bool is_downlink_slow = false;
@@ -97,6 +99,7 @@ struct EdgeSession {
   TimePoint player_start_time = infinite_future;  // Of a waiting player, at the latest.
   TokenBucket repair_bucket{0, 1e9};              // These two are in stripes.
   TokenBucket ordinary_repair_bucket{0, 1e9};
+  TokenBucket padded_reply_bucket{0.1, 16};  // One path measurement at an RTT of 0.5 s.
   // When the edge last refused a repair that the player's downlink could not carry, and any other.
   TimePoint downlink_refusal_time = infinite_past;
   TimePoint capacity_refusal_time = infinite_past;

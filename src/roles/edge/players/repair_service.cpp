@@ -13,6 +13,12 @@ bool has_queue_room(const EdgeContext& context, const EdgeSession& session, Stri
       is_small ? Demand::small_repair : Demand::large_repair, context.get_excess_backlog());
 }
 
+// In stripes. An overdraft is repaid, so it does not raise the player's long-term rate.
+double get_repair_budget(const EdgeSession& session, TimePoint now) {
+  return session.repair_bucket.get_token_count(now) +
+         (session.may_overdraw_repairs ? session.repair_bucket.get_depth() : 0);
+}
+
 // A player must ask for every chunk that it lacks, and late answers would keep its queue full.
 bool can_arrive_in_time(const EdgeContext& context, const StoredChunk* chunk, TimePoint now,
                         Duration downlink_delay) {
@@ -82,10 +88,11 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
         sequence <= last_sequence ? track->store.find_chunk(sequence) : nullptr;
     const std::uint32_t stripe_count = count_stripes(mask);
     const bool is_in_time = can_arrive_in_time(context, chunk, now, request.downlink_delay);
-    if (is_in_time && has_queue_room(context, session, mask) &&
-        session.repair_bucket.try_consume_tokens(now, stripe_count) &&
-        (request.is_catch_up ||
-         try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
+    const bool is_allowed = is_in_time && has_queue_room(context, session, mask) &&
+                            get_repair_budget(session, now) >= stripe_count;
+    if (is_allowed) session.repair_bucket.consume_tokens(now, stripe_count);
+    if (is_allowed && (request.is_catch_up ||
+                       try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
       context.queue.add_stripes(peer, {track->id, sequence}, mask,
                                 request.is_catch_up ? Delivery::catch_up : Delivery::repair);
     } else {
@@ -93,7 +100,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
       if (chunk == nullptr) continue;
       // A player that exceeds its own budget has lost more than a working line does.
       const bool is_downlink_at_fault =
-          !is_in_time || session.repair_bucket.get_token_count(now) < stripe_count;
+          !is_in_time || get_repair_budget(session, now) < stripe_count;
       (is_downlink_at_fault && has_queue_room(context, session, mask)
            ? session.downlink_refusal_time
            : session.capacity_refusal_time) = now;

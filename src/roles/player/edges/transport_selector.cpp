@@ -27,6 +27,7 @@ constexpr Duration skip_impairment_duration = 500ms;
 // The alignment of a chunk's payload makes a full stripe a little smaller than the limit.
 constexpr std::size_t full_stripe_tolerance = 16;
 
+constexpr Duration loss_evidence_lifetime = 1s;  // Longer than the interval between trains.
 constexpr Duration tcp_test_duration = 4s;
 constexpr Duration min_unimpaired_duration = 1500ms;  // At the end of a successful test.
 constexpr Duration udp_retest_duration = 10s;
@@ -85,7 +86,7 @@ void TransportSelector::restart_silence(TimePoint now) {
   prober_.cancel_measurement();
 }
 
-bool TransportSelector::check_transport(TimePoint now, bool is_link_policed) {
+bool TransportSelector::check_transport(TimePoint now, const LinkEstimator& link) {
   track_playback(now);
   if (network_.has_socket_per_peer() && !has_reached_server_) {
     greet_edges_over_tcp(now);
@@ -98,8 +99,8 @@ bool TransportSelector::check_transport(TimePoint now, bool is_link_policed) {
   if (transport_ == Transport::tcp || !has_reached_server_) return false;
   // A player on a policed line takes no stripes, so their absence is no sign of a fault.
   std::optional<UdpFault> fault =
-      is_link_policed && !are_edges_silent(now) ? std::nullopt : probe_udp(now);
-  if (!fault && start_tcp_test(now, is_link_policed)) fault = UdpFault::throttled;
+      link.is_policed() && !are_edges_silent(now) ? std::nullopt : probe_udp(now);
+  if (!fault && start_tcp_test(now, link)) fault = UdpFault::throttled;
   if (fault) switch_transport(now, fault);
   return fault.has_value();
 }
@@ -221,8 +222,9 @@ std::optional<TransportSelector::UdpFault> TransportSelector::probe_udp(TimePoin
   return std::nullopt;
 }
 
-bool TransportSelector::is_only_udp_lossy(TimePoint now, bool is_link_policed) {
-  if (!is_link_policed || now < next_test_time_) {
+bool TransportSelector::is_only_udp_lossy(TimePoint now, const LinkEstimator& link) {
+  if (link.may_be_policed()) loss_time_ = now;
+  if (now - loss_time_ > loss_evidence_lifetime || now < next_test_time_) {
     loss_probe_.reset();
     return false;
   }
@@ -230,25 +232,25 @@ bool TransportSelector::is_only_udp_lossy(TimePoint now, bool is_link_policed) {
     loss_probe_.emplace(network_, random_, edges_.get_current().get_server_address(), now);
   }
   const std::optional<bool> is_tcp_lossless = loss_probe_->run_tick(now);
-  if (!is_tcp_lossless) return false;
+  if (!is_tcp_lossless || !link.is_policed_below_lowest()) return false;
   if (!*is_tcp_lossless) next_test_time_ = now + min_test_backoff;
   return *is_tcp_lossless;
 }
 
 // Probes pass a rate limit on UDP, so only the stream itself can show that TCP is faster.
-bool TransportSelector::start_tcp_test(TimePoint now, bool is_link_policed) {
+bool TransportSelector::start_tcp_test(TimePoint now, const LinkEstimator& link) {
   const bool has_retest_failed =
       now < retest_end_time_ && !client_.get_planner().is_starved() &&
       (skip_time_ > switch_time_ ||
        (timeline_.get_assembler().has_pending_work() &&
         now - timeline_.get_assembler().get_played_origin_time() >
             3 * (get_stall_timeout() + timeline_.get_stream().get_min_rtt())));
-  if (!has_retest_failed && !is_only_udp_lossy(now, is_link_policed)) return false;
+  if (!has_retest_failed && !is_only_udp_lossy(now, link)) return false;
   const bool is_repeated = now - next_test_time_ < max_test_backoff;
   test_backoff_ = is_repeated ? std::clamp(2 * test_backoff_, min_test_backoff, max_test_backoff)
                               : min_test_backoff;
   test_end_time_ = now + tcp_test_duration;
-  next_test_time_ = now + test_backoff_;
+  next_test_time_ = *test_end_time_ + test_backoff_;
   retest_end_time_.reset();
   return true;
 }

@@ -4,6 +4,7 @@
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/edges/path_prober.h"
 #include "roles/player/edges/tcp_loss_probe.h"
+#include "roles/player/renditions/link_estimator.h"
 
 namespace fogrelay::player {
 
@@ -23,9 +24,8 @@ class TransportSelector {
   [[nodiscard]] bool handle_answer(TimePoint now, Transport transport);
   // After the player's own pause, the network gets time to answer before it is judged.
   void restart_silence(TimePoint now);
-  // Returns true if the transport has changed. `is_link_policed`: the line drops so many packets
-  // that no rendition fits.
-  [[nodiscard]] bool check_transport(TimePoint now, bool is_link_policed);
+  // Returns true if the transport has changed.
+  [[nodiscard]] bool check_transport(TimePoint now, const LinkEstimator& link);
 
   [[nodiscard]] Transport get_transport() const { return transport_; }
   [[nodiscard]] bool has_reached_server() const { return has_reached_server_; }
@@ -52,8 +52,8 @@ class TransportSelector {
   [[nodiscard]] bool is_playback_impaired(TimePoint now) const;
   [[nodiscard]] Duration get_stall_timeout() const;
   [[nodiscard]] std::optional<UdpFault> probe_udp(TimePoint now);
-  [[nodiscard]] bool is_only_udp_lossy(TimePoint now, bool is_link_policed);
-  [[nodiscard]] bool start_tcp_test(TimePoint now, bool is_link_policed);
+  [[nodiscard]] bool is_only_udp_lossy(TimePoint now, const LinkEstimator& link);
+  [[nodiscard]] bool start_tcp_test(TimePoint now, const LinkEstimator& link);
   [[nodiscard]] bool should_leave_tcp(TimePoint now);
   void switch_transport(TimePoint now, std::optional<UdpFault> fault = std::nullopt);
 
@@ -82,6 +82,7 @@ class TransportSelector {
   TimePoint play_time_;
   TimePoint skip_time_ = infinite_past;
   TimePoint impairment_time_ = infinite_past;
+  TimePoint loss_time_ = infinite_past;  // When LinkEstimator::may_be_policed last held.
   TimePoint next_tcp_hello_time_ = infinite_past;
   TimePoint next_probe_time_ = infinite_past;
   std::optional<TimePoint> test_end_time_;

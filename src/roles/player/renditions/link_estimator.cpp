@@ -126,6 +126,10 @@ LinkRequests LinkEstimator::run_tick(TimePoint now, const LinkInput& input) {
   // A short fault costs only delay, unless the player gives up the sources that have its backlog.
   is_insufficient_ = is_below_lowest(input) && (is_insufficient_ || !input.has_released ||
                                                 input.playback_delay > settings_->playout_deadline);
+  is_policed_below_lowest_ = is_policed_ && is_below_lowest(input);
+  may_be_policed_ =
+      is_policed_below_lowest_ || (state_ == State::confirming && failed_train_count_ > 0 &&
+                                   input.current_rate == input.renditions.back().mean_rate);
   is_raise_deferred_ = rate_ && is_policed_ && now - raise_time_ < settings_->playout_deadline &&
                        input.playback_delay > min_rtt_ + scale_duration(settings_->playout_deadline,
                                                                         deficit_delay_ratio);

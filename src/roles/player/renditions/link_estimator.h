@@ -60,6 +60,10 @@ class LinkEstimator {
   [[nodiscard]] bool is_insufficient() const { return is_insufficient_; }
   // The same, for a line that drops packets without queueing them, as a limit on UDP alone would.
   [[nodiscard]] bool is_policed() const { return is_insufficient_ && is_policed_; }
+  // The two steps before is_policed, on the lowest rendition: the line has dropped a train, and it
+  // has proved too slow.
+  [[nodiscard]] bool may_be_policed() const { return may_be_policed_; }
+  [[nodiscard]] bool is_policed_below_lowest() const { return is_policed_below_lowest_; }
   // True if too little has just arrived, while the home edge was in no state to test the line.
   [[nodiscard]] bool has_supply_deficit(TimePoint now) const { return now < deficit_end_time_; }
   // True while playback is late because a policer has dropped stripes during the padding. A higher
@@ -119,6 +123,8 @@ class LinkEstimator {
   Bitrate peak_rate_;  // These two are of the last congestion.
   bool is_policed_ = false;
   bool is_insufficient_ = false;
+  bool may_be_policed_ = false;
+  bool is_policed_below_lowest_ = false;
   bool is_raise_deferred_ = false;
   Bitrate padded_rate_;         // The highest that the line has carried in this probe.
   int failed_train_count_ = 0;  // Consecutive ones without a result.

@@ -18,22 +18,6 @@ TEST(OpenPlayerBugTest, DistantViewerWithAShortQueueSkipsNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.skipped_count, 0), "skipped_count");
 }
 
-// journal/bugs/viewers-skip-on-sufficient-lines.md
-TEST(OpenPlayerBugTest, ViewerLeavesThrottledUdpWithoutASkip) {
-  SmallCluster cluster{{}, 50, 0};
-  TestNode& player = cluster.add_player();
-  cluster.run_for(5s);
-  ASSERT_EQ(player.skipped_count, 0);
-  TokenBucket policer{Bitrate::from_mbps(2).get_bytes_per_second(), 16'000};
-  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
-    return source.transport == Transport::tcp ||
-           policer.try_consume_tokens(cluster.get_time(), static_cast<double>(datagram.size()));
-  };
-  cluster.run_for(20s);
-  ASSERT_GT(player.played_count, 300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.skipped_count, 0), "skipped_count");
-}
-
 // journal/bugs/small-edges-admit-nobody.md
 TEST(OpenPlayerBugTest, EdgesThatCarryAStreamOnlyTogetherAdmitAViewer) {
   SmallCluster cluster{{}, 4, 0, 4};

@@ -85,7 +85,7 @@ TEST(EdgePathMtuTest, PlayerWithSomeFogStripesUsesTcpIfAllEdgesLoseLargePackets)
   EXPECT_THAT(player.notices[PlayerNotice::tcp_fallback], HasSubstr("path MTU"));
 }
 
-TEST(EdgePathMtuTest, OpenBugPlayersThatProbeTogetherUseTcpWithoutASkip) {
+TEST(EdgePathMtuTest, PlayersThatProbeTogetherUseTcpWithoutASkip) {
   const auto count_skips = [](std::size_t player_count) {
     SmallCluster cluster{{}, 50, 0};
     std::vector<TestNode*> players(player_count);
@@ -103,8 +103,7 @@ TEST(EdgePathMtuTest, OpenBugPlayersThatProbeTogetherUseTcpWithoutASkip) {
   };
   EXPECT_EQ(count_skips(6), 0);
   // Their full-size probes exceed the edge's padding limit.
-  const int skipped_count = count_skips(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+  EXPECT_EQ(count_skips(10), 0);
 }
 
 TEST_F(TransportTest, DoesNotRelyOnAnAssignmentThatArrivesAfterTheChangeToTcp) {
@@ -173,6 +172,40 @@ TEST_F(TransportTest, UsesTcpWhileUdpIsRateLimited) {
   drops_udp = nullptr;
   cluster.run_for(30s);
   expect_playback(Transport::udp);
+}
+
+// The 25 s include one retest of UDP.
+int count_throttled_udp_skips(double limit_mbps, std::uint32_t fog_count) {
+  SmallCluster cluster{{}, 50, fog_count};
+  TestNode& player = cluster.add_player();
+  cluster.run_for(5s);
+  TokenBucket policer{Bitrate::from_mbps(limit_mbps).get_bytes_per_second(), 16'000};
+  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    return source.transport == Transport::tcp ||
+           policer.try_consume_tokens(cluster.get_time(), static_cast<double>(datagram.size()));
+  };
+  cluster.run_for(25s);
+  EXPECT_GT(player.played_count, 400);
+  return player.skipped_count;
+}
+
+TEST(ThrottledUdpTest, ViewerChangesToTcpWithoutASkip) {
+  for (const std::uint32_t fog_count : {0U, 30U}) {
+    for (const double limit_mbps : {0.5, 1.0, 1.5, 2.0}) {
+      EXPECT_EQ(count_throttled_udp_skips(limit_mbps, fog_count), 0)
+          << limit_mbps << " Mbps, " << fog_count << " fog nodes";
+    }
+  }
+}
+
+// journal/bugs/viewers-skip-on-sufficient-lines.md
+TEST(ThrottledUdpTest, OpenBugLimitAboveHalfTheStreamRateCausesNoSkip) {
+  int skipped_count = 0;
+  for (const std::uint32_t fog_count : {0U, 30U}) {
+    for (const double limit_mbps : {2.5, 3.0, 3.5, 3.9})
+      skipped_count += count_throttled_udp_skips(limit_mbps, fog_count);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
 TEST_F(TransportTest, StaysOnUdpUnderRandomLoss) {
