@@ -232,7 +232,7 @@ class PlayerImpl final : public Player {
     // UDP may be blocked only to the edges, so a player on TCP keeps fog nodes that deliver.
     return !config_.is_edge_only &&
            (edges_.get_current().get_path().can_reach_fog_nodes() ||
-            (transport_.may_reach_fog_nodes() && fog_.get_supply().live.any()));
+            (transport_.may_reach_fog_nodes(tick_time_) && fog_.get_supply().live.any()));
   }
   [[nodiscard]] std::size_t count_supplied_stripes() const {
     std::size_t count = fog_.get_supply().live.count();

@@ -52,7 +52,13 @@ bool TransportSelector::handle_datagram(TimePoint now, const Address& source, By
   const bool is_current = source.transport == transport_;
   if (is_current) receive_time_ = now;
   if (is_stripe_packet(datagram)) {
-    if (!is_current || datagram.size() < min_full_stripe_size_) return false;
+    if (datagram.size() < min_full_stripe_size_) return false;
+    if (source.transport == Transport::udp) {
+      tcp_only_stripe_time_.reset();
+    } else if (!tcp_only_stripe_time_) {
+      tcp_only_stripe_time_ = now;
+    }
+    if (!is_current) return false;
     full_stripe_time_ = now;
     if (edges_.find_server(source) != nullptr) edge_full_stripe_time_ = now;
     return false;
@@ -111,7 +117,13 @@ bool TransportSelector::are_servers_unreachable(TimePoint now) const {
 }
 
 bool TransportSelector::may_udp_return(TimePoint now) const {
-  return may_reach_fog_nodes() && now - switch_time_ < probe_interval * 3 / 2;
+  return fault_ && fault_ != UdpFault::throttled && now - switch_time_ < probe_interval * 3 / 2;
+}
+
+// The stripes of short chunks pass a limit on the size, and keep their sources live.
+bool TransportSelector::may_reach_fog_nodes(TimePoint now) const {
+  return fault_ && fault_ != UdpFault::throttled &&
+         now - tcp_only_stripe_time_.value_or(now) < backlog_budget_ + get_stall_timeout();
 }
 
 std::optional<std::string_view> TransportSelector::take_fallback_reason() {

@@ -32,7 +32,7 @@ class TransportSelector {
   // True just after a change to TCP. If the fault is short, the fog nodes can supply its backlog.
   [[nodiscard]] bool may_udp_return(TimePoint now) const;
   // True on TCP if the fault may affect only the paths to edges.
-  [[nodiscard]] bool may_reach_fog_nodes() const { return fault_ && fault_ != UdpFault::throttled; }
+  [[nodiscard]] bool may_reach_fog_nodes(TimePoint now) const;
   // True while the player tests whether a downlink that is slow for UDP is also slow for TCP.
   [[nodiscard]] bool is_testing_tcp() const { return loss_probe_ || test_end_time_; }
   // True if nothing plays, and no edge has answered for several seconds.
@@ -79,6 +79,8 @@ class TransportSelector {
   TimePoint full_stripe_time_ = infinite_past;
   // The same, without the stripes of fog nodes while direct stripes should arrive too.
   TimePoint edge_full_stripe_time_ = infinite_past;
+  // Of the first full stripe over TCP since the last one over UDP.
+  std::optional<TimePoint> tcp_only_stripe_time_;
   TimePoint play_time_;
   TimePoint skip_time_ = infinite_past;
   TimePoint impairment_time_ = infinite_past;

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "small_cluster.h"
+#include "ladder_cluster.h"
 #include "transport/subscription_packet.h"
 #include "wire/stripe_packet.h"
 
@@ -83,6 +83,23 @@ TEST(EdgePathMtuTest, PlayerWithSomeFogStripesUsesTcpIfAllEdgesLoseLargePackets)
   EXPECT_EQ(player.skipped_count, 0);
   EXPECT_LT(player.last_delay, 300ms);
   EXPECT_THAT(player.notices[PlayerNotice::tcp_fallback], HasSubstr("path MTU"));
+}
+
+TEST(EdgePathMtuTest, PlayerOnTcpLeavesFogNodesThatDeliverOnlySmallStripes) {
+  // In a ladder, the chunk before each keyframe is short.
+  SmallCluster cluster({}, 50, 24, 1, true, {make_track(7, 1000), make_track(8, 600)});
+  TestNode& player = cluster.add_player();
+  cluster.run_for(5s);
+  int small_fog_stripe_count = 0;
+  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    if (source.transport == Transport::udp && datagram.size() > 1252) return false;
+    small_fog_stripe_count += is_stripe_packet(datagram) && !cluster.is_edge(source) ? 1 : 0;
+    return true;
+  };
+  cluster.run_for(30s);
+  ASSERT_GT(small_fog_stripe_count, 0);
+  EXPECT_THAT(player.notices[PlayerNotice::tcp_fallback], HasSubstr("path MTU"));
+  EXPECT_EQ(player.skipped_count, 0);
 }
 
 TEST(EdgePathMtuTest, PlayersThatProbeTogetherUseTcpWithoutASkip) {

@@ -1,0 +1,17 @@
+# A viewer who falls behind on a narrow line can keep skipping, because two edges send each late chunk.
+
+Status: open. Area: Delivery.
+
+**Found by** the simulator: `player_not_playing` in 6 of 600 severe schedules from seed 10,000,000. One had
+[another cause](small-stripes-keep-unusable-fog-nodes.md), and one was a stall of TCP at an RTT of 400 ms. The other four
+are on lines of 210 to 790 kbps.
+
+**Cause.** Near a chunk's deadline, `DeadlineGuard` requests its missing stripes from two edges, as the promise on skips
+requires. Both send the same data stripes. In 10000607, each of two edges sent 80 stripes a second to a line that carries
+about 105. The line's queue dropped the end of both bursts, so every later chunk became late too. The other three viewers
+also received repairs from two edges throughout, beside their fog stripes.
+
+**Fix.** None was attempted. Asking only one edge breaks `no_second_edge_asked`. If the second edge sent parity stripes,
+no delivered byte would be wasted, but a repair request can name only data stripes.
+
+**Test.** The schedule in `scenarios/known-bugs/` that breaks `player_not_playing` is expected to fail.
