@@ -11,7 +11,14 @@ requires. Both send the same data stripes. In 10000607, each of two edges sent 8
 about 105. The line's queue dropped the end of both bursts, so every later chunk became late too. The other three viewers
 also received repairs from two edges throughout, beside their fog stripes.
 
-**Fix.** None was attempted. Asking only one edge breaks `no_second_edge_asked`. If the second edge sent parity stripes,
-no delivered byte would be wasted, but a repair request can name only data stripes.
+**What failed.** The four schedules were run with five other seeds each, and 5 of those 20 break the rule.
+
+| Change | Failures |
+|---|---|
+| The guard's requests do not occupy the window of ordinary repairs, so that later chunks are requested early | 4 |
+| A player beyond the deadline takes live stripes although it has a backlog | 4 |
+
+Both are within the noise, and neither was kept. Asking only one edge breaks `no_second_edge_asked`. If the second edge sent
+parity stripes, no delivered byte would be wasted, but a repair request can name only data stripes.
 
 **Test.** The schedule in `scenarios/known-bugs/` that breaks `player_not_playing` is expected to fail.
