@@ -47,7 +47,7 @@ LIVE_SEEK_SCRIPT = """
     const {MediaBuffer} = await import(process.argv[1]);
     const video = {buffered: []};
     const buffer = new MediaBuffer(video, {mimeType: "video/mp4"});
-    buffer.appendSegment({timeSeconds: 20, rawAudioSeconds: null});
+    buffer.appendSegment({timeSeconds: 20, rawAudioSeconds: null, bytes: new Uint8Array()});
     const [start, end] = process.argv.slice(2).map(Number);
     video.buffered = {length: 1, start: () => start, end: () => end};
     buffer.isLive = false;
@@ -69,6 +69,13 @@ CAPTIONS_SCRIPT = """
     for (const pts of process.argv.slice(1)) {
         const samples = [{pts: Number(pts), bytes: new Uint8Array(5)}];
         listeners[pts === "reload" ? "MANIFEST_LOADING" : "FRAG_PARSING_USERDATA"]("", {samples});
+    }"""
+OUTDATED_PLAYLIST_SCRIPT = r"""
+    const {OverflowMonitor} = await import(process.argv[1]);
+    const monitor = new OverflowMonitor();
+    for (const number of [1000, 999, 995, 1001, 1]) {
+        const playlist = `#EXT-X-MEDIA-SEQUENCE:${number}\n#EXTINF:2.0,\na\n`;
+        if (monitor.acceptPosition(playlist, process.argv[2])) console.log(number);
     }"""
 PROBE_SCRIPT = """
     globalThis.origin = "https://page.example";
@@ -136,6 +143,15 @@ def test_overflow_captions_omit_a_repeated_part_and_restart_with_the_timeline():
     events = "40 41 40 5 reload 1".split()
     output = run_module("web/package/src/overflow_playback.js", CAPTIONS_SCRIPT, *events)
     assert output.split() == ["40", "41", "5", "1"]
+
+
+@pytest.mark.parametrize(
+    ("directory", "expected_numbers"),
+    [(f"/signed/1-{'0' * 32}/", "1000 999 1001 1"), ("/other/", "1000 999 995 1001 1")],
+)
+def test_overflow_refuses_an_outdated_playlist_of_a_packager(directory, expected_numbers):
+    url = (REPOSITORY / "web/player/overflow_monitor.js").as_uri()
+    assert run_script(OUTDATED_PLAYLIST_SCRIPT, url, directory).split() == expected_numbers.split()
 
 
 def test_an_edge_is_probed_until_a_websocket_has_opened():

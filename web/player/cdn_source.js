@@ -2,6 +2,9 @@
 
 const SIGNATURE_PATTERN = /\/signed\/\d+-[0-9a-f]{32}\//;
 
+/** @param {string} url */
+export const isSignedUrl = (url) => SIGNATURE_PATTERN.test(url);
+
 /**
  * True if the URLs differ at most in their signatures. CdnCredentials applies the later one
  * without a restart.

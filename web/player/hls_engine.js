@@ -7,6 +7,7 @@ import { createPlaylistLoader } from "./playlist_loader.js";
 
 /**
  * @import {Engine, EngineOptions} from "./engine.js"
+ * @import {OverflowMonitor} from "./overflow_monitor.js"
  * @typedef {{fatal: boolean, type: string, details: string, response?: {code: number}}} HlsError
  */
 
@@ -51,14 +52,19 @@ export class HlsEngine {
   #player;
   #underrunGuard;
   #dates;
+  #video;
+  #overflowMonitor;
 
   /**
    * @param {HTMLVideoElement} video
    * @param {EngineOptions} options
    * @param {() => string} getOverflowUrl A result that is not empty replaces the playlists of fogrelay play.
+   * @param {OverflowMonitor} overflowMonitor
    */
-  constructor(video, options, getOverflowUrl) {
+  constructor(video, options, getOverflowUrl, overflowMonitor) {
     const overflowUrl = getOverflowUrl();
+    const monitor = (this.#overflowMonitor = overflowUrl ? overflowMonitor : undefined);
+    this.#video = video;
     this.#underrunGuard = new UnderrunGuard(video);
     const dates = (this.#dates = overflowUrl ? undefined : new ContinuousDates());
     const credentials = new CdnCredentials(getOverflowUrl);
@@ -68,6 +74,7 @@ export class HlsEngine {
         Hls.DefaultConfig.loader,
         () => this.#player,
         dates && ((playlist) => dates.rewritePlaylist(removeDiscontinuities(playlist))),
+        monitor,
       ),
       enableWorker: false, // MP4 fragments need no conversion, and its start delays the first one.
       lowLatencyMode: true,
@@ -89,6 +96,13 @@ export class HlsEngine {
       }
     };
     player.on(Hls.Events.ERROR, handleError);
+    /** @type {(event: string, data: {details: Parameters<OverflowMonitor["acceptPlaylist"]>[0]}) => void} */
+    const handlePlaylist = (_event, { details }) => {
+      if (!monitor || monitor.acceptPlaylist(details)) return;
+      options.handleFailure({ kind: "interrupted", detail: "the playlist has no new video" });
+    };
+    player.on(Hls.Events.LEVEL_LOADED, handlePlaylist);
+    monitor?.startTimer();
     // After a failed append hls.js reloads the element, which would cancel a queued error event.
     const recoverMediaError = player.recoverMediaError.bind(player);
     player.recoverMediaError = () => {
@@ -142,6 +156,7 @@ export class HlsEngine {
   }
 
   destroy() {
+    this.#overflowMonitor?.endPlayback(this.#video);
     this.#player.destroy();
   }
 }

@@ -3,6 +3,7 @@
 import { isSameStreamUrl } from "./cdn_source.js";
 import { FragmentEngine, MediaSourceClass } from "./fragment_engine.js";
 import { HlsEngine, startNativeHls } from "./hls_engine.js";
+import { OverflowMonitor } from "./overflow_monitor.js";
 import { copyPictureToPoster } from "./poster.js";
 
 /** @import {Status} from "./api.js" */
@@ -34,6 +35,7 @@ export class PlaybackController {
   #hasOpenGop = false;
   #overflowUrl = ""; // Plays while the viewer waits for admission.
   #overflowRetryTime = 0;
+  #overflowMonitor = new OverflowMonitor();
   #liveDurationMs = 0;
   #unplayedDurationMs = 0; // Received since playback last advanced.
   #lastMediaTime = 0;
@@ -97,6 +99,7 @@ export class PlaybackController {
       this.#lastProgressTime = performance.now();
       this.#unplayedDurationMs = 0;
       this.mediaError = "";
+      this.#overflowMonitor.handleProgress();
     }
     this.#lastMediaTime = video.currentTime;
   }
@@ -118,8 +121,13 @@ export class PlaybackController {
       // After an admission, the engine keeps playing until fogrelay play has media.
       if (status.interruption) this.#engine?.stopLoading();
       this.#needsRestart = true;
+      this.#overflowMonitor = new OverflowMonitor();
     }
     this.#overflowUrl = status.overflow_url;
+    const playsOverflow = this.#overflowUrl && !this.#needsRestart;
+    if (playsOverflow && this.#overflowMonitor.detectStop(this.#video, this.isPausedByViewer)) {
+      this.#handleFailure({ kind: "interrupted", detail: "the overflow has stopped" });
+    }
     if (status.needs_transcoding) {
       this.#needsRestart ||= !this.transcodingCause;
       this.transcodingCause = "browsers cannot decode its format";
@@ -179,7 +187,7 @@ export class PlaybackController {
     };
     if (usesHls || overflowUrl) {
       this.#engine = MediaSourceClass
-        ? new HlsEngine(video, options, () => this.#overflowUrl)
+        ? new HlsEngine(video, options, () => this.#overflowUrl, this.#overflowMonitor)
         : startNativeHls(video, overflowUrl);
     } else {
       this.#engine = new FragmentEngine(video, options, this.transcodingCause !== "");

@@ -1,11 +1,13 @@
 #include "apps/wasm_player/page_cues.h"
 
-#include <utility>
+#include <algorithm>
 
 #include "apps/wasm_player/page_host.h"
 
 namespace fogrelay::wasm_player {
 namespace {
+
+constexpr std::size_t max_recent_cue_count = 64;
 
 double convert_to_seconds(std::int64_t ticks) { return to_seconds(containers::to_duration(ticks)); }
 
@@ -13,8 +15,11 @@ double convert_to_seconds(std::int64_t ticks) { return to_seconds(containers::to
 
 void PageCues::add_frames(const containers::FrameGroup& group) {
   const containers::VideoFrame& frame = group.video;
-  if (frame.caption_data.empty()) return;
+  // A frame without data extends the caption on screen.
+  has_captions_ = has_captions_ || !frame.caption_data.empty();
+  if (!has_captions_) return;
   post_message({{"type", "captionData"},
+                {"isDiscontinuity", frame.is_discontinuity},
                 {"timeSeconds", convert_to_seconds(frame.pts)},
                 {"nextDecodingSeconds", convert_to_seconds(frame.dts + frame.duration)}},
                frame.caption_data);
@@ -22,8 +27,13 @@ void PageCues::add_frames(const containers::FrameGroup& group) {
 
 // Encoders repeat the section of a scheduled splice until its time.
 void PageCues::add_cue(const containers::SpliceCue& cue) {
-  const auto previous = std::exchange(last_cue_, cue);
-  if (previous.section == cue.section && previous.pts == cue.pts) return;
+  const auto is_same_cue = [&cue](const containers::SpliceCue& other) {
+    return other.section == cue.section && other.pts == cue.pts;
+  };
+  const bool is_repetition = std::erase_if(recent_cues_, is_same_cue) > 0;
+  recent_cues_.push_back(cue);
+  if (recent_cues_.size() > max_recent_cue_count) recent_cues_.pop_front();
+  if (is_repetition) return;
   constexpr std::array kind_names{"out", "in", "other"};
   nlohmann::json detail{{"format", "scte35"},
                         {"timeSeconds", convert_to_seconds(cue.pts.value())},

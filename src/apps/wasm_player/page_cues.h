@@ -1,6 +1,8 @@
 // Passes splice cues, ID3 tags and caption data to the page, with times on the media timeline.
 #pragma once
 
+#include <deque>
+
 #include "media/containers/timeline/frame_sink.h"
 
 namespace fogrelay::wasm_player {
@@ -13,7 +15,8 @@ class PageCues final : public containers::FrameSink {
   void add_metadata(const containers::TimedMetadata& metadata) override;
 
  private:
-  containers::SpliceCue last_cue_;
+  bool has_captions_ = false;
+  std::deque<containers::SpliceCue> recent_cues_;
 };
 
 }  // namespace fogrelay::wasm_player

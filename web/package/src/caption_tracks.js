@@ -1,5 +1,6 @@
 // Decodes CEA-608 captions into text tracks of the video element.
 import { Cta608Parser } from "@svta/cml-608";
+import { CaptionFilter } from "./caption_filter.js";
 import { REPLAY_SECONDS } from "./media_buffer.js";
 
 /** @import {CaptionData} from "./messages.js" */
@@ -56,6 +57,8 @@ export class CaptionTracks {
   #channels;
   /** @type {any[]} */
   #fieldParsers = [];
+  /** @type {CaptionFilter[]} */
+  #fieldFilters = [];
   /** @type {CaptionData[]} In presentation order, which is that of the captions. */
   #queue = [];
 
@@ -65,8 +68,9 @@ export class CaptionTracks {
     this.clearCaptions();
   }
 
-  /** @param {CaptionData} data */
+  /** @param {CaptionData} data A caption lasts only until the last frame, which needs no bytes. */
   addFrame(data) {
+    if (data.isDiscontinuity) this.#resetDecoders();
     const queue = this.#queue;
     queue.push(data);
     queue.sort((first, second) => first.timeSeconds - second.timeSeconds);
@@ -79,6 +83,11 @@ export class CaptionTracks {
   /** Call it when the video's timeline ends. The tracks and the viewer's choice stay. */
   clearCaptions() {
     for (const channel of this.#channels) channel.removeCues(Infinity);
+    this.#resetDecoders();
+  }
+
+  #resetDecoders() {
+    this.#fieldFilters = [new CaptionFilter(), new CaptionFilter()];
     this.#queue = [];
     this.#fieldParsers = [1, 3].map(
       (number) => new Cta608Parser(number, ...this.#channels.slice(number - 1)),
@@ -88,8 +97,11 @@ export class CaptionTracks {
   /** @param {CaptionData} frame */
   #decodeFrame({ bytes, timeSeconds }) {
     for (let offset = 0; offset + 3 <= bytes.length; offset += 3) {
-      const [flags = 0, ...bytePair] = bytes.subarray(offset, offset + 3);
-      if (flags & VALID_FLAG) this.#fieldParsers[flags & 0x03]?.addData(timeSeconds, bytePair);
+      const [flags = 0, first = 0, second = 0] = bytes.subarray(offset, offset + 3);
+      const fieldIndex = flags & 0x03;
+      if (flags & VALID_FLAG && this.#fieldFilters[fieldIndex]?.acceptPair(first & 0x7f, second & 0x7f)) {
+        this.#fieldParsers[fieldIndex].addData(timeSeconds, [first, second]);
+      }
     }
     // Otherwise the parser reports a caption only when it disappears.
     for (const parser of this.#fieldParsers) parser.cueSplitAtTime(timeSeconds);

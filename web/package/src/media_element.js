@@ -1,5 +1,6 @@
 // Feeds the video element from the player's segments or from the overflow URL, and restarts it.
 import { isSameStreamUrl } from "../../player/cdn_source.js";
+import { OverflowMonitor } from "../../player/overflow_monitor.js";
 import { copyPictureToPoster } from "../../player/poster.js";
 import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
@@ -11,9 +12,6 @@ import { StallDetector } from "./stall_detector.js";
 
 const PROGRESS_TIMEOUT_MS = 1000;
 const OVERFLOW_RETRY_INTERVAL_MS = 5000;
-// Without progress. It doubles with each restart, so that a slow connection can still start.
-const MIN_OVERFLOW_TIMEOUT_MS = 6000;
-const MAX_OVERFLOW_TIMEOUT_MS = 24000;
 
 export class MediaElement {
   /** By the viewer or the autoplay policy. */
@@ -36,9 +34,7 @@ export class MediaElement {
   #overflow;
   #overflowUrl = "";
   #overflowStartTime = -Infinity;
-  #overflowProgressTime = 0;
-  #overflowTimeoutMs = MIN_OVERFLOW_TIMEOUT_MS;
-  #exhaustedPlaylistId = "";
+  #overflowMonitor = new OverflowMonitor();
   #mediaTime = 0;
   #progressTime = -Infinity;
   #stallDetector = new StallDetector();
@@ -124,8 +120,8 @@ export class MediaElement {
   checkProgress(selection) {
     const video = this.#video;
     if (video.currentTime !== this.#mediaTime && !video.seeking && video.played.length > 0) {
-      this.#progressTime = this.#overflowProgressTime = performance.now();
-      this.#overflowTimeoutMs = MIN_OVERFLOW_TIMEOUT_MS;
+      this.#progressTime = performance.now();
+      this.#overflowMonitor.handleProgress();
       this.decodingErrorCount = 0;
       this.hasPlayed = true;
       this.#stallDetector.resetDuration();
@@ -137,12 +133,13 @@ export class MediaElement {
     if (this.#overflowUrl && !this.#overflow && canRetry) {
       this.#handleFailure();
       this.#captions.clearCaptions();
-      this.#overflowStartTime = this.#overflowProgressTime = performance.now();
+      this.#overflowStartTime = performance.now();
+      this.#overflowMonitor.startTimer();
       this.#overflow = new OverflowPlayback(video, {
         getUrl: () => this.#overflowUrl,
         handleFailure: () => this.#handleFailure(),
         captions: this.#captions,
-        exhaustedPlaylistId: this.#exhaustedPlaylistId,
+        monitor: this.#overflowMonitor,
       });
     }
     this.#overflow?.setSelection(selection);
@@ -155,7 +152,7 @@ export class MediaElement {
     if (isRenewal) return;
     if (this.#overflow) this.#removeSource();
     this.#overflowStartTime = -Infinity;
-    this.#exhaustedPlaylistId = "";
+    this.#overflowMonitor = new OverflowMonitor();
   }
 
   /** @param {Segment} segment */
@@ -190,19 +187,11 @@ export class MediaElement {
     this.#video.poster = this.#originalPoster;
   }
 
-  /** hls.js reports no error at the end of a playlist, or if it seeks without end. */
   #checkOverflow() {
     if (!this.#overflow) return;
     this.overflowLanguages = this.#overflow.languages ?? this.overflowLanguages;
     this.#overflow.followLivePosition();
-    const isSuspended = this.isSuspended && this.#video.readyState >= this.#video.HAVE_FUTURE_DATA;
-    if (this.isPaused || isSuspended) this.#overflowProgressTime = performance.now();
-    if (this.#video.ended) {
-      this.#removeSource();
-    } else if (performance.now() - this.#overflowProgressTime > this.#overflowTimeoutMs) {
-      this.#overflowTimeoutMs = Math.min(2 * this.#overflowTimeoutMs, MAX_OVERFLOW_TIMEOUT_MS);
-      this.#removeSource();
-    }
+    if (this.#overflowMonitor.detectStop(this.#video, this.isPaused)) this.#removeSource();
   }
 
   /**
@@ -240,7 +229,6 @@ export class MediaElement {
     if (!this.#buffer && !this.#overflow) return;
     copyPictureToPoster(this.#video);
     if (this.#overflow) {
-      this.#exhaustedPlaylistId = this.#overflow.exhaustedPlaylistId;
       this.#overflow.destroy();
       this.#captions.clearCaptions();
     }

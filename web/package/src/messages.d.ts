@@ -47,6 +47,8 @@ export interface Segment {
 // The cc_data of one frame (ATSC A/53). Frames arrive in decoding order.
 export interface CaptionData {
   type: "captionData";
+  /** Frames are missing before this one, or the encoder has restarted. */
+  isDiscontinuity?: boolean;
   bytes: Bytes;
   timeSeconds: number;
   // No later frame is presented before this time.

@@ -3,6 +3,7 @@ import { CdnCredentials } from "../../player/cdn_source.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
 import { importHls } from "./hls_loading.js";
 
+/** @import {OverflowMonitor} from "../../player/overflow_monitor.js" */
 /** @import {CaptionTracks} from "./caption_tracks.js" */
 
 /**
@@ -17,14 +18,13 @@ import { importHls } from "./hls_loading.js";
  * @property {() => string} getUrl
  * @property {() => void} handleFailure
  * @property {CaptionTracks} captions
- * @property {string} exhaustedPlaylistId That of the previous playback.
+ * @property {OverflowMonitor} monitor
  */
 
 const MAX_LAG_SECONDS = 4; // hls.js removes a smaller excess delay by playing faster.
-const MAX_PLAYLIST_AGE_MS = 3000;
-const END_TOLERANCE_SECONDS = 1; // Playback can stall at the end of the shortest track.
 const MAX_REORDERING_SECONDS = 0.25;
 const MAX_REPETITION_SECONDS = 10; // A longer step back is a seek or a new timeline.
+const MAX_SKEW_SECONDS = 0.016; // Between the times of one frame in two renditions.
 const CAPTION_HEADER_SIZE = 2;
 
 /**
@@ -47,9 +47,9 @@ export class OverflowPlayback {
   #player;
   /** @type {Selection | undefined} */
   #selection;
-  /** @type {{id: string, changeTime: number, hasEnded: boolean, wasLive: boolean} | undefined} */
-  #playlist;
   #captionSeconds = -Infinity;
+  /** @type {number[]} Of the frames from #captionSeconds on that earlier parts have supplied. */
+  #recentCaptionTimes = [];
 
   /**
    * @param {HTMLVideoElement} video
@@ -59,16 +59,6 @@ export class OverflowPlayback {
     this.#video = video;
     this.#options = options;
     this.#loadPlaylist().catch(() => this.#reportFailure());
-  }
-
-  /** Identifies a playlist that has stopped growing, whose end a restart would only repeat. */
-  get exhaustedPlaylistId() {
-    if (!this.#playlist) return this.#options.exhaustedPlaylistId;
-    const { id, changeTime, hasEnded, wasLive } = this.#playlist;
-    const isExhausted = wasLive
-      ? hasEnded || performance.now() - changeTime > MAX_PLAYLIST_AGE_MS
-      : this.#video.duration - this.#video.currentTime < END_TOLERANCE_SECONDS;
-    return isExhausted ? id : "";
   }
 
   /** @param {Selection} selection */
@@ -86,6 +76,7 @@ export class OverflowPlayback {
   }
 
   destroy() {
+    this.#options.monitor.endPlayback(this.#video);
     this.#listeners.abort();
     this.#player?.destroy();
   }
@@ -94,10 +85,11 @@ export class OverflowPlayback {
     const Hls = await importHls();
     const { signal } = this.#listeners;
     if (signal.aborted) return;
-    const credentials = new CdnCredentials(this.#options.getUrl);
+    const { getUrl, monitor } = this.#options;
+    const credentials = new CdnCredentials(getUrl);
     /** @type {any} */
     const player = new Hls({
-      pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player, removeAudioVariants),
+      pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player, removeAudioVariants, monitor),
       xhrSetup: credentials.prepareRequest,
       maxLiveSyncPlaybackRate: 1.2,
       backBufferLength: 30,
@@ -115,6 +107,7 @@ export class OverflowPlayback {
     addListener(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#selectAudioTrack());
     addListener(Hls.Events.LEVEL_LOADED, ({ details }) => this.#handlePlaylist(details));
     addListener(Hls.Events.FRAG_PARSING_USERDATA, ({ samples }) => this.#decodeCaptions(samples));
+    addListener(Hls.Events.BUFFER_APPENDED, () => this.#advanceCaptions());
     this.#video.addEventListener("play", () => this.#limitLag(0), { signal });
     player.loadSource(this.#options.getUrl());
     player.attachMedia(this.#video);
@@ -125,16 +118,9 @@ export class OverflowPlayback {
     queueMicrotask(() => this.#listeners.signal.aborted || this.#options.handleFailure());
   }
 
-  /** @param {{live: boolean, partTarget: number, endSN: number, lastPartSn: number, lastPartIndex: number}} details */
-  #handlePlaylist({ live, partTarget, endSN, lastPartSn, lastPartIndex }) {
-    const id = [endSN, lastPartSn, lastPartIndex].join();
-    // Only a live playlist has parts, so this one has the video of an earlier match.
-    const isOfEndedMatch = !live && partTarget > 0;
-    if (!this.#playlist && (isOfEndedMatch || id === this.#options.exhaustedPlaylistId)) {
-      return this.#reportFailure();
-    }
-    const changeTime = id === this.#playlist?.id ? this.#playlist.changeTime : performance.now();
-    this.#playlist = { id, changeTime, hasEnded: !live, wasLive: live || !!this.#playlist?.wasLive };
+  /** @param {Parameters<OverflowMonitor["acceptPlaylist"]>[0]} details */
+  #handlePlaylist(details) {
+    if (!this.#options.monitor.acceptPlaylist(details)) return this.#reportFailure();
     /** @type {{lang?: string}[]} Empty if the only audio track is in the video's segments. */
     const tracks = this.#player.audioTracks;
     this.languages = tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : [""];
@@ -168,21 +154,46 @@ export class OverflowPlayback {
 
   #restartCaptions() {
     this.#captionSeconds = -Infinity;
+    this.#recentCaptionTimes = [];
     this.#options.captions.clearCaptions();
   }
 
   /** @param {{pts: number, bytes?: Uint8Array<ArrayBuffer>}[]} samples The SEI messages of one part. */
   #decodeCaptions(samples) {
+    const partTimes = [];
     for (const { pts, bytes } of samples) {
       if (pts < this.#captionSeconds - MAX_REPETITION_SECONDS) this.#restartCaptions();
-      if (!bytes || pts < this.#captionSeconds) continue; // hls.js can load a part twice.
-      this.#captionSeconds = Math.max(this.#captionSeconds, pts - MAX_REORDERING_SECONDS);
-      this.#options.captions.addFrame({
-        type: "captionData",
-        bytes: bytes.subarray(CAPTION_HEADER_SIZE),
-        timeSeconds: pts,
-        nextDecodingSeconds: this.#captionSeconds,
-      });
+      // hls.js can load a part twice, or in two renditions.
+      const isRepetition = this.#recentCaptionTimes.some((time) => Math.abs(time - pts) < MAX_SKEW_SECONDS);
+      if (!bytes || pts < this.#captionSeconds || isRepetition) continue;
+      partTimes.push(pts);
+      this.#addCaptionFrame(bytes, pts, pts - MAX_REORDERING_SECONDS);
     }
+    const minTime = this.#captionSeconds - MAX_SKEW_SECONDS;
+    this.#recentCaptionTimes = [...this.#recentCaptionTimes, ...partTimes].filter((time) => time > minTime);
+  }
+
+  /** hls.js reports no frame without caption data, so the buffer shows how far those have arrived. */
+  #advanceCaptions() {
+    const { buffered, currentTime } = this.#video;
+    for (let index = 0; index < buffered.length && buffered.start(index) <= currentTime; index++) {
+      const seconds = buffered.end(index) - MAX_REORDERING_SECONDS;
+      if (seconds > this.#captionSeconds) this.#addCaptionFrame(new Uint8Array(), seconds, seconds);
+    }
+  }
+
+  /**
+   * @param {Uint8Array<ArrayBuffer>} bytes Of the SEI message.
+   * @param {number} timeSeconds
+   * @param {number} completeSeconds All earlier frames have arrived.
+   */
+  #addCaptionFrame(bytes, timeSeconds, completeSeconds) {
+    this.#captionSeconds = Math.max(this.#captionSeconds, completeSeconds);
+    this.#options.captions.addFrame({
+      type: "captionData",
+      bytes: bytes.subarray(CAPTION_HEADER_SIZE),
+      timeSeconds,
+      nextDecodingSeconds: this.#captionSeconds,
+    });
   }
 }

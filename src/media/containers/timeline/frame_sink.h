@@ -48,9 +48,10 @@ struct VideoFrame {
   std::int64_t pts = 0;  // At least `dts`.
   std::int64_t duration = 0;
   bool is_keyframe = false;
-  bool is_open_gop = false;  // A keyframe whose successors can refer to earlier frames.
-  bool is_damaged = false;   // Some of its transport packets were lost.
-  bool follows_gap = false;  // A keyframe before which frames are missing.
+  bool is_open_gop = false;       // A keyframe whose successors can refer to earlier frames.
+  bool is_damaged = false;        // Some of its transport packets were lost.
+  bool follows_gap = false;       // A keyframe before which frames are missing.
+  bool is_discontinuity = false;  // The first keyframe after a gap or a jump in the timestamps.
   Bytes caption_data;  // The 3-byte entries of cc_data (ATSC A/53), which are also in `bytes`.
   std::int64_t stream_pts = 0;  // The encoder's PTS, modulo 2^33. Within 15 ms in all renditions.
 };

@@ -187,6 +187,7 @@ void Timeline::queue_frame(AssembledFrame frame) {
   const bool starts_period = video.follows_gap || is_encoder_restart || frame.starts_rendition;
   has_jumped_ = has_jumped_ || is_jump;
   const bool follows_jump = video.is_keyframe && std::exchange(has_jumped_, false);
+  video.is_discontinuity = video.follows_gap || follows_jump;
   queue_.push_back(
       {std::move(frame), starts_period, follows_jump, map_cues(cues_), map_cues(metadata_)});
 }

@@ -58,15 +58,18 @@ void HlsService::handle_playlist_request(TimePoint now, const http::HttpRequest&
                                          std::shared_ptr<http::HttpResponder> responder) {
   const bool is_blocking_reload = request.query.contains("_HLS_msn");
   block_playlist_request(now, request, std::move(responder), [=, this] {
-    // The kind of playlist must not change for a client that is reloading it.
-    const bool can_be_reload =
-        is_blocking_reload || now < last_reload_time_ + (3s * playlist_.get_target_duration());
+    const bool can_be_reload = is_blocking_reload || has_polling_client(now);
     if (packager_.get_presentation().tracks.audio.size() > 1 && !can_be_reload) {
       return get_multivariant_playlist("hls/");
     }
     last_reload_time_ = is_blocking_reload ? last_reload_time_ : now;
     return get_media_playlist(main_rendition, "hls/");
   });
+}
+
+// The kind of playlist must not change for a client that is reloading it.
+bool HlsService::has_polling_client(TimePoint now) const {
+  return now < last_reload_time_ + (3s * playlist_.get_target_duration());
 }
 
 void HlsService::handle_media_request(TimePoint now, std::string_view path,
@@ -135,8 +138,8 @@ void HlsService::block_playlist_request(TimePoint now, const http::HttpRequest& 
   }
   const bool is_entry_point = request.path == "/stream.m3u8" && !segment_text;
   block_request(now, std::move(responder), [=, this]() -> std::optional<http::HttpResponse> {
-    if (auto redirect = is_entry_point ? get_overflow_redirect() : std::nullopt) {
-      return redirect;
+    if (is_entry_point && admission_wait_ && !has_polling_client(now)) {
+      return get_overflow_redirect();
     }
     if (!playlist_.has_complete_segment() || (!is_past && !playlist_.has_ended() &&
                                               !playlist_.has_reached(segment_index, part_offset))) {

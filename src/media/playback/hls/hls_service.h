@@ -66,6 +66,7 @@ class HlsService {
     std::shared_ptr<http::HttpResponder> responder;
   };
 
+  [[nodiscard]] bool has_polling_client(TimePoint now) const;
   [[nodiscard]] bool try_answer_request(TimePoint now, const BlockedRequest& request) const;
   [[nodiscard]] std::optional<http::HttpResponse> get_overflow_redirect() const;
   void block_request(TimePoint now, std::shared_ptr<http::HttpResponder> responder,

@@ -6,6 +6,8 @@ namespace fogrelay::playback {
 namespace {
 
 constexpr std::size_t max_caption_count = 32;  // Roll-up captions change five times a second.
+constexpr std::size_t valid_flag = 0x04;
+constexpr std::uint8_t padding_byte = 0x80;
 
 // An ASS event has eight fields before its text.
 std::string extract_plain_text(const char* ass_event) {
@@ -18,6 +20,14 @@ std::string extract_plain_text(const char* ass_event) {
 
 void CaptionLog::add_frames(const containers::FrameGroup& group) {
   const containers::VideoFrame& frame = group.video;
+  if (frame.is_discontinuity) {  // No later command need erase the present caption.
+    reorder_queue_.clear();
+    decoders_ = {};
+    filters_ = {};
+    for (std::size_t field_index = 0; field_index < field_count; ++field_index) {
+      add_caption(field_index, {group.capture_time, ""});
+    }
+  }
   if (!frame.caption_data.empty()) {
     reorder_queue_.emplace(frame.pts, frame.caption_data);
   }
@@ -34,7 +44,14 @@ void CaptionLog::add_frames(const containers::FrameGroup& group) {
 }
 
 void CaptionLog::decode_field(std::size_t field_index, std::int64_t pts, Duration origin_time,
-                              ByteView caption_data) {
+                              Bytes caption_data) {
+  // Padding replaces the pairs of other services, because the decoder's timer needs valid entries.
+  for (MutableByteView entry = caption_data; entry.size() >= 3; entry = entry.subspan(3)) {
+    if ((entry[0] & 0x07U) == (valid_flag | field_index) &&
+        !filters_.at(field_index).accept_pair(entry[1] & 0x7f, entry[2] & 0x7f)) {
+      entry[1] = entry[2] = padding_byte;
+    }
+  }
   containers::CodecContextPointer& decoder = decoders_.at(field_index);
   if (!decoder) {
     decoder = containers::open_decoder(
@@ -51,16 +68,19 @@ void CaptionLog::decode_field(std::size_t field_index, std::int64_t pts, Duratio
   }
   std::string text = extract_plain_text(subtitle.rects[subtitle.num_rects - 1]->ass);
   containers::get_ffmpeg().avsubtitle_free(&subtitle);
+  add_caption(field_index, {origin_time, std::move(text)});
+}
 
+void CaptionLog::add_caption(std::size_t field_index, Caption caption) {
   const std::string channel_name(containers::caption_service_names.at(field_index));
-  if (text.empty() && !captions_.contains(channel_name)) {
+  if (caption.text.empty() && !captions_.contains(channel_name)) {
     return;
   }
   std::deque<Caption>& captions = captions_[channel_name];
   if (captions.size() == max_caption_count) {
     captions.pop_front();
   }
-  captions.push_back({origin_time, std::move(text)});
+  captions.push_back(std::move(caption));
 }
 
 }  // namespace fogrelay::playback

@@ -6,6 +6,7 @@
 
 #include "media/containers/ffmpeg/ffmpeg_api.h"
 #include "media/containers/timeline/frame_sink.h"
+#include "media/playback/page/caption_filter.h"
 
 namespace fogrelay::playback {
 
@@ -28,10 +29,12 @@ class CaptionLog {
   static constexpr std::size_t field_count = 2;
 
   void decode_field(std::size_t field_index, std::int64_t pts, Duration origin_time,
-                    ByteView caption_data);
+                    Bytes caption_data);
+  void add_caption(std::size_t field_index, Caption caption);
 
   std::multimap<std::int64_t, Bytes> reorder_queue_;  // By PTS: captions are in presentation order.
   std::array<containers::CodecContextPointer, field_count> decoders_;
+  std::array<CaptionFilter, field_count> filters_;
   std::map<std::string, std::deque<Caption>> captions_;
 };
 

@@ -59,6 +59,26 @@ TEST_F(CaptionLogTest, ListsOnlyChannelsWithText) {
   EXPECT_FALSE(log.get_captions().contains("CC1"));
 }
 
+TEST_F(CaptionLogTest, OmitsTheOtherServicesOfAField) {
+  const std::string program_data = "\x01\x03name\x0f\x1d";
+  const std::string second_channel = "\x1c\x25otra";
+  const std::string text_service = "\x14\x2atext";
+  send_bytes(roll_up_two_rows + row_15 + "Go" + program_data + roll_up_two_rows + "al" +
+                 second_channel + roll_up_two_rows + "!!" + text_service,
+             1);
+  EXPECT_EQ(get_last_caption("CC3").text, "Goal!!");
+  send_bytes(erase_display, 1);
+  EXPECT_EQ(get_last_caption("CC3").text, "");
+}
+
+TEST_F(CaptionLogTest, ADiscontinuityErasesTheCaptionAndTheDecodersMemory) {
+  send_bytes(roll_up_two_rows + row_15 + "Full time.");
+  log.add_frames({.video = {.is_discontinuity = true}});
+  EXPECT_EQ(get_last_caption("CC1").text, "");
+  send_bytes(roll_up_two_rows + row_15 + "Hi");
+  EXPECT_EQ(get_last_caption("CC1").text, "Hi");
+}
+
 TEST_F(CaptionLogTest, KeepsABoundedHistory) {
   const std::string caption = resume_caption_loading + row_15 + "Goal" + end_of_caption;
   for (int index = 0; index < 100; ++index) send_bytes(caption);

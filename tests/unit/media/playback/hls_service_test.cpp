@@ -112,6 +112,22 @@ TEST_F(HlsServiceTest, AWaitingViewerIsRefusedSoonOrRedirectedUntilAdmission) {
   EXPECT_THAT(get_playlist(), HasSubstr("#EXTINF"));
 }
 
+TEST_F(HlsServiceTest, AClientThatReloadsTheMediaPlaylistIsNotRedirected) {
+  add_frames(45);
+  const std::string playlist = get_playlist();
+  service.set_admission_wait(AdmissionWait{.overflow_url = "https://cdn.example/"});
+  EXPECT_EQ(request_playlist()->get_body(), playlist);
+}
+
+TEST_F(HlsServiceTest, ANewClientOfAWaitingViewerDoesNotGetThePreviousMatch) {
+  add_frames(45);
+  service.set_admission_wait(AdmissionWait{.message = "Waiting."});
+  const auto request = std::make_shared<RecordingResponder>();
+  service.handle_playlist_request(TimePoint{30s}, {.path = "/stream.m3u8"}, request);
+  service.answer_blocked_requests(TimePoint{33s});
+  EXPECT_EQ(request->response.value().status, 503);
+}
+
 TEST_F(HlsServiceTest, ListsTheOriginTimeOfEachPart) {
   add_frames(35);  // All arrive at one time.
   EXPECT_THAT(get_playlist(),

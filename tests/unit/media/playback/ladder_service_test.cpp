@@ -32,8 +32,22 @@ struct Encoder {
   bool changes_match = false;
   // One audio stream for each, whose frames contain the code. Empty: one stream without a language.
   std::vector<std::string> languages;
+  bool has_splice_stream = false;
+  bool starts_break = false;  // With its next frame.
+
+  Bytes build_tables_with_splice_stream() {
+    Bytes packets = builder.build_tables(
+        {0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x0f, 0xe1, 1, 0xf0, 0, 0x86, 0xe2, 0, 0xf0, 0});
+    if (std::exchange(starts_break, false)) {
+      const Bytes immediate_splice_out{0, 0,    0xff, 0xf0, 10, 5, 0, 0, 0,
+                                       1, 0x7f, 0xdf, 0,    1,  0, 0, 0, 0};
+      append_bytes(packets, builder.build_section(0x200, 0xfc, immediate_splice_out));
+    }
+    return packets;
+  }
 
   Bytes build_tables() {
+    if (has_splice_stream) return build_tables_with_splice_stream();
     if (languages.empty()) return builder.build_tables();
     Bytes body{0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0};
     for (std::uint8_t pid = 0; const std::string& language : languages) {
@@ -658,6 +672,20 @@ TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   run_for(8s);
   ASSERT_THAT(find_conflicting_names("0/video/"), testing::IsEmpty());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
+}
+
+// See journal/bugs/restarted-packager-lacks-splice-out.md.
+TEST_P(LadderServiceTest, OpenBugARestartedPackagerListsTheBreakInProgress) {
+  encoders[0].has_splice_stream = true;
+  run_for(4s);
+  encoders[0].starts_break = true;
+  run_for(40s);
+  start_packager();
+  replay_log(1, 32s, /*has_loss=*/true);
+  ASSERT_THAT(get_resource("0/media.m3u8"), HasSubstr("SCTE35-OUT"));
+  const std::string playlist = get_resource("0/media.m3u8", 1);
+  ASSERT_THAT(playlist, HasSubstr("#EXTINF"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(playlist, HasSubstr("SCTE35-OUT")), "SCTE35-OUT");
 }
 
 }  // namespace
