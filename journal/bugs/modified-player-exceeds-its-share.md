@@ -10,5 +10,5 @@ Status: open. Area: Access.
 | A player that a fog node has shed keeps that node closed to joins for 2 minutes | The node believes `lacks_replacement` | A starved player sends the same message. A shorter limit would give its slot to a new viewer |
 | A scheduler's restart resets the limit of 256 disclosed nodes | `DisclosureLimiter` is in memory, and names nodes by their channels | Storing it needs node ids, at three times the memory. A fixed subset for each account would override the choice by load and locality |
 
-**Tests.** `ModifiedPlayerTest.OpenBugOneLeaseHoldsAtMostTwoStreams` and `DisclosureTest.OpenBugLimitOutlastsARestart` are expected
-failures. The fog node's case has no test.
+**Tests.** Both tests of `ModifiedPlayerTest`, and `DisclosureTest.OpenBugLimitOutlastsARestart`, are expected
+failures.

@@ -4,8 +4,10 @@ Status: open. Area: Ingest and players.
 
 **Found by** the simulator: `session_ended` after 12.1 s of faults, in 1 of 500 severe schedules.
 
-**Cause.** Not traced.
+**Cause.** Traced only in part. A browser with 30% loss and a round trip of 400 ms is paused for 12 s, and needs 3 s more to
+reconnect. It then receives packets from an edge for 2 s, but no status, and only a status extends the lease. All edges then crash for 5 s.
+We do not know whether an update reached the edge in those 2 s.
 
-**Fix.** None was attempted.
+**Fix.** None. Counting other packets as contact could let the lease outlast the edge's reservation, which only an update renews.
 
-**Test.** None. Its schedule, 9700537, no longer shows it, and neither does any of 2,000 new ones.
+**Test.** `scenarios/known-bugs/random-9700537.toml` is expected to fail.

@@ -7,7 +7,9 @@ namespace {
 
 // Fog nodes are not trusted, so what they alone claim about the stream is bounded.
 constexpr std::uint32_t max_unconfirmed_lead = 1024;
-constexpr std::ptrdiff_t max_unconfirmed_count = 12;  // Per node.
+// Per node. It exceeds the chunks of a playout deadline at 4 Mbps, by which the other nodes may
+// lag.
+constexpr std::ptrdiff_t max_unconfirmed_count = 48;
 constexpr std::size_t certain_stripe_count = 8;
 constexpr std::size_t max_pending_count = 4096;
 constexpr std::size_t max_unused_count = 3;

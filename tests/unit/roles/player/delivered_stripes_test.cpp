@@ -209,5 +209,13 @@ TEST_F(DeliveredStripesTest, StripesOfALeftTrackCountAfterTheReturnToIt) {
   EXPECT_THAT(played, ElementsAre(start, sequence));
 }
 
+TEST_F(DeliveredStripesTest, KeepsTheStripesOfANodeThatLeadsTheOthersByThirtyChunks) {
+  for (std::uint64_t offset = 0; offset < 30; ++offset)
+    deliver_stripes({start.value + offset}, 0, 1);
+  for (std::uint64_t offset = 0; offset < 30; ++offset)
+    deliver_stripes({start.value + offset}, 1, 20);
+  EXPECT_EQ(played.size(), 30);
+}
+
 }  // namespace
 }  // namespace fogrelay::player
