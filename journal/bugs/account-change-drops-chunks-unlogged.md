@@ -7,6 +7,6 @@ Status: fixed. Area: Access.
 **Cause.** `MatchFollower` starts a new session, which resumes at a keyframe. Nothing calls `report_skip` for the chunks before it.
 
 **Fix.** `MatchFollower` reports a skip for each chunk between the two sessions, unless `ended` or `access_denied` lies between
-them. The new session cannot name the chunks of another track or of an earlier epoch, so those get a `gap`. It costs nothing.
+them. The new session cannot name the chunks of another track, so those get a `gap`. It costs nothing.
 
 **Test.** `ViewerAccessTest.EachChunkIsPlayedOrSkippedAcrossAnAccountChange` and `AccountChangeToAnotherRenditionReportsAGap`.

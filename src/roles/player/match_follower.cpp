@@ -15,6 +15,8 @@ constexpr Duration max_restart_delay = 5s;
 // The lease ends with the session, and many tokens have expired by then. That denial concerns only
 // the next match, so it does not replace the news of the end for this long.
 constexpr Duration denial_delay = 10min;
+// An edge starts no session at a chunk that is older than the playout deadline plus this margin.
+constexpr Duration start_age_margin = 5s;
 
 class MatchFollower final : public Player, PlayerOutput {
  public:
@@ -38,6 +40,7 @@ class MatchFollower final : public Player, PlayerOutput {
       restart_time_ = now;
       follows_other_match_ |= has_played_;
     }
+    if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
@@ -86,6 +89,9 @@ class MatchFollower final : public Player, PlayerOutput {
   [[nodiscard]] bool are_servers_unreachable() const override {
     return session_->are_servers_unreachable();
   }
+  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
+    return session_->find_last_before(epoch);
+  }
 
  private:
   void start_session(TimePoint now) {
@@ -98,16 +104,18 @@ class MatchFollower final : public Player, PlayerOutput {
   void end_session(TimePoint now) {
     session_->shut_down(now);
     resume_sequences_ = played_sequences_;
+    overlap_end_time_ = now + config_.cluster->settings.playout_deadline + start_age_margin;
     Random random{derive_key(config_.random_seed, "next session")};
     config_.random_seed = random.generate_key<Key256>();
     restart_time_ = now + scale_duration(max_restart_delay, random.generate_fraction());
   }
 
-  // A new session may start at a keyframe that the previous one has played.
+  // A new session may start at a keyframe that the previous one has played. After the overlap, a
+  // lower epoch is that of an origin that has lost its state.
   [[nodiscard]] bool is_repeated(SequenceNumber sequence) const {
     const auto entry = resume_sequences_.find(track_id_);
     return entry != resume_sequences_.end() && sequence <= entry->second &&
-           sequence.get_epoch() == entry->second.get_epoch();
+           (overlap_end_time_ || sequence.get_epoch() == entry->second.get_epoch());
   }
 
   // Logs the chunks between the previous account's session and `sequence`, which is not repeated.
@@ -115,11 +123,15 @@ class MatchFollower final : public Player, PlayerOutput {
     const auto chunk = std::exchange(unlogged_chunk_, std::nullopt);
     if (!chunk) return;
     SequenceNumber next = chunk->second;
+    const auto skip_before = [&](SequenceNumber end) {
+      for (; next < end; next = next.get_next()) output_.report_skip(next, SkipReason::deadline);
+    };
     if (next.get_epoch() != sequence.get_epoch()) {
       output_.report_notice(PlayerNotice::gap, std::to_string(next.value));
+      skip_before(find_last_before(next.get_epoch() + 1).get_next());
       next = SequenceNumber::from_parts(sequence.get_epoch(), 0);
     }
-    for (; next < sequence; next = next.get_next()) output_.report_skip(next, SkipReason::deadline);
+    skip_before(sequence);
   }
 
   void record_release(SequenceNumber sequence) {
@@ -184,6 +196,7 @@ class MatchFollower final : public Player, PlayerOutput {
   TrackId track_id_;                                    // Of the latest chunks and skips.
   std::map<TrackId, SequenceNumber> played_sequences_;  // The latest played or skipped.
   std::map<TrackId, SequenceNumber> resume_sequences_;  // Their values at the end of a session.
+  std::optional<TimePoint> overlap_end_time_;  // Set while edges may still have those chunks.
   // After a change of the account, the first chunk that no session has played or skipped.
   std::optional<std::pair<TrackId, SequenceNumber>> unlogged_chunk_;
   bool is_position_due_ = false;  // No denial and no end has followed the latest chunk or skip.

@@ -193,6 +193,9 @@ class PlayerImpl final : public Player {
     if (cluster.sites != get_cluster().sites) sites_.get_site_list().set_sites(cluster);
   }
   [[nodiscard]] bool are_servers_unreachable() const override { return are_servers_unreachable_; }
+  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
+    return timeline_.get_stream().get_epochs().find_last_before(epoch);
+  }
 
   void collect_metrics(MetricSink& sink) const override {
     const PlaybackCounters counters = timeline_.get_counters();

@@ -50,6 +50,8 @@ class Player : public Node {
   virtual void set_sites(const ClusterInfo& cluster) = 0;
   // Also holds between two matches, when PlayerNotice::servers_unreachable is not reported.
   [[nodiscard]] virtual bool are_servers_unreachable() const = 0;
+  // The current track's highest known chunk of the epochs before `epoch`. Not set if there is none.
+  [[nodiscard]] virtual SequenceNumber find_last_before(std::uint32_t epoch) const = 0;
 };
 
 // Starts to join at its first timeout. is_ready(): it has played a chunk.

@@ -123,6 +123,18 @@ void PlayerService::set_ended_streams(std::set<std::string> names) {
   ended_streams_ = std::move(names);
 }
 
+void PlayerService::finish_breaks_of_renamed_streams() {
+  for (auto& [id, breaks] : breaks_) {
+    const EdgeTrack* track = context_.tracks.find_track(id);
+    if (breaks.find_open_break() == nullptr || track == nullptr || track->stream == nullptr ||
+        ended_streams_.contains(track->stream->name)) {
+      continue;
+    }
+    breaks.finish_break(track->store);
+    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
+  }
+}
+
 const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) const {
   const auto entry = breaks_.find(update.track_id);
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
@@ -364,6 +376,7 @@ void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
 }
 
 void PlayerService::run_tick(TimePoint now) {
+  finish_breaks_of_renamed_streams();
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {

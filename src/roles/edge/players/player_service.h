@@ -47,6 +47,8 @@ class PlayerService {
   void collect_metrics(MetricSink& sink) const;
 
  private:
+  // A match on a stream with a new name starts without `start-match`.
+  void finish_breaks_of_renamed_streams();
   struct PacedStripes {
     PeerIndex peer = 0;
     ChunkId chunk_id;

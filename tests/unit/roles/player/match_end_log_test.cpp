@@ -75,6 +75,27 @@ TEST_P(MatchEndLogTest, OutageEndsBeforeTheDeadlineOfTheLastChunk) {
   expect_complete_logs();
 }
 
+TEST_P(MatchEndLogTest, StreamWasRenamedInThePreviousBreak) {
+  end_match();
+  cluster.run_for(4s);
+  cluster.rename_stream("final");
+  cluster.start_origin();
+  cluster.run_for(12s);
+  const TestNode& player = *players[0];
+  const int initial_difference =
+      player.played_count + player.skipped_count - reference.played_count;
+  ASSERT_GT(reference.played_count, due_count + 20);
+  set_filter(drop_datagram);
+  cluster.run_for(5s);
+  due_count = reference.played_count + initial_difference;
+  cluster.advance_match("final", 1);
+  for (TestNode* edge : edges)
+    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main", "final"});
+  end_outage();
+  cluster.run_for(10s);
+  EXPECT_THAT(player.released_count_at_end - due_count, AnyOf(0, 1));
+}
+
 TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   end_match_during_outage();
   cluster.erase_saved_breaks(0);

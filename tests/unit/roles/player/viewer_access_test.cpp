@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "roles/player/match_follower.h"
 #include "transport/connection.h"
 #include "unit/roles/player/small_cluster.h"
 #include "wire/jwt_encoding.h"
@@ -305,6 +306,86 @@ TEST(ViewerAccessTest, EachChunkIsPlayedOrSkippedAcrossAnAccountChange) {
   }
   const auto due_count = static_cast<int>(player.last_sequence.value - first_sequence.value);
   EXPECT_EQ(player.played_count + player.skipped_count, due_count);
+}
+
+TEST(ViewerAccessTest, EachChunkIsLoggedOnceAcrossAnAccountChangeAndANewEpoch) {
+  for (Duration restart_delay = 100ms; restart_delay < 2s; restart_delay += 300ms) {
+    for (const Duration change_delay : {-100ms, 600ms}) {
+      SmallCluster cluster({}, 40, 0);
+      cluster.set_keyframe_interval(2s);
+      const TestNode& reference = cluster.add_player();
+      TestNode& player = cluster.add_viewer("", make_jwt("alice"));
+      cluster.run_for(6s + restart_delay + std::min(change_delay, 0us));
+      const int initial_difference = player.played_count - reference.played_count;
+      if (change_delay > 0us) cluster.start_origin();
+      cluster.run_for(std::max(change_delay, 0us));
+      set_token(player, make_jwt("bob"));
+      cluster.run_for(std::max(-change_delay, 0us));
+      if (change_delay < 0us) cluster.start_origin();
+      cluster.run_for(5s);
+      cluster.stop_input();
+      cluster.run_for(1s);
+      EXPECT_EQ(player.played_count + player.skipped_count - initial_difference,
+                reference.played_count + reference.skipped_count)
+          << "restart_delay " << restart_delay << ", change_delay " << change_delay;
+    }
+  }
+}
+
+// A session whose chunks the test supplies.
+class IdleSession final : public Player {
+ public:
+  void handle_datagram(TimePoint /*now*/, const Address& /*source*/,
+                       ByteView /*datagram*/) override {}
+  void handle_timeout(TimePoint /*now*/) override {}
+  [[nodiscard]] TimePoint get_next_timeout() const override { return infinite_future; }
+  void shut_down(TimePoint /*now*/) override {}
+  [[nodiscard]] bool is_ready() const override { return true; }
+  void collect_metrics(MetricSink& /*sink*/) const override {}
+  void set_token(std::string /*token*/) override {}
+  void set_max_rate(Bitrate /*max_rate*/) override {}
+  [[nodiscard]] const Catalog& get_catalog() const override { return catalog_; }
+  [[nodiscard]] const ClusterInfo& get_cluster() const override { return cluster_; }
+  void set_sites(const ClusterInfo& /*cluster*/) override {}
+  [[nodiscard]] bool are_servers_unreachable() const override { return false; }
+  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t /*epoch*/) const override {
+    return {};
+  }
+
+ private:
+  Catalog catalog_;
+  ClusterInfo cluster_;
+};
+
+// After a contiguous failover, the latest keyframe is in the previous epoch. A minute later, a
+// lower epoch can only be that of a new origin.
+TEST(ViewerAccessTest, NewSessionRepeatsNoChunkOfThePreviousEpoch) {
+  for (const Duration delay : {1s, 60s}) {
+    SmallCluster cluster({}, 40, 0);
+    TestNode& output = cluster.add_player();
+    PlayerConfig config;
+    config.cluster = std::make_shared<ClusterInfo>();
+    config.token = make_jwt("alice");
+    PlayerOutput* session_output = nullptr;
+    const auto player = follow_matches(config, output, {},
+                                       [&](const PlayerConfig&, PlayerOutput& follower, TimePoint) {
+                                         session_output = &follower;
+                                         return std::make_unique<IdleSession>();
+                                       });
+    const Bytes payload(188);
+    const auto play_keyframe = [&](std::uint32_t epoch) {
+      session_output->play_chunk({.sequence = SequenceNumber::from_parts(epoch, 0),
+                                  .payload = payload,
+                                  .random_access_offset = 0});
+    };
+    play_keyframe(5);
+    play_keyframe(6);
+    player->set_token(make_jwt("bob"));
+    player->handle_timeout({});
+    player->handle_timeout(TimePoint{delay});
+    play_keyframe(5);
+    EXPECT_EQ(output.played_count, delay == 1s ? 2 : 3);
+  }
 }
 
 TEST(ViewerAccessTest, AccountChangeToAnotherRenditionReportsAGap) {
