@@ -1,7 +1,11 @@
 """The export of delivered bytes across a scheduler's crash, and by match."""
 
+import signal
+
+import pytest
 from cluster import wait_for_playback
 from fleet import export_bytes, parse_csv
+from open_bugs import OpenBugError
 from operator_commands import Operator
 from processes import wait_until
 
@@ -68,6 +72,27 @@ def test_export_separates_the_matches(start_cluster) -> None:
     assert sum(int(box_row["bytes"]) for box_row in box_rows) >= int(row["fog_bytes"])
     result = operator.run_command("fleet", "export", "--match", "main@1999", check=False)
     assert result.returncode == 1 and "has no deliveries" in result.stderr
+
+
+# Not strict: the player may report just before its suspension.
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="last-report-goes-to-next-match.md")
+def test_match_gets_no_bytes_of_the_previous_one(start_cluster):
+    cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 2)
+    operator = Operator(cluster)
+    cluster.kill_member(*cluster.get_members("player"))
+    player = cluster.start_player()
+    wait_until(lambda: export_bytes(operator, "box"), "a credit", interval_s=0.2)
+    played_count = len(player.read_events("play"))
+    wait_until(lambda: len(player.read_events("play")) > played_count + 2, "unreported bytes")
+    player.process.send_signal(signal.SIGSTOP)
+    operator.send_control("end-match")
+    operator.send_control("start-match")
+    player.process.terminate()
+    player.process.send_signal(signal.SIGCONT)
+    player.process.wait(30)
+    row = parse_csv(operator.run_command("fleet", "export", "--by", "match"))[-1]
+    if row["match"].startswith("main@") and row["fog_bytes"] != "0":
+        raise OpenBugError(f"a match without viewers has fog_bytes {row['fog_bytes']}")
 
 
 def test_export_gives_each_stream_its_own_bytes(start_cluster):

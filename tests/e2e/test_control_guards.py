@@ -49,6 +49,17 @@ def test_one_command_revokes_the_limit_of_accounts_and_the_audit_has_all(start_c
     )
 
 
+def test_audit_merges_the_entries_of_different_releases(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator = Operator(cluster)
+    operator.send_control("freeze-joins")
+    (path,) = cluster.directory.rglob("edge-0/audit.jsonl")
+    # A server of bb1ba53 logs the request's time as an argument.
+    path.write_text(path.read_text().replace('"arguments":{}', '"arguments":{"time_us":1}'))
+    entries = map(json.loads, operator.run_command("audit").stdout.splitlines())
+    assert [entry["server_count"] for entry in entries if entry["action"] == "freeze-joins"] == [2]
+
+
 def test_edge_without_peers_catches_up_only_when_they_return(start_cluster) -> None:
     cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
     servers = [cluster.get_members(role)[0] for role in ("edge", "scheduler", "origin")]

@@ -144,6 +144,21 @@ def test_backup_does_not_replace_a_key_file_that_has_changed_since(deployment, t
         assert deployment.read_file(SITE_IPS[0], f"fogrelay/keys/{name}") == text
 
 
+def test_backup_does_not_replace_a_newer_key_file_of_a_role_that_moves(deployment, tmp_path):
+    deployment.deploy_machines()
+    key_directory = deployment.cluster / "keys"
+    backup = shutil.copytree(key_directory, tmp_path / "backup")
+    (key_directory / "input_passphrase").write_text("the second passphrase")
+    deployment.run_script("copy-keys")
+    shutil.copytree(backup, key_directory, dirs_exist_ok=True)
+    deployment.run_configure(origin_ips=ORIGIN_IPS[1:2])
+    result = deployment.run_script(check=False)
+    assert result.returncode == 1 and "input_passphrase" in result.stderr
+    (key_directory / "input_passphrase").write_text("the second passphrase")
+    deployment.run_script()
+    assert deployment.list_keys(ORIGIN_IPS[0]) == set()
+
+
 def test_restored_keys_give_a_higher_site_list_version(deployment):
     def read_version():
         cluster = tomllib.loads((deployment.cluster / "cluster.toml").read_text())

@@ -28,6 +28,7 @@ int run_audit(const std::filesystem::path& config_path) {
       const std::string action = entry.at("action");
       if (action.ends_with("-drain")) entry["arguments"]["site"] = endpoint.name.id;
       if (action == "audit") entry["arguments"].erase("page");
+      if (entry["arguments"].is_object()) entry["arguments"].erase("time_us");  // From bb1ba53.
       if (!entry.value("request_id", "").empty()) {
         entry.erase("time");
         entry.erase("server");

@@ -14,19 +14,28 @@ constexpr Duration max_transit_time = 5s;
 
 }  // namespace
 
-std::optional<CreditReply> CreditHistory::find_reply(TimePoint now, std::uint64_t account_id,
+const CreditHistory::Reporter* CreditHistory::find_reporter(std::uint64_t account_id,
+                                                            std::uint64_t reporter_id) const {
+  const auto* reporters = find_value(reporters_, account_id);
+  if (reporters == nullptr) return nullptr;
+  const auto reporter = std::ranges::find(*reporters, reporter_id, &Reporter::id);
+  return reporter == reporters->end() ? nullptr : &*reporter;
+}
+
+std::optional<CreditReply> CreditHistory::find_reply(std::uint64_t account_id,
                                                      const CreditRequest& request) const {
-  CreditReply empty_reply{.serial = request.serial};
-  if (const auto* reporters = find_value(reporters_, account_id)) {
-    const auto reporter = std::ranges::find(*reporters, request.reporter_id, &Reporter::id);
-    if (reporter != reporters->end() && request.serial <= reporter->reply.serial) {
-      return request.serial == reporter->reply.serial ? reporter->reply : empty_reply;
-    }
-  }
-  // An earlier transmission may have reached the previous process, or have been forgotten.
+  const Reporter* reporter = find_reporter(account_id, request.reporter_id);
+  if (reporter == nullptr || request.serial > reporter->reply.serial) return std::nullopt;
+  return request.serial == reporter->reply.serial ? reporter->reply
+                                                  : CreditReply{.serial = request.serial};
+}
+
+bool CreditHistory::may_have_counted(TimePoint now, std::uint64_t account_id,
+                                     const CreditRequest& request) const {
+  // A player opens a request only after its previous one, which has reached this process.
+  if (find_reporter(account_id, request.reporter_id) != nullptr) return false;
   const Duration known_duration = std::min(now - start_time_, 2 * max_credit_request_age);
-  if (request.age > 0us && request.age > known_duration - max_transit_time) return empty_reply;
-  return std::nullopt;
+  return request.age > 0us && request.age > known_duration - max_transit_time;
 }
 
 void CreditHistory::add_reply(TimePoint now, std::uint64_t account_id, std::uint64_t reporter_id,

@@ -99,17 +99,19 @@ void DeliveryLedger::handle_report(TimePoint now, Duration wall_time, std::uint6
 
 CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
                                            std::uint64_t account_id, const CreditRequest& request) {
-  if (const std::optional<CreditReply> reply = history_.find_reply(now, account_id, request)) {
+  if (const std::optional<CreditReply> reply = history_.find_reply(account_id, request)) {
     return *reply;
   }
   CreditReply reply{.serial = request.serial};
   const std::optional stream_name{is_valid_track_name(request.stream_name) ? request.stream_name
                                                                            : ""};
+  const bool may_have_counted = history_.may_have_counted(now, account_id, request);
   bool has_receipt = false;
   for (CreditEntry entry : request.entries) {
     const std::optional<Duration> age = verify_receipt(cluster_key_, wall_time, account_id, entry);
     if (!age) continue;
     has_receipt = true;
+    if (may_have_counted) break;
     const std::uint32_t credited_count = credit_bytes(now, account_id, entry, stream_name);
     // A revoked node has only its earlier allowance. Returned bytes would count after
     // restore-nodes.

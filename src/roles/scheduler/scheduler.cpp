@@ -20,6 +20,8 @@ namespace fogrelay::scheduler {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
+// Players request credit here until a renewal tells them that their node has another scheduler.
+constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
 constexpr std::size_t max_grant_size = 95;  // With IPv6, and its share of the other fields.
 // Assignment::site_id, and either its lenders or the nodes that its grants replace.
 constexpr std::size_t max_referral_size = 64;
@@ -88,6 +90,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                              site_list_.get_cluster().site_list_version);
     if (is_draining_ && !registry_.is_fleet_idle()) ledger_.repeat_used_slots(now);
     ledger_.remove_expired(now);
+    if (now >= handover_end_time_) handover_end_time_.reset();
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
@@ -155,7 +158,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     }
   }
   void set_draining(bool is_draining) override { is_draining_ = is_draining; }
-  [[nodiscard]] bool is_drained() const override { return is_draining_ && pool_.is_empty(); }
+  [[nodiscard]] bool is_drained() const override {
+    return is_draining_ && pool_.is_empty() && !handover_end_time_;
+  }
   [[nodiscard]] const Reputation& get_reputation() const override { return reputation_; }
   [[nodiscard]] BoxRegistry& get_registry() override { return registry_; }
   [[nodiscard]] DeliveryLedger& get_ledger() override { return ledger_; }
@@ -263,6 +268,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     ledger_.record_used_slots(now, node_id, can_deliver ? used_count : 0,
                               config_.prefix_table->get_isp_name(listed.isp_id));
     if (is_draining_) {
+      if (used_count > 0 && pool_.find_node(node_id) != nullptr)
+        handover_end_time_ = now + credit_handover_duration;
       pool_.remove_node(node_id, peer);
     } else {
       const bool is_eligible = !reply.is_suspended && !reputation_.is_banned(node_id);
@@ -450,6 +457,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                         std::bind_front(&SchedulerImpl::list_retired_fog_tokens, this)};
   DeliveryLedger ledger_;
   bool is_draining_ = false;
+  std::optional<TimePoint> handover_end_time_;  // See credit_handover_duration.
   std::uint64_t assignment_count_ = 0;
   std::uint64_t ticket_count_ = 0;
   std::uint64_t referral_count_ = 0;

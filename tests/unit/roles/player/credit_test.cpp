@@ -1,5 +1,6 @@
 // The credit of fog nodes against the bytes that arrived, while schedulers change or fail.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/player/fog/fog_history.h"
 #include "roles/scheduler/delivery_ledger.h"
@@ -79,6 +80,27 @@ TEST_F(CreditTest, ContinuesAfterTheIssuingSchedulerIsRemoved) {
   expect_full_credit();
 }
 
+TEST_F(CreditTest, OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport) {
+  start_players(1);
+  for (TestNode* node : cluster.get_schedulers()) {
+    node->filter_datagram = [this](const Address& source, Bytes&) {
+      return source.ip != players.front()->address.ip;
+    };
+  }
+  cluster.run_for(40s);
+  cluster.remove_player(*players.front());
+  cluster.run_for(1s);
+  std::uint64_t delivered_count = 0;
+  for (const auto& [node_id, byte_count] : delivered_counts) delivered_count += byte_count;
+  std::uint64_t credited_count = 0;
+  for (const std::size_t index : {0, 1}) {
+    for (const auto& delivery : get_scheduler(index).get_ledger().take_deliveries())
+      credited_count += delivery.byte_count;
+  }
+  ASSERT_GT(credited_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(credited_count, delivered_count * 3 / 4), "credited_count");
+}
+
 TEST_F(CreditTest, LosesNothingWhileAllSchedulersAreCutOff) {
   start_players();
   for (const bool is_frozen : {true, false}) {
@@ -129,6 +151,16 @@ TEST_F(ShortIntervalCreditTest, IsComplete) {
   start_players();
   cluster.run_for(20s);
   expect_full_credit();
+}
+
+TEST_F(ShortIntervalCreditTest, DrainedSchedulerGetsNoFurtherCredit) {
+  start_players(6);
+  get_scheduler(0).set_draining(true);
+  for (int count = 0; count < 60 && !get_scheduler(0).is_drained(); ++count) cluster.run_for(100ms);
+  ASSERT_TRUE(get_scheduler(0).is_drained());
+  ASSERT_FALSE(get_scheduler(0).get_ledger().take_deliveries().empty());
+  cluster.run_for(10s);
+  EXPECT_EQ(get_scheduler(0).get_ledger().take_deliveries().size(), 0);
 }
 
 class SmallEdgeCreditTest : public CreditTest {

@@ -1,6 +1,9 @@
 #include "roles/scheduler/delivery_ledger.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "wire/credentials.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -82,6 +85,17 @@ TEST_F(DeliveryLedgerTest, UnusedAllowanceDoesNotAccumulateButLastsThroughADrain
   EXPECT_EQ(overstate_bytes(100s, 5s, 0), 15 * 1'000'000 / 8);
 }
 
+TEST_F(DeliveryLedgerTest, OpenBugReceiptIsValidAfterARollbackToTheFirstRelease) {
+  // The receipt that a scheduler of bb1ba53 expects.
+  const Key128 key = truncate_key(derive_key({1}, "receipt", {to_big_endian(std::uint32_t{0})}));
+  std::array<std::uint8_t, 16> message{};
+  write_big_endian(message.data(), account_id);
+  write_big_endian(&message[8], node_id);
+  const std::uint64_t expected = compute_short_mac(key, message) % ((1 << 28) - 1) + 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.issue_receipt(0s, account_id, node_id), expected),
+                          "issue_receipt");
+}
+
 class CreditRequestTest : public DeliveryLedgerTest {
  protected:
   CreditReply request_credit(Duration time, std::uint32_t serial, std::uint32_t byte_count,
@@ -108,6 +122,13 @@ TEST_F(CreditRequestTest, CountsARepeatedOrOvertakenRequestOnce) {
 TEST_F(CreditRequestTest, DoesNotCountWhatThePreviousProcessMayHaveCounted) {
   EXPECT_THAT(request_credit(20s, 7, 100, 25s), FieldsAre(7, IsEmpty()));
   EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
+}
+
+TEST_F(CreditRequestTest, CountsTheRepetitionOfTheSecondRequestAfterAStart) {
+  request_credit(1s, 7, 100, 50s);
+  request_credit(3s, 8, 1000, 1s);
+  request_credit(4s, 7, 100, 53s);
+  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 1000, "main")));
 }
 
 TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
