@@ -13,6 +13,7 @@ class PlaybackCountSender {
   void handle_reply(Duration echoed_send_time) {
     if (echoed_send_time == last_send_time_) totals_.reset();
   }
+  [[nodiscard]] bool has_unanswered_counts() const { return totals_.has_value(); }
   // Call if the next update's own counts include the unanswered ones.
   void clear_counts() {
     if (totals_) totals_ = PlaybackTotals{totals_->first_send_time};

@@ -130,11 +130,12 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
   record.max_queue_delay_ms = std::max(record.max_queue_delay_ms,
                                        saturate_integer<std::uint16_t>(status.queue_delay / 1ms));
   record.last_second = second;
+  record.transport = sample.transport;
+  if (update.is_leaving) return;  // It describes no supply.
   record.fog_stripe_count = saturate_integer<std::uint8_t>(update.fog_stripe_count);
   record.direct_stripe_count = saturate_integer<std::uint8_t>(
       std::int64_t{update.other_direct_count} + count_stripes(status.direct_mask));
   record.switch_reason = static_cast<SwitchReason>(update.switch_reason);
-  record.transport = sample.transport;
 }
 
 nlohmann::json describe_record(Minute minute, const SessionRecord& record) {

@@ -30,6 +30,7 @@ class PlaybackStatistics {
     };
     skipped_count_ += limit_count(update.skipped_count);
     played_count_ += limit_count(update.played_count);
+    if (update.is_leaving) return;
     if (update.skipped_count > 0) {
       SkipReport& report = skips_[peer];
       slow_line_count_ -= report.is_line_slow ? 1 : 0;

@@ -237,6 +237,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   announced_peers_.erase(peer);
   session.playback_counts.recover_counts(update);
   if (update.is_leaving) {
+    if (update.played_count > 0 || update.skipped_count > 0) {
+      playback_.add_update(now, peer, update, track->meter.get_planning_cost().chunk_interval);
+      report_sample(now, peer, update, {.is_admitted = true, .track_id = session.track->id});
+    }
     const bool has_ended = track->stream != nullptr && ended_streams_.contains(track->stream->name);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);
   }
@@ -281,15 +285,20 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
   context_.send_message(peer, status);
   switcher_.send_switch(now, peer);
-  if (context_.config.observe_player) {
-    const Peer& viewer = context_.server.get_peer(peer);
-    // A refusal causes a skip within the deadline, and the next update reports that.
-    const TimePoint oldest_time = now - 3 * context_.settings.playout_deadline;
-    context_.config.observe_player(
-        now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
-              session.downlink_refusal_time > oldest_time &&
-                  session.capacity_refusal_time <= oldest_time});
-  }
+  report_sample(now, peer, update, status);
+}
+
+void PlayerService::report_sample(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+                                  const EdgeStatus& status) {
+  if (!context_.config.observe_player) return;
+  const EdgeSession& session = sessions_.get_session(peer);
+  const Peer& viewer = context_.server.get_peer(peer);
+  // A refusal causes a skip within the deadline, and the next update reports that.
+  const TimePoint oldest_time = now - 3 * context_.settings.playout_deadline;
+  context_.config.observe_player(
+      now, {viewer.id, viewer.address.transport, session.track->mean_rate, update, status,
+            session.downlink_refusal_time > oldest_time &&
+                session.capacity_refusal_time <= oldest_time});
 }
 
 void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {

@@ -79,6 +79,8 @@ class PlayerService {
   [[nodiscard]] bool has_match_ended(const PlayerUpdate& update) const;
   void update_supply(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   void record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  void report_sample(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+                     const EdgeStatus& status);
   void admit_player(TimePoint now, PeerIndex peer);
   // True if an admission is void, provided that the player has not received it.
   [[nodiscard]] bool is_admission_stale(TimePoint now, PeerIndex peer);

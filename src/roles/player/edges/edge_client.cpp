@@ -82,6 +82,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     if (edge.is_home) {
       reported_counters_ = acknowledged_counters_;
       edge.playback_counts.clear_counts();
+      for (EdgeConnection& other : edges_) {
+        if (&other != &edge) other.playback_counts = {};
+      }
     }
   } else if (reception.event == ChannelEvent::new_keys) {
     if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
@@ -93,7 +96,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now + random_.add_jitter(failed_edge_interval);
     edge.set_unavailable(true, now + unavailable_duration);
   } else if (const auto* status = reception.find_message<EdgeStatus>()) {
-    edge.playback_counts.handle_reply(status->echoed_send_time);
+    // An edge does not read the counts of an update that it refuses.
+    if (status->stream_error == StreamError::none)
+      edge.playback_counts.handle_reply(status->echoed_send_time);
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
@@ -407,13 +412,16 @@ void EdgeClient::probe_edge(TimePoint now, EdgeConnection& edge) {
   }
 }
 
-void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) const {
+void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) {
   if (edge.has_keys()) {
-    edge.send_notification(now, PlayerUpdate{.send_time = now.time_since_epoch(),
-                                             .player_id = player_id_,
-                                             .is_leaving = true,
-                                             .track_id = timeline_.get_stream().get_track_id(),
-                                             .may_restart = config_.ranking_key.has_value()});
+    PlayerUpdate update{.send_time = now.time_since_epoch(),
+                        .is_home = edge.is_home || edge.playback_counts.has_unanswered_counts(),
+                        .player_id = player_id_,
+                        .is_leaving = true,
+                        .track_id = timeline_.get_stream().get_track_id(),
+                        .may_restart = config_.ranking_key.has_value()};
+    if (update.is_home) add_playback_report(now, edge, update);
+    edge.send_notification(now, update);
   }
   // The edge closes the channel. A close packet could overtake the update.
   edge.discard_channel();
@@ -429,6 +437,24 @@ bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time
   if (!lease_.end_if_expired(now)) return false;
   restart_discovery();
   return true;
+}
+
+void EdgeClient::add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update) {
+  const PlaybackCounters counters = timeline_.get_counters();
+  // A handshake keeps only its latest updates, so the counts wait for its end.
+  const PlaybackCounters reported =
+      edge.has_keys() ? std::exchange(reported_counters_, counters) : counters;
+  update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
+  update.skipped_count =
+      static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
+  update.refused_count =
+      static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
+  update.corrupt_count =
+      static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
+  edge.playback_counts.add_totals(update);
+  update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
+  if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
+  update.max_delay = timeline_.get_assembler().take_max_delay();
 }
 
 void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
@@ -449,23 +475,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.is_queued_elsewhere |=
         !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
   }
-  if (edge.is_home) {
-    const PlaybackCounters counters = timeline_.get_counters();
-    // A handshake keeps only its latest updates, so the counts wait for its end.
-    const PlaybackCounters reported =
-        edge.has_keys() ? std::exchange(reported_counters_, counters) : counters;
-    update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
-    update.skipped_count =
-        static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
-    update.refused_count =
-        static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
-    update.corrupt_count =
-        static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
-    edge.playback_counts.add_totals(update);
-    update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
-    if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
-    update.max_delay = timeline_.get_assembler().take_max_delay();
-  }
+  if (edge.is_home) add_playback_report(now, edge, update);
   // An edge that has restarted must grant again what the player relies on.
   update.is_optional = edge.is_optional =
       planner_.is_optional() && (edge.is_lease_confirmed || edge.granted_mask == 0);

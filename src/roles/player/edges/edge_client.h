@@ -54,7 +54,7 @@ class EdgeClient {
   // delay of the downlink is multiplied by `queue_weight`.
   void send_repairs(TimePoint now, TrackId track_id, RepairBatch& batch, int queue_weight = 1);
   // Ends the session at `edge`.
-  void leave_edge(TimePoint now, EdgeConnection& edge) const;
+  void leave_edge(TimePoint now, EdgeConnection& edge);
   // Returns true if the grace period has just ended. The player must then connect and join again.
   [[nodiscard]] bool end_expired_session(TimePoint now, TimePoint previous_tick_time);
   void set_nat_type(std::optional<NatType> nat_type) { nat_type_ = nat_type; }
@@ -113,6 +113,8 @@ class EdgeClient {
   [[nodiscard]] bool needs_stall_probe(TimePoint now, const EdgeConnection& edge,
                                        bool is_home) const;
   void close_if_idle(TimePoint now, EdgeConnection& edge);
+  // Adds the chunk counts and the delay that no update has had, and repeats unanswered counts.
+  void add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update);
   void send_update(TimePoint now, EdgeConnection& edge);
 
   const PlayerConfig& config_;

@@ -71,6 +71,14 @@ TEST_F(SessionStoreTest, DoesNotBlameTheEdgeForRefusalsDueToTheDownlink) {
             R"(["the viewer's connection was too slow for the rendition"])");
 }
 
+TEST_F(SessionStoreTest, LeavingUpdateAddsItsCountsAndKeepsTheStripes) {
+  record_update(10s, 1, {.fog_stripe_count = 20, .played_count = 30});
+  record_update(11s, 1, {.played_count = 5, .is_leaving = true});
+  const nlohmann::json record = find_records(1).at(0);
+  EXPECT_EQ(record["played"], 35);
+  EXPECT_EQ(record["fog_stripes"], 20);
+}
+
 TEST_F(SessionStoreTest, KeepsBothPartsOfAMinuteWithARestart) {
   for (const Duration offset : {10s, 20s}) {
     store.emplace(directory, StoreLimits{});

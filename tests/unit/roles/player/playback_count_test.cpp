@@ -68,5 +68,35 @@ TEST(PlaybackCountTest, OpenBugNewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
 }
 
+// The parameter is the time from the end of an outage until end-match.
+class FinalCountTest : public testing::TestWithParam<Duration> {};
+
+TEST_P(FinalCountTest, EdgesCountTheLastChunksOfAMatch) {
+  SmallCluster cluster{{}, 100, 0, 2};
+  TestNode& player = cluster.add_player(true);
+  cluster.run_for(3s);
+  player.filter_datagram = [&, end_time = cluster.get_time() + 8s](const Address&, Bytes&) {
+    return cluster.get_time() > end_time;
+  };
+  cluster.run_for(8s + GetParam());
+  cluster.advance_match("main", 1);
+  for (TestNode* edge : cluster.get_edges())
+    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
+  cluster.run_for(12s);
+  double played_count = 0;
+  double skipped_count = 0;
+  for (TestNode* edge : cluster.get_edges()) {
+    MetricMap metrics;
+    edge->node->collect_metrics(metrics);
+    played_count += metrics.values["edge_player_played_chunks_total"];
+    skipped_count += metrics.values["edge_player_skipped_chunks_total"];
+  }
+  ASSERT_GT(player.skipped_count, 50);
+  EXPECT_EQ(skipped_count, player.skipped_count);
+  EXPECT_EQ(played_count, player.played_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, FinalCountTest, testing::Values(-2s, 300ms, 5s));
+
 }  // namespace
 }  // namespace fogrelay::player
