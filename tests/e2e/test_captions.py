@@ -3,10 +3,11 @@
 import pytest
 from cdn import start_cache, start_packager
 from media_streams import FFMPEG, SMALL_CLUSTER, encode_stream, start_http_player
-from open_bugs import OpenBugError
 from page_streams import (
     ACCESS_UNIT_DELIMITER,
+    CAPTION_TEXT,
     FRAME_RATE,
+    TONE_FREQUENCIES,
     create_caption_sei,
     encode_multilingual_stream,
 )
@@ -14,7 +15,7 @@ from processes import run_command, wait_until
 from repackaging import encode_source
 from test_packager import send_viewers_to_cache
 from test_page_recovery import CAPTIONS_SCRIPT, run_module
-from test_player_page import evaluate_on_video, select_option, wait_for_frames, wait_for_text
+from test_player_page import evaluate_on_video, select_option, wait_for_text, wait_for_tone
 from test_web_controls import RECORD_CUES, only_chromium, start_playback
 from ts_remuxer import VIDEO_PID, Multiplex
 
@@ -23,11 +24,10 @@ FILTER_SCRIPT = """
     for (const pair of process.argv.slice(1))
         if (filter.acceptPair(...Buffer.from(pair, "hex"))) console.log(pair);"""
 BUFFER_SCRIPT = """
-    const video = Object.assign(new EventTarget(), {
+    Object.assign(video, {
         currentTime: 2,
         buffered: {length: 2, start: (index) => [1, 50][index], end: (index) => [3, 60][index]},
     });
-    await new OverflowPlayback(video, {captions, getUrl() {}});
     listeners.BUFFER_APPENDED("", {});"""
 
 
@@ -85,31 +85,35 @@ def test_interleaved_repetitions_of_two_cues_are_emitted_once(start_cluster, bro
 def test_filter_omits_program_data_and_the_text_of_either_channel():
     # XDS, then T3 with an erase command for CC3, then CC4, and a row address that resumes T3.
     pairs = "1525 4141 0103 7878 0f1d 152a 7878 152c 7878 1d25 4242 1470 7878 1525 4343".split()
-    output = run_module("web/package/src/caption_filter.js", FILTER_SCRIPT, *pairs)
+    output = run_module("web/player/caption_filter.js", FILTER_SCRIPT, *pairs)
     assert output.split() == "1525 4141 152c 1d25 4242 1525 4343".split()
 
 
 def test_overflow_decodes_the_captions_of_a_repeated_frame_once():
     times = "40 40.04 40.08 40.05 40.09 40.13".split()
-    output = run_module("web/package/src/overflow_playback.js", CAPTIONS_SCRIPT, *times)
+    output = run_module("web/player/overflow_captions.js", CAPTIONS_SCRIPT, *times)
     assert output.split() == ["40", "40.04", "40.08", "40.13"]
 
 
 def test_overflow_captions_advance_with_the_buffer():
     script = CAPTIONS_SCRIPT + BUFFER_SCRIPT
-    assert run_module("web/package/src/overflow_playback.js", script) == "2.75"
+    assert run_module("web/player/overflow_captions.js", script) == "2.75"
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="native-page-overflow-lacks-menus.md")
 @pytest.mark.real_time
 @only_chromium
-def test_page_of_the_native_player_offers_captions_in_the_overflow(
+def test_page_of_the_native_player_offers_captions_and_languages_in_the_overflow(
     start_cluster, browser, tmp_path
 ):
     path = encode_multilingual_stream(tmp_path / "input.ts")
     cluster = start_cluster(*SMALL_CLUSTER, "--input", path, "--loop-input")
     send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
     browser.open_player_page(start_http_player(cluster).url)
-    wait_for_frames(browser, 3 * FRAME_RATE)
-    if not browser.find_element("id", "captions").is_displayed():
-        raise OpenBugError("the page has no caption menu")
+    wait_for_text(browser, "captions", "CC1")
+    wait_for_text(browser, "audio", "German")
+    browser.find_element("id", "unmute").click()
+    select_option(browser, "CC1")
+    select_option(browser, "German")
+    wait_for_tone(browser, TONE_FREQUENCIES["German"])
+    expression = "textTracks[0].activeCues[0]?.getCueAsHTML().textContent"
+    wait_until(lambda: evaluate_on_video(browser, expression) == CAPTION_TEXT, "the caption")

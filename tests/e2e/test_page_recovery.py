@@ -55,17 +55,11 @@ LIVE_SEEK_SCRIPT = """
     console.log(video.currentTime);"""
 CAPTIONS_SCRIPT = """
     const listeners = {};
-    const importHls = () => class {
-        static DefaultConfig = {};
-        static Events = new Proxy({}, {get: (target, name) => name});
-        on(name, listener) { listeners[name] = listener; }
-        loadSource() {}
-        attachMedia() {}
-    };
-    const createPlaylistLoader = () => {};
-    class CdnCredentials {}
     const captions = {addFrame: (frame) => console.log(frame.timeSeconds), clearCaptions() {}};
-    await new OverflowPlayback(new EventTarget(), {captions, getUrl() {}});
+    const video = {};
+    new OverflowCaptions(video, captions).addListeners(
+        {on(name, listener) { listeners[name] = listener; }},
+        new Proxy({}, {get: (target, name) => name}));
     for (const pts of process.argv.slice(1)) {
         const samples = [{pts: Number(pts), bytes: new Uint8Array(5)}];
         listeners[pts === "reload" ? "MANIFEST_LOADING" : "FRAG_PARSING_USERDATA"]("", {samples});
@@ -141,7 +135,7 @@ def test_live_button_seeks_to_buffered_media(range_s, expected_position_s):
 
 def test_overflow_captions_omit_a_repeated_part_and_restart_with_the_timeline():
     events = "40 41 40 5 reload 1".split()
-    output = run_module("web/package/src/overflow_playback.js", CAPTIONS_SCRIPT, *events)
+    output = run_module("web/player/overflow_captions.js", CAPTIONS_SCRIPT, *events)
     assert output.split() == ["40", "41", "5", "1"]
 
 

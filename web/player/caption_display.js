@@ -1,6 +1,7 @@
 // Shows the captions that fogrelay play decodes, at the origin time of the current picture.
 import { fetchCaptions } from "./api.js";
 import { connectCaptionMenu } from "./caption_menu.js";
+import { getCaptionTrack } from "./caption_tracks.js";
 
 const POLL_INTERVAL_MS = 200;
 const CUE_END_SECONDS = 1e9; // A cue is active until it is removed.
@@ -25,7 +26,7 @@ export class CaptionDisplay {
   /** @param {string[]} names */
   addChannels(names) {
     for (const name of names.filter((name) => !this.#tracks.has(name))) {
-      this.#tracks.set(name, this.#video.addTextTrack("captions", name));
+      this.#tracks.set(name, getCaptionTrack(this.#video, name));
     }
   }
 
@@ -40,6 +41,13 @@ export class CaptionDisplay {
     if (markup === (cue?.text ?? "")) return;
     if (cue) track.removeCue(cue);
     if (markup) track.addCue(new VTTCue(0, CUE_END_SECONDS, markup));
+  }
+
+  /** The cues of the overflow stay. */
+  hideCaption() {
+    const track = this.#findShowingTrack();
+    const cue = track?.cues?.[0];
+    if (cue?.endTime === CUE_END_SECONDS) track?.removeCue(cue);
   }
 
   #findShowingTrack() {

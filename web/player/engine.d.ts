@@ -17,6 +17,7 @@ export interface Engine {
   followLivePosition(hasOpenGop: boolean): void;
   // When the current picture reached the origin, in Unix milliseconds of fogrelay play's clock.
   getOriginTime(): number | undefined;
+  getLanguages?(): string[] | undefined;
   stopLoading(): void;
   destroy(): void;
 }

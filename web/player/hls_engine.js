@@ -1,8 +1,11 @@
 // Low-Latency HLS, through hls.js or the browser itself.
 /* global Hls */
+import { Cta608Parser } from "../vendor/cml-608.js";
+import { CaptionTracks } from "./caption_tracks.js";
 import { CdnCredentials } from "./cdn_source.js";
 import { ContinuousDates } from "./continuous_dates.js";
 import { UnderrunGuard } from "./live_position.js";
+import { OverflowCaptions } from "./overflow_captions.js";
 import { createPlaylistLoader } from "./playlist_loader.js";
 
 /**
@@ -54,6 +57,7 @@ export class HlsEngine {
   #dates;
   #video;
   #overflowMonitor;
+  #captionTracks;
 
   /**
    * @param {HTMLVideoElement} video
@@ -103,6 +107,10 @@ export class HlsEngine {
     };
     player.on(Hls.Events.LEVEL_LOADED, handlePlaylist);
     monitor?.startTimer();
+    if (overflowUrl) {
+      this.#captionTracks = new CaptionTracks(video, Cta608Parser);
+      new OverflowCaptions(video, this.#captionTracks).addListeners(player, Hls.Events);
+    }
     // After a failed append hls.js reloads the element, which would cancel a queued error event.
     const recoverMediaError = player.recoverMediaError.bind(player);
     player.recoverMediaError = () => {
@@ -114,6 +122,13 @@ export class HlsEngine {
     const ownUrl = options.audioIndex === 0 ? MAIN_PLAYLIST_URL : MULTIVARIANT_PLAYLIST_URL;
     player.loadSource(overflowUrl || ownUrl);
     player.attachMedia(video);
+  }
+
+  /** @returns {string[] | undefined} Undefined until a multivariant playlist has listed audio tracks. */
+  getLanguages() {
+    /** @type {{lang?: string}[]} */
+    const tracks = this.#player.audioTracks;
+    return tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : undefined;
   }
 
   /** @param {boolean} hasOpenGop */
@@ -157,6 +172,7 @@ export class HlsEngine {
 
   destroy() {
     this.#overflowMonitor?.endPlayback(this.#video);
+    this.#captionTracks?.clearCaptions();
     this.#player.destroy();
   }
 }

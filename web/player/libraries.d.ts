@@ -4,3 +4,5 @@ declare const Hls: any;
 interface Window {
   ManagedMediaSource?: typeof MediaSource;
 }
+
+declare module "*/vendor/cml-608.js";

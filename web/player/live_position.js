@@ -1,5 +1,6 @@
 // Keeps playback close to the end of the buffered media.
 
+export const REPLAY_SECONDS = 60; // How far a viewer of the browser player can seek back.
 const WINDOW_MS = 2000; // Longer than the bursts in which a multiplexer sends audio.
 export const MIN_TARGET_SECONDS = 0.3;
 // Firefox decodes further ahead, and loses reordered frames whenever its decoder runs out of input:

@@ -26,6 +26,8 @@ export class PlaybackController {
   transcodingCause = "";
   /** Why the browser cannot play the transcoded video either. */
   mediaError = "";
+  /** @type {string[] | undefined} One for each audio track, if the overflow has several. */
+  overflowLanguages;
   #video;
   #format;
   /** @type {Engine | undefined} */
@@ -76,6 +78,10 @@ export class PlaybackController {
     return performance.now() - this.#lastProgressTime < PROGRESS_TIMEOUT_MS;
   }
 
+  get hasOverflowSource() {
+    return this.#overflowUrl !== "";
+  }
+
   get hasPicture() {
     return this.#video.videoWidth > 0 || (this.#video.readyState === 0 && !!this.#video.poster);
   }
@@ -86,6 +92,7 @@ export class PlaybackController {
 
   /** @param {number} index */
   selectAudioTrack(index) {
+    if (this.hasOverflowSource && index === this.#audioIndex) return;
     this.#audioIndex = index;
     this.#needsRestart = true;
   }
@@ -124,6 +131,8 @@ export class PlaybackController {
       this.#overflowMonitor = new OverflowMonitor();
     }
     this.#overflowUrl = status.overflow_url;
+    const languages = this.#engine?.getLanguages?.() ?? this.overflowLanguages;
+    this.overflowLanguages = this.hasOverflowSource ? languages : undefined;
     const playsOverflow = this.#overflowUrl && !this.#needsRestart;
     if (playsOverflow && this.#overflowMonitor.detectStop(this.#video, this.isPausedByViewer)) {
       this.#handleFailure({ kind: "interrupted", detail: "the overflow has stopped" });

@@ -23,7 +23,7 @@ async function pollStatus() {
   status = await fetchStatus();
   setTimeout(pollStatus, STATUS_INTERVAL_MS);
   if (status) {
-    audioMenu.setLanguages(status.audio_languages);
+    audioMenu.setLanguages(playback.overflowLanguages ?? status.audio_languages);
     const hasAudio = status.audio_languages.length > 0 || status.overflow_url !== "";
     document.body.classList.toggle("has-audio", hasAudio);
     captionDisplay.addChannels(status.caption_channels);
@@ -36,7 +36,8 @@ function updatePage() {
   playback.checkProgress();
   showMessage(status, playback);
   const originTime = playback.getOriginTime();
-  if (originTime && !video.paused) captionDisplay.showCaption(originTime);
+  if (playback.hasOverflowSource) captionDisplay.hideCaption();
+  else if (originTime && !video.paused) captionDisplay.showCaption(originTime);
 }
 
 document.body.classList.toggle("embedded", parameters.has("embed"));

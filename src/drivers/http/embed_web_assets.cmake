@@ -3,8 +3,9 @@
 function(embed_web_assets target)
   set(web_directory ${PROJECT_SOURCE_DIR}/web)
   set(npm_directory ${CMAKE_CURRENT_BINARY_DIR}/npm CACHE INTERNAL "")
-  set(names vendor/hls.js)
-  set(paths ${npm_directory}/node_modules/hls.js/dist/hls.min.js)
+  set(names vendor/hls.js vendor/cml-608.js)
+  set(paths ${npm_directory}/node_modules/hls.js/dist/hls.min.js
+            ${npm_directory}/node_modules/@svta/cml-608/dist/index.js)
 
   find_program(NPM_EXECUTABLE npm REQUIRED)
   set(manifests ${web_directory}/package.json ${web_directory}/package-lock.json)

@@ -1,6 +1,7 @@
 // The package's entry point. ../index.d.ts documents it.
+import { Cta608Parser } from "@svta/cml-608";
 import { AddressRefresh } from "./address_refresh.js";
-import { CaptionTracks } from "./caption_tracks.js";
+import { CaptionTracks } from "../../player/caption_tracks.js";
 import { describeAudioSupport, MediaSourceClass } from "./media_buffer.js";
 import { MediaElement } from "./media_element.js";
 import { PeerConnections } from "./peer_connections.js";
@@ -75,7 +76,7 @@ export class FogrelayPlayer extends EventTarget {
     this.#streamName = stream;
     this.#tokens = new TokenRenewal(getToken);
     this.#addresses = new AddressRefresh(clusterUrl);
-    this.#captions = new CaptionTracks(video);
+    this.#captions = new CaptionTracks(video, Cta608Parser);
     this.#media = new MediaElement(video, this.#captions, () => this.#postMessage({ type: "restartMedia" }));
     this.#counters = new PlaybackCounters(video, this.#lifetime.signal);
     addEventListener("pagehide", (event) => this.#handlePageHide(event), this.#lifetime);

@@ -1,10 +1,9 @@
 // One MediaSource of the video element, which it keeps at the live position or in a replay.
-import { LivePositionController, MIN_TARGET_SECONDS } from "../../player/live_position.js";
+import { LivePositionController, MIN_TARGET_SECONDS, REPLAY_SECONDS } from "../../player/live_position.js";
 import { OpenGopHistory } from "./open_gop_history.js";
 
 /** @import {Segment} from "./messages.js" */
 
-export const REPLAY_SECONDS = 60;
 const BACK_BUFFER_SECONDS = REPLAY_SECONDS + 10; // A removal extends to the next keyframe.
 const MIN_REPLAY_DELAY_SECONDS = 2; // A seek to a later time returns to the live position.
 const SEEK_TOLERANCE_SECONDS = 0.1;

@@ -6,7 +6,7 @@ import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
 import { OverflowPlayback } from "./overflow_playback.js";
 import { StallDetector } from "./stall_detector.js";
 
-/** @import {CaptionTracks} from "./caption_tracks.js" */
+/** @import {CaptionTracks} from "../../player/caption_tracks.js" */
 /** @import {Segment} from "./messages.js" */
 /** @import {Selection} from "./overflow_playback.js" */
 

@@ -1,10 +1,11 @@
 // Plays the operator's overflow URL, a Low-Latency HLS playlist, while the viewer waits.
 import { CdnCredentials } from "../../player/cdn_source.js";
+import { OverflowCaptions } from "../../player/overflow_captions.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
 import { importHls } from "./hls_loading.js";
 
 /** @import {OverflowMonitor} from "../../player/overflow_monitor.js" */
-/** @import {CaptionTracks} from "./caption_tracks.js" */
+/** @import {CaptionTracks} from "../../player/caption_tracks.js" */
 
 /**
  * @typedef {object} Selection The viewer's choices.
@@ -22,10 +23,6 @@ import { importHls } from "./hls_loading.js";
  */
 
 const MAX_LAG_SECONDS = 4; // hls.js removes a smaller excess delay by playing faster.
-const MAX_REORDERING_SECONDS = 0.25;
-const MAX_REPETITION_SECONDS = 10; // A longer step back is a seek or a new timeline.
-const MAX_SKEW_SECONDS = 0.016; // Between the times of one frame in two renditions.
-const CAPTION_HEADER_SIZE = 2;
 
 /**
  * If only its audio variants list their codecs, hls.js 1.7.5 takes a multivariant playlist for
@@ -47,9 +44,6 @@ export class OverflowPlayback {
   #player;
   /** @type {Selection | undefined} */
   #selection;
-  #captionSeconds = -Infinity;
-  /** @type {number[]} Of the frames from #captionSeconds on that earlier parts have supplied. */
-  #recentCaptionTimes = [];
 
   /**
    * @param {HTMLVideoElement} video
@@ -102,12 +96,10 @@ export class OverflowPlayback {
     addListener(Hls.Events.ERROR, (error) => {
       if (!credentials.retryAfterRefusal(player, error) && error.fatal) this.#reportFailure();
     });
-    addListener(Hls.Events.MANIFEST_LOADING, () => this.#restartCaptions());
     addListener(Hls.Events.MANIFEST_PARSED, () => this.#limitBitrate());
     addListener(Hls.Events.AUDIO_TRACKS_UPDATED, () => this.#selectAudioTrack());
     addListener(Hls.Events.LEVEL_LOADED, ({ details }) => this.#handlePlaylist(details));
-    addListener(Hls.Events.FRAG_PARSING_USERDATA, ({ samples }) => this.#decodeCaptions(samples));
-    addListener(Hls.Events.BUFFER_APPENDED, () => this.#advanceCaptions());
+    new OverflowCaptions(this.#video, this.#options.captions).addListeners(player, Hls.Events);
     this.#video.addEventListener("play", () => this.#limitLag(0), { signal });
     player.loadSource(this.#options.getUrl());
     player.attachMedia(this.#video);
@@ -150,50 +142,5 @@ export class OverflowPlayback {
     if (!this.#selection || !trackCount) return;
     const { audioIndex } = this.#selection;
     this.#player.audioTrack = audioIndex < trackCount ? audioIndex : 0;
-  }
-
-  #restartCaptions() {
-    this.#captionSeconds = -Infinity;
-    this.#recentCaptionTimes = [];
-    this.#options.captions.clearCaptions();
-  }
-
-  /** @param {{pts: number, bytes?: Uint8Array<ArrayBuffer>}[]} samples The SEI messages of one part. */
-  #decodeCaptions(samples) {
-    const partTimes = [];
-    for (const { pts, bytes } of samples) {
-      if (pts < this.#captionSeconds - MAX_REPETITION_SECONDS) this.#restartCaptions();
-      // hls.js can load a part twice, or in two renditions.
-      const isRepetition = this.#recentCaptionTimes.some((time) => Math.abs(time - pts) < MAX_SKEW_SECONDS);
-      if (!bytes || pts < this.#captionSeconds || isRepetition) continue;
-      partTimes.push(pts);
-      this.#addCaptionFrame(bytes, pts, pts - MAX_REORDERING_SECONDS);
-    }
-    const minTime = this.#captionSeconds - MAX_SKEW_SECONDS;
-    this.#recentCaptionTimes = [...this.#recentCaptionTimes, ...partTimes].filter((time) => time > minTime);
-  }
-
-  /** hls.js reports no frame without caption data, so the buffer shows how far those have arrived. */
-  #advanceCaptions() {
-    const { buffered, currentTime } = this.#video;
-    for (let index = 0; index < buffered.length && buffered.start(index) <= currentTime; index++) {
-      const seconds = buffered.end(index) - MAX_REORDERING_SECONDS;
-      if (seconds > this.#captionSeconds) this.#addCaptionFrame(new Uint8Array(), seconds, seconds);
-    }
-  }
-
-  /**
-   * @param {Uint8Array<ArrayBuffer>} bytes Of the SEI message.
-   * @param {number} timeSeconds
-   * @param {number} completeSeconds All earlier frames have arrived.
-   */
-  #addCaptionFrame(bytes, timeSeconds, completeSeconds) {
-    this.#captionSeconds = Math.max(this.#captionSeconds, completeSeconds);
-    this.#options.captions.addFrame({
-      type: "captionData",
-      bytes: bytes.subarray(CAPTION_HEADER_SIZE),
-      timeSeconds,
-      nextDecodingSeconds: this.#captionSeconds,
-    });
   }
 }

@@ -1,13 +1,21 @@
 // Decodes CEA-608 captions into text tracks of the video element.
-import { Cta608Parser } from "@svta/cml-608";
 import { CaptionFilter } from "./caption_filter.js";
-import { REPLAY_SECONDS } from "./media_buffer.js";
+import { REPLAY_SECONDS } from "./live_position.js";
 
-/** @import {CaptionData} from "./messages.js" */
+/** @import {CaptionData} from "../package/src/messages.js" */
 
 const MAX_QUEUED_COUNT = 64;
 const MAX_CUE_GAP_SECONDS = 0.1;
 const VALID_FLAG = 0x04;
+
+/**
+ * A track cannot be removed, so an earlier player may have left one.
+ * @param {HTMLVideoElement} video
+ * @param {string} name
+ */
+export function getCaptionTrack(video, name) {
+  return [...video.textTracks].find(({ label }) => label === name) ?? video.addTextTrack("captions", name);
+}
 
 /** Receives the parser's cues for one channel, and creates its track with the first text. */
 class CaptionChannel {
@@ -36,10 +44,7 @@ class CaptionChannel {
       lastCue.endTime = endSeconds;
       return;
     }
-    // A track cannot be removed, so an earlier player may have left one.
-    this.#track ??=
-      [...this.#video.textTracks].find(({ label }) => label === this.#name) ??
-      this.#video.addTextTrack("captions", this.#name);
+    this.#track ??= getCaptionTrack(this.#video, this.#name);
     const cue = new VTTCue(startSeconds, endSeconds, text);
     this.#cues.push(cue);
     this.#track.addCue(cue);
@@ -55,6 +60,7 @@ class CaptionChannel {
 
 export class CaptionTracks {
   #channels;
+  #parserClass;
   /** @type {any[]} */
   #fieldParsers = [];
   /** @type {CaptionFilter[]} */
@@ -62,8 +68,12 @@ export class CaptionTracks {
   /** @type {CaptionData[]} In presentation order, which is that of the captions. */
   #queue = [];
 
-  /** @param {HTMLVideoElement} video */
-  constructor(video) {
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {any} parserClass Cta608Parser, which each page imports from another path.
+   */
+  constructor(video, parserClass) {
+    this.#parserClass = parserClass;
     this.#channels = ["CC1", "CC2", "CC3", "CC4"].map((name) => new CaptionChannel(video, name));
     this.clearCaptions();
   }
@@ -90,7 +100,7 @@ export class CaptionTracks {
     this.#fieldFilters = [new CaptionFilter(), new CaptionFilter()];
     this.#queue = [];
     this.#fieldParsers = [1, 3].map(
-      (number) => new Cta608Parser(number, ...this.#channels.slice(number - 1)),
+      (number) => new this.#parserClass(number, ...this.#channels.slice(number - 1)),
     );
   }
 
