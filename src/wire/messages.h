@@ -48,6 +48,13 @@ struct PlaybackTotals {
   std::uint32_t corrupt_count = 0;
 };
 
+// The renditions that a player cannot decode.
+struct RenditionExclusion {
+  std::vector<TrackId> track_ids;
+  // Replaces PlayerUpdate::max_rate, which is below all of them for an edge of an earlier release.
+  Bitrate max_rate;
+};
+
 // Player to edge: asks for admission, renews the lease, and sets the direct stripes.
 struct PlayerUpdate {
   Duration send_time{};  // On the player's clock; EdgeStatus echoes it.
@@ -96,6 +103,7 @@ struct PlayerUpdate {
   Bytes queue_lease;  // In a first request for admission. It proves access, and no admission.
   // Set while an earlier update with counts is unanswered. It includes this update's counts.
   std::optional<PlaybackTotals> totals;
+  std::optional<RenditionExclusion> exclusion;
 };
 
 struct EpochStart {

@@ -84,6 +84,24 @@ def test_page_avoids_hevc_and_returns_from_a_rendition_without_video(start_clust
     wait_for_width(browser, 96)
 
 
+@pytest.mark.parametrize("shared_browser", ["chromium"], indirect=True)
+def test_page_returns_to_the_rendition_above_an_hevc_one(start_cluster, browser, pool):
+    urls = [f"udp://127.0.0.1:{find_free_port()}" for _ in range(3)]
+    inputs = [argument for url in urls for argument in ("--input", url)]
+    rates = ["--mean-rate-kbps", 1000, "--lower-renditions-kbps", "800,600"]
+    cluster = start_cluster(*SMALL_CLUSTER, *inputs, *rates)
+    video = "-tune zerolatency -bf 0 -g 10 -sc_threshold 0 -b:v 200k"
+    command = "-re -f lavfi -i testsrc2=s=160x96:r=25 -f lavfi -i sine=r=48000"
+    for codec, url in zip([H264, f"{HEVC}:scenecut=0", f"{H264} -s 96x64"], urls, strict=True):
+        command += f" {codec} {video} -c:a aac -pes_payload_size 0 -f mpegts {url}?pkt_size=1316"
+    pool.start_process("encoder", [*FFMPEG, *command.split()])
+    browser.open_player_page(cluster.description["web_player_url"])
+    wait_for_width(browser, 160)
+    for ceiling_kbps, expected_width in [(800, 96), (0, 160)]:
+        browser.execute_script(f"window.fogrelayPlayer.setMaxBitrate({ceiling_kbps})")
+        wait_for_width(browser, expected_width)
+
+
 def test_documented_ladder_command_feeds_several_origins(start_cluster, pool, tmp_path):
     """Two origins start after the encoder, and the third never does."""
     ladder_page, deployment_page = (

@@ -37,6 +37,14 @@ Bitrate read_max_rate(const nlohmann::json& message) {
   return Bitrate::from_mbps(message.at("maxBitrateKbps").get<double>() / 1000);
 }
 
+std::vector<TrackId> read_excluded_tracks(const nlohmann::json& message) {
+  std::vector<TrackId> track_ids;
+  for (const auto& id : message.value("excludedTrackIds", nlohmann::json::array())) {
+    track_ids.push_back({id.get<std::uint16_t>()});
+  }
+  return track_ids;
+}
+
 std::vector<std::string> list_edge_names(const ClusterInfo& cluster) {
   std::vector<std::string> names;
   for (const Site& site : cluster.sites) {
@@ -82,6 +90,7 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
     config.stream_name = unknown_stream_name;
   }
   config.max_rate = read_max_rate(options);
+  config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));
   if (options.at("usesRawMpegAudio")) output_.get_segment_writer().enable_raw_mpeg_audio();
   network_.set_time(now);
@@ -111,6 +120,7 @@ void PageSession::handle_page_message(const nlohmann::json& message) {
     update_addresses(message.at("cluster").get<std::string>());
   } else if (type == "setMaxBitrate") {
     player_->set_max_rate(read_max_rate(message));
+    player_->set_excluded_tracks(read_excluded_tracks(message));
   } else if (type == "selectAudio") {
     output_.get_segment_writer().select_audio_track(message.at("index"));
   } else if (type == "restartMedia") {

@@ -79,6 +79,10 @@ class MatchFollower final : public Player, PlayerOutput {
     }
     if (!has_new_account_) session_->set_token(std::move(token));
   }
+  void set_excluded_tracks(const std::vector<TrackId>& track_ids) override {
+    config_.excluded_track_ids = track_ids;
+    session_->set_excluded_tracks(track_ids);
+  }
   void set_max_rate(Bitrate max_rate) override {
     config_.max_rate = max_rate;
     session_->set_max_rate(max_rate);

@@ -187,6 +187,9 @@ class PlayerImpl final : public Player {
     for (EdgeConnection& edge : edges_) edge.next_request_time = tick_time_;
   }
   void set_max_rate(Bitrate max_rate) override { config_.max_rate = max_rate; }
+  void set_excluded_tracks(const std::vector<TrackId>& track_ids) override {
+    config_.excluded_track_ids = track_ids;
+  }
   [[nodiscard]] const Catalog& get_catalog() const override { return client_.get_catalog(); }
   [[nodiscard]] const ClusterInfo& get_cluster() const override { return sites_.get_cluster(); }
   void set_sites(const ClusterInfo& cluster) override {

@@ -20,6 +20,7 @@ struct PlayerConfig : NodeConfig {
   bool is_edge_only = false;  // No fog node learns the player's address.
   std::string stream_name;    // Empty selects the cluster's first stream.
   Bitrate max_rate;           // The viewer's ceiling on the rendition's mean rate. Zero means none.
+  std::vector<TrackId> excluded_track_ids;  // The renditions that the viewer cannot decode.
   // Ranks the sites; the default is random. With a hash of the account, a restarted player reaches
   // the edge that holds its session.
   std::optional<std::uint64_t> ranking_key;
@@ -41,6 +42,7 @@ class Player : public Node {
   virtual void set_token(std::string token) = 0;
   // Replaces PlayerConfig::max_rate, from one of the next keyframes on.
   virtual void set_max_rate(Bitrate max_rate) = 0;
+  virtual void set_excluded_tracks(const std::vector<TrackId>& track_ids) = 0;
   // The cluster's streams and renditions. It is empty until an edge has answered.
   [[nodiscard]] virtual const Catalog& get_catalog() const = 0;
   // PlayerConfig::cluster with the latest site list. The next timeout can invalidate the result.

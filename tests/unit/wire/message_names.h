@@ -15,6 +15,7 @@ BOOST_DESCRIBE_STRUCT(SiteListProgress, (), (version, offset))
 BOOST_DESCRIBE_STRUCT(SiteListPage, (), (version, offset, is_last, bytes))
 BOOST_DESCRIBE_STRUCT(PlaybackTotals, (),
                       (first_send_time, played_count, skipped_count, refused_count, corrupt_count))
+BOOST_DESCRIBE_STRUCT(RenditionExclusion, (), (track_ids, max_rate))
 BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                       (send_time, is_home, lease, is_discovery_complete, fog_stripe_count,
                        other_direct_count, direct_mask, is_urgent, is_edge_only, needs_start,
@@ -23,7 +24,7 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
                        corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age,
-                       running_duration, may_restart, queue_lease, totals))
+                       running_duration, may_restart, queue_lease, totals, exclusion))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,

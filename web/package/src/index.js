@@ -175,7 +175,7 @@ export class FogrelayPlayer extends EventTarget {
       cluster,
       token,
       stream: this.#streamName,
-      maxBitrateKbps: this.#ceiling.getLimitKbps(),
+      ...this.#ceiling.getLimits(),
       isEdgeOnly,
       ...describeAudioSupport(),
     });
@@ -269,14 +269,14 @@ export class FogrelayPlayer extends EventTarget {
    * @param {api.PlayerState} state
    */
   #avoidUndecodableRendition(state) {
-    const limitKbps = this.#ceiling.getLimitKbps();
+    const exclusionCount = this.#ceiling.getLimits().excludedTrackIds.length;
     // Decoding errors can pass, so only the format excludes a rendition.
     const lacksDecoder =
       state.name === "unsupported" && (this.#status?.unplayableVideo || this.#media.unsupportedCodecs);
     const triesLowerRendition =
       lacksDecoder && this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.getRenditions());
     if (state.name === "ended") this.#ceiling.clearExclusions();
-    if (this.#ceiling.getLimitKbps() !== limitKbps) this.#postCeiling();
+    if (this.#ceiling.getLimits().excludedTrackIds.length !== exclusionCount) this.#postCeiling();
     return triesLowerRendition ? { ...states.CONNECTING_STATE, detail: state.detail } : state;
   }
 
@@ -327,7 +327,7 @@ export class FogrelayPlayer extends EventTarget {
   }
 
   #postCeiling() {
-    this.#postMessage({ type: "setMaxBitrate", maxBitrateKbps: this.#ceiling.getLimitKbps() });
+    this.#postMessage({ type: "setMaxBitrate", ...this.#ceiling.getLimits() });
   }
 
   /** @param {PageMessage} message */

@@ -10,6 +10,7 @@ export type PageMessage =
       token: string;
       stream: string;
       maxBitrateKbps: number;
+      excludedTrackIds: number[];
       isEdgeOnly: boolean;
       // The audio codecs besides AAC that the browser decodes.
       audioCodecs: string[];
@@ -19,7 +20,7 @@ export type PageMessage =
   | { type: "natBehavior"; hasDependentMapping: boolean; filtersByPort: boolean }
   | { type: "setToken"; token: string }
   | { type: "updateAddresses"; cluster: string }
-  | { type: "setMaxBitrate"; maxBitrateKbps: number }
+  | { type: "setMaxBitrate"; maxBitrateKbps: number; excludedTrackIds: number[] }
   | { type: "selectAudio"; index: number }
   // The next segment is an initialization segment.
   | { type: "restartMedia" }

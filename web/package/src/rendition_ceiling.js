@@ -1,35 +1,37 @@
-// Keeps the player below the viewer's ceiling, and below each rendition that it cannot decode.
+// Keeps the player below the viewer's ceiling, and off each rendition that it cannot decode.
 
 /** @import {Rendition} from "../index.js" */
 
 export class RenditionCeiling {
   /** The viewer's limit. 0 means none. */
   maxBitrateKbps = 0;
-  #undecodableKbps = Infinity;
+  /** @type {Map<number, number>} The track id of each undecodable bitrate. */
+  #trackIdsByKbps = new Map();
 
-  /** The limit for the module. 0 means none. */
-  getLimitKbps() {
-    const limitKbps = Math.min(this.maxBitrateKbps || Infinity, this.#undecodableKbps - 1);
-    return Number.isFinite(limitKbps) ? limitKbps : 0;
+  /** The limits for the module. */
+  getLimits() {
+    return { maxBitrateKbps: this.maxBitrateKbps, excludedTrackIds: [...this.#trackIdsByKbps.values()] };
   }
 
   /** @param {Rendition[]} renditions */
   selectDecodable(renditions) {
-    return renditions.filter(({ bitrateKbps }) => bitrateKbps < this.#undecodableKbps);
+    return renditions.filter(({ bitrateKbps }) => !this.#trackIdsByKbps.has(bitrateKbps));
   }
 
   /**
-   * Returns false, with no effect, if `renditions` has none below `undecodableKbps`.
+   * Returns false, with no effect, if `renditions` has no decodable one below `undecodableKbps`.
    * @param {number} undecodableKbps
    * @param {Rendition[]} renditions
    */
   excludeRendition(undecodableKbps, renditions) {
-    if (!renditions.some(({ bitrateKbps }) => bitrateKbps < undecodableKbps)) return false;
-    this.#undecodableKbps = Math.min(this.#undecodableKbps, undecodableKbps);
+    const rendition = renditions.find(({ bitrateKbps }) => bitrateKbps === undecodableKbps);
+    const hasLowerRendition = this.selectDecodable(renditions).some(({ bitrateKbps }) => bitrateKbps < undecodableKbps);
+    if (!rendition || !hasLowerRendition) return false;
+    this.#trackIdsByKbps.set(undecodableKbps, rendition.trackId);
     return true;
   }
 
   clearExclusions() {
-    this.#undecodableKbps = Infinity;
+    this.#trackIdsByKbps.clear();
   }
 }

@@ -255,7 +255,9 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       update.played_count > 0 && session.has_lease() &&
       session.track->mean_rate >= sessions_.get_admitted_track(session).mean_rate;
   if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
-  session.max_rate = update.max_rate;
+  RenditionExclusion exclusion = get_exclusion(update);
+  session.max_rate = exclusion.max_rate;
+  session.excluded_track_ids = std::move(exclusion.track_ids);
   session.pacing_rate =
       context_.server.get_peer(peer).is_reliable() ? Bitrate{} : update.downlink_rate;
   session.playback_sequence = update.playback_sequence;
@@ -312,7 +314,8 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   // A player that is about to switch down gives up its sources, and reports that it lacks nothing.
   const bool is_leaving_track =
       session.track->has_live_stream() &&
-      limit_track(*session.track, update.max_rate)->mean_rate < session.track->mean_rate;
+      limit_track(*session.track, session.max_rate, session.excluded_track_ids)->mean_rate <
+          session.track->mean_rate;
   session.fog_stripe_count =
       std::min(update.fog_stripe_count,
                is_leaving_track ? session.fog_stripe_count : max_stripes_per_player);

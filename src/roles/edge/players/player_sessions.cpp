@@ -274,9 +274,11 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
   context_.ledger.update_usage(session.supply, usage);
   // A viewer whose line has never carried the admitted rendition claims only what it plays.
   const EdgeTrack& admitted_track = get_admitted_track(session);
-  const bool is_limited = !session.has_played_entitlement && session.max_rate != Bitrate{} &&
-                          session.max_rate < admitted_track.mean_rate &&
-                          session.track->mean_rate < admitted_track.mean_rate;
+  const bool is_limited =
+      !session.has_played_entitlement &&
+      ((session.max_rate != Bitrate{} && session.max_rate < admitted_track.mean_rate) ||
+       std::ranges::count(session.excluded_track_ids, admitted_track.id) > 0) &&
+      session.track->mean_rate < admitted_track.mean_rate;
   const std::uint32_t entitled_count = usage.stripe_counts.playing;
   context_.ledger.update_usage(
       session.entitlement,

@@ -57,14 +57,15 @@ struct Debt {
 };
 
 struct EdgeSession {
-  std::optional<PlayerKey> key;            // From the first PlayerUpdate.
-  const EdgeTrack* track = nullptr;        // Set with `key` or a lease.
-  const EdgeTrack* next_track = nullptr;   // Set while a switch is pending.
-  std::optional<TimePoint> limit_time;     // Since when max_rate has excluded `track`.
-  TimePoint switch_time;                   // When `track` was selected.
-  ByteRate previous_fog_rate;              // What it had from fog nodes before that.
-  TimePoint decline_time = infinite_past;  // When an offer of a switch last expired.
-  Bitrate max_rate;                        // These two are as in the last PlayerUpdate.
+  std::optional<PlayerKey> key;             // From the first PlayerUpdate.
+  const EdgeTrack* track = nullptr;         // Set with `key` or a lease.
+  const EdgeTrack* next_track = nullptr;    // Set while a switch is pending.
+  std::optional<TimePoint> limit_time;      // Since when max_rate has excluded `track`.
+  TimePoint switch_time;                    // When `track` was selected.
+  ByteRate previous_fog_rate;               // What it had from fog nodes before that.
+  TimePoint decline_time = infinite_past;   // When an offer of a switch last expired.
+  std::vector<TrackId> excluded_track_ids;  // See RenditionExclusion.
+  Bitrate max_rate;                         // These two are as in the last PlayerUpdate.
   SequenceNumber playback_sequence;
   Bitrate pacing_rate;  // Of direct stripes. Zero: unpaced.
 

@@ -15,9 +15,11 @@ void add_candidate(TimePoint now, const EdgeSession& session, Bitrate admitted_r
   const EdgeStream& stream = *session.track->stream;
   const EdgeTrack& track = *candidate.track;
   const std::size_t index = candidate.index = find_rendition_index(stream, track.mean_rate);
-  const std::size_t limit_index = find_rendition_index(stream, session.max_rate);
-  const std::size_t entitled_index =
-      std::max(limit_index, find_rendition_index(stream, admitted_rate));
+  const std::size_t limit_index =
+      find_rendition_index(stream, session.max_rate, session.excluded_track_ids);
+  const std::size_t entitled_index = std::max(
+      limit_index, find_rendition_index(stream, admitted_rate, session.excluded_track_ids));
+  candidate.excluded_track_ids = session.excluded_track_ids;
   const EdgeTrack& entitled_track = *stream.renditions[entitled_index];
   const auto add_to_list = [&](std::vector<SwitchCandidate>& list, std::size_t bound_index) {
     candidate.bound_index = bound_index;
@@ -48,7 +50,11 @@ const EdgeTrack* SwitchCandidate::find_target(ByteRate level) const {
   const EdgeTrack* target = nullptr;
   for (std::size_t next_index = is_upward ? bound_index : index + 1;
        next_index <= (is_upward ? index - 1 : bound_index); ++next_index) {
-    if (!are_aligned(*track, *renditions[next_index])) continue;
+    if (!are_aligned(*track, *renditions[next_index]) ||
+        (next_index != bound_index &&
+         std::ranges::count(excluded_track_ids, renditions[next_index]->id) > 0)) {
+      continue;
+    }
     target = renditions[next_index];
     if (target->get_stream_rate() <= level) break;
   }

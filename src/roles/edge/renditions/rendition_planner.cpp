@@ -60,7 +60,9 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
   }
   if (session.admitted_track_id) {  // A restart has it from its predecessor.
     const EdgeTrack& admitted_track = choose_restart_entitlement(session);
-    return {&admitted_track, limit_track(admitted_track, session.max_rate), join_credit_};
+    return {&admitted_track,
+            limit_track(admitted_track, session.max_rate, session.excluded_track_ids),
+            join_credit_};
   }
   const Ledger& ledger = context_.ledger;
   const std::vector<ByteRate> rates = list_rates(*stream);
@@ -85,7 +87,8 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
   }
   const std::size_t index = choose_join_rendition(rates, budget, join_credit_);
   return {stream->renditions[index],
-          stream->renditions[std::max(index, find_rendition_index(*stream, session.max_rate))],
+          stream->renditions[std::max(
+              index, find_rendition_index(*stream, session.max_rate, session.excluded_track_ids))],
           join_credit_ + budget - rates[index]};
 }
 
@@ -98,7 +101,8 @@ const EdgeTrack& RenditionPlanner::choose_restart_entitlement(const EdgeSession&
   const ByteRate free_rate =
       std::max(ledger.get_stripe_rate(session.reserved_track_id) * data_stripe_count,
                ledger.get_admission_capacity() - ledger.get_claimed_rate());
-  if (limit_track(admitted_track, session.max_rate)->get_stream_rate() <= free_rate)
+  if (limit_track(admitted_track, session.max_rate, session.excluded_track_ids)
+          ->get_stream_rate() <= free_rate)
     return admitted_track;
   const EdgeStream& stream = *admitted_track.stream;
   return *stream.renditions[find_rendition(list_rates(stream), free_rate)];

@@ -19,20 +19,31 @@ constexpr double switching_share = 0.5;     // Of the spare capacity. Repairs ne
 
 }  // namespace
 
-std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate) {
+std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate,
+                                 std::span<const TrackId> excluded_ids) {
+  const auto is_excluded = [&](const EdgeTrack& track) {
+    return (max_rate != Bitrate{} && track.mean_rate > max_rate) ||
+           std::ranges::count(excluded_ids, track.id) > 0;
+  };
   std::size_t index = 0;
-  while (max_rate != Bitrate{} && index + 1 < stream.renditions.size() &&
-         stream.renditions[index]->mean_rate > max_rate) {
-    ++index;
-  }
+  while (index + 1 < stream.renditions.size() && is_excluded(*stream.renditions[index])) ++index;
   return index;
 }
 
-const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate) {
+const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate,
+                             std::span<const TrackId> excluded_ids) {
   const EdgeStream& stream = *track.stream;
-  const std::size_t limit_index = find_rendition_index(stream, max_rate);
-  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate) return &track;
-  return stream.renditions[std::max(limit_index, find_rendition_index(stream, track.mean_rate))];
+  const std::size_t limit_index = find_rendition_index(stream, max_rate, excluded_ids);
+  if (track.is_live && track.mean_rate <= stream.renditions[limit_index]->mean_rate &&
+      std::ranges::count(excluded_ids, track.id) == 0) {
+    return &track;
+  }
+  return stream.renditions[std::max(limit_index,
+                                    find_rendition_index(stream, track.mean_rate, excluded_ids))];
+}
+
+RenditionExclusion get_exclusion(const PlayerUpdate& update) {
+  return update.exclusion.value_or(RenditionExclusion{.max_rate = update.max_rate});
 }
 
 bool are_aligned(const EdgeTrack& track, const EdgeTrack& target) {
@@ -57,12 +68,14 @@ bool TrackSwitcher::apply_limits(TimePoint now, PeerIndex peer) {
     cancel_switch(peer);
     return false;
   }
-  const EdgeTrack* target = limit_track(*session.track, session.max_rate);
+  const EdgeTrack* target =
+      limit_track(*session.track, session.max_rate, session.excluded_track_ids);
   if (target == session.track) {
     session.limit_time.reset();
     if (session.next_track != nullptr &&
         (pending_switches_.at(peer).is_required ||
-         limit_track(*session.next_track, session.max_rate) != session.next_track)) {
+         limit_track(*session.next_track, session.max_rate, session.excluded_track_ids) !=
+             session.next_track)) {
       cancel_switch(peer);
     }
     return false;
@@ -145,9 +158,10 @@ void TrackSwitcher::offer_live_track(TimePoint now, PeerIndex peer, const Player
   const auto admitted = std::ranges::find_if(stream->renditions, [&](const EdgeTrack* track) {
     return track->id == session.admitted_track_id;
   });
+  const RenditionExclusion exclusion = get_exclusion(update);
   const EdgeTrack& target = admitted == stream->renditions.end()
                                 ? *stream->renditions.back()
-                                : *limit_track(**admitted, update.max_rate);
+                                : *limit_track(**admitted, exclusion.max_rate, exclusion.track_ids);
   // The player must play or log the chunks that this edge has of the stopped track.
   SequenceNumber end_sequence = update.playback_sequence;
   if (const EdgeTrack* track = context_.tracks.find_track(update.track_id);

@@ -8,12 +8,18 @@
 namespace fogrelay::edge {
 
 // The index of the highest of `stream`'s renditions whose mean rate is within `max_rate`, or of the
-// lowest. A `max_rate` of zero is no limit. The stream must have a rendition.
-[[nodiscard]] std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate);
+// lowest. A `max_rate` of zero is no limit. `excluded_ids` count as above it. The stream must have
+// a rendition.
+[[nodiscard]] std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate,
+                                               std::span<const TrackId> excluded_ids = {});
 
 // The highest live rendition within both `track` and `max_rate`, or the lowest. The stream must
 // have one.
-[[nodiscard]] const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate);
+[[nodiscard]] const EdgeTrack* limit_track(const EdgeTrack& track, Bitrate max_rate,
+                                           std::span<const TrackId> excluded_ids);
+
+// Without update.exclusion, the result has only update.max_rate.
+[[nodiscard]] RenditionExclusion get_exclusion(const PlayerUpdate& update);
 
 // True if the two tracks have recently had a keyframe in common.
 [[nodiscard]] bool are_aligned(const EdgeTrack& track, const EdgeTrack& target);

@@ -493,6 +493,14 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
   update.nat_type = nat_type_;
   update.stream_name = config_.stream_name;
   update.max_rate = max_rate_;
+  if (!config_.excluded_track_ids.empty())
+    update.exclusion = {config_.excluded_track_ids, max_rate_};
+  for (const TrackId track_id : config_.excluded_track_ids) {
+    const CatalogTrack* track = find_track(get_catalog(), track_id);
+    if (track != nullptr && (update.max_rate == Bitrate{} || update.max_rate >= track->mean_rate)) {
+      update.max_rate = {track->mean_rate.bits_per_second - 1};
+    }
+  }
   update.downlink_rate = downlink_rate_;
   update.is_downlink_slow = is_downlink_slow_;
   update.playback_sequence = playback_sequence_;

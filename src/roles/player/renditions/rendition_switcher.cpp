@@ -21,6 +21,24 @@ bool may_take_offer(const PlayerLease& lease, const TrackSwitch& offer) {
   return lease.is_active() || (lease.has_ended() && offer.has_gap);
 }
 
+// An excluded rendition is a ceiling while it plays, and its entitlement is to a lower one.
+void apply_exclusions(const Catalog& catalog, const std::vector<TrackId>& excluded_ids,
+                      RenditionState& state) {
+  const CatalogStream* stream =
+      excluded_ids.empty() ? nullptr : find_stream_of_track(catalog, excluded_ids.front());
+  if (stream == nullptr) return;
+  for (std::size_t index = 0; index + 1 < stream->renditions.size(); ++index) {
+    const CatalogTrack& track = stream->renditions[index];
+    if (std::ranges::count(excluded_ids, track.id) == 0) continue;
+    const Bitrate lower_rate = stream->renditions[index + 1].mean_rate;
+    if (state.admitted_rate == track.mean_rate) state.admitted_rate = lower_rate;
+    if (state.current_rate == track.mean_rate &&
+        !RateLimit{state.ceiling}.excludes_rate(lower_rate)) {
+      state.ceiling = lower_rate;
+    }
+  }
+}
+
 }  // namespace
 
 bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
@@ -150,6 +168,7 @@ void RenditionSwitcher::update_limit(TimePoint now) {
     decline_time_.reset();
   }
   rendition_.rtt = timeline_.get_stream().get_min_rtt();
+  apply_exclusions(client_.get_catalog(), config_.excluded_track_ids, rendition_);
   limit_ = get_rate_limit(rendition_, settings_.playout_deadline);
 }
 

@@ -1,7 +1,5 @@
-"""Each test here is expected to fail. journal/bugs/ describes the bugs."""
+"""The renditions that the browser player offers."""
 
-import pytest
-from open_bugs import OpenBugError
 from test_page_recovery import run_module
 
 CEILING_SCRIPT = """
@@ -11,8 +9,6 @@ CEILING_SCRIPT = """
     console.log(...ceiling.selectDecodable(renditions).map((item) => item.bitrateKbps));"""
 
 
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="undecodable-rendition-is-a-ceiling.md")
 def test_undecodable_rendition_leaves_the_higher_ones_available():
     output = run_module("web/package/src/rendition_ceiling.js", CEILING_SCRIPT)
-    if output != "4000 1000":
-        raise OpenBugError(f"the available bitrates are {output}")
+    assert output == "4000 1000"
