@@ -5,7 +5,7 @@ Status: open. Area: Delivery.
 **Found by** the simulator: `decodable_chunk_skipped` in 2 of 1,500 schedules.
 
 **Cause.** In 10000117 a browser's driver discards two stripes of fog nodes before the player sees them, probably because it has
-replaced their connections. In 10000195 an edge that has sent no status for 10 s still sends stripes, for which the player has no key.
+closed their connections after a timeout. In 10000195 an edge that has sent no status for 10 s still sends stripes, for which the player has no key.
 
 **Attempt.** Keeping the key of a channel that the edge has reset did not change 10000195.
 
