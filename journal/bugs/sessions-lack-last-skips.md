@@ -10,6 +10,7 @@ player took that answer as their acknowledgement.
 
 **Fix.** The leaving update has the new and the unanswered counts, and the edge records them. When a reset makes the player repeat
 counts at its home edge, it drops the unanswered ones of other edges, so that none counts twice. The leaving update is sent only
-once, and earlier edges ignore its counts.
+once, and earlier edges ignore its counts. A player that exits while it has no working path to an edge
+[still loses them](counts-lost-with-home-edge.md).
 
 **Test.** `FinalCountTest.EdgesCountTheLastChunksOfAMatch` and `LeavingUpdateAddsItsCountsAndKeepsTheStripes`.

@@ -9,7 +9,7 @@ players, and `fleet export --by box` gave the credit. **No node was ever credite
 | Drains; paused servers, nodes and players; restarted edges and nodes; exclusions; prefix, site and match changes | 4 | 99.8% |
 | Subsets of those, without site and match changes | 4 | 99.8% |
 | Restarts and crashes of schedulers, up to 10 in a run | 2 | 91.1%, within the documented loss |
-| Only site changes, with each removal right after the drain | 2 | 94.3%; [since fixed](../bugs/drained-scheduler-still-gets-credit.md) |
+| Only site changes, with each removal right after the drain | 2 | 94.3%, and 99.9% after [two fixes](../bugs/new-scheduler-drops-first-request.md) |
 | The first row with 5% loss on the players' lines | 1 | 98.4%; probably [an open bug](../bugs/uncredited-bytes-lost-at-session-end.md) |
 | Matches of a few seconds, or those with pauses and drains | 2 | 97.3%. One node in each run, with under 1 MB, lacked 12 or 23 kB; not traced |
 

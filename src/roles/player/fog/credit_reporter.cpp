@@ -1,6 +1,7 @@
 #include "roles/player/fog/credit_reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/map_lookup.h"
 #include "wire/credit.h"
@@ -68,11 +69,12 @@ void CreditReporter::send_requests(TimePoint now, const Sender& send_request) {
   for (OpenRequest& request : requests_) {
     if (now < request.next_send_time) continue;
     request.first_send_time = request.first_send_time.value_or(now);
-    request.message.age = now - *request.first_send_time;
+    request.message.age = request.was_sent ? now - *request.first_send_time : 0us;
     request.next_send_time =
         now + std::clamp(request.message.age, min_retry_interval, max_retry_interval);
     if (std::uint32_t* count = find_value(unanswered_counts_, request.site_id)) ++*count;
-    send_request(request.site_id, request.message);
+    if (send_request(request.site_id, request.message) && !std::exchange(request.was_sent, true))
+      request.first_send_time = now;
   }
 }
 

@@ -12,8 +12,9 @@ namespace fogrelay::player {
 // goes to no other scheduler, since only the first knows whether it has counted.
 class CreditReporter {
  public:
-  // Sends the request to the scheduler of `site_id`. It may be lost.
-  using Sender = std::function<void(std::uint32_t site_id, const CreditRequest& request)>;
+  // Sends the request to the scheduler of `site_id`. It may be lost. Returns false if it has no
+  // connection to that scheduler.
+  using Sender = std::function<bool(std::uint32_t site_id, const CreditRequest& request)>;
 
   // `site_id` is that of the node's present scheduler, which bounds the node's credit.
   void add_bytes(const FogGrant& grant, std::uint32_t site_id, std::uint32_t byte_count);
@@ -42,8 +43,9 @@ class CreditReporter {
   struct OpenRequest {
     std::uint32_t site_id = 0;
     CreditRequest message;
-    std::optional<TimePoint> first_send_time;
+    std::optional<TimePoint> first_send_time;  // Of the first attempt, until was_sent.
     TimePoint next_send_time;
+    bool was_sent = false;
   };
   [[nodiscard]] OpenRequest* find_open_request(std::uint32_t site_id);
 

@@ -268,10 +268,11 @@ void SchedulerClient::request_credit(TimePoint now, const std::string& stream_na
 void SchedulerClient::send_credit_requests(TimePoint now) {
   fog_.get_credits().send_requests(now, [&](std::uint32_t site_id, const CreditRequest& request) {
     SchedulerConnection* scheduler = connect_scheduler(site_id);
-    if (scheduler == nullptr) return;
+    if (scheduler == nullptr) return false;
     scheduler->use_time = now;
     // A scheduler that ignores these requests is not silent.
     scheduler->send_notification(now, request);
+    return true;
   });
 }
 

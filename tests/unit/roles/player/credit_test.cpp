@@ -129,6 +129,7 @@ TEST_F(CreditTest, UsesOnlyTheIssuerReceiptWhileTheSchedulerIgnoresRequests) {
     for (const TimePoint end_time = now + 5s; now < end_time; now += 100ms) {
       history.credits.send_requests(now, [&](std::uint32_t, const CreditRequest& request) {
         requested_counts[request.serial] = request.entries.at(0).byte_count;
+        return true;
       });
     }
     return report;
@@ -140,6 +141,20 @@ TEST_F(CreditTest, UsesOnlyTheIssuerReceiptWhileTheSchedulerIgnoresRequests) {
   history.credits.handle_reply(0, {.serial = 1});
   EXPECT_EQ(report_bytes(1000).receipt, 0);
   EXPECT_THAT(requested_counts, testing::ElementsAre(testing::Pair(1, 1), testing::Pair(2, 1010)));
+}
+
+TEST(CreditReporterTest, AgeStartsWithTheFirstTransmission) {
+  CreditReporter reporter;
+  reporter.add_bytes({.node_id = 1, .cluster_receipt = 3}, 0, 100);
+  reporter.open_requests({}, {}, 1000, false);
+  std::vector<Duration> ages;
+  for (const Duration time : {0s, 2s, 5s}) {
+    reporter.send_requests(TimePoint{time}, [&](std::uint32_t, const CreditRequest& request) {
+      if (time > 0s) ages.push_back(request.age);
+      return time > 0s;
+    });
+  }
+  EXPECT_THAT(ages, testing::ElementsAre(0s, 3s));
 }
 
 class ShortIntervalCreditTest : public CreditTest {
