@@ -344,6 +344,7 @@ class IdleSession final : public Player {
   void collect_metrics(MetricSink& /*sink*/) const override {}
   void set_token(std::string /*token*/) override {}
   void set_max_rate(Bitrate /*max_rate*/) override {}
+  void set_excluded_tracks(const std::vector<TrackId>& /*track_ids*/) override {}
   [[nodiscard]] const Catalog& get_catalog() const override { return catalog_; }
   [[nodiscard]] const ClusterInfo& get_cluster() const override { return cluster_; }
   void set_sites(const ClusterInfo& /*cluster*/) override {}
