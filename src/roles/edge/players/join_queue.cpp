@@ -5,6 +5,11 @@
 namespace fogrelay::edge {
 namespace {
 
+// A player without fog nodes costs as much as 17 others, so one for this many takes about
+// min_direct_share of the edge.
+constexpr int max_overtake_count = 64;
+constexpr double max_overtake_share = 0.1;  // Of the leases. It is the limit at a small edge.
+
 // A player whose rendition has no input moves to another one after its admission.
 bool has_input(const EdgeTrack& track) {
   return track.get_stream_rate() > ByteRate{} || track.has_live_stream();
@@ -43,6 +48,23 @@ void JoinQueue::remove_player(PeerIndex peer) {
   session.queue_position.reset();
 }
 
+void JoinQueue::record_admission(TimePoint now, PeerIndex peer) {
+  if (sessions_.get_session(peer).is_rejoining()) return;
+  const int lease_count = context_.ledger.get_lease_count();
+  if (find_oldest_player().value_or(peer) == peer) {
+    overtakes_ = {.peak_lease_count = lease_count};
+    return;
+  }
+  // While the audience grows, the reserve for the idle fog slots has priority.
+  if (lease_count > overtakes_.peak_lease_count) {
+    overtakes_.peak_lease_count = lease_count;
+  } else if (++overtakes_.count >=
+             std::min<double>(max_overtake_count, lease_count * max_overtake_share)) {
+    overtakes_.count = 0;
+    overtakes_.reservation_end_time = now + get_hold_duration(context_.settings);
+  }
+}
+
 void JoinQueue::erase_entries(PeerIndex peer, const QueuePosition& position) {
   for (auto& [track_id, queues] : queues_) {
     for (WaitingQueue& queue : queues.by_class) queue.erase(position);
@@ -78,13 +100,33 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
     }
     const auto& [position, peer] = *entry;
     if (first != nullptr && first->first < position) continue;
-    const EdgeTrack& track = renditions_.get_join_track(sessions_.get_session(peer));
-    if (context_.get_stripe_rate(track.id, peer) * data_stripe_count <=
-        context_.ledger.get_capacity()) {
-      first = &*entry;
-    }
+    if (get_join_cost(peer) <= context_.ledger.get_capacity()) first = &*entry;
   }
   return first;
+}
+
+ByteRate JoinQueue::get_join_cost(PeerIndex peer) const {
+  const EdgeTrack& track = renditions_.get_join_track(sessions_.get_session(peer));
+  return context_.get_stripe_rate(track.id, peer) * data_stripe_count;
+}
+
+std::optional<PeerIndex> JoinQueue::find_oldest_player() const {
+  const Ledger& ledger = context_.ledger;
+  const WaitingQueue::value_type* oldest = nullptr;
+  for (std::size_t index = 0; index < join_class_count; ++index) {
+    const WaitingQueue::value_type* entry = find_first_admissible(index);
+    if (entry == nullptr || entry->first.priority != JoinPriority::first_join ||
+        (oldest != nullptr && oldest->first < entry->first)) {
+      continue;
+    }
+    const ByteRate cost = get_join_cost(entry->second);
+    const bool is_edge_only = static_cast<JoinClass>(index) == JoinClass::edge_only;
+    if (cost <= ledger.get_admission_capacity() - ledger.get_rates().feed &&
+        (!is_edge_only || cost <= ledger.get_edge_only_room())) {
+      oldest = entry;
+    }
+  }
+  return oldest != nullptr ? std::optional{oldest->second} : std::nullopt;
 }
 
 std::optional<PeerIndex> JoinQueue::find_next_player(TimePoint now) const {
@@ -120,8 +162,17 @@ bool JoinQueue::has_room(TimePoint now, PeerIndex peer) const {
       session.join_class != JoinClass::edge_only) {
     return ledger.get_budget(Demand::restart).reason == BudgetReason::capacity;
   }
-  const EdgeTrack& track = renditions_.get_join_track(session);
-  const ByteRate cost = context_.get_stripe_rate(track.id, peer) * data_stripe_count;
+  const ByteRate cost = get_join_cost(peer);
+  if (overtakes_.reservation_end_time && !session.is_rejoining()) {
+    const std::optional<PeerIndex> overdue_peer = find_oldest_player();
+    const bool has_free_stream = cost <= ledger.get_budget(Demand::join).rate;
+    if (overdue_peer == peer && has_free_stream) return true;
+    // Departures must add up to a whole stream, so no join may take their bandwidth earlier.
+    if (overdue_peer.value_or(peer) != peer &&
+        (!has_free_stream || now < *overtakes_.reservation_end_time)) {
+      return false;
+    }
+  }
   // A successor takes nothing from anyone, unless it needs the edge where the leaver did not. While
   // the reserve is short, others take a leaver's fog stripes at once, so every join seems
   // expensive.

@@ -23,8 +23,11 @@ class JoinQueue {
   void add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // Has no effect if the player does not wait.
   void remove_player(PeerIndex peer);
+  // Call before the admission of `peer`, which must still be in the queue.
+  void record_admission(TimePoint now, PeerIndex peer);
   // The first player for which there is room. No lower JoinPriority passes one that rejoins, unless
-  // no departure could make room for it.
+  // no departure could make room for it. A first join that too many later ones have overtaken is
+  // overdue, and is exempt from the restriction of its JoinClass.
   [[nodiscard]] std::optional<PeerIndex> find_next_player(TimePoint now) const;
   // A player waits at several edges, and one of them counts it.
   [[nodiscard]] std::size_t get_waiting_count() const;
@@ -47,10 +50,23 @@ class JoinQueue {
     std::set<PeerIndex> counted_peers;
   };
 
+  // The admissions that have overtaken find_oldest_player, since that was last admitted.
+  struct Overtakes {
+    int count = 0;
+    int peak_lease_count = 0;
+    // Set once the oldest player is overdue. No other first join is admitted before this time.
+    std::optional<TimePoint> reservation_end_time;
+  };
+
   void erase_entries(PeerIndex peer, const QueuePosition& position);
   // The first player of the class that the edge could serve if it had no other, or nullptr.
   [[nodiscard]] const WaitingQueue::value_type* find_first_admissible(
       std::size_t class_index) const;
+  // The earliest first join among the heads of the classes, without those that the edge's feeds or
+  // max_edge_only_fraction exclude.
+  [[nodiscard]] std::optional<PeerIndex> find_oldest_player() const;
+  // Of the whole stream that the player would be admitted to.
+  [[nodiscard]] ByteRate get_join_cost(PeerIndex peer) const;
   [[nodiscard]] bool has_room(TimePoint now, PeerIndex peer) const;
   [[nodiscard]] bool has_class_room(TimePoint now, JoinClass join_class, ByteRate cost,
                                     ByteRate free_rate) const;
@@ -62,6 +78,7 @@ class JoinQueue {
   const RenditionPlanner& renditions_;
   std::map<TrackId, TrackQueues> queues_;
   std::uint64_t queue_counter_ = 0;
+  Overtakes overtakes_;
   std::optional<JoinReferral> referral_;
 };
 

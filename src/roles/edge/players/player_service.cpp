@@ -419,6 +419,7 @@ void PlayerService::run_maintenance(TimePoint now) {
 
 void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   EdgeSession& session = sessions_.get_session(peer);
+  queue_.record_admission(now, peer);
   queue_.remove_player(peer);
   renditions_.admit_player(now, peer);
   session.state = SessionState::announced;
