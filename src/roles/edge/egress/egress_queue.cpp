@@ -9,6 +9,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr std::size_t max_feed_job_count = 1 << 20;
+constexpr Duration max_feed_wait = 450ms;  // Behind direct stripes that are about to expire.
 constexpr Duration min_time_slice = 2ms;
 constexpr Duration max_time_slice = 6ms;
 constexpr Duration max_hold_duration = 290ms;       // Players take a longer gap for a fault.
@@ -159,7 +160,9 @@ void EgressQueue::send_stripes(TimePoint now) {
   for (bool can_continue = true; can_continue;) {
     const std::optional<JobChoice> choice = choose_job(now);
     // Feeds can wait a moment, and an edge whose capacity is intact must not withdraw a grant.
-    const bool precedes_feeds = choice && choice->is_expiring && !has_lost_capacity_;
+    const bool precedes_feeds = choice && choice->is_expiring && !has_lost_capacity_ &&
+                                now - feed_wait_time_.value_or(now) < max_feed_wait;
+    if (precedes_feeds && !feed_jobs_.empty() && !feed_wait_time_) feed_wait_time_ = now;
     is_limited = (!precedes_feeds && !send_feeds(now)) ||
                  (choice && !(choice->delivery == Delivery::direct
                                   ? send_direct_job(now, *choice->queue)
@@ -274,6 +277,7 @@ bool EgressQueue::send_feeds(TimePoint now) {
     --state.feed_job_count;
   }
   feed_busy_time_ = infinite_future;
+  feed_wait_time_.reset();
   return true;
 }
 

@@ -168,6 +168,7 @@ class EgressQueue {
   bool has_lost_capacity_ = false;
   std::deque<FeedJob> feed_jobs_;               // Repairs come first, in ascending order.
   TimePoint feed_busy_time_ = infinite_future;  // Since then, feeds have taken all of the egress.
+  std::optional<TimePoint> feed_wait_time_;     // When direct stripes first overtook feed_jobs_.
   std::map<TrackId, TrackQueue> queues_;
   std::vector<PeerState> peers_;
   std::vector<StripeMask> direct_masks_;  // By PeerIndex: includes the peer's masks in all jobs.

@@ -266,5 +266,16 @@ TEST_F(DirectAllocatorTest, ExpiringStripesPrecedeABacklogOfFeedsWhileTheCapacit
   EXPECT_GT(context.queue.get_counters().direct_count, direct_count);
 }
 
+TEST_F(DirectAllocatorTest, ExpiringStripesDelayFeedsOnlyBriefly) {
+  accumulate_backlog(1800ms);
+  context.queue.add_feed(0, {{}, sequence}, Bytes(10), false);
+  for (const bool expects_feeds : {false, true}) {
+    context.paced_network.advance_time(now);
+    context.queue.send_stripes(now);
+    EXPECT_EQ(context.queue.get_counters().feed_count > 0, expects_feeds);
+    accumulate_backlog(500ms);
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::edge
