@@ -1,6 +1,6 @@
-# A repair storm can outlast its fault
+# A repair storm outlasted its fault
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** the simulator. After a fault of full edges, their backlog can stay near 1 s for 17 s or more, although feeds
 and grants fit. Starved viewers stay refused, and lowered ones are not restored. A pause of all edges alone leaves such a
@@ -9,7 +9,19 @@ backlog for 7 to 13 s.
 **Cause.** Players request a late direct stripe again, from two edges. Those requests are for the oldest chunks, so they
 precede the direct stripes, take all spare egress, and make the next stripes late too.
 
-**Fix.** None is in use. These are sums over 12 failing schedules and 6 pauses; the last three rows have a later base.
+**Fix.** Only the player can tell a duplicate from a loss. While its edge reports a backlog, it predicts from each source's pace
+which stripes of a due chunk will arrive before the deadline, and requests only the others as repairs. `DeadlineGuard` still asks
+two edges for everything, but as catch-up, which goes last and is no backlog. A repair now raises the priority of only the
+stripes that it names.
+
+After a pause of 1.3 s on a full ladder, the backlog is below 0.6 s after 7 s instead of 21 s. It drains at the edges' spare rate.
+After an outage of all players, that takes 6 s instead of 13 s. The faults' own skips are unchanged. Older players still cause the
+storm, and an older edge raises the priority of the whole chunk.
+
+Predicting also without a backlog at the edge gained nothing, and `edge-misses-chunks` missed its floor with it. Making all of the
+guard's requests catch-up caused 18% more skips in `fog-short-of-cpu`.
+
+**Failed attempts.** These are sums over 12 failing schedules and 6 pauses; the last three rows have a later base.
 A *likely duplicate* is a request for several stripes that is from another edge's player, or from a player with direct
 stripes and either covers those or exceeds a small repair.
 
@@ -38,4 +50,5 @@ Two designs outside the edge also only shorten the storm, and are not in use. Th
 | The same, and `DeadlineGuard` asks the second edge as catch-up while the first one answers | 154 | 13,219 |
 | The same with 10% | 157 | 12,932 |
 
-**Test.** `DirectAllocatorTest.OpenBugRequestsForLateDirectStripesDoNotDelayTheDirectStripes`, expected to fail.
+**Tests.** `test_repairs_do_not_sustain_the_backlog_of_a_pause` and
+`DirectAllocatorTest.RequestsForLateDirectStripesDoNotDelayTheDirectStripes`.

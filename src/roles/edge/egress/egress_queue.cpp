@@ -57,10 +57,10 @@ void EgressQueue::add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask,
   if (repair == repairs.end()) repair = repairs.insert(repair, PendingRepair{chunk_id});
   const PendingRepair before = *repair;
   repair->mask |= mask & ~get_queued_mask(peer, chunk_id);
-  repair->is_catch_up = delivery == Delivery::catch_up && (before.mask == 0 || before.is_catch_up);
+  if (delivery == Delivery::repair) repair->priority_mask |= mask & repair->mask;
   TrackQueue& queue = get_queue(chunk_id.track_id);
   queue.backlog_count += repair->get_backlog_count() - before.get_backlog_count();
-  if (repair->mask != 0 && (before.mask == 0 || before.is_catch_up != repair->is_catch_up)) {
+  if (repair->get_mask(delivery) != 0 && before.get_mask(delivery) == 0) {
     // A repair answered late is requested again, and then often sent twice.
     std::deque<PeerIndex>& peers = queue.get_repair_jobs(delivery)[chunk_id.sequence];
     peers.insert(delivery == Delivery::repair ? peers.begin() : peers.end(), peer);
@@ -92,7 +92,7 @@ void EgressQueue::cancel_repair(PeerIndex peer, ChunkId chunk_id) {
   for (PendingRepair& repair : get_peer_state(peer).repairs) {
     if (repair.id != chunk_id) continue;
     get_queue(repair.id.track_id).backlog_count -= repair.get_backlog_count();
-    repair.mask = 0;
+    repair.mask = repair.priority_mask = 0;
   }
 }
 
@@ -340,16 +340,17 @@ bool EgressQueue::send_repair_job(TrackQueue& queue, Delivery delivery) {
   for (; !peers.empty(); peers.pop_front()) {
     std::vector<PendingRepair>& repairs = peers_[peers.front()].repairs;
     const auto repair = std::ranges::find(repairs, chunk_id, &PendingRepair::id);
-    if (repair == repairs.end() || repair->is_catch_up != is_catch_up) continue;
+    if (repair == repairs.end()) continue;
     if (!start_destination()) return false;
-    StripeMask& mask = repair->mask;
+    const StripeMask mask = repair->get_mask(delivery);
     const StripeMask done_mask =
         chunk == nullptr || mask == 0 ? mask : send_run(peers.front(), *chunk, {0, true, mask});
     counter += count_stripes(done_mask);
     if (!is_catch_up) queue.backlog_count -= count_stripes(done_mask);
-    mask &= ~done_mask;
-    if (mask != 0) return false;
-    repairs.erase(repair);
+    repair->mask &= ~done_mask;
+    repair->priority_mask &= ~done_mask;
+    if (done_mask != mask) return false;
+    if (repair->mask == 0) repairs.erase(repair);
   }
   jobs.erase(jobs.begin());
   return true;

@@ -39,8 +39,8 @@ class EgressQueue {
               const ChannelServer& server, TrackSet& tracks);
 
   void add_feed(PeerIndex peer, ChunkId chunk_id, ByteView stripe_indices, bool is_repair);
-  // Ignores the stripes that are already queued for `peer`. A chunk's direct stripes must be added
-  // before its repairs.
+  // Queues no stripe twice for `peer`, but a repair raises the priority of catch-up stripes in
+  // `mask`. A chunk's direct stripes must be added before its repairs.
   void add_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask, Delivery delivery);
   // Adds a part of a chunk's direct stripes for a slow line. They are never held back.
   void add_paced_stripes(PeerIndex peer, ChunkId chunk_id, StripeMask mask);
@@ -83,11 +83,12 @@ class EgressQueue {
   struct PendingRepair {
     ChunkId id;
     StripeMask mask = 0;
-    bool is_catch_up = false;
+    StripeMask priority_mask = 0;  // The part of `mask` that is not catch-up.
 
-    [[nodiscard]] std::size_t get_backlog_count() const {
-      return is_catch_up ? 0 : count_stripes(mask);
+    [[nodiscard]] StripeMask get_mask(Delivery delivery) const {
+      return delivery == Delivery::catch_up ? mask & ~priority_mask : priority_mask;
     }
+    [[nodiscard]] std::size_t get_backlog_count() const { return count_stripes(priority_mask); }
   };
   struct PeerState {
     std::uint32_t generation = 0;

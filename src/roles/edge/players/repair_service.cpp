@@ -77,13 +77,13 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
     if ((requested_mask & all_data_stripes_mask) == 0) continue;
     const StripeMask mask = requested_mask & all_data_stripes_mask &
                             ~context.queue.get_queued_mask(peer, {track->id, sequence});
-    if (mask == 0) {
-      // Stripes that were queued as catch-up take the priority of the repeated request.
-      if (!request.is_catch_up && has_queue_room(context, session, requested_mask)) {
-        context.queue.add_stripes(peer, {track->id, sequence}, 0, Delivery::repair);
-      }
-      continue;
+    // Stripes that were queued as catch-up take the priority of the repeated request.
+    if (const StripeMask repeated_mask = requested_mask & all_data_stripes_mask & ~mask;
+        repeated_mask != 0 && !request.is_catch_up &&
+        has_queue_room(context, session, requested_mask)) {
+      context.queue.add_stripes(peer, {track->id, sequence}, repeated_mask, Delivery::repair);
     }
+    if (mask == 0) continue;
     const StoredChunk* chunk =
         sequence <= last_sequence ? track->store.find_chunk(sequence) : nullptr;
     const std::uint32_t stripe_count = count_stripes(mask);

@@ -143,6 +143,8 @@ struct PendingChunk {
   std::uint32_t attempt_count = 0;  // Requests to edges that timed out.
   std::vector<FogRequest> fog_requests;
   bool was_refused = false;
+  // It is due, and RepairScheduler expects stripes from its sources' backlogs before the deadline.
+  bool has_scheduled_stripes = false;
   SkipEvidence evidence = SkipEvidence::unseen;
 
   // A burst makes max_origin_time too early, so it counts only after an outage.
@@ -164,6 +166,10 @@ struct PendingChunk {
   }
   void add_request(TimePoint now, std::size_t edge_index, StripeMask mask, Duration timeout) {
     repairs.push_back({.edge_index = edge_index, .mask = mask, .expiry_time = now + timeout});
+    add_backup_request(now, edge_index, mask);
+  }
+  // For a request whose answer RepairScheduler must not wait for.
+  void add_backup_request(TimePoint now, std::size_t edge_index, StripeMask mask) {
     EdgeRequest& total = edge_requests.at(edge_index);
     if ((mask & ~total.mask) != 0) total = {total.mask | mask, now};
   }

@@ -341,7 +341,7 @@ void FogSources::mark_corrupt(TimePoint now, std::uint64_t node_id) {
   update_supply(now);
 }
 
-void FogSources::add_expected(TimePoint now, ChunkRepair& repair) const {
+void FogSources::add_expected(TimePoint now, ChunkRepair& repair, TimePoint deadline) const {
   auto& [sequence, chunk, chunk_interval, is_urgent, expected] = repair;
   for (const FogSource& source : sources_) {
     const bool is_expected =
@@ -352,7 +352,10 @@ void FogSources::add_expected(TimePoint now, ChunkRepair& repair) const {
             : source.state == SourceState::connecting && !source.is_trial &&
                   chunk.max_origin_time > source.state_time &&
                   now - source.state_time < connect_interval_;
-    if (is_expected) expected.set(source.grant.ticket.stripe_index);
+    const TimePoint turn_time = source.state == SourceState::live
+                                    ? source.tracker.get_turn_time(sequence, chunk_interval)
+                                    : infinite_future;
+    if (is_expected && turn_time <= deadline) expected.set(source.grant.ticket.stripe_index);
   }
 }
 

@@ -48,8 +48,9 @@ class FogSources {
   }
   void mark_corrupt(TimePoint now, std::uint64_t node_id);
 
-  // Adds the stripes that are probably still on their way to `repair.expected`.
-  void add_expected(TimePoint now, ChunkRepair& repair) const;
+  // Adds the stripes that are probably still on their way to `repair.expected`, except those whose
+  // turn in their node's backlog is after `deadline`.
+  void add_expected(TimePoint now, ChunkRepair& repair, TimePoint deadline = infinite_future) const;
   void request_retransmissions(TimePoint now, ChunkRepair& repair) {
     plan_retransmissions(now, sources_, repair, retransmit_batch_);
   }

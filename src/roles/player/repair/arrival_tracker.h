@@ -42,6 +42,10 @@ class ArrivalTracker {
                ? StripeState::late
                : StripeState::expected;
   }
+  // When a source with a backlog reaches `sequence`.
+  [[nodiscard]] TimePoint get_turn_time(SequenceNumber sequence, Duration chunk_interval) const {
+    return pace_time_ + get_distance(sequence) * chunk_interval;
+  }
   [[nodiscard]] Duration get_lag_bound(Duration chunk_interval) const {
     return std::min(usual_lag_, 2 * chunk_interval) + get_margin(chunk_interval);
   }
@@ -70,9 +74,6 @@ class ArrivalTracker {
     const auto distance = static_cast<std::int64_t>(
         std::min(previous_.sequence.value - sequence.value - 1, max_counted_gap));
     return previous_.time - distance * chunk_interval;
-  }
-  [[nodiscard]] TimePoint get_turn_time(SequenceNumber sequence, Duration chunk_interval) const {
-    return pace_time_ + get_distance(sequence) * chunk_interval;
   }
   [[nodiscard]] Duration get_margin(Duration chunk_interval) const {
     const Duration error = max_error_.value_or(2 * chunk_interval + 40ms);

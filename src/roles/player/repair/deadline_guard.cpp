@@ -127,9 +127,14 @@ void DeadlineGuard::guard_chunk(TimePoint now, SequenceNumber sequence, PendingC
     const StripeMask mask = choose_due_stripes(received, evidence, index);
     if (mask == 0) continue;
     evidence[index].requested_mask |= mask;
-    chunk.add_request(now, index, mask, edges_[index].get_retry_timeout());
+    if (chunk.has_scheduled_stripes) {
+      chunk.add_backup_request(now, index, mask);
+    } else {
+      chunk.add_request(now, index, mask, edges_[index].get_retry_timeout());
+    }
     // In a shortage, the chunks of a track that the player has left must delay nobody.
-    const bool is_catch_up = chunk.is_backlog || (!is_current_ && client_.is_refused(now));
+    const bool is_catch_up = chunk.is_backlog || chunk.has_scheduled_stripes ||
+                             (!is_current_ && client_.is_refused(now));
     batch_.push_back({index, is_catch_up, {sequence, mask}});
   }
   chunk.evidence = evaluate_evidence(received, evidence);

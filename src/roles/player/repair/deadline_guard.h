@@ -28,8 +28,8 @@ struct EdgeEvidence {
 // later request might miss the earliest deadline that the chunk can have.
 //
 // The guard reads only facts: bounds on deadlines, received stripes, requests, grants and refusals.
-// It reads no prediction of which stripes will arrive, so an error in RepairScheduler can cost
-// bytes or delay, but cannot break the promise.
+// A prediction of which stripes will arrive sets only a request's priority, so an error in
+// RepairScheduler can cost bytes or delay, but cannot break the promise.
 class DeadlineGuard {
  public:
   // The references must outlive *this.

@@ -70,6 +70,7 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   if (!is_urgent && has_sources_) fog_.add_expected(now, chunk_repair);
   for (std::size_t index = 0; index < edges_.size(); ++index)
     expected |= get_expected_mask(now, index, sequence, chunk, is_urgent);
+  chunk.has_scheduled_stripes = is_urgent && add_scheduled_stripes(now, chunk_repair);
   if (expected.count() < data_stripe_count && has_sources_ && settings_.repair_from_fog &&
       !limits_.window_size && !chunk.was_corrupt()) {
     fog_.request_retransmissions(now, chunk_repair);
@@ -100,6 +101,23 @@ void RepairScheduler::request_missing(TimePoint now, SequenceNumber sequence, Pe
   if (!edge_index) return;
 
   request_stripes(now, sequence, chunk, expected, *edge_index, has_low_priority);
+}
+
+// An edge with a backlog would duplicate them with the egress that could drain it.
+bool RepairScheduler::add_scheduled_stripes(TimePoint now, ChunkRepair& repair) const {
+  if (!has_sources_ || repair.chunk.was_corrupt() || edges_.get_current().queue_delay == 0us)
+    return false;
+  const TimePoint deadline =
+      now + stream_.get_deadlines().estimate_slack(now, repair.chunk.get_timing(repair.sequence));
+  ChunkRepair prediction = repair;
+  fog_.add_expected(now, prediction, deadline);
+  for (std::size_t index = 0; index < edges_.size(); ++index) {
+    if (edges_[index].tracker.get_turn_time(repair.sequence, repair.chunk_interval) <= deadline)
+      prediction.expected |= get_expected_mask(now, index, repair.sequence, repair.chunk, false);
+  }
+  if (prediction.expected == repair.expected) return false;
+  repair.expected = prediction.expected;
+  return true;
 }
 
 bool RepairScheduler::is_catch_up(TimePoint now, SequenceNumber sequence,

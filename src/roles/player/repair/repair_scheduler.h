@@ -26,7 +26,7 @@ class RepairScheduler {
 
  private:
   void schedule_chunk(TimePoint now, SequenceNumber sequence, PendingChunk& chunk);
-  // `is_urgent`: the chunk is due, so only a requested stripe counts as in flight.
+  // `is_urgent`: the chunk is due, so only requested and scheduled stripes count as in flight.
   void request_missing(TimePoint now, SequenceNumber sequence, PendingChunk& chunk, bool is_urgent);
   [[nodiscard]] bool is_catch_up(TimePoint now, SequenceNumber sequence,
                                  const PendingChunk& chunk) const;
@@ -34,6 +34,9 @@ class RepairScheduler {
   [[nodiscard]] StripeMask get_expected_mask(TimePoint now, std::size_t edge_index,
                                              SequenceNumber sequence, const PendingChunk& chunk,
                                              bool is_urgent) const;
+  // Adds the stripes of a due chunk that will leave their sources' backlogs before the deadline.
+  // Returns false if there is none.
+  bool add_scheduled_stripes(TimePoint now, ChunkRepair& repair) const;
   void remove_timed_out(TimePoint now, PendingChunk& chunk);
   // Asks for the stripes that `expected` lacks.
   void request_stripes(TimePoint now, SequenceNumber sequence, PendingChunk& chunk,

@@ -1,6 +1,5 @@
 #include "roles/edge/players/direct_allocator.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "edge_fixture.h"
@@ -105,7 +104,7 @@ TEST_F(DirectAllocatorTest, RepairsOvertakeDirectStripesOnlyUntilThoseAreAboutTo
 }
 
 // Expected to fail: journal/bugs/repairs-delay-direct-stripes.md
-TEST_F(DirectAllocatorTest, OpenBugRequestsForLateDirectStripesDoNotDelayTheDirectStripes) {
+TEST_F(DirectAllocatorTest, RequestsForLateDirectStripesDoNotDelayTheDirectStripes) {
   const EgressCounters& counters = context.queue.get_counters();
   sessions.get_session(0).is_home = true;
   accumulate_backlog(1s);
@@ -114,17 +113,25 @@ TEST_F(DirectAllocatorTest, OpenBugRequestsForLateDirectStripesDoNotDelayTheDire
   const SequenceNumber oldest = context.tracks.add_track({}).store.get_chunks().begin()->first;
   ASSERT_EQ(context.queue.get_queued_mask(0, {{}, oldest}), 0);
   int call_count = 0;
-  const auto request_repair = [&](std::uint32_t stripe_count) {
-    handle_repair_request(context, sessions, now, 0,
-                          {.requests = {{oldest, make_mask(stripe_count)}}});
+  const auto request_repair = [&](std::uint32_t stripe_count, bool is_catch_up) {
+    handle_repair_request(
+        context, sessions, now, 0,
+        {.requests = {{oldest, make_mask(stripe_count)}}, .is_catch_up = is_catch_up});
+  };
+  const auto send_stripes = [&] {
     context.paced_network.advance_time(TimePoint{1s} + 1ms * ++call_count);
     context.queue.send_stripes(now);
   };
-  request_repair(small_repair_count);
+  // A player requests the whole chunk as catch-up, and only the lost stripes as a repair.
+  request_repair(data_stripe_count, /*is_catch_up=*/true);
+  request_repair(small_repair_count, /*is_catch_up=*/false);
+  send_stripes();
   EXPECT_EQ(counters.repair_count, small_repair_count);
   const std::uint64_t direct_count = counters.direct_count;
-  request_repair(data_stripe_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counters.direct_count, direct_count), "direct_count");
+  send_stripes();
+  EXPECT_GT(counters.direct_count, direct_count);
+  EXPECT_EQ(counters.repair_count, small_repair_count);
+  EXPECT_EQ(counters.catch_up_count, 0);
 }
 
 TEST_F(DirectAllocatorTest, GrantsReleasedSlotsAndEndsTheRefusal) {
