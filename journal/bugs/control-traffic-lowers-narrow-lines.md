@@ -20,6 +20,26 @@ but caused more skips. With this fix and those of the link estimator, four sites
 instead of 19. Sixteen sites were not run again.
 
 We reverted it. On the merged code, the test's cluster admitted only 59 to 94 of its 100 viewers in four seeds, and all of them
-without the change. Why the joins stopped was not traced.
+without the change. The whole streams and their repairs had filled its small edges to over 90% while a quarter of the
+viewers skipped, so the rule for overload was right to stop the joins.
+
+**Second attempt.** Traces show three more causes, on lines that queue 1 s. The estimator sends its test bursts into a full
+queue. Its measured queue expires after 0.7 s, before the next status can pass that queue, so edges then accept requests that
+they should refuse. And two edges answer the same due chunk at once. These are sums over six seeds of 40 such viewers, on ample edges:
+
+| Change | Skips | `rendition_lowered` | `join_overtook_lowered_player` | `no_second_edge_asked` |
+|---|---|---|---|---|
+| None | 2,607 | 20 | 5 | 39 |
+| Fewer polls | 2,542 | 21 | 2 | 39 |
+| Those three causes removed too | 1,549 | 91 | 5 | 43 |
+| Also no fog nodes | 932 | 8 | 0 | 45 |
+| Also no lower estimate while the peak rate is unchanged | 1,111 | 0 | 0 | 40 |
+
+None is in use. Without fog nodes, the test's cluster still admits only about 75 viewers; with them only on lines that have 100 kbps
+to spare, and rarer test bursts, 96. The traced cases of `no_second_edge_asked` are in the join: a browser's handshake with the
+second edge waits behind the first packet train. Keeping that channel open afterwards changed nothing.
+
+Without any of this, four sites of 1,000 players of `national-match-day.toml` admit all with a wait p99 of 1.3 s, and break
+`no_second_edge_asked` 10 times, `decodable_chunk_skipped` 7 times and `join_overtook_lowered_player` twice.
 
 **Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail.
