@@ -4,10 +4,19 @@ Status: open. Area: Ingest and players.
 
 **Found by** the simulator: `session_ended` after 12.1 s of faults, in 1 of 500 severe schedules.
 
-**Cause.** Traced only in part. A browser with 30% loss and a round trip of 400 ms is paused for 12 s, and needs 3 s more to
-reconnect. It then receives packets from an edge for 2 s, but no status, and only a status extends the lease. All edges then crash for 5 s.
-We do not know whether an update reached the edge in those 2 s.
+**Cause.** The trace suggests that the checker is wrong, and that the absence does exceed the grace period. No edge answers an
+update of the browser (30% loss, a round trip of 400 ms) from 8.0 s to 33.5 s:
 
-**Fix.** None. Counting other packets as contact could let the lease outlast the edge's reservation, which only an update renews.
+| Time | Event |
+|---|---|
+| 8.2 to 20.2 s | The browser is paused. Both edges restart, and lose its DTLS keys |
+| 20.2 to 24.1 s | It sends updates on the old connections, which the edges cannot decrypt, and opens new ones |
+| 24.6 s | The one channel packet that it receives outside a handshake is a reset |
+| 25.5 to 30.5 s | All edges are down, before a handshake has survived the loss |
+
+`balance_requests` counts the updates on the old connections as ignored by the edge, which splits the absence in two.
+
+**Fix.** None. The lease must end, since no edge holds a reservation for that long. The checker would have to count a
+browser's packets on a connection that a crash has ended as lost, and still detect a browser that never reconnects. It is unchanged.
 
 **Test.** `scenarios/known-bugs/random-9700537.toml` is expected to fail.
