@@ -10,5 +10,8 @@ send the backlog in the remaining half second.
 
 **Fix.** None beyond [the earlier attempts](../short-outages.md). K20's run on an overloaded host was not repeated.
 
+The fix of [the repair storm](repairs-delay-direct-stripes.md) does not help: its first version had 1,731 skips in six seeds instead
+of 1,795.
+
 **Test.** `scenarios/known-bugs/transient-full-ladder-outage.toml` is expected to fail. `transient-fog-cpu-limit.toml` passes
 and is in `scenarios/random/`, but no change was aimed at it.
