@@ -102,6 +102,40 @@ def test_only_the_first_deployment_records_its_site_list_version(deployment):
         deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-cluster.toml")
 
 
+def test_installed_files_are_readable_with_a_strict_umask(deployment):
+    previous_umask = os.umask(0o077)
+    try:
+        deployment.deploy_machines()
+    finally:
+        os.umask(previous_umask)
+    paths = deployment.directory.glob("etc/*/fogrelay/*.toml")
+    assert {path.stat().st_mode & 0o777 for path in paths} == {0o644}
+
+
+def test_restored_keys_are_no_first_deployment(deployment, tmp_path):
+    deployment.deploy_machines()
+    backup = (deployment.cluster / "keys").rename(tmp_path / "backup")
+    shutil.rmtree(deployment.cluster)
+    shutil.rmtree(deployment.directory / "etc" / ORIGIN_IPS[0])
+    deployment.run_configure()
+    shutil.rmtree(deployment.cluster / "keys")
+    backup.rename(deployment.cluster / "keys")
+    (deployment.cluster / "cluster.toml").unlink()
+    deployment.deploy_machines()
+    with pytest.raises(FileNotFoundError):
+        deployment.read_file(ORIGIN_IPS[0], "fogrelay/first-cluster.toml")
+
+
+def test_early_copy_with_a_moved_origin_is_no_first_deployment(deployment, tmp_path):
+    deployment.run_configure()
+    backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
+    deployment.run_script()
+    deployment.cluster = backup
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
+    with pytest.raises(FileNotFoundError):
+        deployment.read_file(ORIGIN_IPS[1], "fogrelay/first-cluster.toml")
+
+
 def test_other_keys_never_replace_those_of_the_machines(deployment):
     deployment.deploy_machines()
     secret = deployment.read_file(SITE_IPS[0], "fogrelay/keys/cluster_secret")

@@ -104,8 +104,8 @@ class DeploymentWriter {
     if (fs::exists(cluster_path_)) check_keys();
     write_scripts();
     if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
-    if (!had_keys) write_plain_file(directory_ / undeployed_file_name, "");
     write_keys();
+    update_undeployed_file(had_keys);
     write_cluster_file(had_keys);
     clear_machines();
     for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
@@ -191,6 +191,20 @@ class DeploymentWriter {
     add_missing_file(control_secret_file_name,
                      config::format_key(admin::derive_control_secret(secret)) + '\n');
     add_missing_file(admin::operators_file_name, "");
+  }
+
+  // The file holds only for its keys and origins. Other keys are restored ones, and other origins
+  // may replace those that a copy of this directory has deployed.
+  void update_undeployed_file(bool had_keys) const {
+    constexpr std::size_t max_file_size = 1 << 16;
+    const fs::path path = directory_ / undeployed_file_name;
+    std::string text = config::format_public_keys(derive_public_keys(key_directory_));
+    for (const Machine& origin : deployment_.origins) text += format_admin_ip(origin) + '\n';
+    if (!had_keys) {
+      write_plain_file(path, text);
+    } else if (fs::exists(path) && posix::read_text_file(path, max_file_size) != text) {
+      fs::remove(path);
+    }
   }
 
   void write_cluster_file(bool had_keys) {
