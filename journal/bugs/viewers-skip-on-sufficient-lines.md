@@ -15,7 +15,9 @@ an edge tick of 5 ms in place of 25 ms, and five send calls in place of one for 
 needs a test that tells a short queue from a policer within the join, and a paced queue for all of that viewer's stripes.
 
 [The fix for throttled UDP](throttled-udp-causes-skips.md) covers limits up to half of the stream's rate, and six of the
-eight cases above.
+eight cases above. With real players at half of the rate, a model tester still saw skips: up to about 50 at RTTs from 150 ms,
+up to 223 with a bucket of 390 kB, and 254 to 615 with 2% loss on the line. In the last case, one retransmission probably fails
+`TcpLossProbe`, which is repeated only after 15 s: see `OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp`.
 
 **Test.** `OpenPlayerBugTest.DistantViewerWithAShortQueueSkipsNothing` and `OpenBugLimitAboveHalfTheStreamRateCausesNoSkip`
 are expected to fail. So is `OpenBugTwoViewersShareOneLineAtOtherJoinTimes`: with two viewers on one line, 1 of the 16 original

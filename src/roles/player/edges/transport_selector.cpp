@@ -29,6 +29,7 @@ constexpr std::size_t full_stripe_tolerance = 16;
 
 constexpr Duration loss_evidence_lifetime = 1s;  // Longer than the interval between trains.
 constexpr Duration tcp_test_duration = 4s;
+constexpr int tcp_recovery_round_trip_count = 16;     // Handshakes, slow start and UDP's backlog.
 constexpr Duration min_unimpaired_duration = 1500ms;  // At the end of a successful test.
 constexpr Duration udp_retest_duration = 10s;
 constexpr Duration min_test_backoff = 15s;
@@ -261,7 +262,8 @@ bool TransportSelector::start_tcp_test(TimePoint now, const LinkEstimator& link)
   const bool is_repeated = now - next_test_time_ < max_test_backoff;
   test_backoff_ = is_repeated ? std::clamp(2 * test_backoff_, min_test_backoff, max_test_backoff)
                               : min_test_backoff;
-  test_end_time_ = now + tcp_test_duration;
+  const Duration rtt = timeline_.get_stream().get_min_rtt();
+  test_end_time_ = now + std::max(tcp_test_duration, tcp_recovery_round_trip_count * rtt);
   next_test_time_ = *test_end_time_ + test_backoff_;
   retest_end_time_.reset();
   return true;
@@ -272,12 +274,12 @@ bool TransportSelector::should_leave_tcp(TimePoint now) {
   if (fault_ == UdpFault::throttled) {
     if (client_.get_planner().is_starved()) return true;  // Fog nodes need UDP.
     if (test_end_time_ && now >= *test_end_time_) {
-      if (now - impairment_time_ < min_unimpaired_duration ||
-          now - play_time_ > get_stall_timeout()) {
+      if (impairment_time_ >= *test_end_time_ || now - play_time_ > get_stall_timeout()) {
         next_test_time_ = now + max_test_backoff;
         return true;
       }
-      test_end_time_.reset();
+      // After the handshakes and slow start of a long path, playback may only just have recovered.
+      if (now - impairment_time_ >= min_unimpaired_duration) test_end_time_.reset();
     }
     if (now < next_test_time_ && !is_tcp_silent) return false;
   }

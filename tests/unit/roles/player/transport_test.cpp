@@ -215,6 +215,45 @@ TEST(ThrottledUdpTest, ViewerChangesToTcpWithoutASkip) {
   }
 }
 
+TEST(ThrottledUdpTest, DistantViewerStaysOnTcpAfterItsFirstSkips) {
+  for (const Duration access_delay : {100ms, 130ms, 160ms}) {
+    SmallCluster cluster{{}, 50, 0};
+    TestNode& player = cluster.add_player();
+    player.access_delay = access_delay;
+    cluster.run_for(8s);
+    TokenBucket policer{Bitrate::from_mbps(2).get_bytes_per_second(), 64'000};
+    std::optional<TimePoint> first_stripe_time;
+    player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+      const TimePoint now = cluster.get_time();
+      if (source.transport == Transport::udp)
+        return policer.try_consume_tokens(now, static_cast<double>(datagram.size()));
+      if (!is_stripe_packet(datagram)) return true;
+      // The cluster's TCP has no slow start, which takes about four round trips.
+      if (!first_stripe_time) first_stripe_time = now;
+      return now - *first_stripe_time > 8 * access_delay;
+    };
+    cluster.run_for(12s);
+    const int skipped_count = player.skipped_count;
+    cluster.run_for(8s);
+    EXPECT_EQ(player.skipped_count, skipped_count) << access_delay / 1ms << " ms";
+    EXPECT_TRUE(player.notices.contains(PlayerNotice::tcp_fallback));
+  }
+}
+
+// journal/bugs/viewers-skip-on-sufficient-lines.md
+TEST_F(TransportTest, OpenBugOneRetransmittedProbeDoesNotKeepAViewerOnThrottledUdp) {
+  TokenBucket policer{Bitrate::from_mbps(2).get_bytes_per_second(), 16'000};
+  int reply_count = 0;
+  player.filter_datagram = [&](const Address& source, const Bytes& datagram) {
+    if (source.transport == Transport::udp)
+      return policer.try_consume_tokens(cluster.get_time(), static_cast<double>(datagram.size()));
+    // TcpLossProbe gives the same result for a missing reply as for a retransmitted one.
+    return !has_packet_type(datagram, PacketType::path_probe_reply) || ++reply_count != 10;
+  };
+  cluster.run_for(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(player.skipped_count, 0), "skipped_count");
+}
+
 // journal/bugs/viewers-skip-on-sufficient-lines.md
 TEST(ThrottledUdpTest, OpenBugLimitAboveHalfTheStreamRateCausesNoSkip) {
   int skipped_count = 0;
