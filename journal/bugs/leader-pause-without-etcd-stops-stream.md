@@ -13,7 +13,7 @@ the same as an election whose result arrives late. Earlier releases may propose 
 
 Continuing the old epoch would publish a chunk after its deadline, and `TrackLog` relies on the resignation.
 
-**Cost and limit.** Elections that are under 8 s apart put the epoch ahead of the wall clock, which matters only if all origins, etcd and all edges
-then lose their state. The eighth resignation since the last election, or a restart of the leader, still needs etcd.
+**Cost and limit.** Elections that were under 8 s apart put the epoch [ahead of the wall clock](reserved-epochs-outrun-the-clock.md), and now
+reserve none. The eighth resignation since the last election, or a restart of the leader, still needs etcd.
 
 **Tests.** `ReservedEpochTest`.

@@ -114,6 +114,7 @@ struct OriginStatus {
   std::uint64_t ended_range_mask = 0;
   // This origin proposes none of the epochs that an election reserves for its winner.
   bool omits_reserved_epochs = false;
+  bool has_free_successors = false;  // The winner of `epoch` is known to have reserved none.
 };
 
 // Client to origin: asks for data stripes of one chunk.

@@ -32,11 +32,6 @@ bool can_acknowledge(const OriginLink& peer) {
   return peer.status.role != OriginRole::recovering || peer.status.epoch != 0;
 }
 
-// A lone origin's election cannot fail, and its epochs must not be ahead of the wall clock.
-std::uint32_t get_reserved_count(const std::vector<OriginLink>& peers) {
-  return peers.empty() ? 0 : reserved_epoch_count;
-}
-
 Duration get_longest_round_trip(const std::vector<OriginLink>& peers) {
   Duration round_trip_time{};
   for (const OriginLink& peer : peers) {
@@ -68,6 +63,7 @@ void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
   }
   epoch_ = epoch;
   remaining_epoch_count_ = 0;
+  has_free_successors_ = false;
   leader_link_index_.reset();
   leader_contact_time_ = now;
   campaign_cause_time_.reset();
@@ -81,7 +77,9 @@ void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
   } else {
     reserving_link_indices_.erase(link_index);
   }
+  has_free_successors_ |= status.epoch == epoch_ && status.has_free_successors;
   if (status.epoch == epoch_ && status.role >= OriginRole::candidate) {
+    has_free_successors_ |= !status.omits_reserved_epochs;
     leader_link_index_ = link_index;
     leader_contact_time_ = now;
   } else if (leader_link_index_ == link_index) {  // It has resigned or restarted.
@@ -141,7 +139,8 @@ OriginStatus Leadership::get_status(TimePoint now) const {
           .is_storage_healthy = health_.is_storage_healthy,
           .has_failed_recently = now - failure_time_ < failure_memory,
           .is_current = role_ != OriginRole::recovering && health_.has_caught_up && has_quorum(now),
-          .isolation_duration = get_isolation_duration(now)};
+          .isolation_duration = get_isolation_duration(now),
+          .has_free_successors = has_free_successors_};
 }
 
 bool Leadership::has_leader(TimePoint now) const {
@@ -266,9 +265,12 @@ void Leadership::consider_campaign(TimePoint now) {
   // Following the wall clock keeps epochs rising when a cluster changes between one origin and
   // three, and when etcd loses its data.
   const std::uint32_t wall_epoch = to_wall_epoch(config_.get_wall_time(now));
+  // A lone origin's election cannot fail, and its epochs must not be ahead of the wall clock.
+  const std::uint32_t reserved_count = peers_.empty() ? 0 : reserved_epoch_count;
+  const std::uint32_t free_epoch = epoch_ + (has_free_successors_ ? 0 : reserved_count) + 1;
+  proposed_reserved_count_ = wall_epoch > epoch_ + reserved_count ? reserved_count : 0;
   election_.start_campaign(
-      now, {.known_epoch = epoch_,
-            .proposed_epoch = std::max(epoch_ + get_reserved_count(peers_) + 1, wall_epoch)});
+      now, {.known_epoch = epoch_, .proposed_epoch = std::max(free_epoch, wall_epoch)});
 }
 
 void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& result) {
@@ -289,7 +291,9 @@ void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& res
   // Another origin can learn of this campaign's epoch from the election, and report it first.
   const bool is_elected = result.is_elected && result.epoch >= epoch_;
   observe_epoch(now, result.epoch);
-  if (is_elected) start_candidacy(now, result.epoch, get_reserved_count(peers_));
+  if (!is_elected) return;
+  start_candidacy(now, result.epoch, proposed_reserved_count_);
+  has_free_successors_ = proposed_reserved_count_ == 0;
 }
 
 void Leadership::start_candidacy(TimePoint now, std::uint32_t epoch,

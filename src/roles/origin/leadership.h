@@ -13,8 +13,8 @@ namespace fogrelay::origin {
 
 // Of the polls between origins.
 inline constexpr Duration peer_poll_interval = 50ms;
-// The winner of an epoch also owns this many of its successors, which need no election. Elections
-// that are fewer seconds apart put the epochs ahead of the wall clock.
+// The winner of an epoch also owns this many of its successors, which need no election, if the wall
+// clock is more seconds past the previous epoch. Otherwise epochs would outrun the clock.
 inline constexpr std::uint32_t reserved_epoch_count = 7;
 
 struct LocalHealth {
@@ -82,6 +82,8 @@ class Leadership {
   std::uint32_t epoch_ = 0;
   std::uint32_t remaining_epoch_count_ = 0;       // Successors of epoch_ that this process owns.
   std::set<std::size_t> reserving_link_indices_;  // See OriginStatus::omits_reserved_epochs.
+  bool has_free_successors_ = false;              // As in OriginStatus.
+  std::uint32_t proposed_reserved_count_ = 0;     // Of the current campaign.
   bool has_recovered_fence_ = false;
   bool has_empty_register_ = false;
   bool is_campaigning_ = false;

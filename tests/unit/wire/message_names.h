@@ -120,7 +120,8 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
                        timeline, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
-                       previous_commitment_age, ended_range_mask, omits_reserved_epochs))
+                       previous_commitment_age, ended_range_mask, omits_reserved_epochs,
+                       has_free_successors))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

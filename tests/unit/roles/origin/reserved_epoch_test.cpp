@@ -1,4 +1,5 @@
 // An election also gives its winner the next epochs, with which it resumes while etcd is down.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/leadership.h"
@@ -12,8 +13,19 @@ class ReservedEpochTest : public testing::Test {
   void SetUp() override {
     cluster_.run_for(4s);
     ASSERT_EQ(cluster_.get_leader_index(), 0U);
+    set_etcd_reachable(false);
+  }
+
+  void set_etcd_reachable(bool is_reachable) {
     for (const std::size_t index : {0, 1, 2})
-      cluster_.get_host(index).election.set_reachable(false);
+      cluster_.get_host(index).election.set_reachable(is_reachable);
+  }
+
+  // Statuses pass, so each election succeeds, and its winner resigns.
+  void drop_stripes(Duration duration) {
+    for (const std::size_t index : {0, 1, 2}) cluster_.get_host(index).stripe_limit.emplace(0, 0);
+    cluster_.run_for(duration);
+    for (const std::size_t index : {0, 1, 2}) cluster_.get_host(index).stripe_limit.reset();
   }
 
   void pause_leader() {
@@ -71,6 +83,34 @@ TEST_F(ReservedEpochTest, LeaderNeedsEtcdAfterItsLastReservedEpoch) {
   leader_.election.set_reachable(true);
   cluster_.run_for(5s);
   expect_live_stream();
+}
+
+// Origins that replace these, with a new etcd, would take their epoch from the wall clock.
+TEST_F(ReservedEpochTest, RepeatedElectionsStayNearTheWallClock) {
+  const double epoch = leader_.get_metric("origin_epoch");
+  set_etcd_reachable(true);
+  drop_stripes(60s);
+  EXPECT_NEAR(leader_.get_metric("origin_epoch"), epoch + 64, reserved_epoch_count);
+  cluster_.run_for(5s);
+  expect_live_stream();
+}
+
+// An earlier release would propose the successor of that epoch.
+TEST_F(ReservedEpochTest, EpochAheadOfTheWallClockReservesNoSuccessor) {
+  set_etcd_reachable(true);
+  cluster_.etcd.epoch += 1000;
+  pause_leader();
+  const double epoch = leader_.get_metric("origin_epoch");
+  set_etcd_reachable(false);
+  drop_stripes(5s);
+  EXPECT_EQ(leader_.get_metric("origin_epoch"), epoch);
+}
+
+// journal/bugs/leader-without-reserved-epoch-needs-etcd.md
+TEST_F(ReservedEpochTest, OpenBugLeaderResumesWithoutEtcdAfterALongReplicationFault) {
+  drop_stripes(40s);
+  cluster_.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leader_.origin->is_active()), "is_active");
 }
 
 }  // namespace
