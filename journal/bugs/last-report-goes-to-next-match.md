@@ -7,6 +7,10 @@ right, and so were the matches after breaks of 2 s.
 
 **Cause.** A `CreditRequest` names only its stream, and `FleetRecords::find_match_name` takes that stream's latest match.
 
-**Fix.** None was attempted. The request would have to name its match, and the scheduler would have to keep the earlier names.
+**Fix.** Partial: the scheduler keeps the earlier names, and a repeated request counts for the match of its first transmission. With a
+partition from 15 s before `end-match` until `start-match`, the first match got 99.6% of its bytes. A request that is first sent after
+`start-match` still counts for the new match, and so do bytes that a scheduler returns then. By the code, one match name per session
+would not suffice, because a session can continue through a short break. The player would have to split its bytes at the break's
+chunk, with a new wire field. That was not built.
 
 **Test.** `test_match_gets_no_bytes_of_the_previous_one`.

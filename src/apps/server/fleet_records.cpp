@@ -9,6 +9,7 @@
 #include "drivers/posix/text_file.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
+#include "wire/credit.h"
 
 namespace fogrelay::server {
 namespace {
@@ -74,13 +75,26 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
       last_match_names_ = std::move(names);
       match_end_time_ = posix::get_monotonic_time();
     }
+    // The first controls after a restart replace no match.
+    if (std::exchange(has_controls_, true) &&
+        controls.match_start_times != matches_.match_start_times) {
+      const TimePoint now = posix::get_monotonic_time();
+      earlier_matches_.erase(earlier_matches_.begin(),
+                             earlier_matches_.lower_bound(now - max_credit_request_age));
+      earlier_matches_.emplace(now, matches_);
+    }
     matches_ = {.ended_streams = controls.ended_streams,
                 .match_start_times = controls.match_start_times};
   };
 }
 
-std::string FleetRecords::find_match_name(const std::optional<std::string>& stream_name) const {
-  if (stream_name) return fleet::name_match(matches_, *stream_name);
+std::string FleetRecords::find_match_name(const std::optional<std::string>& stream_name,
+                                          std::optional<TimePoint> report_time) const {
+  if (stream_name) {
+    const auto earlier = earlier_matches_.upper_bound(report_time.value_or(infinite_future));
+    return fleet::name_match(earlier != earlier_matches_.end() ? earlier->second : matches_,
+                             *stream_name);
+  }
   std::string names = fleet::name_running_matches(matches_);
   const bool has_just_ended = posix::get_monotonic_time() < match_end_time_ + last_report_delay;
   return names.empty() && has_just_ended ? last_match_names_ : names;
@@ -93,7 +107,7 @@ FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
     const std::string day = fleet::format_day(posix::get_wall_time());
     for (const scheduler::NodeDelivery& delivery : scheduler.get_ledger().take_deliveries()) {
       store_.add_bytes(day, delivery.node_id, delivery.isp_name, delivery.byte_count,
-                       find_match_name(delivery.stream_name));
+                       find_match_name(delivery.stream_name, delivery.first_send_time));
     }
   };
   documents_["/boxes"] = [&scheduler, &loop](const auto& /*query*/) {

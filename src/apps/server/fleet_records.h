@@ -28,10 +28,14 @@ class FleetRecords {
   FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop);
 
   // Without `stream_name`, the bytes count for the matches that run, or that have just ended.
-  [[nodiscard]] std::string find_match_name(const std::optional<std::string>& stream_name) const;
+  // With both arguments, they count for the stream's latest match at `report_time`.
+  [[nodiscard]] std::string find_match_name(const std::optional<std::string>& stream_name,
+                                            std::optional<TimePoint> report_time = {}) const;
 
   fleet::DeliveryStore store_;
-  admin::Controls matches_;  // Only the fields about matches.
+  admin::Controls matches_;                               // Only the fields about matches.
+  std::map<TimePoint, admin::Controls> earlier_matches_;  // By the time of their replacement.
+  bool has_controls_ = false;
   std::string last_match_names_;
   TimePoint match_end_time_ = infinite_past;
   std::function<void()> collect_deliveries_;  // Runs on the role's thread.

@@ -11,6 +11,7 @@
 #include "roles/player/renditions/rendition_switcher.h"
 #include "roles/player/repair/deadline_guard.h"
 #include "roles/player/repair/repair_scheduler.h"
+#include "wire/jwt_encoding.h"
 
 namespace fogrelay::player {
 namespace {
@@ -26,6 +27,14 @@ constexpr Duration fetch_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 250ms;
 constexpr std::size_t max_held_stripe_count = 1024;
 constexpr Duration min_accusation_interval = 200ms;
+constexpr Duration inherited_credit_delay = 1s;  // For the replies to the inherited requests.
+
+// The uncredited bytes that a session passes to the next one.
+struct CreditHandover {
+  std::optional<std::uint64_t> account_id;  // The receipts are valid only for this account.
+  std::string stream_name;
+  CreditReporter credits;
+};
 
 // With this supply, the player requests no direct stripe.
 FogSupply make_complete_supply() {
@@ -36,7 +45,7 @@ FogSupply make_complete_supply() {
 class PlayerImpl final : public Player {
  public:
   PlayerImpl(PlayerConfig config, Network& network, PlayerOutput& output, TimePoint now,
-             PlayerHooks hooks)
+             PlayerHooks hooks, CreditHandover& handover)
       : config_(std::move(config)),
         hooks_(std::move(hooks)),
         settings_(config_.cluster->settings),
@@ -51,8 +60,12 @@ class PlayerImpl final : public Player {
         schedulers_(config_, sites_, identity_, network, random_, fog_),
         transport_(settings_, network, random_, client_, now),
         next_timeout_(now),
-        tick_time_(now) {
+        tick_time_(now),
+        handover_(handover),
+        inherited_credit_time_(now + inherited_credit_delay) {
     hooks_.trusted_keys = &identity_.keys;
+    if (handover.account_id == hash_token_subject(config_.token))
+      fog_.get_credits() = handover.credits;
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -102,6 +115,7 @@ class PlayerImpl final : public Player {
     timeline_.run_tick(now);
     if (lease_.is_active()) estimate_link(now);
     if (switcher_.run_tick(now)) start_track();
+    request_inherited_credit(now);
     schedulers_.send_credit_requests(now);
     if (!lease_.is_active()) {
       if (report_time_ && now >= *report_time_ + report_interval_) send_report(now);
@@ -173,8 +187,14 @@ class PlayerImpl final : public Player {
   void shut_down(TimePoint now) override {
     timeline_.report_held_skips();
     send_report(now, true);
+    handover_ = {hash_token_subject(config_.token), get_stream_name(), fog_.get_credits()};
     fog_.leave_all(now);
+    const bool has_home_channel = std::ranges::any_of(
+        edges_, [](const EdgeConnection& edge) { return edge.is_home && edge.has_keys(); });
     for (EdgeConnection& edge : edges_) client_.leave_edge(now, edge);
+    // During a change of transport, only the previous channel can carry the last counts.
+    if (const auto edge = edges_.take_former_home(); edge && !has_home_channel)
+      client_.leave_edge(now, *edge);
     schedulers_.close_channels();
   }
 
@@ -524,6 +544,24 @@ class PlayerImpl final : public Player {
     output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
 
+  [[nodiscard]] const std::string& get_stream_name() const {
+    if (inherited_credit_time_) return handover_.stream_name;
+    const CatalogStream* stream = find_stream(get_catalog(), config_.stream_name);
+    return stream != nullptr ? stream->name : config_.stream_name;
+  }
+
+  void request_inherited_credit(TimePoint now) {
+    if (!inherited_credit_time_) return;
+    if (lease_.is_active()) {
+      // A new request would count the previous match's bytes for this one.
+      fog_.get_credits().clear_balances();
+      inherited_credit_time_.reset();
+    } else if (now >= *inherited_credit_time_) {
+      schedulers_.request_credit(now, get_stream_name(), false);
+      inherited_credit_time_ = now + settings_.report_interval;
+    }
+  }
+
   void send_report(TimePoint now, bool is_final = false) {
     std::uint32_t scheduler_mask = 0;
     ReceiverReport report = fog_.make_report(now, scheduler_mask);
@@ -531,9 +569,7 @@ class PlayerImpl final : public Player {
       if (hooks_.edit_report) hooks_.edit_report(report);
       schedulers_.send_report(now, report, scheduler_mask);
     }
-    const CatalogStream* stream = find_stream(get_catalog(), config_.stream_name);
-    schedulers_.request_credit(now, stream != nullptr ? stream->name : config_.stream_name,
-                               is_final);
+    schedulers_.request_credit(now, get_stream_name(), is_final);
     report_time_ = now;
     report_interval_ = random_.add_jitter(settings_.report_interval);
   }
@@ -576,6 +612,8 @@ class PlayerImpl final : public Player {
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
   std::optional<TimePoint> report_time_;
+  CreditHandover& handover_;
+  std::optional<TimePoint> inherited_credit_time_;  // Of the next request. Unset once admitted.
 };
 
 }  // namespace
@@ -584,10 +622,10 @@ std::unique_ptr<Player> create_player(PlayerConfig config, Network& network, Pla
                                       TimePoint now, PlayerHooks hooks) {
   return follow_matches(
       std::move(config), output, now,
-      [&network, hooks = std::move(hooks)](PlayerConfig session_config,
-                                           PlayerOutput& session_output, TimePoint time) {
+      [&network, hooks = std::move(hooks), handover = std::make_shared<CreditHandover>()](
+          PlayerConfig session_config, PlayerOutput& session_output, TimePoint time) {
         return std::make_unique<PlayerImpl>(std::move(session_config), network, session_output,
-                                            time, hooks);
+                                            time, hooks, *handover);
       });
 }
 

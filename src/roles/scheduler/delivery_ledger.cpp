@@ -3,6 +3,7 @@
 #include "base/map_lookup.h"
 #include "wire/catalog.h"
 #include "wire/credentials.h"
+#include "wire/credit.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -49,6 +50,7 @@ DeliveryLedger::DeliveryLedger(const LedgerConfig& config,
           truncate_key(derive_key(config.receipt_key, "receipt", {to_big_endian(config.site_id)}))),
       cluster_key_(truncate_key(derive_key(config.cluster_receipt_key, "cluster receipt"))),
       report_window_(std::max(min_report_window, 3 * config.report_interval)),
+      allowance_lifetime_(std::max(report_window_, max_credit_request_age)),
       initial_limit_(max_account_rate.get_bytes_per_second(),
                      max_account_rate.get_bytes_per_second() * burst_report_count *
                          to_seconds(config.report_interval)),
@@ -106,13 +108,16 @@ CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
   const std::optional stream_name{is_valid_track_name(request.stream_name) ? request.stream_name
                                                                            : ""};
   const bool may_have_counted = history_.may_have_counted(now, account_id, request);
+  std::optional<TimePoint> first_send_time;
+  if (request.age > 0us) first_send_time = now - std::min(request.age, max_credit_request_age);
   bool has_receipt = false;
   for (CreditEntry entry : request.entries) {
     const std::optional<Duration> age = verify_receipt(cluster_key_, wall_time, account_id, entry);
     if (!age) continue;
     has_receipt = true;
     if (may_have_counted) break;
-    const std::uint32_t credited_count = credit_bytes(now, account_id, entry, stream_name);
+    const std::uint32_t credited_count =
+        credit_bytes(now, account_id, entry, stream_name, first_send_time);
     // A revoked node has only its earlier allowance. Returned bytes would count after
     // restore-nodes.
     if (revoked_nodes_.contains(entry.node_id)) continue;
@@ -127,9 +132,10 @@ CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
 
 std::uint32_t DeliveryLedger::credit_bytes(TimePoint now, std::uint64_t account_id,
                                            const CreditEntry& entry,
-                                           const std::optional<std::string>& stream_name) {
+                                           const std::optional<std::string>& stream_name,
+                                           std::optional<TimePoint> first_send_time) {
   NodeAllowance* allowance = find_value(allowances_, entry.node_id);
-  if (allowance == nullptr || now - allowance->time > report_window_) {
+  if (allowance == nullptr || now - allowance->time > allowance_lifetime_) {
     excess_byte_count_ += entry.byte_count;
     return 0;
   }
@@ -140,7 +146,8 @@ std::uint32_t DeliveryLedger::credit_bytes(TimePoint now, std::uint64_t account_
   allowance->byte_count -= byte_count;
   credited_byte_count_ += byte_count;
   excess_byte_count_ += entry.byte_count - byte_count;
-  if (byte_count > 0) deliveries_[{entry.node_id, allowance->isp_name, stream_name}] += byte_count;
+  if (byte_count > 0)
+    deliveries_[{entry.node_id, allowance->isp_name, stream_name, first_send_time}] += byte_count;
   return byte_count;
 }
 
@@ -149,7 +156,7 @@ void DeliveryLedger::remove_expired(TimePoint now) {
   sweep_time_ = now + sweep_interval;
   history_.remove_expired(now);
   std::erase_if(allowances_,
-                [&](const auto& entry) { return now - entry.second.time > report_window_; });
+                [&](const auto& entry) { return now - entry.second.time > allowance_lifetime_; });
   std::erase_if(account_limits_, [&](const auto& entry) {
     return entry.second.get_token_count(now) >= entry.second.get_depth();
   });
@@ -158,8 +165,8 @@ void DeliveryLedger::remove_expired(TimePoint now) {
 std::vector<NodeDelivery> DeliveryLedger::take_deliveries() {
   std::vector<NodeDelivery> result;
   for (const auto& [key, byte_count] : std::exchange(deliveries_, {})) {
-    const auto& [node_id, isp_name, stream_name] = key;
-    result.push_back({node_id, isp_name, byte_count, stream_name});
+    const auto& [node_id, isp_name, stream_name, first_send_time] = key;
+    result.push_back({node_id, isp_name, byte_count, stream_name, first_send_time});
   }
   return result;
 }

@@ -15,7 +15,8 @@ struct NodeDelivery {
   std::uint64_t node_id = 0;
   std::string isp_name;
   std::uint64_t byte_count = 0;
-  std::optional<std::string> stream_name;  // A ReceiverReport names none.
+  std::optional<std::string> stream_name;    // A ReceiverReport names none.
+  std::optional<TimePoint> first_send_time;  // Set if the CreditRequest was a repetition.
 };
 
 struct LedgerConfig {
@@ -70,16 +71,19 @@ class DeliveryLedger {
     TimePoint time = infinite_past;  // Of slot_count.
     std::string isp_name;
   };
-  // The node id, its ISP, and the stream.
-  using DeliveryKey = std::tuple<std::uint64_t, std::string, std::optional<std::string>>;
+  // The node id, its ISP, the stream, and NodeDelivery::first_send_time.
+  using DeliveryKey =
+      std::tuple<std::uint64_t, std::string, std::optional<std::string>, std::optional<TimePoint>>;
 
   // Returns the part of the entry's bytes that is within the limits.
   std::uint32_t credit_bytes(TimePoint now, std::uint64_t account_id, const CreditEntry& entry,
-                             const std::optional<std::string>& stream_name);
+                             const std::optional<std::string>& stream_name,
+                             std::optional<TimePoint> first_send_time = {});
 
   Key128 key_;
   Key128 cluster_key_;
-  Duration report_window_;  // A node's allowance covers this much of its past.
+  Duration report_window_;       // A node's allowance covers this much of its past.
+  Duration allowance_lifetime_;  // After the last heartbeat with used slots.
   TokenBucket initial_limit_;
   const std::set<std::uint64_t>& revoked_nodes_;
   CreditHistory history_;

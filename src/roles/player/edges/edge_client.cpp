@@ -82,6 +82,7 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     if (edge.is_home) {
       reported_counters_ = acknowledged_counters_;
       edge.playback_counts.clear_counts();
+      edges_.take_former_home().reset();
       for (EdgeConnection& other : edges_) {
         if (&other != &edge) other.playback_counts = {};
       }

@@ -30,6 +30,7 @@ void EdgeSet::reconnect_edges(TimePoint now, Transport transport) {
   transport_ = transport;
   for (EdgeConnection& edge : *this) {
     retire_edge(now, edge);
+    if (edge.is_home && edge.has_keys()) former_home_ = std::make_unique<EdgeConnection>(edge);
     const StripeMask held_mask = lease_.is_active() ? edge.held_mask | edge.granted_mask : 0;
     const DeliveryMonitor delivery = edge.delivery;
     edge = {{make_connection({edge.site.edge.ip, edge.site.edge.port, transport}), edge.site}};

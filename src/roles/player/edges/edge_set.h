@@ -53,6 +53,11 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   void retire_edge(TimePoint now, const EdgeConnection& edge);
   // Recently replaced connections, whose stripes may still be in flight.
   [[nodiscard]] std::span<EdgeConnection> get_retired_edges(TimePoint now);
+  // Returns the last home connection that reconnect_edges replaced without closing it, or nullptr.
+  // Unlike a retired edge, it may send: nothing has used its next nonce.
+  [[nodiscard]] std::unique_ptr<EdgeConnection> take_former_home() {
+    return std::move(former_home_);
+  }
   // A request that is due at the nearest edge by this time must leave now for the two that the
   // player asks.
   [[nodiscard]] TimePoint get_request_horizon(TimePoint now) const;
@@ -70,6 +75,7 @@ class EdgeSet : public ServerSet<EdgeConnection> {
   const Timeline& timeline_;
   Transport transport_ = Transport::udp;
   std::vector<EdgeConnection> retired_edges_;
+  std::unique_ptr<EdgeConnection> former_home_;
 };
 
 }  // namespace fogrelay::player

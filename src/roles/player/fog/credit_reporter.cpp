@@ -61,13 +61,18 @@ void CreditReporter::open_requests(TimePoint now, const CreditRequest& header,
     request->message.entries.push_back(balance->entry);
     balance->entry.byte_count = 0;
   }
+  is_final_ = is_final;
   if (!is_final) return;
   for (OpenRequest& request : requests_) request.next_send_time = now;
 }
 
 void CreditReporter::send_requests(TimePoint now, const Sender& send_request) {
+  const bool is_final = std::exchange(is_final_, false);
   for (OpenRequest& request : requests_) {
     if (now < request.next_send_time) continue;
+    // A scheduler ignores a serial below the latest that it has received.
+    const auto oldest = std::ranges::find(requests_, request.site_id, &OpenRequest::site_id);
+    if (!is_final && &*oldest != &request) continue;
     request.first_send_time = request.first_send_time.value_or(now);
     request.message.age = request.was_sent ? now - *request.first_send_time : 0us;
     request.next_send_time =

@@ -25,6 +25,8 @@ class CreditReporter {
   // Call several times a second. Sends the new requests, and repeats the unanswered ones.
   void send_requests(TimePoint now, const Sender& send_request);
   void handle_reply(std::uint32_t site_id, const CreditReply& reply);
+  // Discards the bytes that are in no open request.
+  void clear_balances() { balances_.clear(); }
   // The scheduler of `site_id` has answered a handshake, and may now run another version.
   // Its open requests are repeated at once.
   void record_handshake(TimePoint now, std::uint32_t site_id);
@@ -53,6 +55,7 @@ class CreditReporter {
   std::vector<OpenRequest> requests_;                         // In the order of their serials.
   std::map<std::uint32_t, std::uint32_t> unanswered_counts_;  // Since a handshake, by site id.
   std::uint32_t last_serial_ = 0;
+  bool is_final_ = false;  // From open_requests until the next send_requests.
 };
 
 }  // namespace fogrelay::player

@@ -101,6 +101,36 @@ TEST_F(CreditTest, OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(credited_count, delivered_count * 3 / 4), "credited_count");
 }
 
+// The parameter is true if the schedulers' replies are lost, and false if the requests are.
+class MatchEndCreditTest : public CreditTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MatchEndCreditTest, NextSessionRepeatsUncreditedReports) {
+  start_players();
+  const TimePoint outage_end_time = cluster.get_time() + 50s;
+  TestNode& player = *players.front();
+  if (GetParam()) {
+    player.filter_datagram = [=, this](const Address& source, Bytes& datagram) {
+      return count_bytes(source, datagram) &&
+             (cluster.get_time() > outage_end_time ||
+              std::ranges::count(cluster.get_schedulers(), source, &TestNode::address) == 0);
+    };
+  } else {
+    for (TestNode* node : cluster.get_schedulers()) {
+      node->filter_datagram = [=, this, ip = player.address.ip](const Address& source, Bytes&) {
+        return cluster.get_time() > outage_end_time || source.ip != ip;
+      };
+    }
+  }
+  cluster.run_for(20s);
+  for (TestNode* edge : cluster.get_edges())
+    dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
+  cluster.run_for(50s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  expect_full_credit();
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, MatchEndCreditTest, testing::Bool());
+
 TEST_F(CreditTest, LosesNothingWhileAllSchedulersAreCutOff) {
   start_players();
   for (const bool is_frozen : {true, false}) {

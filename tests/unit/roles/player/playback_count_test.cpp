@@ -68,6 +68,26 @@ TEST(PlaybackCountTest, OpenBugNewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
 }
 
+TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
+  SmallCluster cluster{{}, 100, 0};
+  TestNode& player = cluster.add_player(true);
+  TestNode& edge = *cluster.get_edges().front();
+  cluster.run_for(3s);
+  // The path MTU makes the player change to TCP, which is blocked.
+  edge.filter_datagram = [](const Address& source, Bytes&) {
+    return source.transport == Transport::udp;
+  };
+  player.filter_datagram = [](const Address&, Bytes& datagram) { return datagram.size() < 272; };
+  cluster.run_for(4s);
+  cluster.remove_player(player);
+  cluster.run_for(1s);
+  MetricMap metrics;
+  edge.node->collect_metrics(metrics);
+  ASSERT_GT(player.skipped_count, 0);
+  EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
+  EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
+}
+
 // The parameter is the time from the end of an outage until end-match.
 class FinalCountTest : public testing::TestWithParam<Duration> {};
 

@@ -56,11 +56,12 @@ TEST_F(DeliveryLedgerTest, ReceiptOutlastsARestartAndTheNodesDeparture) {
   report_bytes(0s, 1000, receipt);
   report_bytes(5s, 200, receipt);
   EXPECT_THAT(ledger.take_deliveries(),
-              ElementsAre(FieldsAre(node_id, "North", 1200, std::nullopt)));
+              ElementsAre(FieldsAre(node_id, "North", 1200, std::nullopt, std::nullopt)));
   EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
   isp_name = {};
   report_bytes(10s, 30, receipt, /*slot_count=*/0);
-  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 30, std::nullopt)));
+  EXPECT_THAT(ledger.take_deliveries(),
+              ElementsAre(FieldsAre(node_id, "North", 30, std::nullopt, std::nullopt)));
 }
 
 TEST_F(DeliveryLedgerTest, ReceiptExpiresForGood) {
@@ -116,7 +117,9 @@ TEST_F(CreditRequestTest, CountsARepeatedOrOvertakenRequestOnce) {
   request_credit(65s, 1, 100, 2s);
   request_credit(600s, 2, 20, 535s);
   request_credit(600s, 3, 3, 30s);  // Its earlier transmissions were lost.
-  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 123, "main")));
+  EXPECT_THAT(ledger.take_deliveries(),
+              ElementsAre(FieldsAre(node_id, "North", 120, "main", std::nullopt),
+                          FieldsAre(node_id, "North", 3, "main", TimePoint{570s})));
 }
 
 TEST_F(CreditRequestTest, DoesNotCountWhatThePreviousProcessMayHaveCounted) {
@@ -128,7 +131,8 @@ TEST_F(CreditRequestTest, CountsTheRepetitionOfTheSecondRequestAfterAStart) {
   request_credit(1s, 7, 100, 50s);
   request_credit(3s, 8, 1000, 1s);
   request_credit(4s, 7, 100, 53s);
-  EXPECT_THAT(ledger.take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 1000, "main")));
+  EXPECT_THAT(ledger.take_deliveries(),
+              ElementsAre(FieldsAre(node_id, "North", 1000, "main", TimePoint{2s})));
 }
 
 TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
