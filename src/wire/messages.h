@@ -299,6 +299,8 @@ struct HeadroomReport {
   std::optional<Duration> impairment_age;  // These two are relayed like saturation_age.
   std::optional<Duration> lasting_saturation_age;
   std::optional<JoinReferral> join_referral;  // To the edge itself, or else a relayed one.
+  // No player lacks stripes or its entitlement, and no bandwidth is held for a restart.
+  bool serves_all_players = false;
 };
 
 // Fog node to scheduler. A slot is the capacity for one stripe to one player.

@@ -467,6 +467,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         .impaired_count =
             static_cast<std::uint32_t>(players_.get_slow_line_count() + silent_count)};
     report.audience = renditions_.get_report();
+    report.serves_all_players =
+        ledger.get_rates().unfilled + ledger.get_claimed_rate() - ledger.get_committed() <
+        ByteRate{1};
     const std::uint32_t class_mask = players_.get_queue().get_open_class_mask(now_, stream_rate);
     report.join_referral = class_mask != 0 ? JoinReferral{context_.config.site_id, class_mask}
                                            : relayed_join_referral_;

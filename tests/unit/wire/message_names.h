@@ -59,7 +59,7 @@ BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
                        skipping_count, saturation_age, skip_age, request_time, has_spare_stream,
                        referral_site_id, suspicion_age, audience, starvation_age, impaired_count,
-                       impairment_age, lasting_saturation_age, join_referral))
+                       impairment_age, lasting_saturation_age, join_referral, serves_all_players))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (send_time, echoed_scheduler_time, site_id, domain_id, nat_type,
                        stripe_indices, has_feed, slot_count, needed_count, revocable_count,

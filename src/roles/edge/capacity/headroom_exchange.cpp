@@ -122,7 +122,8 @@ void HeadroomExchange::update_detector(TimePoint now, const HeadroomReport& own_
 // Edges admit at the same time. If each relied on the others' surplus to cover a deficit, all would
 // spend it, so each covers a part in proportion to the surplus that it last reported.
 // A player reaches another edge's surplus only by a referral, which needs a whole spare stream, so
-// deficits count in multiples of `stream_rate`, and a surplus below it covers none.
+// deficits count in multiples of `stream_rate`, and a surplus below it covers none. An edge that
+// serves all its players needs no referral, so its own deficit is not rounded.
 ByteRate HeadroomExchange::get_deficit_share(TimePoint now, ByteRate stream_rate) const {
   const auto round_up_to_streams = [&](double rate) {
     return stream_rate.bytes_per_second *
@@ -132,7 +133,8 @@ ByteRate HeadroomExchange::get_deficit_share(TimePoint now, ByteRate stream_rate
     return std::max(0.0, get_headroom(report) - stream_rate.bytes_per_second);
   });
   const double deficit = estimate_sum(now, [&](const HeadroomReport& report) {
-    return round_up_to_streams(-get_headroom(report));
+    const double rate = std::max(0.0, -get_headroom(report));
+    return report.serves_all_players ? rate : round_up_to_streams(rate);
   });
   const double proportional_share =
       reported_surplus_ > 0 ? deficit * reported_surplus_ / (reported_surplus_ + surplus) : 0;

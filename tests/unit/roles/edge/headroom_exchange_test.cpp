@@ -109,6 +109,18 @@ TEST_F(HeadroomExchangeTest, KeepsWholeStreamsForADeficitBesideSurplusesBelowOne
   EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 200);
 }
 
+TEST_F(HeadroomExchangeTest, SumsTheSmallDeficitsOfEdgesThatServeAllTheirPlayers) {
+  for (FakeEdge& edge : edges) {
+    edge.report = make_report(-10);
+    edge.report.serves_all_players = true;
+  }
+  exchange_reports(300);
+  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 100);
+  edges[1].report.serves_all_players = false;
+  exchange_reports(300);
+  EXPECT_DOUBLE_EQ(exchange.get_deficit_share(now, stream_rate).bytes_per_second, 200);
+}
+
 TEST_F(HeadroomExchangeTest, IgnoresExpiredReports) {
   edges[1].report = make_report(-800);
   edges[1].report.has_starved_players = true;
