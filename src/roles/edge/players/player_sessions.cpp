@@ -164,11 +164,16 @@ std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, Pee
       successor.admitted_track_id = get_admitted_track(predecessor).id;
       successor.reserved_track_id = predecessor.entitlement.get_usage().track_id;
     }
+    // No edge has held direct stripes in place of the fog stripes that the successor cannot use.
+    const bool needs_more_egress =
+        successor.join_class == JoinClass::edge_only &&
+        counts.held_fog + predecessor.supply.get_usage().stripe_counts.fog > 0;
     if (!predecessor.has_left && takeover_times_.size() < max_held_count)
       takeover_times_[entry->first] = now;
     release_to_successor(predecessor);
     held_sessions_.erase(entry);
-    return is_reserved ? JoinPriority::reserved_restart : JoinPriority::restart;
+    return is_reserved && !needs_more_egress ? JoinPriority::reserved_restart
+                                             : JoinPriority::restart;
   }
   return std::nullopt;
 }

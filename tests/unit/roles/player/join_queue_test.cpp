@@ -250,6 +250,28 @@ TEST(TakeoverTest, ReplacedDeviceDoesNotTakeTheBandwidthOfAnotherAccountsRestart
   EXPECT_FALSE(is_playing(cluster, first_device));
 }
 
+TEST(TakeoverTest, RestartPassesOneThatHasBecomeEdgeOnlyAndLacksRoom) {
+  SmallCluster cluster{{}, 7, 24, 1, true, {make_track(7, 1000)}};
+  std::array<TestNode*, 10> players{};
+  for (std::size_t index = 0; index < players.size(); ++index) {
+    players.at(index) = &add_device(cluster, std::to_string(index));
+    cluster.run_for(3s);
+  }
+  for (const TestNode* player : players) ASSERT_GT(player->played_count, 0);
+  for (std::size_t index = 1; index < players.size(); ++index) {
+    cluster.remove_player(*players.at(index));
+    cluster.set_account(std::to_string(index));
+    players.at(index) = &cluster.add_player(true);
+    cluster.run_for(500ms);
+  }
+  cluster.remove_player(*players[0]);
+  const TestNode& restarted = add_device(cluster, "0");
+  cluster.run_for(4s);
+  ASSERT_EQ(players.back()->played_count, 0);
+  EXPECT_TRUE(is_playing(cluster, restarted));
+  for (const TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
+}
+
 // The parameters are the numbers of sites, and of the players that restart together.
 class FullClusterRestartTest
     : public testing::TestWithParam<std::pair<std::uint32_t, std::size_t>> {};
