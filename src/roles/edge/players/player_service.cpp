@@ -135,6 +135,19 @@ void PlayerService::finish_breaks_of_renamed_streams() {
   }
 }
 
+void PlayerService::end_matches_of_renamed_streams() {
+  for (const auto& [id, track] : context_.tracks.get_tracks()) {
+    const EdgeStream* previous = std::exchange(track_streams_[id], track.stream);
+    if (previous == nullptr || previous == track.stream || ended_streams_.contains(previous->name))
+      continue;
+    // A name changes only with the origin's epoch.
+    const std::uint32_t epoch = catalog_.get_catalog().version.get_epoch();
+    breaks_[id].add_empty_break(track.store, track.epochs.find_last_before(epoch),
+                                !context_.is_unavailable);
+    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
+  }
+}
+
 const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) const {
   const auto entry = breaks_.find(update.track_id);
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
@@ -389,6 +402,7 @@ void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
 
 void PlayerService::run_tick(TimePoint now) {
   finish_breaks_of_renamed_streams();
+  end_matches_of_renamed_streams();
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {

@@ -49,6 +49,8 @@ class PlayerService {
  private:
   // A match on a stream with a new name starts without `start-match`.
   void finish_breaks_of_renamed_streams();
+  // A new name also ends the previous match, without `end-match`.
+  void end_matches_of_renamed_streams();
   struct PacedStripes {
     PeerIndex peer = 0;
     ChunkId chunk_id;
@@ -104,6 +106,7 @@ class PlayerService {
   std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
   std::set<std::string> ended_streams_;
   BreaksByTrack breaks_ = context_.config.breaks;
+  std::map<TrackId, const EdgeStream*> track_streams_;  // At the last tick.
   TimePoint catch_up_end_time_;
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;

@@ -41,6 +41,16 @@ void MatchBreaks::finish_break(const ChunkStore& store) {
   while (breaks_.size() > max_break_count) breaks_.pop_front();
 }
 
+void MatchBreaks::add_empty_break(const ChunkStore& store, SequenceNumber last_match_sequence,
+                                  bool is_current) {
+  const ChunkHeader& header = store.get_latest_header();
+  // If the next match has a chunk already, last_key_id alone identifies the earlier players.
+  breaks_.push_back({.last_match_sequence = last_match_sequence,
+                     .is_exact = is_current,
+                     .match_key_id = header.sequence <= last_match_sequence ? header.key_id : 0});
+  finish_break(store);
+}
+
 const MatchBreak* MatchBreaks::find_next_break(const ChunkStore& store,
                                                std::uint32_t newest_key_id) const {
   const auto entry = std::ranges::find_if(breaks_, [&](const MatchBreak& candidate) {

@@ -26,6 +26,9 @@ class MatchBreaks {
   void start_break(const std::string& stream_name, const ChunkStore& store, bool is_current);
   // Call at `start-match`, also without a call of start_break.
   void finish_break(const ChunkStore& store);
+  // Call if another match directly follows `last_match_sequence`.
+  void add_empty_break(const ChunkStore& store, SequenceNumber last_match_sequence,
+                       bool is_current);
   // The first break that a player with PlayerUpdate::newest_key_id has not passed, or nullptr.
   [[nodiscard]] const MatchBreak* find_next_break(const ChunkStore& store,
                                                   std::uint32_t newest_key_id) const;

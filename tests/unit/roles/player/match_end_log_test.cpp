@@ -1,5 +1,6 @@
 // A player logs every chunk of its match as played or skipped, and no chunk of the break.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
@@ -94,6 +95,32 @@ TEST_P(MatchEndLogTest, StreamWasRenamedInThePreviousBreak) {
   end_outage();
   cluster.run_for(10s);
   EXPECT_THAT(player.released_count_at_end - due_count, AnyOf(0, 1));
+}
+
+TEST_P(MatchEndLogTest, StreamIsRenamedWithoutABreak) {
+  set_filter(drop_datagram);
+  cluster.run_for(5s);
+  due_count = reference.played_count;
+  cluster.rename_stream("final");
+  cluster.start_origin();
+  cluster.run_for(5s);
+  end_outage();
+  expect_complete_logs();
+  EXPECT_GT(reference.played_count, due_count + 20);
+  EXPECT_EQ(reference.skipped_count, 0);
+}
+
+TEST_P(MatchEndLogTest, OpenBugAllEdgesRestartedJustBeforeTheEnd) {
+  set_filter(drop_datagram);
+  cluster.run_for(5s);
+  cluster.restart_edges();
+  cluster.run_for(500ms);
+  end_match();
+  cluster.run_for(4s);
+  end_outage();
+  cluster.run_for(10s);
+  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::ended));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(players[0]->released_count_at_end, due_count), "due_count");
 }
 
 TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {

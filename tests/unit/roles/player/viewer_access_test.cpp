@@ -332,6 +332,25 @@ TEST(ViewerAccessTest, EachChunkIsLoggedOnceAcrossAnAccountChangeAndANewEpoch) {
   }
 }
 
+TEST(ViewerAccessTest, OpenBugOfflineAccountChangeLogsTheLastChunksOfTheMatch) {
+  SmallCluster cluster({}, 40, 0);
+  const TestNode& reference = cluster.add_player();
+  TestNode& player = cluster.add_viewer("", make_jwt("alice"));
+  cluster.run_for(6s);
+  ASSERT_EQ(player.played_count, reference.played_count);
+  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  cluster.run_for(5s);
+  set_token(player, make_jwt("bob"));
+  cluster.advance_match("main", 1);
+  control_edges(cluster, [](edge::Edge& edge) { edge.set_ended_streams({"main"}); });
+  cluster.run_for(1s);
+  player.filter_datagram = {};
+  cluster.run_for(10s);
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  const int logged_count = player.played_count + player.skipped_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(logged_count, reference.played_count), "logged_count");
+}
+
 // A session whose chunks the test supplies.
 class IdleSession final : public Player {
  public:
