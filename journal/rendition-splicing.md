@@ -98,4 +98,3 @@ The freeze depends on where in the keyframe interval the step falls, which the s
 ## Not handled
 
 - The leading pictures of an open GOP refer to the previous rendition. The page removes them; MPEG-TS keeps them.
-- An audio frame that spans two PES packets is cut at a switch.

@@ -7,8 +7,16 @@ and can play only until the signed URL expires.
 
 **Cause.** The redirect leads to a multivariant playlist, which a client loads once. It never asks the player again.
 
-**Fix.** None was built. In an experiment, one playlist listed a packager's segments and then a player's, of the same
-rendition, and FFmpeg decoded 290 of its 300 frames. So the player could proxy the CDN's playlists and renumber its own.
-That needs an HTTPS client with the CDN's credentials.
+**Attempts.** A prototype in front of a real player, packager and nginx served its own multivariant playlist, and
+redirected each reload of the media playlist. That needs no proxy for the media. One run each, with FFmpeg:
+
+| After the admission | Result |
+|---|---|
+| Redirect to the player's playlist | No frame in 16 s. The media sequence number steps back from 95,424,685 to 1. |
+| Serve the player's playlist, numbered from the end of the CDN's | 470 frames in 16 s. Their content and the audio were not compared. |
+
+The second works, but is not in the product. The player must read the CDN's playlists for the variant URIs and the last
+media sequence number, so it needs an HTTPS client. It cannot compute the number, because the origin sends its periods
+only to packagers. Its timestamps differ from the packager's too, and alternate audio playlists need the same treatment.
 
 **Test.** `test_redirected_client_leaves_the_cdn_after_the_admission` is expected to fail.

@@ -13,25 +13,6 @@ from open_bugs import OpenBugError
 from operator_commands import find_free_port
 from repackaging import RelayOutput
 from test_contribution import get_origin_metric
-from test_rendition_splicing import encode_rendition
-from ts_remuxer import AUDIO_PID, Multiplex, repacketize_frames
-
-
-@pytest.mark.xfail(strict=True, raises=OpenBugError, reason="wrong-frames-in-unusual-streams.md")
-def test_switch_keeps_audio_frames_that_span_pes_packets(tmp_path):
-    def read_audio_bytes(multiplex):
-        return b"".join(pes.payload for pes in multiplex.streams[AUDIO_PID])
-
-    renditions = []
-    for pes_size in (700, 1100):
-        multiplex = Multiplex(encode_rendition("h264"))
-        expected_bytes = read_audio_bytes(multiplex)
-        boundaries = range(0, len(expected_bytes), pes_size)
-        multiplex.streams[AUDIO_PID] = repacketize_frames(multiplex.streams[AUDIO_PID], boundaries)
-        renditions.append(multiplex.serialize_stream())
-    output = RelayOutput(tmp_path, renditions[0], (), renditions[1:])
-    if read_audio_bytes(Multiplex(output.transport_stream)) != expected_bytes:
-        raise OpenBugError("the output's audio differs from that of both renditions")
 
 
 @pytest.mark.xfail(strict=True, raises=OpenBugError, reason="input-state-unknown-to-origin.md")

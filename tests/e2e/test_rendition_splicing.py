@@ -217,3 +217,32 @@ def test_languages_keep_their_order_across_switches(tmp_path):
     )
     assert all(list_audible_intervals(period) for period in output.read_hls(rendition="audio0"))
     assert list_audible_intervals(*output.read_hls(rendition="audio1")) == []
+
+
+def read_audio_bytes(stream):
+    return b"".join(pes.payload for pes in Multiplex(stream).streams[AUDIO_PID])
+
+
+def repacketize_audio(stream, pes_size):
+    multiplex = Multiplex(stream)
+    # A first PES packet below 700 bytes can precede the keyframe at which the player joins.
+    boundaries = range(max(pes_size, 700), len(read_audio_bytes(stream)), pes_size)
+    multiplex.streams[AUDIO_PID] = repacketize_frames(multiplex.streams[AUDIO_PID], boundaries)
+    return multiplex.serialize_stream()
+
+
+@pytest.mark.parametrize("pes_sizes", [(700, 1100), (170, 170), (61, 2000), (2900, 333)])
+def test_switch_keeps_audio_frames_that_span_pes_packets(tmp_path, pes_sizes):
+    source = encode_rendition("h264")
+    output = switch_renditions(tmp_path, [repacketize_audio(source, size) for size in pes_sizes])
+    assert read_audio_bytes(output.transport_stream) == read_audio_bytes(source)
+    assert read_audio_packets(output.transport_stream) == read_audio_packets(source)
+
+
+@pytest.mark.parametrize("pes_size", [61, 700])
+def test_skip_leaves_only_whole_audio_frames_if_they_span_pes_packets(tmp_path, pes_size):
+    source = encode_rendition("h264")
+    rendition = repacketize_audio(source, pes_size)
+    offset = len(rendition) * 5 // 12 // 1316 * 1316
+    output = switch_renditions(tmp_path, [rendition] * 2, (offset, offset + 1316))
+    assert set(read_audio_packets(output.transport_stream)) < set(read_audio_packets(source))

@@ -49,7 +49,7 @@ void AudioOverlap::append_missing_audio(const Rendition& rendition, std::size_t 
   };
   if (!try_prepend_packets(stream.open_packets)) return;
   for (const SentPes& pes : stream.sent) {
-    if (subtract_timestamps(end_pts, pes.end_pts) > max_lag - min_audio_lag ||
+    if (subtract_timestamps(end_pts, pes.last_frame_end_pts) > max_lag - min_audio_lag ||
         !try_prepend_packets(pes.packets)) {
       return;
     }
@@ -79,12 +79,15 @@ void AudioOverlap::AudioStream::add_packet(ByteView bytes, std::size_t max_size)
 void AudioOverlap::AudioStream::finish_pes_packet() {
   if (open_packets.empty()) return;
   const AudioPesPacket pes = buffer.take_packet(/*is_end_of_input=*/false);
-  if (pes.boundaries.empty()) {
-    sent.clear();  // A preamble's packets must be consecutive.
+  if (!pes.boundaries.empty()) {
+    sent.push_front(
+        {std::move(open_packets), pes.get_whole_frames_end().pts, pes.boundaries.back().pts});
+  } else if (pes.ends_within_frame && !sent.empty()) {
+    append_bytes(sent.front().packets, open_packets);
   } else {
-    sent.push_front({std::move(open_packets), pes.boundaries.back().pts});
-    if (sent.size() > max_pes_count) sent.pop_back();
+    sent.clear();  // A preamble's packets must be consecutive.
   }
+  if (sent.size() > max_pes_count) sent.pop_back();
   open_packets.clear();
 }
 

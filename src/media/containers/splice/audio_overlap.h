@@ -23,7 +23,8 @@ class AudioOverlap {
  private:
   struct SentPes {
     Bytes packets;
-    std::int64_t end_pts;
+    std::int64_t end_pts;             // Of the last whole frame.
+    std::int64_t last_frame_end_pts;  // Later if a frame continues in the next PES packet.
   };
   struct KeyframePosition {
     std::uint32_t switch_point;

@@ -18,10 +18,13 @@ class AudioSplicer final : public StreamSplicer {
   [[nodiscard]] bool is_repetition(AudioBoundary start, AudioBoundary end) const;
   void replace_packets(ByteView pes_packet);
 
-  std::vector<QueuedPacket*> held_packets_;
-  AudioPesBuffer buffer_;                // Has the payloads of held_packets_.
-  std::optional<std::int64_t> end_pts_;  // Of the released audio.
-  bool follows_splice_ = false;          // Until a frame of this input is released.
+  // The finished PES packets that have bytes of an incomplete frame. They are held too.
+  std::vector<QueuedPacket*> partial_frame_packets_;
+  Bytes pes_without_partial_frame_;          // Replaces them if the input ends.
+  std::vector<QueuedPacket*> held_packets_;  // Of the unfinished PES packet.
+  AudioPesBuffer buffer_;                    // Has the payloads of held_packets_.
+  std::optional<std::int64_t> end_pts_;      // Of the released audio.
+  bool follows_splice_ = false;              // Until a frame of this input is released.
 };
 
 }  // namespace fogrelay::containers

@@ -18,4 +18,9 @@ void overwrite_packets(std::vector<QueuedPacket*>& packets, ByteView pes_packet)
   }
 }
 
+void remove_timestamps(Bytes& payload) {
+  payload[7] = 0;
+  std::fill_n(payload.begin() + 9, payload[8], 0xff);
+}
+
 }  // namespace fogrelay::containers

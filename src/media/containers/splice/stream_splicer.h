@@ -21,6 +21,9 @@ struct QueuedPacket {
 // does not fit.
 void overwrite_packets(std::vector<QueuedPacket*>& packets, ByteView pes_packet);
 
+// Replaces the optional fields of the PES header at the start of `payload` with stuffing.
+void remove_timestamps(Bytes& payload);
+
 // Holds the packets of an incomplete frame, so that an input can end without a truncated one.
 class StreamSplicer {
  public:

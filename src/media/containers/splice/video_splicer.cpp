@@ -25,12 +25,6 @@ void replace_payload(QueuedPacket& packet, ByteView payload) {
   packet.inserted_packets.assign(bytes.begin() + ts_packet_size, bytes.end());
 }
 
-// Replaces the optional fields of the PES header at the start of `payload` with stuffing.
-void remove_timestamps(Bytes& payload) {
-  payload[7] = 0;
-  std::fill_n(payload.begin() + 9, payload[8], 0xff);
-}
-
 }  // namespace
 
 VideoSplicer::VideoSplicer(const ElementaryStream& stream) : codec_(stream.codec) {
