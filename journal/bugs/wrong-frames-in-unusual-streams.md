@@ -13,10 +13,11 @@ those frames. `test_switch_between_open_gops_shows_only_source_pictures` shows i
 
 | Fault | Why it remains |
 |---|---|
+| With unaligned audio PES packets, MPEG-TS output can start inside an audio frame | The output is the encoder's bytes up to the first splice. |
 | A stopped rendition's last frame is omitted | Nothing shows that it is whole. The library now reports the loss. |
 | PCM macroblocks in CAVLC are corrupted at an open-GOP start | It needs a macroblock parser. |
 | After a skip, a keyframe that starts inside a PES packet has its first bytes twice | The player cannot tell them from the parameter sets in the preamble, which it may need. |
 | A browser once lacked a frame after a pause | It was not reproduced. |
 | The reference filter's fuzz property excludes a replaced first frame | It was not examined again. |
 
-No test shows them.
+`test_audio_starts_at_a_frame_after_a_join` shows the first, and is expected to fail. The others have no test.

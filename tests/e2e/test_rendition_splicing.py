@@ -223,10 +223,10 @@ def read_audio_bytes(stream):
     return b"".join(pes.payload for pes in Multiplex(stream).streams[AUDIO_PID])
 
 
-def repacketize_audio(stream, pes_size):
+def repacketize_audio(stream, pes_size, min_first_pes_size=700):
     multiplex = Multiplex(stream)
     # A first PES packet below 700 bytes can precede the keyframe at which the player joins.
-    boundaries = range(max(pes_size, 700), len(read_audio_bytes(stream)), pes_size)
+    boundaries = range(max(pes_size, min_first_pes_size), len(read_audio_bytes(stream)), pes_size)
     multiplex.streams[AUDIO_PID] = repacketize_frames(multiplex.streams[AUDIO_PID], boundaries)
     return multiplex.serialize_stream()
 
