@@ -11,3 +11,6 @@ the player lost the replies. Repeating the counts is right in the first case, an
 
 The two cases are `PlaybackCountTest.OpenBugNewHomeEdgeCountsChunksWhoseUpdatesWereLost`, which is expected to fail, and
 `NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost`.
+
+For the same reason, an edge that restarts after its replies were lost counts those chunks again when the player returns. A model tester
+saw 2 to 5 chunks too many. `OpenBugRestartedEdgeDoesNotCountChunksWhoseRepliesWereLost` is expected to fail.

@@ -193,6 +193,18 @@ def test_backup_does_not_replace_a_newer_key_file_of_a_role_that_moves(deploymen
     assert deployment.list_keys(ORIGIN_IPS[0]) == set()
 
 
+def test_backup_from_before_a_rotation_is_refused_if_all_roles_move(deployment, tmp_path):
+    deployment.deploy_machines()
+    key_directory = deployment.cluster / "keys"
+    backup = shutil.copytree(key_directory, tmp_path / "backup")
+    stage_keys(deployment.cluster)
+    deployment.run_script("copy-keys")
+    shutil.copytree(backup, key_directory, dirs_exist_ok=True)
+    deployment.run_configure(origin_ips=ORIGIN_IPS[1:2], site_ips=("10.0.1.3",))
+    result = deployment.run_script(check=False)
+    assert result.returncode == 1 and ORIGIN_IPS[0] in result.stderr
+
+
 def test_restored_keys_give_a_higher_site_list_version(deployment):
     def read_version():
         cluster = tomllib.loads((deployment.cluster / "cluster.toml").read_text())

@@ -131,7 +131,8 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
                                        saturate_integer<std::uint16_t>(status.queue_delay / 1ms));
   record.last_second = second;
   record.transport = sample.transport;
-  if (update.is_leaving) return;  // It describes no supply.
+  // A leaving update has only the supply that its edge remembers.
+  if (update.is_leaving && record.fog_stripe_count + record.direct_stripe_count > 0) return;
   record.fog_stripe_count = saturate_integer<std::uint8_t>(update.fog_stripe_count);
   record.direct_stripe_count = saturate_integer<std::uint8_t>(
       std::int64_t{update.other_direct_count} + count_stripes(status.direct_mask));

@@ -46,6 +46,19 @@ void PlayerService::handle_close(PeerIndex peer) {
   sessions_.detach_session(peer);
 }
 
+bool PlayerService::authorize_without_catalog(TimePoint now, PeerIndex peer,
+                                              const PlayerUpdate& update) {
+  if (!catalog_.get_catalog().streams.empty() || !is_first_join(update) || has_match_ended(update))
+    return false;
+  const std::string& default_name = context_.config.default_stream_name;
+  const std::string& name = update.stream_name.empty() ? default_name : update.stream_name;
+  const MatchId match = context_.config.get_current_match(derive_stream_id(name));
+  // Any other name may be that of a later match, which needs a token that is valid then.
+  const bool is_known = !name.empty() && (name == default_name || match.serial > 0);
+  return is_known && context_.server.authorize_peer(now, peer, match.stream_id,
+                                                    update.queue_lease) == MatchAccess::granted;
+}
+
 const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
                                               const PlayerUpdate& update) {
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
@@ -59,6 +72,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       if (!catalog.streams.empty()) error = StreamError::unknown;
     }
   }
+  const bool awaits_catalog = authorize_without_catalog(now, peer, update);
   std::optional<StreamError> refusal = error;
   if (has_match_ended(update)) {
     queue_.remove_player(peer);
@@ -95,6 +109,8 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
                     .catalog = catalog_.get_update(update.catalog_version),
                     .stream_error = *refusal};
   if (*refusal == StreamError::ended) add_match_end(update, status);
+  if (awaits_catalog)
+    status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
   context_.send_message(peer, status);
   return nullptr;
 }
@@ -252,7 +268,11 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (update.is_leaving) {
     if (update.played_count > 0 || update.skipped_count > 0) {
       playback_.add_update(now, peer, update, track->meter.get_planning_cost().chunk_interval);
-      report_sample(now, peer, update, {.is_admitted = true, .track_id = session.track->id});
+      update.fog_stripe_count = session.fog_stripe_count;
+      update.other_direct_count = session.other_direct_count;
+      EdgeStatus status{.is_admitted = true, .track_id = session.track->id};
+      status.direct_mask = session.direct_mask;
+      report_sample(now, peer, update, status);
     }
     const bool has_ended = track->stream != nullptr && ended_streams_.contains(track->stream->name);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);

@@ -63,6 +63,9 @@ class PlayerService {
   // the player, if the edge does not carry it or the viewer may not watch it.
   [[nodiscard]] const EdgeTrack* resolve_track(TimePoint now, PeerIndex peer,
                                                const PlayerUpdate& update);
+  // While the edge has no catalog, gives a waiting player access to the match that it requests.
+  // Returns false if that does not apply.
+  bool authorize_without_catalog(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
   // The first break after the match of the session of `update`, or nullptr.
   [[nodiscard]] const MatchBreak* find_next_break(const PlayerUpdate& update) const;
   // The maximum while the match runs, and not set if the edge did not observe its end.

@@ -79,6 +79,12 @@ TEST_F(SessionStoreTest, LeavingUpdateAddsItsCountsAndKeepsTheStripes) {
   EXPECT_EQ(record["fog_stripes"], 20);
 }
 
+TEST_F(SessionStoreTest, LeavingUpdateGivesANewMinuteItsStripes) {
+  record_update(59s, 1, {.fog_stripe_count = 20, .played_count = 30});
+  record_update(60s, 1, {.fog_stripe_count = 20, .played_count = 5, .is_leaving = true});
+  EXPECT_EQ(find_records(1).at(1)["fog_stripes"], 20);
+}
+
 TEST_F(SessionStoreTest, KeepsBothPartsOfAMinuteWithARestart) {
   for (const Duration offset : {10s, 20s}) {
     store.emplace(directory, StoreLimits{});

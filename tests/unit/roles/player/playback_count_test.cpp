@@ -33,16 +33,17 @@ TEST(PlaybackCountTest, LostUpdatesAndRepliesDoNotChangeTheEdgesCounts) {
   EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
 }
 
+double get_played_count(const TestNode* edge) {
+  MetricMap metrics;
+  edge->node->collect_metrics(metrics);
+  return metrics.values["edge_player_played_chunks_total"];
+}
+
 // Blocks one direction between a player and its home edge permanently. Returns the played chunks
 // minus those that the edges have counted.
 double count_unreported_chunks(bool are_updates_dropped) {
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
-  const auto get_played_count = [](const TestNode* edge) {
-    MetricMap metrics;
-    edge->node->collect_metrics(metrics);
-    return metrics.values["edge_player_played_chunks_total"];
-  };
   cluster.run_for(5s);
   const auto& edges = cluster.get_edges();
   TestNode* sender = std::ranges::max(edges, {}, get_played_count);
@@ -86,6 +87,29 @@ TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
   ASSERT_GT(player.skipped_count, 0);
   EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
   EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
+}
+
+// journal/bugs/counts-lost-with-home-edge.md
+TEST(PlaybackCountTest, OpenBugRestartedEdgeDoesNotCountChunksWhoseRepliesWereLost) {
+  SmallCluster cluster{{}, 100, 0, 2};
+  TestNode& player = cluster.add_player(true);
+  cluster.run_for(5s);
+  const auto& edges = cluster.get_edges();
+  const std::size_t home_index = get_played_count(edges[0]) > 0 ? 0 : 1;
+  const auto drop_replies = [&](const TestNode* edge) {
+    player.filter_datagram = [edge](const Address& source, Bytes&) {
+      return source.ip != edge->address.ip;
+    };
+    cluster.run_for(8s);
+  };
+  drop_replies(edges[home_index]);
+  double excess_count = get_played_count(edges[home_index]);
+  cluster.restart_edge(home_index);
+  drop_replies(edges[1 - home_index]);
+  cluster.set_stopped_track(SmallCluster::track_id);
+  cluster.run_for(4s);
+  excess_count += get_played_count(edges[0]) + get_played_count(edges[1]) - player.played_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(excess_count, 0), "excess_count");
 }
 
 // The parameter is the time from the end of an outage until end-match.

@@ -177,6 +177,56 @@ TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
   }
 }
 
+// Restarts the edges during an outage of the origin, which outlasts the token of a new viewer.
+const TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::string& stream_name) {
+  TestNode& origin = *std::ranges::find_if(cluster.get_nodes(), [](const TestNode& candidate) {
+    return dynamic_cast<const origin::Origin*>(candidate.node.get()) != nullptr;
+  });
+  cluster.run_for(5s);
+  origin.is_frozen = true;
+  cluster.restart_edges();
+  cluster.set_token_lifetime("expiring", 5s);
+  const TestNode& player = cluster.add_viewer(stream_name, "expiring");
+  cluster.run_for(40s);
+  origin.is_frozen = false;
+  return player;
+}
+
+TEST(ViewerAccessTest, WaitWithoutACatalogOutlastsTheTokenAndARestartButNotTheMatch) {
+  for (const bool has_earlier_player : {false, true}) {
+    for (const bool is_same_match : {true, false}) {
+      SmallCluster cluster({}, 40, 0, 2);
+      cluster.set_initial_track(SmallCluster::track_id);
+      if (has_earlier_player) cluster.add_player();  // Its lease makes the edge create the track.
+      const TestNode& player = add_viewer_without_catalog(cluster, "");
+      cluster.restart_edges();
+      if (!is_same_match) cluster.advance_match("main");
+      EXPECT_EQ(count_played_chunks(cluster, player, 20s) > 0, is_same_match) << has_earlier_player;
+    }
+  }
+}
+
+TEST(ViewerAccessTest, WaitWithoutACatalogGivesNoAccessToALaterStreamName) {
+  SmallCluster cluster({}, 40, 0, 2);
+  const TestNode& player = add_viewer_without_catalog(cluster, "final");
+  cluster.rename_stream("final");
+  cluster.start_origin();
+  const TestNode& valid = cluster.add_viewer("final", "valid");
+  EXPECT_EQ(count_played_chunks(cluster, player, 20s), 0);
+  EXPECT_GT(valid.played_count, 0);
+}
+
+// journal/bugs/wait-without-catalog-outlasts-token.md
+TEST(ViewerAccessTest, OpenBugWaitWithoutACatalogForASecondStreamOutlastsTheToken) {
+  origin::TrackConfig second_track = SmallCluster::default_track;
+  second_track.id = TrackId{8};
+  second_track.stream_name = "second";
+  SmallCluster cluster({}, 40, 0, 2, true, {SmallCluster::default_track, second_track});
+  const TestNode& player = add_viewer_without_catalog(cluster, "second");
+  ASSERT_GT(count_played_chunks(cluster, cluster.add_viewer("second", "valid"), 20s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(player.played_count, 0), "played_count");
+}
+
 void replace_cluster_secret(SmallCluster& cluster) {
   const KeyRing staged =
       cluster.get_keys().stage_generation(expand_test_seed(2000), expand_test_seed(2001));
