@@ -31,11 +31,11 @@ BUFFER_SCRIPT = """
     listeners.BUFFER_APPENDED("", {});"""
 
 
-def encode_single_caption(path):
-    """Writes 4 s. Only the frames of one caption at 2 s, and of a text service, have SEI."""
+def encode_single_caption(path, duration_s=4):
+    """Only the frames of one caption at 2 s, and of a text service, have SEI."""
     video_path = path.with_suffix(".h264")
-    source_path = encode_stream(path, options="-bf 0")
-    run_command(*FFMPEG, "-i", source_path, *"-t 4 -c:v copy".split(), video_path)
+    source_path = encode_stream(path, options=f"-bf 0 -t {duration_s}")
+    run_command(*FFMPEG, "-i", source_path, "-c:v", "copy", video_path)
     frames = video_path.read_bytes().split(ACCESS_UNIT_DELIMITER)[1:]
     for index, pair in enumerate([b"\x14\x25", b"\x14\x70", b"Go", b"\x14\x2a", b"xx"]):
         frame_index = 2 * FRAME_RATE + index
@@ -61,6 +61,20 @@ def test_caption_without_further_data_lasts_until_the_encoder_restarts(
         for name in ("startTime", "endTime", "text")
     )
     assert text == "Go" and 1.5 < end_s - start_s < 2.5
+
+
+@pytest.mark.real_time
+@only_chromium
+def test_caption_without_further_data_is_erased_after_16_seconds(start_cluster, browser, tmp_path):
+    path = encode_single_caption(tmp_path / "input.ts", duration_s=22)
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", path, "--loop-input")
+    start_playback(browser, cluster.description["web_player_url"])
+    wait_until(lambda: evaluate_on_video(browser, "textTracks.length"), "a caption", 60)
+    wait_for_text(browser, "captions", "CC1")
+    select_option(browser, "CC1")
+    script = """const {textTracks: [{cues: [cue]}], currentTime} = document.querySelector("video");
+        return currentTime > cue.endTime + 0.5 && cue.endTime - cue.startTime"""
+    assert 15.5 < wait_until(lambda: browser.execute_script(script), "the cue's end", 60) < 16.5
 
 
 @pytest.mark.real_time

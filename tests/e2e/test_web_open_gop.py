@@ -25,3 +25,10 @@ def test_replay_plays_open_gops(start_cluster, browser, tmp_path):
         browser.take_frames()
         wait_for_frames(browser, 50)
         assert evaluate_with_range("seekable.end(0) - currentTime") > min_delay_seconds
+
+    start_seconds = evaluate_with_range("seekable.start(0)")
+    browser.execute_script("fogrelayPlayer.seekToLive()")
+    browser.take_frames()
+    wait_for_frames(browser, 50)
+    assert browser.execute_script("return fogrelayPlayer.isLive()")
+    assert evaluate_with_range("seekable.start(0)") <= start_seconds

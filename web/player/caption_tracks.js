@@ -6,6 +6,7 @@ import { REPLAY_SECONDS } from "./live_position.js";
 
 const MAX_QUEUED_COUNT = 64;
 const MAX_CUE_GAP_SECONDS = 0.1;
+const ERASURE_TIMEOUT_SECONDS = 16; // Without caption data in a field.
 const VALID_FLAG = 0x04;
 
 /**
@@ -65,6 +66,7 @@ export class CaptionTracks {
   #fieldParsers = [];
   /** @type {CaptionFilter[]} */
   #fieldFilters = [];
+  #fieldErasureSeconds = [Infinity, Infinity];
   /** @type {CaptionData[]} In presentation order, which is that of the captions. */
   #queue = [];
 
@@ -111,9 +113,22 @@ export class CaptionTracks {
       const fieldIndex = flags & 0x03;
       if (flags & VALID_FLAG && this.#fieldFilters[fieldIndex]?.acceptPair(first & 0x7f, second & 0x7f)) {
         this.#fieldParsers[fieldIndex].addData(timeSeconds, [first, second]);
+        if ((first | second) & 0x7f) this.#fieldErasureSeconds[fieldIndex] = timeSeconds + ERASURE_TIMEOUT_SECONDS;
       }
     }
     // Otherwise the parser reports a caption only when it disappears.
     for (const parser of this.#fieldParsers) parser.cueSplitAtTime(timeSeconds);
+    this.#eraseExpiredCaptions(timeSeconds);
+  }
+
+  /** @param {number} timeSeconds */
+  #eraseExpiredCaptions(timeSeconds) {
+    for (const [fieldIndex, erasureSeconds] of this.#fieldErasureSeconds.entries()) {
+      if (timeSeconds < erasureSeconds) continue;
+      this.#fieldErasureSeconds[fieldIndex] = Infinity;
+      const parser = this.#fieldParsers[fieldIndex];
+      parser.addData(timeSeconds, []); // Sets the time of the erasure.
+      for (const channel of parser.channels) channel?.ccEDM();
+    }
   }
 }

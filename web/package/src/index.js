@@ -274,7 +274,7 @@ export class FogrelayPlayer extends EventTarget {
     const lacksDecoder =
       state.name === "unsupported" && (this.#status?.unplayableVideo || this.#media.unsupportedCodecs);
     const triesLowerRendition =
-      lacksDecoder && this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.getRenditions());
+      lacksDecoder && this.#ceiling.excludeRendition(this.#bitrateKbps ?? 0, this.#getAllRenditions());
     if (state.name === "ended") this.#ceiling.clearExclusions();
     if (this.#ceiling.getLimits().excludedTrackIds.length !== exclusionCount) this.#postCeiling();
     return triesLowerRendition ? { ...states.CONNECTING_STATE, detail: state.detail } : state;

@@ -48,8 +48,10 @@ export class MediaBuffer {
   #firstPictureSeconds;
   #seekSeconds = NaN; // The target of the seek in progress, if it has been handled.
   #viewerSeekSeconds = NaN; // The target of the last seek that this object has not made.
+  #lastSeekSeconds = NaN; // The target of the last seek of any kind.
   #history = new OpenGopHistory();
   #replaySeconds = NaN; // The position that this object takes over from its predecessor.
+  #firstGopSeconds = NaN; // Of a buffer that was filled from the history.
   #replaySegmentCount = 0; // Of the queued segments that come from the history.
 
   /**
@@ -87,18 +89,20 @@ export class MediaBuffer {
 
   /** Returns a replacement that plays from the target of the last seek, if that is in an open GOP. */
   createReplayBuffer() {
-    const seconds = this.#video.currentTime;
-    const isNewSeek = Math.abs(seconds - this.#viewerSeekSeconds) < MAX_SEEK_ERROR_DELAY_SECONDS;
-    const segments = this.isLive || !isNewSeek ? [] : this.#history.listSegments(this.#viewerSeekSeconds);
-    if (!segments[0]) return undefined;
+    const isNewSeek = Math.abs(this.#video.currentTime - this.#lastSeekSeconds) < MAX_SEEK_ERROR_DELAY_SECONDS;
+    const seconds = Math.max(this.#lastSeekSeconds, this.#endSeconds - REPLAY_SECONDS);
+    const segments = isNewSeek ? this.#history.listSegments(seconds) : [];
+    const gopSeconds = segments[1]?.openGopSeconds ?? NaN;
+    if (!segments[0] || gopSeconds === this.#firstGopSeconds) return undefined;
     const buffer = new MediaBuffer(this.#video, segments[0], this.#handleFailure);
-    buffer.isLive = false;
+    buffer.isLive = this.isLive;
+    buffer.#firstGopSeconds = gopSeconds;
     buffer.#history = this.#history;
     buffer.#timeMappings = this.#timeMappings;
     buffer.#firstPictureSeconds = this.#firstPictureSeconds;
     buffer.#queue = segments;
     buffer.#replaySegmentCount = segments.length;
-    buffer.#replaySeconds = this.#viewerSeekSeconds;
+    buffer.#replaySeconds = seconds;
     return buffer;
   }
 
@@ -112,6 +116,7 @@ export class MediaBuffer {
   /** A seek that this object has not made starts or ends a replay. */
   handleSeek() {
     const { currentTime } = this.#video;
+    this.#lastSeekSeconds = currentTime;
     if (Math.abs(currentTime - this.#seekSeconds) < SEEK_TOLERANCE_SECONDS) return;
     this.#seekSeconds = this.#viewerSeekSeconds = currentTime;
     this.isLive = this.#isNearEnd;

@@ -21,7 +21,7 @@ export class RenditionCeiling {
   /**
    * Returns false, with no effect, if `renditions` has no decodable one below `undecodableKbps`.
    * @param {number} undecodableKbps
-   * @param {Rendition[]} renditions
+   * @param {Rendition[]} renditions Includes the excluded ones.
    */
   excludeRendition(undecodableKbps, renditions) {
     const rendition = renditions.find(({ bitrateKbps }) => bitrateKbps === undecodableKbps);

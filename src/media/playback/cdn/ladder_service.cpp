@@ -7,6 +7,8 @@ namespace {
 
 // Servers replace the time of a control that is further from their own.
 constexpr Duration max_operator_clock_error = 10s;
+// For a leader's status after the end of the match. An earlier one does not name the last chunk.
+constexpr Duration final_status_timeout = 3s;
 
 std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id.value); }
 
@@ -17,13 +19,34 @@ void LadderService::update_timeline(TrackId track_id, const TimelineStatus& stat
   get_track(track_id).grid.add_periods(status.periods);
 }
 
-// An origin knows only of the chunks of its own epoch whether they belong to the match.
-bool LadderService::extends_ended_match(const PlayedChunk& chunk) {
-  const std::optional<LastMatchChunk>& last_chunk = timelines_[chunk.track_id].last_match_chunk;
-  return last_chunk && last_chunk->match_serial + 1 == match_.value().serial &&
-         chunk.sequence.get_epoch() == last_chunk->sequence.get_epoch() &&
-         chunk.sequence <= last_chunk->sequence &&
-         !get_track(chunk.track_id).service.get_playlist().has_ended();
+std::optional<SequenceNumber> LadderService::find_end_sequence(TrackId track_id) {
+  const std::optional<LastMatchChunk>& last_chunk = timelines_[track_id].last_match_chunk;
+  if (!last_chunk || last_chunk->match_serial + 1 != match_.value().serial) return std::nullopt;
+  return last_chunk->sequence;
+}
+
+bool LadderService::extends_ended_match(const PlayedChunk& chunk, bool can_change_match) {
+  const Track& track = get_track(chunk.track_id);
+  if (track.service.get_playlist().has_ended()) return false;
+  if (track.last_sequence && !can_change_match) return true;
+  // An origin knows only of the chunks of its own epoch whether they belong to the match.
+  const std::optional<SequenceNumber> end_sequence = find_end_sequence(chunk.track_id);
+  return end_sequence && chunk.sequence.get_epoch() == end_sequence->get_epoch() &&
+         chunk.sequence <= *end_sequence;
+}
+
+void LadderService::end_complete_playlists(TimePoint now) {
+  if (!has_ended()) return;
+  for (const auto& [track_id, timeline] : timelines_) {
+    Track& track = get_track(track_id);
+    if (!track.last_sequence || track.service.get_playlist().has_ended()) continue;
+    const std::optional<SequenceNumber> end_sequence = find_end_sequence(track_id);
+    const bool is_final =
+        timeline.wall_time >= end_wall_time_ || now >= end_time_ + final_status_timeout;
+    if (!end_sequence || (is_final && *track.last_sequence >= *end_sequence)) {
+      track.service.end_playlist(now);
+    }
+  }
 }
 
 void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
@@ -31,7 +54,13 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
   const TrackId track_id = chunk.get_view().track_id;
   const Duration origin_wall_time = wall_time - chunk.get_view().delay;
   if (origin_wall_time < min_start_wall_time_) return;
-  if (has_ended() && !extends_ended_match(chunk.get_view())) return;
+  end_complete_playlists(now);
+  if (has_ended() && !extends_ended_match(chunk.get_view(), can_change_match)) {
+    Track& track = get_track(track_id);
+    if (track.last_sequence && !track.service.get_playlist().has_ended())
+      track.service.end_playlist(now);
+    return;
+  }
   if (can_change_match && origin_wall_time < max_start_wall_time_) {
     get_track(track_id).service.reject_blocked_requests(get_unavailable_response());
     tracks_.erase(get_directory(track_id));
@@ -42,10 +71,8 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
     track.grid.hide_segments_before(wall_time - max_history_age);
   }
   track.source.add_chunk(now, wall_time, chunk);
-  if (has_ended() &&
-      chunk.get_view().sequence == timelines_[track_id].last_match_chunk.value().sequence) {
-    track.service.end_playlist(now);
-  }
+  track.last_sequence = chunk.get_view().sequence;
+  end_complete_playlists(now);
   track.service.answer_blocked_requests(now);
 }
 
@@ -59,7 +86,9 @@ void LadderService::set_match(TimePoint now, Duration wall_time, const MatchStat
     tracks_.clear();
   }
   if (!match.has_ended || previous == match) return;
-  for (auto& [directory, track] : tracks_) track.service.end_playlist(now);
+  end_time_ = now;
+  end_wall_time_ = wall_time;
+  end_complete_playlists(now);
 }
 
 void LadderService::reject_blocked_requests(const http::HttpResponse& response) {
@@ -88,6 +117,7 @@ LadderService::Track& LadderService::get_track(TrackId track_id) {
 
 // It flushes no frames, because another packager need not have seen a pause.
 void LadderService::handle_timeout(TimePoint now) {
+  end_complete_playlists(now);
   for (auto& [directory, track] : tracks_) track.service.answer_blocked_requests(now);
 }
 

@@ -23,8 +23,8 @@ class LadderService {
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
                  bool can_change_match = false);
   void handle_timeout(TimePoint now);  // Call it several times a second.
-  // The end of the match ends the playlists, and later chunks are discarded. A packager that starts
-  // in the break takes chunks up to TimelineStatus::last_match_chunk. The next match starts with
+  // After the end of the match, a playlist ends at TimelineStatus::last_match_chunk, or at once if
+  // the leader reports none. Later chunks are discarded. The next match starts with
   // empty playlists, and gets no chunk from before its start. `wall_time` is when the packager has
   // learned of `match`.
   void set_match(TimePoint now, Duration wall_time, const MatchState& match);
@@ -49,9 +49,13 @@ class LadderService {
     SegmentGrid grid;
     FrameSource source{containers::AudioTiming::encoder};
     HlsService service;
+    std::optional<SequenceNumber> last_sequence;
   };
 
-  [[nodiscard]] bool extends_ended_match(const PlayedChunk& chunk);
+  // These two require has_ended().
+  [[nodiscard]] std::optional<SequenceNumber> find_end_sequence(TrackId track_id);
+  [[nodiscard]] bool extends_ended_match(const PlayedChunk& chunk, bool can_change_match);
+  void end_complete_playlists(TimePoint now);
   [[nodiscard]] Track& get_track(TrackId track_id);
   [[nodiscard]] const HlsService* find_listed_service(const CatalogTrack& rendition) const;
   [[nodiscard]] std::string format_rendition_reports(const std::string& own_directory) const;
@@ -60,6 +64,9 @@ class LadderService {
   // The origin has started the match between these two.
   Duration min_start_wall_time_{};
   Duration max_start_wall_time_{};
+  // These two are when the packager has learned of the end of the match.
+  TimePoint end_time_;
+  Duration end_wall_time_{};
   std::map<TrackId, TimelineStatus> timelines_;  // The latest.
   std::vector<CatalogTrack> renditions_;
   std::map<std::string, Track, std::less<>> tracks_;  // By directory, with the final slash.

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t max_caption_count = 32;  // Roll-up captions change five times a second.
 constexpr std::size_t valid_flag = 0x04;
 constexpr std::uint8_t padding_byte = 0x80;
+constexpr Duration erasure_timeout = 16s;  // Without caption data in a field.
 
 // An ASS event has eight fields before its text.
 std::string extract_plain_text(const char* ass_event) {
@@ -41,16 +42,31 @@ void CaptionLog::add_frames(const containers::FrameGroup& group) {
                    entry.mapped());
     }
   }
+  for (std::size_t field_index = 0; field_index < field_count; ++field_index) {
+    erase_expired_caption(field_index, group);
+  }
+}
+
+void CaptionLog::erase_expired_caption(std::size_t field_index,
+                                       const containers::FrameGroup& group) {
+  if (!decoders_.at(field_index) ||
+      group.capture_time - data_times_.at(field_index) < erasure_timeout)
+    return;
+  const Bytes erase_display{static_cast<std::uint8_t>(valid_flag | field_index), 0x94, 0x2c};
+  const CaptionFilter filter = filters_.at(field_index);
+  decode_field(field_index, group.video.dts, group.capture_time, erase_display);
+  filters_.at(field_index) = filter;  // The next characters can be of another service.
 }
 
 void CaptionLog::decode_field(std::size_t field_index, std::int64_t pts, Duration origin_time,
                               Bytes caption_data) {
   // Padding replaces the pairs of other services, because the decoder's timer needs valid entries.
   for (MutableByteView entry = caption_data; entry.size() >= 3; entry = entry.subspan(3)) {
-    if ((entry[0] & 0x07U) == (valid_flag | field_index) &&
-        !filters_.at(field_index).accept_pair(entry[1] & 0x7f, entry[2] & 0x7f)) {
+    if ((entry[0] & 0x07U) != (valid_flag | field_index)) continue;
+    if (!filters_.at(field_index).accept_pair(entry[1] & 0x7f, entry[2] & 0x7f)) {
       entry[1] = entry[2] = padding_byte;
     }
+    if (((entry[1] | entry[2]) & 0x7f) != 0) data_times_.at(field_index) = origin_time;
   }
   containers::CodecContextPointer& decoder = decoders_.at(field_index);
   if (!decoder) {

@@ -30,11 +30,13 @@ class CaptionLog {
 
   void decode_field(std::size_t field_index, std::int64_t pts, Duration origin_time,
                     Bytes caption_data);
+  void erase_expired_caption(std::size_t field_index, const containers::FrameGroup& group);
   void add_caption(std::size_t field_index, Caption caption);
 
   std::multimap<std::int64_t, Bytes> reorder_queue_;  // By PTS: captions are in presentation order.
   std::array<containers::CodecContextPointer, field_count> decoders_;
   std::array<CaptionFilter, field_count> filters_;
+  std::array<Duration, field_count> data_times_{};  // Origin time of the last pair except padding.
   std::map<std::string, std::deque<Caption>> captions_;
 };
 

@@ -79,6 +79,21 @@ TEST_F(CaptionLogTest, ADiscontinuityErasesTheCaptionAndTheDecodersMemory) {
   EXPECT_EQ(get_last_caption("CC1").text, "Hi");
 }
 
+TEST_F(CaptionLogTest, ACaptionWithoutFurtherDataIsErasedAfter16Seconds) {
+  const auto send_frames_without_data = [this](int count) {
+    for (; count > 0; --count, ++frame_index) {
+      log.add_frames({.video = {.dts = 3600 * frame_index}, .capture_time = 40ms * frame_index});
+    }
+  };
+  send_bytes(roll_up_two_rows + row_15 + "Full time.");
+  send_frames_without_data(15 * 25);
+  EXPECT_EQ(get_last_caption("CC1").text, "Full time.");
+  send_frames_without_data(25);
+  EXPECT_EQ(get_last_caption("CC1").text, "");
+  send_bytes(row_15 + "Hi");
+  EXPECT_EQ(get_last_caption("CC1").text, "Hi");
+}
+
 TEST_F(CaptionLogTest, KeepsABoundedHistory) {
   const std::string caption = resume_caption_loading + row_15 + "Goal" + end_of_caption;
   for (int index = 0; index < 100; ++index) send_bytes(caption);

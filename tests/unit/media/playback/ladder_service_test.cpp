@@ -153,7 +153,8 @@ class LadderServiceTest : public testing::TestWithParam<int> {
     const Duration clock_error = static_cast<int>(packager_index + 1) * 17ms;
     LadderService& packager = packagers.at(packager_index);
     packager.update_timeline(chunk.track_id,
-                             {.periods = origin.list_periods(chunk.track_id),
+                             {.wall_time = get_wall_time(),
+                              .periods = origin.list_periods(chunk.track_id),
                               .last_match_chunk = last_match_chunks[chunk.track_id]});
     packager.add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
                        chunk.can_change_match);
@@ -656,6 +657,36 @@ TEST_P(LadderServiceTest, ARestartedPackagerServesTheEndOfTheMatch) {
   start_packager({.serial = 3, .has_ended = true});
   replay_log(2, 32s);
   EXPECT_EQ(request_resource("0/media.m3u8", 2)->response.value().status, 404);
+}
+
+TEST_P(LadderServiceTest, APackagerThatLagsAtTheEndOfTheMatchServesAllOfIt) {
+  const auto report_last_chunk = [this] {
+    last_match_chunks[{0}] = {.match_serial = 0, .sequence = {log.size() - 2}};
+  };
+  start_packager();
+  run_for(10s);
+  report_last_chunk();
+  run_for(1s);
+  isolated_index = 1;
+  run_for(5s + 400ms);
+  report_last_chunk();
+  for (LadderService& packager : packagers) {
+    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  }
+  run_for(2s);
+  replay_log(1, 7s + 400ms);
+  EXPECT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
+  EXPECT_EQ(read_positions("0/", 1), read_positions("0/"));
+  EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
+}
+
+TEST_P(LadderServiceTest, ThePlaylistEndsIfNoLeaderReportsTheEndOfTheMatch) {
+  last_match_chunks[{0}].emplace();
+  run_for(10s);
+  isolated_index = 0;
+  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  run_for(4s);
+  EXPECT_THAT(get_resource("0/media.m3u8"), HasSubstr("#EXT-X-ENDLIST"));
 }
 
 // The last expectation of each following test is expected to fail.
