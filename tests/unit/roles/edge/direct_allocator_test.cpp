@@ -103,7 +103,6 @@ TEST_F(DirectAllocatorTest, RepairsOvertakeDirectStripesOnlyUntilThoseAreAboutTo
   EXPECT_GT(counters.direct_count, direct_count);
 }
 
-// Expected to fail: journal/bugs/repairs-delay-direct-stripes.md
 TEST_F(DirectAllocatorTest, RequestsForLateDirectStripesDoNotDelayTheDirectStripes) {
   const EgressCounters& counters = context.queue.get_counters();
   sessions.get_session(0).is_home = true;
