@@ -180,19 +180,24 @@ model testers and a code review made at that commit.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
 - [failover-loses-input](bugs/failover-loses-input.md): The input that arrived during a failover was lost, although the standbys had received it.
+- [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published. *Open.*
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
 - [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
+- [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover loses input if the standby receives it over 1 s before the leader. *Open.*
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
-- [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns. *Open.*
+- [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
+- [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
+- [pause-counts-as-stream-time](bugs/pause-counts-as-stream-time.md): With bursts far above the declared rate, pauses of the encoder expire stored chunks. *Open.*
 - [player-waits-for-expired-predecessor](bugs/player-waits-for-expired-predecessor.md): Players waited for an epoch's long-expired predecessor, and then skipped a delivered chunk.
-- [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe. *Open.*
+- [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
+- [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
 - [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
 - [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
@@ -206,31 +211,40 @@ model testers and a code review made at that commit.
 
 - [break-logged-as-skips](bugs/break-logged-as-skips.md): A player that missed `end-match` logged the chunks of the break as skips.
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
-- [break-without-chunks-omits-skips](bugs/break-without-chunks-omits-skips.md): A player that is offline for a whole break without input logs none of the chunks that it missed. *Open.*
+- [break-without-chunks-omits-skips](bugs/break-without-chunks-omits-skips.md): A player that is offline for a whole break without input logs none of the chunks that it missed.
 - [burst-after-stall-counts-as-rate](bugs/burst-after-stall-counts-as-rate.md): The burst after an encoder stall counted as 70 times the stream's rate.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
+- [chunks-named-after-player-left-track](bugs/chunks-named-after-player-left-track.md): A player gave only a gap notice for chunks that edges named after it had left their track.
+- [closed-connection-loses-stripes](bugs/closed-connection-loses-stripes.md): A player can skip a chunk whose last stripes arrive on a connection that it has closed. *Open.*
 - [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps. *Open.*
 - [cut-within-reserve-causes-skips](bugs/cut-within-reserve-causes-skips.md): A cut of 5% can cause skips although the reserve covers it. *Open.*
 - [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stopped all joins for 12 s if a few viewers skipped.
-- [decodable-chunk-is-skipped](bugs/decodable-chunk-is-skipped.md): Under severe faults, a player can skip a chunk of which 20 intact stripes arrived in time. *Open.*
+- [decodable-chunk-is-skipped](bugs/decodable-chunk-is-skipped.md): Under severe faults, a player skipped chunks of which 20 intact stripes had arrived in time.
 - [delay-step-after-queue-lowers-capacity](bugs/delay-step-after-queue-lowers-capacity.md): A delay step of 50 ms soon after a queue lowered an edge's capacity to 1%.
-- [delayed-status-postpones-skips](bugs/delayed-status-postpones-skips.md): A status that waited at a slow edge postpones skips, so a player that exits then omits them. *Open.*
+- [delayed-status-postpones-skips](bugs/delayed-status-postpones-skips.md): A status that waited at a slow edge postpones skips, so a player that exits then omits them.
 - [distant-player-declines-every-switch](bugs/distant-player-declines-every-switch.md): A player with a long round trip declined every switch, even while it had no video.
 - [drain-never-ends-in-break](bugs/drain-never-ends-in-break.md): While the encoder was off, a drain never ended, and every fog node held two feeds.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
+- [duplicate-repairs-congest-narrow-lines](bugs/duplicate-repairs-congest-narrow-lines.md): A viewer who falls behind on a narrow line can keep skipping, because two edges send each late chunk. *Open.*
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
+- [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
+- [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are down or warming up, a player logs only a `gap` for its missed chunks. *Open.*
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
 - [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
+- [fog-only-player-lacks-key-of-new-epoch](bugs/fog-only-player-lacks-key-of-new-epoch.md): A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver. *Open.*
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
 - [fog-stripes-hide-edge-mtu-black-holes](bugs/fog-stripes-hide-edge-mtu-black-holes.md): A player with some fog stripes skipped every chunk if two of its edges lost their large UDP packets.
+- [isolated-edges-let-players-see-the-break](bugs/isolated-edges-let-players-see-the-break.md): If `end-match` arrives while all edges are cut off, players play about 2 s of the break. *Open.*
 - [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
 - [last-chunks-of-match-unlogged](bugs/last-chunks-of-match-unlogged.md): A player that returned soon after `end-match`, or to a restarted edge, omitted skips.
+- [late-direct-stripes-stop-feeds](bugs/late-direct-stripes-stop-feeds.md): An edge whose direct stripes are late stops its feeds, and nearly all viewers skip.
+- [leading-fog-node-loses-stripes](bugs/leading-fog-node-loses-stripes.md): A player discarded the stripes of a fog node that led the others by more than 12 chunks.
 - [left-subscription-loses-delivered-stripes](bugs/left-subscription-loses-delivered-stripes.md): A player discarded the last stripes of a subscription that it had left, and skipped chunks that they completed.
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
-- [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`. *Open.*
+- [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
@@ -240,39 +254,50 @@ model testers and a code review made at that commit.
 - [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
 - [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
-- [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm can outlast its fault. *Open.*
+- [rejoin-takes-bandwidth-of-restart](bugs/rejoin-takes-bandwidth-of-restart.md): A device that had lost its admission rejoined with the bandwidth of another account's restart.
+- [rename-leaves-break-open](bugs/rename-leaves-break-open.md): After a stream got a new name between matches, each later `end-match` left missed chunks unlogged.
+- [rename-without-end-match-omits-skips](bugs/rename-without-end-match-omits-skips.md): After a rename without `end-match`, a player that had been offline logged none of its missed chunks.
+- [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm outlasted its fault.
 - [repeated-timestamps-keep-stopped-rendition](bugs/repeated-timestamps-keep-stopped-rendition.md): After an encoder restart, viewers stayed on a stopped rendition for up to 32 keyframes.
 - [restart-finds-no-room-at-its-edge](bugs/restart-finds-no-room-at-its-edge.md): On a full cluster of several sites, restarted players lost their admission.
 - [restart-in-break-admits-joins](bugs/restart-in-break-admits-joins.md): A restart of the origin and the edges during a break admitted joins into admitted players' bandwidth.
 - [restart-in-break-strands-viewers](bugs/restart-in-break-strands-viewers.md): After origins and edges restarted in a break, viewers stayed on a rendition that did not resume.
-- [restart-inherits-removed-limit](bugs/restart-inherits-removed-limit.md): A player that restarts without its earlier bitrate limit keeps the lower entitlement. *Open.*
+- [restart-inherits-removed-limit](bugs/restart-inherits-removed-limit.md): A player that restarted without its earlier bitrate limit kept the lower entitlement.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
 - [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
+- [restart-skips-on-small-full-edges](bugs/restart-skips-on-small-full-edges.md): On full edges of a few streams, a restarted player can skip chunks in its first seconds. *Open.*
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
 - [restarted-edge-forgets-default-stream](bugs/restarted-edge-forgets-default-stream.md): After `end-match`, an edge that restarted without an origin told viewers to wait.
 - [restarted-edge-forgets-entitlements](bugs/restarted-edge-forgets-entitlements.md): An edge that restarted while the highest rendition was stopped forgot the entitlements to it.
+- [restarts-overcommit-full-cluster](bugs/restarts-overcommit-full-cluster.md): Restarts of players overcommitted a full cluster of small edges.
 - [restoration-is-serialized](bugs/restoration-is-serialized.md): Small edges restore the last lowered viewers of a full cluster one or two per keyframe. *Open.*
+- [returned-edges-stay-empty](bugs/returned-edges-stay-empty.md): Edges that returned after an outage stayed nearly empty while viewers waited.
 - [returning-device-duplicates-admission](bugs/returning-device-duplicates-admission.md): A device that returned after another had taken over its admission played on beside it.
 - [returning-viewer-blocks-all-joins](bugs/returning-viewer-blocks-all-joins.md): A returning viewer of a track without input blocked every join, and stayed on that track.
 - [returning-viewer-blocks-restarts](bugs/returning-viewer-blocks-restarts.md): While joins were frozen, one returning viewer blocked every restart.
 - [short-faults-on-full-ladder](bugs/short-faults-on-full-ladder.md): Short faults make the viewers of a full ladder skip. *Open.*
 - [silent-fog-node-never-demoted](bugs/silent-fog-node-never-demoted.md): A fog node that answered but lost its stripes was never demoted.
-- [simultaneous-path-probes-delay-tcp](bugs/simultaneous-path-probes-delay-tcp.md): Players that lose large UDP packets at the same moment skip before they change to TCP. *Open.*
+- [simultaneous-path-probes-delay-tcp](bugs/simultaneous-path-probes-delay-tcp.md): Players that lose large UDP packets at the same moment skip before they change to TCP.
 - [single-remaining-rendition-strands-viewers](bugs/single-remaining-rendition-strands-viewers.md): Viewers of a removed rendition were stranded if their stream was left with one rendition.
 - [skips-unlogged-at-match-end](bugs/skips-unlogged-at-match-end.md): A player that was offline at `end-match` never logged the chunks that it had missed.
 - [small-edge-never-raises](bugs/small-edge-never-raises.md): On a nearly empty cluster with small edges, viewers stayed on lower renditions.
 - [small-edges-admit-nobody](bugs/small-edges-admit-nobody.md): Edges that carry a stream only together admit nobody. *Open.*
+- [small-stripes-keep-unusable-fog-nodes](bugs/small-stripes-keep-unusable-fog-nodes.md): A player behind a small path MTU keeps skipping on TCP, because it still relies on its fog nodes.
+- [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
+- [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
+- [untraced-schedule-failures](bugs/untraced-schedule-failures.md): Some random schedules break rules of admission and timeliness for unknown causes. *Open.*
 - [viewers-stay-on-rendition-without-video](bugs/viewers-stay-on-rendition-without-video.md): Viewers never left a rendition that had lost its video while its audio or tables continued.
 - [viewers-wait-beside-idle-edges](bugs/viewers-wait-beside-idle-edges.md): Viewers waited at four full edges while other edges were idle.
-- [viewers-without-fog-nodes-wait](bugs/viewers-without-fog-nodes-wait.md): On a full cluster with a queue, later viewers overtake those without fog nodes indefinitely. *Open.*
+- [viewers-without-fog-nodes-wait](bugs/viewers-without-fog-nodes-wait.md): On a full cluster with a queue, later viewers overtake those without fog nodes indefinitely.
 - [waiting-device-ends-admitted-session](bugs/waiting-device-ends-admitted-session.md): An account's waiting device took the bandwidth of its admitted one in a short outage.
 - [waiting-viewer-blocks-all-joins](bugs/waiting-viewer-blocks-all-joins.md): One waiting viewer of a stream without input blocked the viewers behind it.
 
 ### Access
 
 - [account-change-drops-chunks-unlogged](bugs/account-change-drops-chunks-unlogged.md): A token of another account drops chunks without a `skip` event.
+- [account-change-replays-previous-epoch](bugs/account-change-replays-previous-epoch.md): After a change of account near a failover, a player replayed chunks and logged others twice or not at all.
 - [bracketed-name-revokes-another-account](bugs/bracketed-name-revokes-another-account.md): `revoke-accounts "[alice]"` revoked the account `alice`.
 - [content-key-decrypts-next-match](bugs/content-key-decrypts-next-match.md): The content keys of one match decrypted the start of the next.
 - [edge-without-catalog-refuses-restricted-lease](bugs/edge-without-catalog-refuses-restricted-lease.md): An edge without a catalog did not adopt the lease of a token that lists streams.
@@ -285,6 +310,7 @@ model testers and a code review made at that commit.
 - [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
+- [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips. *Open.*
 - [overflow-url-outlasts-revocation](bugs/overflow-url-outlasts-revocation.md): An overflow URL served a revoked account for up to 4 hours.
 - [overflow-url-serves-next-match](bugs/overflow-url-serves-next-match.md): An overflow URL of one match played the next from the CDN.
 - [packager-serves-unsigned-paths](bugs/packager-serves-unsigned-paths.md): The packager served paths without a signature by default.
@@ -294,10 +320,13 @@ model testers and a code review made at that commit.
 - [released-edge-lease-ends-running-match](bugs/released-edge-lease-ends-running-match.md): Upgrading a released edge ended the running match for its viewers with expired tokens.
 - [removed-login-key-joins-next-match](bugs/removed-login-key-joins-next-match.md): A token whose login key was removed joined the next match.
 - [repeated-start-match-stops-viewers](bugs/repeated-start-match-stops-viewers.md): A repeated start-match stopped viewers in the middle of the match.
-- [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement. *Open.*
+- [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement.
+- [returning-viewer-ignores-queue-lease](bugs/returning-viewer-ignores-queue-lease.md): A returning viewer with an expired token was denied if the keys were rotated while it was queued.
 - [rollback-ends-match-for-early-viewers](bugs/rollback-ends-match-for-early-viewers.md): A rollback ended the match for viewers who had joined in its first second.
 - [rollback-resets-match-serials](bugs/rollback-resets-match-serials.md): A rollback reset the match serials, so an expired token watched a later match.
+- [rolling-restart-prolongs-content-key](bugs/rolling-restart-prolongs-content-key.md): A rolling restart of three origins prolonged the content key, and a revoked player's access.
 - [rotation-keeps-forged-fog-tokens](bugs/rotation-keeps-forged-fog-tokens.md): After a leak of the cluster secret, a rotation keeps or renews a thief's fog token. *Open.*
+- [rotation-stops-offline-viewer](bugs/rotation-stops-offline-viewer.md): A viewer with an expired token is denied if it is offline between the last two steps of a rotation. *Open.*
 - [scheduler-ignores-released-edge-lease](bugs/scheduler-ignores-released-edge-lease.md): After a match change, new schedulers gave no fog nodes to the viewers of an edge of 0.2.0.
 - [strangers-hold-all-tcp-connections](bugs/strangers-hold-all-tcp-connections.md): Sixteen addresses without a token could hold all of an edge's TCP connections.
 - [stream-limit-after-edge-outage](bugs/stream-limit-after-edge-outage.md): After an outage of all edges, the stream limit can stop the earlier stream.
@@ -310,6 +339,7 @@ model testers and a code review made at that commit.
 - [token-plays-renamed-stream](bugs/token-plays-renamed-stream.md): A token for one stream played another after the origin renamed the track's stream.
 - [unknown-track-gets-later-keys](bugs/unknown-track-gets-later-keys.md): An update with an unknown track id got the content keys of later matches.
 - [valid-account-stopped-as-revoked](bugs/valid-account-stopped-as-revoked.md): A valid account was stopped as revoked.
+- [wait-without-catalog-outlasts-token](bugs/wait-without-catalog-outlasts-token.md): A viewer who waits while no edge has a catalog is denied once its token expires. *Open.*
 - [waiting-page-stays-denied](bugs/waiting-page-stays-denied.md): A waiting page stayed denied after its new token was accepted.
 
 ### Operation
@@ -317,6 +347,7 @@ model testers and a code review made at that commit.
 - [arguments-read-as-octal-or-zero](bugs/arguments-read-as-octal-or-zero.md): `--site 010` selected site 8, and an empty value selected 0.
 - [audit-entry-lost-after-full-disk](bugs/audit-entry-lost-after-full-disk.md): After a full disk, the next confirmed control was missing from the audit log.
 - [audit-omits-site-and-older-entries](bugs/audit-omits-site-and-older-entries.md): `fogrelay audit` named no drained site, and read only the last 512 KiB of each log.
+- [audit-repeats-controls-of-mixed-releases](bugs/audit-repeats-controls-of-mixed-releases.md): `audit` printed a control twice if it had reached servers of bb1ba53 and of a later release.
 - [catch-up-never-ends-during-changes](bugs/catch-up-never-ends-during-changes.md): A restarted edge was ready, but admitted nobody while a script revoked accounts.
 - [concurrent-drains-empty-the-cluster](bugs/concurrent-drains-empty-the-cluster.md): Two concurrent drains took the last ready edge out of service.
 - [concurrent-rotations-split-keys](bugs/concurrent-rotations-split-keys.md): Two simultaneous rotations both exited with 0, and left key files that the servers did not use.
@@ -330,7 +361,8 @@ model testers and a code review made at that commit.
 - [etcd-not-restarted](bugs/etcd-not-restarted.md): etcd kept its old certificates, and stayed down after a boot with a late address.
 - [evicted-undo-lets-old-control-return](bugs/evicted-undo-lets-old-control-return.md): After 60,000 undone controls, a returning edge ended the running match everywhere.
 - [failed-configure-is-deployed](bugs/failed-configure-is-deployed.md): `deploy` copied the invalid file that a failed `configure` had left.
-- [first-deployment-waits-for-absent-site](bugs/first-deployment-waits-for-absent-site.md): A first deployment admits nobody while one of two sites is off, if `configure` ran twice. *Open.*
+- [first-cluster-file-unreadable](bugs/first-cluster-file-unreadable.md): After a first `deploy` with a umask of 027 or 077, no origin starts.
+- [first-deployment-waits-for-absent-site](bugs/first-deployment-waits-for-absent-site.md): A first deployment admits nobody while one of two sites is off, if `configure` ran twice.
 - [fleet-wakes-late-after-outage](bugs/fleet-wakes-late-after-outage.md): The fleet needed 45 s to wake if all schedulers had been stopped and one stayed down.
 - [fog-token-lost-at-version-change](bugs/fog-token-lost-at-version-change.md): An upgrade or a rollback after a rotation locked a running fog node out.
 - [former-origin-keeps-keys-and-runs](bugs/former-origin-keeps-keys-and-runs.md): A machine that had lost a role kept running it, and received its new keys.
@@ -351,7 +383,10 @@ model testers and a code review made at that commit.
 - [refused-node-listed-offline](bugs/refused-node-listed-offline.md): A running fog node with a retired token was listed as offline.
 - [renewed-token-lost-on-full-disk](bugs/renewed-token-lost-on-full-disk.md): A fog node whose disk was full during a rotation never stored its renewed token.
 - [repeated-switch-encoder-switches-back](bugs/repeated-switch-encoder-switches-back.md): A repeated `switch-encoder` switched back to the first encoder.
+- [restore-before-rotation-forgets-machines](bugs/restore-before-rotation-forgets-machines.md): With a backup from before a rotation, `deploy` left all former machines running.
 - [restore-forgets-former-machines](bugs/restore-forgets-former-machines.md): After a restore, `deploy` never stopped a role that moved in the same step.
+- [restore-leaves-former-origin-running](bugs/restore-leaves-former-origin-running.md): After a restore, `deploy` left a former origin running, and gave its successor an older key.
+- [restored-keys-count-as-first-deployment](bugs/restored-keys-count-as-first-deployment.md): After a restore, a moved origin can count as a first deployment, and a new site admits revoked accounts.
 - [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
 - [rollback-cannot-read-controls](bugs/rollback-cannot-read-controls.md): After a rollback, no server started once `controls.json` exceeded 1 MiB.
 - [rotation-fails-while-machine-is-off](bugs/rotation-fails-while-machine-is-off.md): With one machine off, keys could not be rotated, and nothing could be deployed.
@@ -371,6 +406,7 @@ model testers and a code review made at that commit.
 ### Accounting
 
 - [bytes-to-wrong-match](bugs/bytes-to-wrong-match.md): An ended match received another stream's bytes, and simultaneous matches shared one name.
+- [counts-lost-with-home-edge](bugs/counts-lost-with-home-edge.md): Chunk counts in a lost update are not repeated if the player never returns to that edge. *Open.*
 - [credit-lost-for-excluded-nodes](bugs/credit-lost-for-excluded-nodes.md): Excluded fog nodes kept the viewers that nobody else could take, and earned nothing.
 - [credit-lost-when-node-changes-scheduler](bugs/credit-lost-when-node-changes-scheduler.md): Subscriptions earned nothing once their fog node had changed its scheduler.
 - [credit-lost-when-site-is-removed](bugs/credit-lost-when-site-is-removed.md): Removing a site ended the credit of its nodes' running subscriptions.
@@ -378,29 +414,41 @@ model testers and a code review made at that commit.
 - [credit-lost-with-short-receipt-interval](bugs/credit-lost-with-short-receipt-interval.md): A `receipt_interval_ms` below 2,000 discarded a share of all credit.
 - [credit-to-unknown-isp-in-drain](bugs/credit-to-unknown-isp-in-drain.md): A restart during a drain credited the site's bytes to the ISP `(unknown)`.
 - [delivery-write-failure-not-reported](bugs/delivery-write-failure-not-reported.md): A scheduler's full disk showed nowhere, and a restart then lost all credit since it filled.
+- [drained-scheduler-still-gets-credit](bugs/drained-scheduler-still-gets-credit.md): `drain` returned while players still requested credit at that site.
 - [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
+- [last-report-goes-to-next-match](bugs/last-report-goes-to-next-match.md): A report that arrives after `start-match` counts for the new match. *Open.*
+- [last-session-record-lacks-stripes](bugs/last-session-record-lacks-stripes.md): `sessions` showed "0/0" stripes if a viewer left at the start of a minute.
+- [last-skips-lost-during-transport-change](bugs/last-skips-lost-during-transport-change.md): `sessions` lacked the last skips of a player that exited during a change of transport.
+- [lost-request-after-restart-loses-credit](bugs/lost-request-after-restart-loses-credit.md): One lost packet after a scheduler's restart lost a player's credit of the whole downtime.
 - [lost-update-loses-counts](bugs/lost-update-loses-counts.md): A player's counts of played and skipped chunks were lost with an update that the network dropped.
+- [new-scheduler-drops-first-request](bugs/new-scheduler-drops-first-request.md): The scheduler of a new site dropped a player's first request for credit.
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
 - [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
+- [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions. *Open.*
 - [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.
 - [session-records-lost-with-subdirectory](bugs/session-records-lost-with-subdirectory.md): A subdirectory in `sessions/` made an edge lose every minute of records.
 - [sessions-blame-edge-for-slow-line](bugs/sessions-blame-edge-for-slow-line.md): `sessions` said that an idle edge lacked capacity when the viewer's own line was slow.
+- [sessions-lack-last-skips](bugs/sessions-lack-last-skips.md): `sessions` and `status` lacked the chunks at the end of each session.
 - [sessions-lose-skips-while-waiting](bugs/sessions-lose-skips-while-waiting.md): `sessions` lost about 80% of the skips of a viewer who waited for readmission.
 - [sessions-omit-players-beyond-16](bugs/sessions-omit-players-beyond-16.md): `sessions` silently omitted an account's players beyond 16.
+- [uncredited-bytes-lost-at-match-end](bugs/uncredited-bytes-lost-at-match-end.md): Bytes that were still uncredited at the end of a match were lost.
+- [uncredited-bytes-lost-at-session-end](bugs/uncredited-bytes-lost-at-session-end.md): Bytes that are still uncredited when a player exits are lost. *Open.*
 
 ### Ingest and players
 
 - [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase. *Open.*
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
+- [audio-frame-that-spans-pes-packets-is-cut](bugs/audio-frame-that-spans-pes-packets-is-cut.md): An AAC frame that spanned PES packets was cut at a rendition switch or a skip.
 - [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.
 - [backup-multiplex-changes-channel](bugs/backup-multiplex-changes-channel.md): A backup multiplex with other program numbers changed the primary's channel permanently.
 - [backup-multiplex-replaces-single-program](bugs/backup-multiplex-replaces-single-program.md): A backup multiplex relayed another channel, although it listed the primary's only program.
-- [chunks-named-after-player-left-track](bugs/chunks-named-after-player-left-track.md): A player gives only a gap notice for chunks that edges name after it has left their track. *Open.*
 - [closed-pipe-unnoticed](bugs/closed-pipe-unnoticed.md): A player whose reader had exited kept running while it wrote nothing.
 - [dead-standby-edges](bugs/dead-standby-edges.md): A player whose standby edges were dead skipped chunks without having asked a second live edge.
 - [distant-player-duplicates-its-backlog](bugs/distant-player-duplicates-its-backlog.md): After its edge has paused for 1 s, a distant player fetches more repairs than it has missed. *Open.*
+- [distant-viewer-fails-tcp-test](bugs/distant-viewer-fails-tcp-test.md): A distant viewer with throttled UDP leaves TCP although it plays there, and skips for minutes.
 - [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
+- [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): A player that exits behind a TCP queue of several seconds logs only a gap for its last overdue chunks. *Open.*
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
 - [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
@@ -423,8 +471,10 @@ model testers and a code review made at that commit.
 - [ninth-language-without-aac](bugs/ninth-language-without-aac.md): `add_aac_audio` omitted the ninth language.
 - [nonblocking-pipe-ends-player](bugs/nonblocking-pipe-ends-player.md): The player exited when its standard output was a full non-blocking pipe.
 - [origin-pause-replaces-primary](bugs/origin-pause-replaces-primary.md): A pause of the origin replaced a healthy primary encoder.
+- [origin-restart-logs-break-as-skips](bugs/origin-restart-logs-break-as-skips.md): After an origin's restart in a break, a player that had missed `end-match` logged chunks of the break as skips.
 - [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` was low by 10 ms or more.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
+- [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap. *Open.*
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
@@ -438,23 +488,30 @@ model testers and a code review made at that commit.
 - [rtmp-backup-closed-at-start](bugs/rtmp-backup-closed-at-start.md): An RTMP backup with lookahead was closed before its first frame.
 - [rtmp-key-not-checked](bugs/rtmp-key-not-checked.md): With a final slash in the input URL, RTMP accepted every key.
 - [rtmp-open-gop-never-plays](bugs/rtmp-open-gop-never-plays.md): H.264 over RTMP that had no IDR picture never played.
+- [second-admission-omits-first-keyframe](bugs/second-admission-omits-first-keyframe.md): A queued player that a second edge admitted later omitted its first keyframe interval without a log entry.
 - [sequence-numbers-rounded-in-json](bugs/sequence-numbers-rounded-in-json.md): JavaScript and jq rounded the sequence numbers of events and manifests.
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): A session can end although faults kept its player out of contact for less than the grace period. *Open.*
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
-- [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch can omit 0.3 s of a further language. *Open.*
+- [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch could omit 0.3 s of a further language.
 - [takeover-repeats-and-corrupts-frames](bugs/takeover-repeats-and-corrupts-frames.md): A takeover repeated 0.5 s, and began with frames that could not be decoded.
 - [test-signal-changes-default-program](bugs/test-signal-changes-default-program.md): After a test signal, the origin relayed another channel of a multiplex.
+- [throttled-udp-causes-skips](bugs/throttled-udp-causes-skips.md): A viewer whose UDP is throttled skips for seconds before it changes to TCP.
 - [timestamp-step-reported-late](bugs/timestamp-step-reported-late.md): After a timestamp step inside a GOP, the library reported it a GOP late.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
-- [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with throttled UDP, skips although its line carries the stream. *Open.*
-- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Open GOPs and unaligned PES packets give wrong frames at a switch or a skip. *Open.*
+- [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
+- [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with mildly throttled UDP, skips although its line carries the stream. *Open.*
+- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Some unusual streams give wrong frames at a switch or a skip. *Open.*
 
 ### Page and packager
 
-- [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Irregular or converted audio differs for up to 9 s after one packager has lost chunks. *Open.*
+- [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Irregular or converted audio differs for up to 9 s if all origins have lost chunks that only one packager received. *Open.*
 - [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
 - [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
+- [caption-needs-further-data](bugs/caption-needs-further-data.md): The browser player showed a caption only while further caption data arrived.
+- [caption-outlasts-its-data](bugs/caption-outlasts-its-data.md): The last caption stayed on screen indefinitely when the caption data stopped.
+- [caption-outlasts-its-match](bugs/caption-outlasts-its-match.md): The last caption of a match stayed on screen in the next one.
+- [captions-mixed-with-other-services](bugs/captions-mixed-with-other-services.md): Captions contained the characters of other CEA-608 services.
 - [ended-page-never-reloads-addresses](bugs/ended-page-never-reloads-addresses.md): A page between two matches never reloaded cluster.json.
 - [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): With a slow encoder, the HLS page showed a delay that was up to 1 s too high.
 - [firefox-never-retries-hls-download](bugs/firefox-never-retries-hls-download.md): In Firefox, one failed download of hls.js stopped the overflow permanently.
@@ -463,36 +520,49 @@ model testers and a code review made at that commit.
 - [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hung delayed the requests that reached it by 13 s.
 - [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifted, had lost frames or was converted differed between two packagers under one name.
 - [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
+- [lagging-packager-ends-early](bugs/lagging-packager-ends-early.md): A packager that lagged at `end-match` ended its playlists early.
 - [live-button-seeks-outside-the-buffer](bugs/live-button-seeks-outside-the-buffer.md): The live button could seek to a position without media.
 - [looped-file-loses-its-only-tag](bugs/looped-file-loses-its-only-tag.md): A looped file with a single ID3 tag gave that cue only in the first loop.
-- [open-gop-ends-replay](bugs/open-gop-ends-replay.md): With open GOPs, a replay in Chromium returns to the live position. *Open.*
+- [native-page-overflow-lacks-menus](bugs/native-page-overflow-lacks-menus.md): The page of `fogrelay play` had no captions in the overflow.
+- [native-page-overflow-never-restarts](bugs/native-page-overflow-never-restarts.md): The page of `fogrelay play` never restarted a stopped overflow.
+- [open-gop-ends-replay](bugs/open-gop-ends-replay.md): With open GOPs, a replay in Chromium returned to the live position.
+- [open-gop-seek-discards-replay](bugs/open-gop-seek-discards-replay.md): With open GOPs, the Live button in Chromium discarded the last 60 s.
+- [overflow-captions-garbled-at-switch](bugs/overflow-captions-garbled-at-switch.md): The overflow's captions had repeated characters at a rendition switch.
 - [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions.
 - [overflow-never-restarts](bugs/overflow-never-restarts.md): A waiting page never restarted the overflow after an ended playlist or a CDN outage.
 - [overflow-recording-never-restarts](bugs/overflow-recording-never-restarts.md): An overflow URL with a recording never played again after an error.
+- [overflow-replays-stale-playlist](bugs/overflow-replays-stale-playlist.md): While all packagers were down, both pages repeated 10 s of the overflow.
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
-- [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists change their languages if a backup's PMT has another order. *Open.*
+- [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists changed their languages if a backup's PMT had another order.
 - [packager-outage-reuses-part-names](bugs/packager-outage-reuses-part-names.md): After a short outage of one packager, an immutable name had different video in two packagers.
+- [packager-restart-without-input-stops-ffmpeg](bugs/packager-restart-without-input-stops-ffmpeg.md): FFmpeg stopped if a packager restarted while the encoder was silent.
+- [packager-skips-available-chunks](bugs/packager-skips-available-chunks.md): A packager skipped chunks that the origin had, after which its audio could differ from another packager's.
 - [page-controls-show-wrong-state](bugs/page-controls-show-wrong-state.md): The page's controls and messages were wrong in six cases.
+- [page-repeats-interleaved-cues](bugs/page-repeats-interleaved-cues.md): The browser player emitted two interleaved SCTE-35 cues at each repetition.
 - [page-says-ended-late](bugs/page-says-ended-late.md): The page said `ended` late, and then returned to `playing` for a second.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
+- [playlist-reload-redirected-to-cdn](bugs/playlist-reload-redirected-to-cdn.md): FFmpeg on `/stream.m3u8` stopped when its player had to wait for the next match.
 - [redirected-hls-client-stays-on-cdn](bugs/redirected-hls-client-stays-on-cdn.md): An HLS client that `fogrelay play` has redirected to the CDN never returns. *Open.*
 - [released-edge-overflow-url-refused](bugs/released-edge-overflow-url-refused.md): After a match change, new packagers refused the overflow URLs of edges of 0.2.0.
 - [restarted-packager-lacks-audio-playlists](bugs/restarted-packager-lacks-audio-playlists.md): FFmpeg stopped at a packager's restart if the encoder now had fewer audio tracks.
 - [restarted-packager-lacks-earlier-segments](bugs/restarted-packager-lacks-earlier-segments.md): A packager that restarted after an origin failover lacked the segments from before it.
-- [restarted-packager-lacks-end-of-match](bugs/restarted-packager-lacks-end-of-match.md): If all packagers restart right after `end-match`, a client that is behind misses the last seconds. *Open.*
+- [restarted-packager-lacks-end-of-match](bugs/restarted-packager-lacks-end-of-match.md): If all packagers restarted right after `end-match`, a client that was behind missed the last seconds.
+- [restarted-packager-lacks-splice-out](bugs/restarted-packager-lacks-splice-out.md): A packager that restarts over 32 s into an SCTE-35 break lacks its `SCTE35-OUT`. *Open.*
 - [restarted-packager-serves-break](bugs/restarted-packager-serves-break.md): A restarted packager served the video from between two matches.
 - [rolling-packager-restart-stops-cdn](bugs/rolling-packager-restart-stops-cdn.md): A rolling restart of two packagers took the CDN down for 7 s.
 - [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and several languages, the pages froze for 1 to 4 s, above all after a pause of the encoder.
 - [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
 - [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
-- [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser cannot decode also excludes the higher ones. *Open.*
+- [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser could not decode also excluded the higher ones.
+- [unsupported-state-during-exclusion](bugs/unsupported-state-during-exclusion.md): The page said that the browser cannot play the match while it was leaving an undecodable rendition.
 - [websocket-resumes-late](bugs/websocket-resumes-late.md): A page on a WebSocket resumed late after an outage.
 - [websocket-uses-old-host-name](bugs/websocket-uses-old-host-name.md): A page on wss:// never reached a site whose host name had changed.
 
 ### Tests
 
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
+- [checker-ignores-replacement-of-silent-source](bugs/checker-ignores-replacement-of-silent-source.md): The checker counted a shed stripe as lacking for as long as its player probed the fog node.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
 
@@ -506,4 +576,9 @@ model testers and a code review made at that commit.
 - [failing-schedules](reports/failing-schedules.md): The seeds of the random schedules that fail, by rule.
 - [replaced-assertions](reports/replaced-assertions.md): The assertions that changed when failed tests were no longer repeated.
 - [test-review](reports/test-review.md): The second review of changed tests, and of the DTLS handshake.
+- [contradictions](reports/contradictions.md): The 22 places where the manual was weaker than the brief, or contradicted itself.
+- [credit-check](reports/credit-check.md): Fog nodes' credit beside the kernel's counters, under random faults.
+- [origin-and-access-under-faults](reports/origin-and-access-under-faults.md): A record of origins and viewers under random faults, checked against the promises.
+- [last-test-review](reports/last-test-review.md): The third review of changed tests.
+- [local-hosts](reports/local-hosts.md): The faults of separate machines, on one machine.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.

@@ -21,4 +21,4 @@ also received repairs from two edges throughout, beside their fog stripes.
 Both are within the noise, and neither was kept. Asking only one edge breaks `no_second_edge_asked`. If the second edge sent
 parity stripes, no delivered byte would be wasted, but a repair request can name only data stripes.
 
-**Test.** The schedule in `scenarios/known-bugs/` that breaks `player_not_playing` is expected to fail.
+**Test.** `scenarios/known-bugs/random-narrow-line.toml` is expected to fail.

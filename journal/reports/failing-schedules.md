@@ -1,5 +1,31 @@
 # Failing random schedules
 
+## At 4da6c56
+
+43 of the seeds 12,000,000 to 12,001,499 fail: 300 are mild, 300 transient and 900 severe. At `35814f7`, 50 of 1,000 from seed
+10,000,000 failed. Both runs have a stricter checker and harsher faults than the one at `3e33f23`.
+
+| Class | Rule | Seeds |
+|---|---|---|
+| mild | `window_p99_over_3_s` | 12000092, 12000100, 12000652, 12000936, 12001008 |
+| transient | `below_entitlement` | 12000304, 12001444 |
+| transient | `rendition_lowered` | 12000304 |
+| transient | `window_p99_over_3_s` | 12000374 |
+| severe | `bandwidth_not_kept` | 12000785 |
+| severe | `below_entitlement` | 12000131, 12000343, 12000653, 12001247, 12001415 |
+| severe | `decodable_chunk_skipped` | 12000261, 12000575, 12000598, 12000673, 12001122, 12001142, 12001278, 12001397 |
+| severe | `direct_stripe_revoked` | 12001338, 12001358 |
+| severe | `direct_stripe_stopped` | 12000718 |
+| severe | `fog_stripe_revoked` | 12000533, 12001253 |
+| severe | `join_overtook_lowered_player` | 12000078 |
+| severe | `join_unanswered` | 12000261, 12000541, 12000561, 12000577, 12000795, 12001025, 12001491 |
+| severe | `no_edge_asked` | 12000373, 12001333, 12001450 |
+| severe | `no_second_edge_asked` | 12000215, 12000417, 12000651 |
+| severe | `player_not_playing` | 12000082, 12000653, 12001097, 12001305, 12001415 |
+| severe | `skip_not_logged` | 12000598 |
+
+## At 3e33f23
+
 These are the failures among seeds 9,600,000 to 9,609,999 at commit `3e33f23`. `tools/random_scenarios.py --print SEED` shows a
 schedule. They have not been traced. [late-requests](../late-requests.md), [restoration](../restoration.md) and
 [short-outages](../short-outages.md) have the causes of earlier failures of the same rules.
