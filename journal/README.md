@@ -518,6 +518,7 @@ model testers and a code review made at that commit.
 - [firefox-websocket-keeps-bandwidth](bugs/firefox-websocket-keeps-bandwidth.md): Firefox over a WebSocket kept its bandwidth for 18 s after a navigation.
 - [hls-part-exceeds-target](bugs/hls-part-exceeds-target.md): An HLS part was longer than the part target if frames were missing after it.
 - [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hung delayed the requests that reached it by 13 s.
+- [id3-tag-loses-repeated-timestamp](bugs/id3-tag-loses-repeated-timestamp.md): An ID3 tag with the timestamp of its predecessor got the time of the next video frame.
 - [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifted, had lost frames or was converted differed between two packagers under one name.
 - [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
 - [lagging-packager-ends-early](bugs/lagging-packager-ends-early.md): A packager that lagged at `end-match` ended its playlists early.

@@ -155,6 +155,19 @@ def test_second_match_has_a_name_sound_in_latm_and_cues(cluster, browser):
     assert abs(tag["timeSeconds"] - evaluate_on_video(browser, "currentTime")) < 4
 
 
+@only_chromium
+def test_tag_with_the_timestamp_of_its_predecessor_keeps_its_time(cluster, browser):
+    """Each repetition of the input has its one ID3 tag at the same PTS."""
+    start_playback(browser, cluster.url)
+    select_option(browser, "Cup final")
+    wait_until(lambda: browser.title == "Cup final", "the title")
+    browser.execute_script("window.eval(arguments[0])", RECORD_CUES)
+    wait_until(lambda: browser.execute_script("return cues.at(-1)?.format") == "id3", "a tag")
+    browser.execute_script("window.cues = []")
+    splice, tag = wait_until(lambda: find_splice_and_tag(browser), "a splice and the next tag")
+    assert tag["timeSeconds"] - splice["timeSeconds"] == pytest.approx(1, abs=0.001)
+
+
 def test_replay_stays_behind_until_the_live_button(cluster, browser):
     def get_delay_s():
         return (call_player(browser, "getStatistics().delayMs") or 0) / 1000

@@ -20,7 +20,9 @@ FrameParser::FrameParser(Codec codec, Bytes decoder_config, FrameHandler handle_
 
 void FrameParser::add_timestamps(Timestamps timestamps) {
   // A preamble, and some muxers, repeat the timestamps in each PES packet of a frame.
-  if (timestamps != last_timestamps_ && timestamp_entries_.size() < max_entry_count) {
+  // Without a splitter, each PES packet is a frame of its own.
+  const bool is_continuation = splitter_ && timestamps == last_timestamps_;
+  if (!is_continuation && timestamp_entries_.size() < max_entry_count) {
     timestamp_entries_.push_back({end_offset_, timestamps});
   }
   last_timestamps_ = timestamps;
