@@ -475,6 +475,7 @@ model testers and a code review made at that commit.
 - [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` was low by 10 ms or more.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
 - [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap. *Open.*
+- [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raises the packing alarm. *Open.*
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
