@@ -7,7 +7,8 @@ household's flow by 36 ms. We repeated `test_household_flow_waits_under_25_ms_af
 90, 94, 96 and 98% full. The node kept 23 or 24 of its 24 subscribers, and the 95th percentile was 15.5, 21.3, 21.9 and 24.1 ms.
 
 A flow of 2.85 to 2.95 Mbps, which just overloads the link, reproduces it: 27.1, 27.3 and 30.1 ms. In a traced run, the node yielded only
-after 5.5 to 7 s. We did not find why it confirms this queue so late. Two attempts were reverted:
+after 5.5 to 7 s. The queue exists only during the stream's peak, for under 200 ms of each second. A decrease needs two
+delayed probes in a row, a delayed heartbeat and a test, and the queue is gone before the last of them. Two attempts were reverted:
 
 | Attempt, once the estimate is below the cap | 95th percentile at 2.85 to 3 Mbps |
 |---|---|

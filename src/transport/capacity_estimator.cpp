@@ -54,8 +54,9 @@ constexpr std::size_t sample_count = 2;
 constexpr Duration jitter_tolerance = 10ms;
 constexpr Duration growth_window = 800ms;
 constexpr Duration min_rapid_growth = 150ms;
+constexpr Duration deep_queue_delay = 300ms;
 constexpr Duration drain_duration = 400ms;
-constexpr double min_pacing_gain = 0.45;
+constexpr double min_pacing_gain = 0.45;  // Of the lowest link rate.
 // The relative growth per second is this times the seconds since the last decrease.
 constexpr double growth_acceleration = 0.0015;
 constexpr double trial_gain = 1.35;
@@ -103,7 +104,9 @@ void CapacityEstimator::record_progress(TimePoint now, std::uint64_t sent_byte_c
 
 void CapacityEstimator::add_sample(std::uint32_t path_id, DelaySample sample) {
   if (trial_) trial_->add_sample(sample);
-  sample.queue_delay = detector_.filter_sample(now_, path_id, sample);
+  if (is_shared_) track_growth(sample.queue_delay);
+  const Duration filtered_delay = detector_.filter_sample(now_, path_id, sample);
+  if (!has_deep_queue()) sample.queue_delay = filtered_delay;
   measurements_.insert(
       std::ranges::upper_bound(measurements_, sample.send_time, {}, &Measurement::send_time),
       {sample, meter_.add_sample(sample)});
@@ -111,11 +114,23 @@ void CapacityEstimator::add_sample(std::uint32_t path_id, DelaySample sample) {
     measurements_.erase(measurements_.begin());
 }
 
+// A longer path is one step. A delay that has grown in many steps is a queue, even after others
+// have filled it so that a pause no longer changes it.
+void CapacityEstimator::track_growth(Duration delay) {
+  const Duration increase = delay - std::exchange(newest_delay_, delay);
+  if (!has_deep_queue()) gradual_delay_ += std::min(increase, min_step);
+  gradual_delay_ = std::max(0us, std::min(gradual_delay_, delay));
+}
+
+bool CapacityEstimator::has_deep_queue() const {
+  return gradual_delay_ >= shared::deep_queue_delay;
+}
+
 void CapacityEstimator::update_estimate() {
   const double elapsed_seconds = to_seconds(now_ - std::exchange(update_time_, now_));
   update_quiet_state();
   if (const std::optional<bool> is_queue = detector_.take_result(now_))
-    handle_test_result(*is_queue);
+    handle_test_result(*is_queue || has_deep_queue());
   std::erase_if(measurements_, [&](const Measurement& measurement) {
     return !is_shared_ && now_ - measurement.send_time > dedicated::sample_lifetime;
   });
@@ -188,7 +203,11 @@ double CapacityEstimator::measure_delivery_rate() const {
       measurements_.rbegin() +
           std::min<std::ptrdiff_t>(std::ssize(measurements_), rate_sample_count));
   std::ranges::sort(sorted, {}, &Measurement::delivery_rate);
-  return std::max({sorted[1].delivery_rate, min_link_rate, cap_ * min_rate_fraction});
+  return std::max(sorted[1].delivery_rate, get_min_link_rate());
+}
+
+double CapacityEstimator::get_min_link_rate() const {
+  return std::max(min_link_rate, cap_ * min_rate_fraction);
 }
 
 void CapacityEstimator::handle_test_result(bool is_queue) {
@@ -216,7 +235,7 @@ bool CapacityEstimator::confirm_queue(Duration delay, Duration previous_delay) {
   const bool has_rate_fallen =
       !is_shared_ && now_ - idle_time_ < 2 * dedicated::target_delay &&
       measure_delivery_rate() < dedicated::min_confirmed_rate_ratio * confirmed_rate_;
-  if (has_grown_again) {
+  if (has_grown_again || has_deep_queue()) {
     detector_.clear_path_delays();
     refutation_time_ = infinite_past;
     handle_test_result(true);
@@ -289,7 +308,8 @@ void CapacityEstimator::lower_shared_link() {
         max_plateau_seconds / plateau_duration_count;
   }
   const double drain_gain = to_seconds(drain_duration) / to_seconds(drain_duration + queue_delay_);
-  pacing_rate_ = link_rate_ * std::clamp(drain_gain, min_pacing_gain, utilization);
+  pacing_rate_ = std::max(link_rate_ * std::min(drain_gain, utilization),
+                          min_pacing_gain * get_min_link_rate());
   postpone_trials();
 }
 

@@ -79,10 +79,13 @@ class CapacityEstimator {
     double link_rate = 0;
   };
 
+  void track_growth(Duration delay);
+  [[nodiscard]] bool has_deep_queue() const;
   void update_quiet_state();
   // Raises the estimate without a measurement.
   void raise_link_rate(double increase);
   [[nodiscard]] double get_utilization() const;
+  [[nodiscard]] double get_min_link_rate() const;
   [[nodiscard]] double get_max_link_rate() const { return cap_ / get_utilization(); }
   [[nodiscard]] Duration measure_queue_delay() const;
   [[nodiscard]] double measure_delivery_rate() const;
@@ -126,6 +129,8 @@ class CapacityEstimator {
   TimePoint refutation_time_ = infinite_past;  // Of the last test that found no queue.
 
   // These are for a shared link.
+  Duration newest_delay_{};
+  Duration gradual_delay_{};  // The part of newest_delay_ that has built up in small steps.
   bool is_full_ = false;
   std::optional<RateTrial> trial_;
   TimePoint idle_time_;   // When the node last had no backlog.

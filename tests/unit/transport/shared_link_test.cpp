@@ -65,6 +65,28 @@ TEST(SharedLinkTest, DrainsAQueueThatAnotherFlowNearlyFills) {
   }
 }
 
+TEST(SharedLinkTest, KeepsYieldingAfterAnotherFlowHasFilledADeepQueue) {
+  for (const Duration max_queue_delay : {600ms, 1000ms, 2000ms}) {
+    SaturatedUplink uplink{.link = {.max_queue_delay = max_queue_delay, .other_utilization = 1.2}};
+    uplink.run_link(72, 1s);
+    for (int step = 0; step < 150; ++step) {
+      uplink.run_link(72, 100ms);
+      ASSERT_TRUE(uplink.estimator.is_congested()) << max_queue_delay.count() << ", " << step;
+    }
+    EXPECT_LT(to_mbps(uplink.estimator.get_pacing_limit()), 0.2) << max_queue_delay.count();
+  }
+}
+
+// A sample from a deep queue is old, and the node's share of the link may have fallen since.
+TEST(SharedLinkTest, SendsUnderAQuarterOfItsCapacityIntoADeepQueue) {
+  SaturatedUplink uplink{.link = {.max_queue_delay = 2s}};
+  for (int step = 0; step < 20 && !uplink.estimator.is_congested(); ++step)
+    uplink.run_link(4, 100ms);
+  ASSERT_GT(uplink.link.queue_delay, 1400ms);
+  EXPECT_LT(to_mbps(uplink.estimator.get_pacing_limit()),
+            to_mbps(uplink.estimator.get_capacity()) / 4);
+}
+
 TEST(SharedLinkTest, ConfirmsRapidGrowthButNotAStepWithoutATest) {
   for (const auto& [first_delay, is_queue] :
        {std::pair{400ms, true}, {30ms, false}, {900ms, false}}) {
