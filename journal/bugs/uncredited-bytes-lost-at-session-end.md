@@ -9,7 +9,8 @@ The manual had promised a loss of at most 5 s. With 5% loss and matches of a min
 its requests once more, and awaits no reply.
 
 **Fix.** Only [the end of a match](uncredited-bytes-lost-at-match-end.md) is fixed, and only if the player's token is still valid and
-of the same account. For an exit during a partition, schedulers would have to forward requests to each other, or the node to relay
+of the same account. An exit now sends each request twice, so that with 5% of independent loss 1 exit in 400 loses its last 5 s, instead of 1 in 20.
+If a player reaches no scheduler before it exits, no server can learn its count. If it reaches another one, schedulers would have to forward requests to each other, or the node to relay
 them. That was not built.
 
-**Test.** `CreditTest.OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport`.
+**Tests.** `CreditTest.LastReportOfAnExitSurvivesTheLossOfADatagram`, and the expected failure `OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport`.

@@ -80,6 +80,7 @@ void CreditReporter::send_requests(TimePoint now, const Sender& send_request) {
     if (std::uint32_t* count = find_value(unanswered_counts_, request.site_id)) ++*count;
     if (send_request(request.site_id, request.message) && !std::exchange(request.was_sent, true))
       request.first_send_time = now;
+    if (is_final) send_request(request.site_id, request.message);  // An exit allows no retry.
   }
 }
 

@@ -101,6 +101,24 @@ TEST_F(CreditTest, OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(credited_count, delivered_count * 3 / 4), "credited_count");
 }
 
+TEST_F(CreditTest, LastReportOfAnExitSurvivesTheLossOfADatagram) {
+  start_players();
+  int request_count = 0;
+  std::size_t request_size = SIZE_MAX;  // No other message of an exit is as large.
+  players.front()->observe_message = [&](const ControlMessage& message) {
+    if (const auto* request = std::get_if<CreditRequest>(&message))
+      request_size = std::min(request_size, encode_control_message(*request).size());
+  };
+  for (TestNode* node : cluster.get_schedulers()) {
+    node->filter_datagram = [&](const Address& source, const Bytes& datagram) {
+      return source.ip != players.front()->address.ip || datagram.size() < request_size ||
+             ++request_count > 1;
+    };
+  }
+  expect_full_credit();
+  EXPECT_GE(request_count, 1);
+}
+
 // The parameter is true if the schedulers' replies are lost, and false if the requests are.
 class MatchEndCreditTest : public CreditTest, public testing::WithParamInterface<bool> {};
 
