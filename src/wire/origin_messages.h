@@ -70,6 +70,14 @@ struct ChainEnd {
   Duration age{};  // It follows every chunk that was published this long before the status.
 };
 
+// The last chunk that a leader sealed before it applied `end-match`.
+struct MatchEndPosition {
+  std::uint32_t break_serial = 0;  // MatchId::serial after `end-match`.
+  SequenceNumber sequence;
+  std::uint32_t key_id = 0;
+  Duration age{};  // Since the chunk was sealed.
+};
+
 // The state of the origin, and of one track: its sequence numbers are those of `track_id`.
 struct OriginStatus {
   Duration origin_time{};                    // On the origin's clock; orders its statuses.
@@ -115,6 +123,7 @@ struct OriginStatus {
   // This origin proposes none of the epochs that an election reserves for its winner.
   bool omits_reserved_epochs = false;
   bool has_free_successors = false;  // The winner of `epoch` is known to have reserved none.
+  std::optional<MatchEndPosition> match_end;  // From a leader to an edge, until `start-match`.
 };
 
 // Client to origin: asks for data stripes of one chunk.

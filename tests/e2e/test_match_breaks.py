@@ -33,3 +33,23 @@ def test_restarted_edge_names_the_last_chunk_of_the_match(start_cluster, has_ori
     logged = read_logged_sequences(suspended_player)
     expected = {sequence for sequence in read_logged_sequences(reference) if sequence > min(logged)}
     assert expected <= logged
+
+
+def test_origin_gets_end_match_while_no_other_server_reaches_it(internet, start_cluster):
+    with internet.enter():
+        cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+        (origin,) = cluster.get_members("origin")
+        chain = "chain input { type filter hook input priority 0; meta l4proto udp drop; }"
+        internet.run_script("nft -f -", input=f"table inet isolation {{\n{chain}\n}}\n")
+        Operator(cluster).send_control("end-match")
+        wait_until(
+            lambda: origin.get_metrics()["origin_track_match_ended"] == 1, "end-match at the origin"
+        )
+
+
+def test_origin_gets_no_end_match_that_no_edge_has_confirmed(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0)
+    (origin,), (edge,) = cluster.get_members("origin"), cluster.get_members("edge")
+    cluster.kill_member(edge)
+    assert Operator(cluster).send_control("end-match", check=False).returncode == 1
+    assert origin.get_metrics()["origin_track_match_ended"] == 0

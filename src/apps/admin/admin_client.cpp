@@ -148,14 +148,26 @@ std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoi
 
 std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
                                       const OperatorCredential& credential, ControlRequest request,
-                                      Duration timeout) {
+                                      Duration timeout,
+                                      const std::vector<AdminEndpoint>& secondary_endpoints) {
   boost::asio::io_context context;
   request.time = posix::get_wall_time();
   const ControlSender sender{context, credential, "/control", format_request(request), timeout};
+  bool is_confirmed = false;
+  const auto notify_secondaries = [&](const HttpResult& result) {
+    if (result.status_code != 200 || std::exchange(is_confirmed, true)) return;
+    for (const AdminEndpoint& endpoint : secondary_endpoints)
+      sender.start_attempt(
+          endpoint, [](const HttpResult&) {}, 1);
+  };
   return run_exchanges(
       context, endpoints,
       [&](const auto& endpoint, const ResultHandler& finish) {
-        sender.start_attempt(endpoint, finish, 1);
+        const auto handle_result = [&notify_secondaries, finish](const HttpResult& result) {
+          notify_secondaries(result);
+          finish(result);
+        };
+        sender.start_attempt(endpoint, handle_result, 1);
       },
       sender.body.size());
 }

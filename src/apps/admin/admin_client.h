@@ -24,10 +24,12 @@ struct ServerReply {
 // Both functions return one reply per endpoint, in order. `timeout` applies to each HTTP request.
 [[nodiscard]] std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
                                                       Duration timeout);
-// A reply with a status confirms that the server has applied and stored `request`.
-[[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
-                                                    const OperatorCredential& credential,
-                                                    ControlRequest request, Duration timeout);
+// A reply with a status confirms that the server has applied and stored `request`. After the first
+// confirmation, `secondary_endpoints` get the same request. Their replies are ignored.
+[[nodiscard]] std::vector<ServerReply> send_control(
+    const std::vector<AdminEndpoint>& endpoints, const OperatorCredential& credential,
+    ControlRequest request, Duration timeout,
+    const std::vector<AdminEndpoint>& secondary_endpoints = {});
 
 // Completes the revoked ids in `replies`, with one request for each distinct set of them. A status
 // whose ids have changed meanwhile keeps its revocation_summary.

@@ -284,7 +284,10 @@ class HttpAdminServer final : public AdminServer {
       const ControlRequest request =
           resolve_request(parse_json(body).get<ControlRequest>(), start_time);
       const std::string_view action_name = get_action_name(request.action);
-      if (!is_action_for_role(request.action, name_.role)) {
+      // An origin changes the content key at end-match, even if no edge can pass the control on.
+      const bool is_key_change =
+          request.action == ControlAction::end_match && name_.role == Role::origin;
+      if (!is_action_for_role(request.action, name_.role) && !is_key_change) {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }

@@ -118,7 +118,8 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
-int send_request(const admin::OperatorConfig& config, const admin::ControlRequest& request) {
+int send_request(const admin::OperatorConfig& config, const admin::ControlRequest& request,
+                 const std::vector<admin::AdminEndpoint>& secondary_endpoints = {}) {
   const admin::ControlAction action = request.action;
   std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
   std::erase_if(endpoints, [action](const admin::AdminEndpoint& endpoint) {
@@ -128,8 +129,8 @@ int send_request(const admin::OperatorConfig& config, const admin::ControlReques
     throw std::invalid_argument(
         fmt::format("the operator file lists no server for {}", admin::get_action_name(action)));
   }
-  const auto replies =
-      admin::send_control(endpoints, config.read_control_secret(), request, admin_request_timeout);
+  const auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
+                                           admin_request_timeout, secondary_endpoints);
   const std::size_t failure_count = print_failures(replies);
   const Role role = endpoints.front().name.role;
   const bool has_one_role = role == endpoints.back().name.role;
@@ -191,16 +192,30 @@ int run_control(const ControlOptions& options, admin::ControlAction action) {
   return exit_code;
 }
 
+// Omits the origins of earlier releases, which refuse end-match.
+std::vector<admin::AdminEndpoint> list_responsive_origins(
+    const std::vector<admin::ServerReply>& statuses) {
+  std::vector<admin::AdminEndpoint> origins;
+  for (const admin::ServerReply& reply : statuses) {
+    if (reply.endpoint.name.role == Role::origin && reply.status && reply.status->recent_controls)
+      origins.push_back(reply.endpoint);
+  }
+  return origins;
+}
+
 int run_match_control(const ControlOptions& options, admin::ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
   using enum admin::ControlAction;
   int exit_code = 0;
   bool needs_fleet_check = false;
+  const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
   for (const admin::ControlRequest& request : admin::plan_match_control(
            {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
-           admin::fetch_statuses(config.endpoints, admin_request_timeout))) {
-    exit_code |= send_request(config, request);
+           statuses)) {
+    exit_code |= request.action == end_match
+                     ? send_request(config, request, list_responsive_origins(statuses))
+                     : send_request(config, request);
     needs_fleet_check |= request.action == idle_fleet || request.action == start_match;
     if (request.action == switch_encoder) {
       fmt::print("The preferred encoder is {}. To select another, add its address.\n",

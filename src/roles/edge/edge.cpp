@@ -171,7 +171,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.overflow_url = std::move(url).value_or(context_.settings.overflow_url);
   }
   void set_ended_streams(std::set<std::string> stream_names) override {
-    players_.set_ended_streams(std::move(stream_names));
+    players_.set_ended_streams(now_, stream_names);
   }
   [[nodiscard]] std::map<std::string, std::uint64_t> take_player_byte_counts() override {
     std::map<std::string, std::uint64_t> byte_counts;
@@ -241,7 +241,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     track.store.add_chunk(header, origin_time, std::move(sealed_chunk),
                           follower_.get_clock_uncertainty(now));
     track.store.remove_expired(now);
-    if (track.store.find_chunk(header.sequence) == nullptr) return;
+    StoredChunk* chunk = track.store.find_chunk(header.sequence);
+    if (chunk == nullptr) return;
+    if (players_.is_exposed_break_chunk(header, origin_time)) return chunk->exclude_from_feeds();
     feeds_.push_chunk(header);
     // A busy edge leaves the start of a long outage to repairs, or all later chunks would be late
     // too.
@@ -267,7 +269,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (context_.ledger.has_been_warm())
       poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
   }
-  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
+  void handle_status(TimePoint now, const OriginStatus& status) override {
+    if (status.match_end) players_.handle_match_end(now, status.track_id, *status.match_end);
     if (status.chain_end)
       context_.tracks.add_track(status.track_id).chain_end = status.chain_end->sequence;
     context_.ledger.add_previous_commitments(
@@ -296,6 +299,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (is_draining_ || !follower_.is_current(now_) || (!has_stream() && has_audience()))
       warm_time_ = now_ + warm_up_duration;
     context_.origin_answer_time = std::max(TimePoint{}, follower_.get_confirmation_time());
+    if (!follower_.is_current(now_)) players_.handle_origin_loss(now_);
     spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
     context_.referral_site_id =
         exchange_.choose_referral(now_, context_.is_unavailable, context_.random);

@@ -3,7 +3,7 @@
 
 #include "roles/origin/chunker.h"
 #include "roles/origin/packing_monitor.h"
-#include "wire/stream_timeline.h"
+#include "wire/origin_messages.h"
 
 namespace fogrelay::origin {
 
@@ -27,6 +27,9 @@ class ChunkSealer {
   [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
     return last_match_chunk_;
   }
+  // Not set while the match on `track_id` runs, or if this sealer has sealed none of its chunks.
+  [[nodiscard]] std::optional<MatchEndPosition> find_match_end(TimePoint now,
+                                                               TrackId track_id) const;
 
  private:
   [[nodiscard]] MatchId get_current_match(TrackId track_id) const;
@@ -40,6 +43,8 @@ class ChunkSealer {
   std::optional<MatchId> match_;  // Whose viewers have key_id_ and its successor, if known.
   TimePoint first_byte_time_;     // Of the previous draft.
   std::optional<LastMatchChunk> last_match_chunk_;
+  std::uint32_t last_match_key_id_ = 0;  // These two are of last_match_chunk_.
+  TimePoint last_match_seal_time_;
   PackingMonitor packing_monitor_;
 };
 

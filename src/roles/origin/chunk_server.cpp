@@ -137,7 +137,10 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   }
   if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
   const TrackLog& log = log_.get_track(poll.track_id);
-  if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
+  if (poll.kind != OriginClientKind::edge) {
+    status.track_ids = log_.list_track_ids();
+    status.match_end.reset();  // stored_ranges can fill the message.
+  }
   if (poll.kind == OriginClientKind::origin) {
     status.omits_reserved_epochs = true;
     status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);

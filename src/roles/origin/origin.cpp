@@ -497,6 +497,12 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       status.sealed_sequence = publisher->get_sealed_sequence();
       if (term_) {
         status.chain_end = {publisher->get_chain_end(), now - leadership_.get_quorum_time(now)};
+        // After an earlier epoch, another leader may have continued the match.
+        if (const auto end = publisher->find_match_end(now);
+            end && end->sequence.get_epoch() == status.epoch &&
+            end->sequence <= status.published_sequence) {
+          status.match_end = end;
+        }
       }
     }
     return status;

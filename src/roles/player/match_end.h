@@ -21,7 +21,8 @@ class MatchEnd {
   void release_named_skips(TimePoint now);
   // True if the edges agree that the match has ended. One edge may have missed its start.
   [[nodiscard]] bool is_end_confirmed(TimePoint now) const;
-  // True if the player has missed chunks, and an edge has yet to report where the match ended.
+  // True if report_ is only a lower bound, or if the player has missed chunks and an edge has yet
+  // to report where the match ended.
   [[nodiscard]] bool needs_further_reports(TimePoint now) const;
 
   const Settings& settings_;

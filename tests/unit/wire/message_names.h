@@ -114,6 +114,7 @@ BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)
 BOOST_DESCRIBE_STRUCT(ChainEnd, (), (sequence, age))
+BOOST_DESCRIBE_STRUCT(MatchEndPosition, (), (break_serial, sequence, key_id, age))
 BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
@@ -121,7 +122,7 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        timeline, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask, omits_reserved_epochs,
-                       has_free_successors))
+                       has_free_successors, match_end))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

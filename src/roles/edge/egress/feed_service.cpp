@@ -110,7 +110,10 @@ void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
   const bool may_resume = !context_.queue.has_queued_feed(peer);
   const double stripe_cost = 1 / std::max(1.0, static_cast<double>(feed.stripe_indices.size()));
   for (const TrackFeed& track : tracks) {
+    const auto& chunks = context_.tracks.find_track(track.track_id)->store.get_chunks();
     const auto resend_chunk = [&](StripeRequest request, bool is_repair) {
+      const StoredChunk* chunk = find_value(chunks, request.sequence);
+      if (chunk != nullptr && chunk->is_excluded_from_feeds()) return;
       for (std::size_t position = 0; position < feed.stripe_indices.size(); ++position) {
         if ((request.mask & get_feed_mask(position)) != 0 &&
             feed.repair_bucket.try_consume_tokens(now, stripe_cost)) {
@@ -121,7 +124,6 @@ void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
     };
     for (const StripeRequest& request : track.missing_stripes) resend_chunk(request, true);
     if (!may_resume || !track.resume_sequence.is_set()) continue;
-    const auto& chunks = context_.tracks.find_track(track.track_id)->store.get_chunks();
     for (auto entry = chunks.upper_bound(track.resume_sequence); entry != chunks.end(); ++entry) {
       resend_chunk({entry->first, ~StripeMask{}}, false);
     }

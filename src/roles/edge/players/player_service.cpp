@@ -5,16 +5,29 @@
 
 #include "roles/edge/players/repair_service.h"
 #include "roles/edge/stream/track_status.h"
+#include "wire/trusted_keys.h"
 
 namespace fogrelay::edge {
 namespace {
 
 constexpr Duration admission_timeout = 1500ms;
+// An origin that applied `end-match` longer after this edge has sealed the break as part of the
+// match.
+constexpr Duration max_match_end_delay = 1s;
 
 // The player has never been admitted, and leaves the choice of its track to the edge.
 bool is_first_join(const PlayerUpdate& update) {
   return !update.is_rejoining && update.lease.empty() && update.needs_start &&
          !update.admission_sequence.is_set();
+}
+
+// The latest chunk, if it has expired and a player with PlayerUpdate::newest_key_id has its key.
+SequenceNumber find_stop_within_match(const ChunkStore& store, std::uint32_t newest_key_id) {
+  const ChunkHeader& header = store.get_latest_header();
+  const bool has_key =
+      newest_key_id == header.key_id || newest_key_id == increment_key_id(header.key_id);
+  return has_key && header.sequence <= store.get_expired_sequence() ? header.sequence
+                                                                    : SequenceNumber{};
 }
 
 }  // namespace
@@ -115,7 +128,7 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   return nullptr;
 }
 
-void PlayerService::set_ended_streams(std::set<std::string> names) {
+void PlayerService::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
   bool has_changed = false;
   for (const auto& [id, track] : context_.tracks.get_tracks()) {
     if (track.stream == nullptr) continue;
@@ -125,7 +138,7 @@ void PlayerService::set_ended_streams(std::set<std::string> names) {
     if (!has_ended) {
       breaks_[id].finish_break(track.store);
     } else if (context_.ledger.has_been_warm()) {  // Otherwise the end may precede this process.
-      breaks_[id].start_break(track.stream->name, track.store, !context_.is_unavailable);
+      breaks_[id].start_break(now, track.stream->name, track.store, !context_.is_unavailable);
     }
   }
   // A saved break can end before a catalog has named its track.
@@ -136,7 +149,47 @@ void PlayerService::set_ended_streams(std::set<std::string> names) {
     has_changed = true;
   }
   if (has_changed && context_.config.save_breaks) context_.config.save_breaks(breaks_);
-  ended_streams_ = std::move(names);
+  std::erase_if(ended_streams_, [&](const auto& entry) { return !names.contains(entry.first); });
+  for (const std::string& name : names) ended_streams_.try_emplace(name, now);
+}
+
+void PlayerService::handle_match_end(TimePoint now, TrackId track_id,
+                                     const MatchEndPosition& position) {
+  const EdgeTrack* track = context_.tracks.find_track(track_id);
+  if (track == nullptr || track->stream == nullptr) return;
+  const TimePoint* end_time = find_value(ended_streams_, track->stream->name);
+  if (end_time == nullptr || now - position.age > *end_time + max_match_end_delay ||
+      position.break_serial != context_.config.get_current_match(track->stream->id).serial) {
+    return;
+  }
+  if (breaks_[track_id].set_exact_start(track->stream->name, position.sequence, position.key_id) &&
+      context_.config.save_breaks) {
+    context_.config.save_breaks(breaks_);
+  }
+}
+
+bool PlayerService::is_exposed_break_chunk(const ChunkHeader& header, TimePoint origin_time) const {
+  // An origin of an earlier release never changes the key, and feeds must not stop for that.
+  if (origin_time - max_match_end_delay > origin_loss_time_) return false;
+  const MatchBreaks* breaks = find_value(breaks_, header.track_id);
+  const MatchBreak* open_break = breaks != nullptr ? breaks->find_open_break() : nullptr;
+  if (open_break == nullptr) return false;
+  const TimePoint* end_time = find_value(ended_streams_, open_break->stream_name);
+  return end_time != nullptr && origin_time > *end_time &&
+         header.key_id <= increment_key_id(open_break->match_key_id);
+}
+
+void PlayerService::handle_origin_loss(TimePoint now) {
+  origin_loss_time_ = now;
+  for (auto& [id, breaks] : breaks_) {
+    const MatchBreak* open_break = breaks.find_open_break();
+    if (open_break == nullptr || !open_break->is_exact ||
+        open_break->observation_time <= context_.origin_answer_time) {
+      continue;
+    }
+    breaks.mark_inexact();
+    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
+  }
 }
 
 void PlayerService::finish_breaks_of_renamed_streams() {
@@ -181,13 +234,15 @@ SequenceNumber PlayerService::get_last_match_sequence(TrackId track_id) const {
 
 void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status) const {
   const MatchBreak* next_break = find_next_break(update);
-  if (next_break == nullptr) return;
-  const SequenceNumber last_sequence = next_break->last_match_sequence;
-  const EdgeTrack& track = context_.tracks.get_tracks().at(update.track_id);
-  if (next_break->is_exact) status.last_match_sequence = last_sequence;
-  status.expired_sequence = std::min(last_sequence, track.store.get_expired_sequence());
+  const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+  if (track == nullptr) return;
+  const SequenceNumber last_sequence =
+      next_break != nullptr ? next_break->last_match_sequence
+                            : find_stop_within_match(track->store, update.newest_key_id);
+  if (next_break != nullptr && next_break->is_exact) status.last_match_sequence = last_sequence;
+  status.expired_sequence = std::min(last_sequence, track->store.get_expired_sequence());
   status.epoch_starts =
-      track.epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
+      track->epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
   std::erase_if(status.epoch_starts,
                 [&](const EpochStart& start) { return start.epoch > last_sequence.get_epoch(); });
 }

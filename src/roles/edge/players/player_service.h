@@ -34,7 +34,14 @@ class PlayerService {
     return std::exchange(stream_claims_, {});
   }
   void end_excess_stream(TimePoint now, const StreamClaim& claim);
-  void set_ended_streams(std::set<std::string> names);
+  void set_ended_streams(TimePoint now, const std::set<std::string>& names);
+  // Takes the origin's `position` if this edge has not observed the exact end of the match.
+  void handle_match_end(TimePoint now, TrackId track_id, const MatchEndPosition& position);
+  // Call while the edge lacks the origin. `end-match` may have arrived before it detected that.
+  void handle_origin_loss(TimePoint now);
+  // True if the origin sealed a chunk of the break with a key of the match while it was cut off
+  // from this edge.
+  [[nodiscard]] bool is_exposed_break_chunk(const ChunkHeader& header, TimePoint origin_time) const;
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
@@ -106,11 +113,12 @@ class PlayerService {
   std::vector<RunningStream> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
-  std::set<PeerIndex> announced_peers_;  // They may not have received their admission.
-  std::set<std::string> ended_streams_;
+  std::set<PeerIndex> announced_peers_;             // They may not have received their admission.
+  std::map<std::string, TimePoint> ended_streams_;  // When this process applied `end-match`.
   BreaksByTrack breaks_ = context_.config.breaks;
   std::map<TrackId, const EdgeStream*> track_streams_;  // At the last tick.
   TimePoint catch_up_end_time_;
+  TimePoint origin_loss_time_ = infinite_past;  // Of the latest handle_origin_loss.
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;
   PlaybackStatistics playback_;

@@ -15,8 +15,8 @@ std::uint32_t get_next_match_key_id(std::uint32_t key_id) {
 
 }  // namespace
 
-void MatchBreaks::start_break(const std::string& stream_name, const ChunkStore& store,
-                              bool is_current) {
+void MatchBreaks::start_break(TimePoint now, const std::string& stream_name,
+                              const ChunkStore& store, bool is_current) {
   const ChunkHeader* last_header = &store.get_latest_header();
   // An origin that applied `end-match` before this edge has advanced the key id by two.
   const ChunkHeader* previous = nullptr;
@@ -31,6 +31,19 @@ void MatchBreaks::start_break(const std::string& stream_name, const ChunkStore& 
                      .is_exact = is_current,
                      .match_key_id = last_header->key_id,
                      .stream_name = stream_name});
+  if (last_header->sequence == store.get_latest_header().sequence)
+    breaks_.back().observation_time = now;
+}
+
+bool MatchBreaks::set_exact_start(const std::string& stream_name,
+                                  SequenceNumber last_match_sequence, std::uint32_t match_key_id) {
+  if (find_open_break() == nullptr) breaks_.emplace_back();
+  if (breaks_.back().is_exact) return false;
+  breaks_.back() = {.last_match_sequence = last_match_sequence,
+                    .is_exact = true,
+                    .match_key_id = match_key_id,
+                    .stream_name = stream_name};
+  return true;
 }
 
 void MatchBreaks::finish_break(const ChunkStore& store) {

@@ -15,6 +15,8 @@ struct MatchBreak {
   std::uint32_t match_key_id = 0;            // Of last_match_sequence.
   bool has_expired_chunk = false;            // At `start-match`.
   std::string stream_name;
+  // When last_match_sequence was this process's latest chunk, if that is its source. Not saved.
+  TimePoint observation_time = infinite_past;
 };
 
 class MatchBreaks {
@@ -23,7 +25,15 @@ class MatchBreaks {
   explicit MatchBreaks(std::deque<MatchBreak> breaks) : breaks_(std::move(breaks)) {}
 
   // Call at `end-match`. `is_current` is false if `store` may lag behind the origin.
-  void start_break(const std::string& stream_name, const ChunkStore& store, bool is_current);
+  void start_break(TimePoint now, const std::string& stream_name, const ChunkStore& store,
+                   bool is_current);
+  // Opens a break after `last_match_sequence`, or corrects the open one. Returns false, with no
+  // effect, if that is exact.
+  [[nodiscard]] bool set_exact_start(const std::string& stream_name,
+                                     SequenceNumber last_match_sequence,
+                                     std::uint32_t match_key_id);
+  // Requires an open break.
+  void mark_inexact() { breaks_.back().is_exact = false; }
   // Call at `start-match`, also without a call of start_break.
   void finish_break(const ChunkStore& store);
   // Call if another match directly follows `last_match_sequence`.

@@ -110,7 +110,7 @@ TEST_P(MatchEndLogTest, StreamIsRenamedWithoutABreak) {
   EXPECT_EQ(reference.skipped_count, 0);
 }
 
-TEST_P(MatchEndLogTest, OpenBugAllEdgesRestartedJustBeforeTheEnd) {
+TEST_P(MatchEndLogTest, AllEdgesRestartedJustBeforeTheEnd) {
   set_filter(drop_datagram);
   cluster.run_for(5s);
   cluster.restart_edges();
@@ -118,9 +118,46 @@ TEST_P(MatchEndLogTest, OpenBugAllEdgesRestartedJustBeforeTheEnd) {
   end_match();
   cluster.run_for(4s);
   end_outage();
+  expect_complete_logs();
+}
+
+TEST_P(MatchEndLogTest, RestartedEdgesLocateTheEndOfAStoppedStream) {
+  set_filter(drop_datagram);
+  cluster.run_for(4s);
+  cluster.stop_input();
+  cluster.run_for(1s);
+  cluster.restart_edges();
+  cluster.run_for(100ms);
+  due_count = reference.played_count;
+  for (TestNode* edge : edges) set_ended(*edge, true);  // The origin names no position.
+  cluster.run_for(4s);
+  end_outage();
+  expect_complete_logs();
+}
+
+// journal/bugs/match-end-lost-with-leader-and-all-edges.md
+TEST_P(MatchEndLogTest, OpenBugAllServersRestartedJustBeforeTheEnd) {
+  set_filter(drop_datagram);
+  cluster.run_for(5s);
+  cluster.start_origin();
+  cluster.restart_edges();
+  end_match();
+  cluster.run_for(4s);
+  end_outage();
   cluster.run_for(10s);
   ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::ended));
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(players[0]->released_count_at_end, due_count), "due_count");
+}
+
+TEST_P(MatchEndLogTest, AllEdgesLostTheirDisksAfterTheEnd) {
+  end_match_during_outage();
+  cluster.run_for(3s);
+  for (const std::uint32_t index : {0, 1}) cluster.erase_saved_breaks(index);
+  cluster.restart_edges();
+  for (TestNode* edge : edges) set_ended(*edge, true);
+  cluster.run_for(4s);
+  end_outage();
+  expect_complete_logs();
 }
 
 TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
