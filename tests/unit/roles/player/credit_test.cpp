@@ -103,20 +103,14 @@ TEST_F(CreditTest, OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport) {
 
 TEST_F(CreditTest, LastReportOfAnExitSurvivesTheLossOfADatagram) {
   start_players();
-  int request_count = 0;
-  std::size_t request_size = SIZE_MAX;  // No other message of an exit is as large.
-  players.front()->observe_message = [&](const ControlMessage& message) {
-    if (const auto* request = std::get_if<CreditRequest>(&message))
-      request_size = std::min(request_size, encode_control_message(*request).size());
-  };
   for (TestNode* node : cluster.get_schedulers()) {
-    node->filter_datagram = [&](const Address& source, const Bytes& datagram) {
-      return source.ip != players.front()->address.ip || datagram.size() < request_size ||
-             ++request_count > 1;
+    // Drops the player's first datagram of each size.
+    node->filter_datagram = [this, sizes = std::set<std::size_t>{}](const Address& source,
+                                                                    const Bytes& datagram) mutable {
+      return source.ip != players.front()->address.ip || !sizes.insert(datagram.size()).second;
     };
   }
   expect_full_credit();
-  EXPECT_GE(request_count, 1);
 }
 
 // The parameter is true if the schedulers' replies are lost, and false if the requests are.
