@@ -3,9 +3,7 @@
 **Decision.** The HLS packager writes a second version of each segment that starts with an open GOP,
 without anything that mentions an earlier picture. The page requests it for its first segment only.
 
-The filter's fuzzer found two inputs that a second pass changes again. Both held the slices of several frames, so the first
-frame was replaced although there was no picture to repeat; the property now excludes a replaced first frame. A loss that
-evicts every real reference frame leaves a repetition without a picture too. That case has not been tried in a browser.
+A loss that evicts every real reference frame leaves a repetition without a picture to repeat. That case has not been tried in a browser.
 
 ## Problem
 
@@ -69,8 +67,7 @@ without an error or a gap above 0.3 s.
 
 The first test stream failed with "top block unavailable", which looked like a fault of the generator. It was
 an old fault of the rewriter: in CAVLC, PCM samples are byte-aligned, and a shorter slice header shifts them.
-They are now realigned if they are in the first macroblock of an intra slice. Elsewhere that would take a
-macroblock parser, so such a slice is still corrupted. CABAC is unaffected.
+They are now [realigned](bugs/open-gop-start-corrupts-pcm.md). CABAC is unaffected.
 
 ## Seeks
 

@@ -15,7 +15,7 @@ in the same packet, and any parameter set after that slice.
 | Mark the transport packet in which the keyframe starts, with a PES header in the preamble | The previous frame's last bytes would follow the preamble's PPS, and corrupt it. |
 | Mark the *next* transport packet, with a PES header and the keyframe's first bytes in the preamble | Chosen. No delay is added, and a joining decoder starts at the keyframe's first byte. |
 
-The price: a player that inserts the preamble after a skip receives those first bytes twice. Streams whose
+The price: a player that inserts the preamble after a skip must [clear its copy](bugs/keyframe-start-repeats-after-skip.md) of those first bytes. Streams whose
 keyframes start PES packets have the same marks and preambles as before.
 
 One guess was wrong. We took the 3-byte start code for a frame's first byte, but the zero before it belongs

@@ -25,5 +25,14 @@ foreach(component_directory ${component_directories})
   gtest_discover_tests(${component}_tests DISCOVERY_MODE PRE_TEST)
 endforeach()
 
+# Only web/ builds wasm_player, so its tests compile the sources that need no browser.
+set(page_sources codec_backend.cpp page_cues.cpp page_output.cpp)
+list(TRANSFORM page_sources PREPEND ${PROJECT_SOURCE_DIR}/src/apps/wasm_player/)
+add_executable(wasm_player_tests unit/apps/wasm_player/page_output_test.cpp ${page_sources})
+target_include_directories(wasm_player_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(wasm_player_tests PRIVATE fogrelay_playback fogrelay_remux GTest::gmock_main
+                                                abort_on_invariant)
+gtest_discover_tests(wasm_player_tests DISCOVERY_MODE PRE_TEST)
+
 add_subdirectory(e2e)
 add_subdirectory(fuzz)

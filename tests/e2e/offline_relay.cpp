@@ -14,6 +14,7 @@
 
 #include "media/containers/splice/audio_overlap.h"
 #include "media/containers/splice/rendition_splicer.h"
+#include "media/containers/splice/whole_frame_cursor.h"
 #include "media/ingest/input_pipeline.h"
 #include "media/playback/hls/hls_service.h"
 #include "roles/origin/chunker.h"
@@ -26,12 +27,13 @@ class OutputRecorder {
  public:
   void add_chunk(const PlayedChunk& chunk, bool follows_skip) {
     if (follows_skip) cursor_.handle_skip();
-    append_to_file("stream.ts", to_string_view(cursor_.select_bytes(chunk)));
+    append_to_file("stream.ts", to_string_view(cursor_.select_bytes({}, chunk)));
     source_.add_chunk({}, 1800000000s, playback::OwnedChunk(chunk, follows_skip));
     if (chunk.random_access_offset || ++chunk_count_ % 16 == 0) download_renditions();
   }
 
   void finish_recording() {
+    append_to_file("stream.ts", to_string_view(cursor_.take_held_bytes()));
     source_.handle_timeout(TimePoint{10s});
     download_renditions();
     append_to_file("hls/index.m3u8", fetch_resource("hls/index.m3u8"));
@@ -85,7 +87,7 @@ class OutputRecorder {
     }
   }
 
-  StreamCursor cursor_;
+  containers::WholeFrameCursor cursor_;
   playback::FrameSource source_;
   playback::HlsService service_{source_};
   std::set<std::string> segment_paths_;

@@ -28,8 +28,10 @@ from ts_remuxer import (
     VIDEO_PID,
     Multiplex,
     get_pid,
+    list_frame_offsets,
     parse_pes,
     remultiplex_randomly,
+    repacketize_frames,
     shift_timestamps,
     split_packets,
 )
@@ -37,6 +39,14 @@ from ts_remuxer import (
 # The last frame stays in the parser, and up to this many frames are presented from it on.
 TAIL_FRAME_COUNT = 5
 MILLISECOND = TICKS_PER_SECOND // 1000
+# Open GOPs in CAVLC, with a square of noise that x264 encodes as PCM macroblocks.
+CAVLC_WITH_PCM = """
+    -vf split[a][b];[b]crop=32:32,geq=random(1)*255:random(1)*255[c];[a][c]overlay=112:64
+    -preset medium -x264-params cabac=0:qp=4:psy=0:b-adapt=0:open-gop=1"""
+PCM_OPTIONS = {
+    "pcm": f"{CAVLC_WITH_PCM}:partitions=all",
+    "interlaced_pcm": f"-pix_fmt yuv422p10le {CAVLC_WITH_PCM}:interlaced=1:slices=2",
+}
 
 
 def assert_same_frames(hashes, expected_hashes):
@@ -195,10 +205,14 @@ def test_parameter_sets_change_in_band(tmp_path, video, options, period_count):
     assert_same_frames(decode_hashes(output.read_hls("start")[4]), expected_hashes[100:])
 
 
-@pytest.mark.parametrize("video", ["frames", "fields", "h264_open_gop", "hevc_open_gop"])
+@pytest.mark.parametrize(
+    "video", ["frames", "fields", "h264_open_gop", "hevc_open_gop", *PCM_OPTIONS]
+)
 def test_a_strict_decoder_can_start_in_each_open_gop(tmp_path, video):
     if video in VIDEO_OPTIONS:
         stream = encode_source(video)
+    elif video in PCM_OPTIONS:
+        stream = encode_source("h264_pyramid", PCM_OPTIONS[video])
     else:
         stream = create_broadcast_multiplex(has_fields=video == "fields").serialize_stream()
     expected_hashes = decode_hashes(stream, input_options=STRICT_DECODING)
@@ -211,6 +225,25 @@ def test_a_strict_decoder_can_start_in_each_open_gop(tmp_path, video):
         hashes = decode_hashes(content, input_options=STRICT_DECODING)
         end = expected_hashes.index(hashes[-1]) + 1
         assert hashes[-68:] == expected_hashes[end - 68 : end]
+
+
+@pytest.mark.parametrize("repeats_headers", [True, False])
+def test_keyframe_inside_a_pes_packet_is_output_once_after_a_skip(tmp_path, repeats_headers):
+    source = encode_source("h264")
+    multiplex = Multiplex(source)
+    frames = multiplex.streams[VIDEO_PID]
+    for frame in [] if repeats_headers else frames[1:]:
+        frame.payload = re.sub(rb"(?s)\0\0\x01[\x67\x68].*?(?=\0\0\x01)", b"", frame.payload)
+    boundaries = [max(0, offset - 30) for offset in list_frame_offsets(frames)]
+    multiplex.streams[VIDEO_PID] = repacketize_frames(frames, boundaries)
+    stream = multiplex.serialize_stream()
+    offset = len(stream) * 5 // 12
+    output = RelayOutput(tmp_path, stream, (offset, offset + 1316)).transport_stream
+    keyframe = frames[3 * GOP_SIZE].payload
+    slice_start = keyframe[keyframe.index(b"\0\0\1\x65") :][:40]
+    assert output.count(slice_start) == stream.count(slice_start) > 0
+    hashes, expected_hashes = decode_hashes(output), decode_hashes(source)
+    assert hashes[-3 * GOP_SIZE :] == expected_hashes[3 * GOP_SIZE :]
 
 
 def test_the_two_fields_of_a_frame_are_one_sample(tmp_path):

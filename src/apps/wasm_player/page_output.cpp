@@ -61,8 +61,7 @@ void PageOutput::remux_chunk(const PlayedChunk& chunk) {
 }
 
 void PageOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
-  splicer_.handle_skip(sequence);
-  follows_skip_ = true;
+  if (splicer_.handle_skip(sequence)) follows_skip_ = true;
   post_event("skip", {{"sequence", std::to_string(sequence.value)},
                       {"reason", get_skip_reason_name(reason)}});
 }

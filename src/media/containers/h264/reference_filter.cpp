@@ -20,7 +20,10 @@ bool is_parameter_set(ByteView unit) {
 
 std::optional<Bytes> ReferenceFilter::filter_frame(ByteView bytes, bool is_decodable) {
   const std::vector<Unit> units = parse_units(bytes, is_decodable);
-  is_decodable = is_decodable && std::ranges::none_of(units, &Unit::lacks_reference);
+  // The first frame has no predecessor that could replace it.
+  if (std::exchange(has_frame_, true) && std::ranges::any_of(units, &Unit::lacks_reference)) {
+    is_decodable = false;
+  }
   bool is_modified = !is_decodable || !parameter_sets_.empty();
   Bytes output = std::exchange(parameter_sets_, {});
   std::optional<bool> is_bottom_field_repeated;  // Set once a picture has been replaced.

@@ -29,6 +29,7 @@ class ReferenceFilter {
 
   SliceHeaderParser parser_;
   ReferenceModel model_;
+  bool has_frame_ = false;
   Bytes parameter_sets_;  // From removed frames, for the next frame.
 };
 

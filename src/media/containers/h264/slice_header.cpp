@@ -8,10 +8,7 @@ namespace {
 using Sps = SliceHeaderParser::Sps;
 using Pps = SliceHeaderParser::Pps;
 
-constexpr unsigned p_slice = 0;
-constexpr unsigned b_slice = 1;
-constexpr unsigned i_slice = 2;
-constexpr unsigned pcm_macroblock = 25;
+constexpr unsigned max_bit_depth = 14;
 constexpr std::size_t max_header_size = 1024;
 constexpr unsigned max_field_bit_count = 16;
 constexpr unsigned max_reference_count = 32;
@@ -53,11 +50,12 @@ Sps parse_sps(BitReader& reader) {
   }
   sps.max_reference_frame_count = std::clamp(reader.read_exp_golomb(), 1U, max_reference_count);
   reader.read_flag();
-  const unsigned column_count = reader.read_exp_golomb() + 1;
+  const unsigned column_count = sps.column_count = reader.read_exp_golomb() + 1;
   const unsigned row_count = reader.read_exp_golomb() + 1;
   sps.map_unit_count = column_count * row_count;
   sps.has_fields = !reader.read_flag();
-  reader.read_bits(sps.has_fields ? 2 : 1);  // To frame_cropping_flag.
+  sps.has_macroblock_pairs = sps.has_fields && reader.read_flag();
+  sps.infers_direct_8x8 = reader.read_flag();
   const unsigned field_count = sps.has_fields ? 2 : 1;
   sps.layout.width = 16 * column_count;
   sps.layout.height = 16 * row_count;
@@ -79,7 +77,23 @@ Pps parse_pps(BitReader& reader) {
   pps.has_deblocking_control = reader.read_flag();
   reader.read_flag();
   pps.has_redundant_count = reader.read_flag();
+  // The bit is the stop bit instead if only zeros follow it.
+  pps.has_8x8_transform = reader.read_flag() && reader.read_bits(32) != 0;
   return pps;
+}
+
+SliceDataFormat get_data_format(const Sps& sps, const Pps& pps, bool is_field) {
+  const unsigned chroma_type = sps.has_chroma ? std::min(sps.layout.chroma_format, 3U) : 0;
+  const unsigned chroma_sample_count = sps.has_chroma ? 64U << chroma_type : 0;
+  return {
+      .uses_cabac = pps.uses_cabac,
+      .column_count = sps.column_count,
+      .has_macroblock_pairs = sps.has_macroblock_pairs && !is_field,
+      .chroma_array_type = chroma_type,
+      .pcm_bit_count = (256 * std::min(sps.layout.luma_bit_depth, max_bit_depth)) +
+                       (chroma_sample_count * std::min(sps.layout.chroma_bit_depth, max_bit_depth)),
+      .infers_direct_8x8 = sps.infers_direct_8x8,
+      .has_8x8_transform = pps.has_8x8_transform};
 }
 
 void skip_order_count_deltas(BitReader& reader, const Sps& sps, const Pps& pps, bool is_field) {
@@ -118,7 +132,7 @@ void parse_prediction(BitReader& reader, const Sps& sps, const Pps& pps, bool is
   const unsigned list_count = is_b_slice ? 2 : 1;
   reader.read_bits(list_count - 1);
   const bool overrides_counts = reader.read_flag();
-  std::array<unsigned, 2> list_sizes{};
+  std::array<unsigned, 2>& list_sizes = header.data_format.list_sizes;
   for (unsigned index = 0; index < list_count; ++index) {
     list_sizes.at(index) =
         overrides_counts ? reader.read_exp_golomb() + 1 : pps.reference_counts.at(index);
@@ -181,7 +195,7 @@ std::optional<SliceHeader> SliceHeaderParser::parse_slice(ByteView unit) const {
   BitReader reader(bytes);
   const bool is_reference = reader.read_bits(3) != 0;
   const bool is_idr = reader.read_bits(5) == h264_idr_slice;
-  reader.read_exp_golomb();  // first_mb_in_slice
+  const unsigned first_macroblock = reader.read_exp_golomb();
   const unsigned type = reader.read_exp_golomb() % 5;
   const auto pps_entry = pps_by_id_.find(static_cast<std::uint8_t>(reader.read_exp_golomb()));
   if (type > i_slice || pps_entry == pps_by_id_.end()) {
@@ -198,10 +212,12 @@ std::optional<SliceHeader> SliceHeaderParser::parse_slice(ByteView unit) const {
   SliceHeader header{.frame_number = reader.read_bits(sps.frame_number_bit_count),
                      .frame_number_mask = (1U << sps.frame_number_bit_count) - 1,
                      .has_bottom_order_count = pps.has_bottom_order_count,
-                     .sps_id = pps.sps_id,
-                     .alignment_bit = pps.uses_cabac ? std::optional(true) : std::nullopt};
+                     .sps_id = pps.sps_id};
   const bool is_field = header.is_field = sps.has_fields && reader.read_flag();
   header.is_bottom_field = is_field && reader.read_flag();
+  header.data_format = get_data_format(sps, pps, is_field);
+  header.data_format.slice_type = type;
+  header.data_format.first_macroblock = first_macroblock;
   header.macroblock_count = sps.map_unit_count * (sps.has_fields && !is_field ? 2 : 1);
   reader.skip_exp_golombs(is_idr ? 1 : 0);
   header.order_count_low_bits = reader.read_bits(sps.order_count_bit_count);
@@ -218,11 +234,6 @@ std::optional<SliceHeader> SliceHeaderParser::parse_slice(ByteView unit) const {
   reader.skip_exp_golombs(pps.uses_cabac && type != i_slice ? 2 : 1);  // To slice_qp_delta.
   if (pps.has_deblocking_control && reader.read_exp_golomb() != 1) {
     reader.skip_exp_golombs(2);
-  }
-  // With CAVLC, only PCM samples are aligned. They are found only in a slice's first macroblock.
-  if (!pps.uses_cabac && type == i_slice && BitReader(reader).read_exp_golomb() == pcm_macroblock) {
-    reader.read_exp_golomb();
-    header.alignment_bit = false;
   }
   header.end_bit_index = reader.get_bit_index();
   return reader.is_past_end() ? std::nullopt : std::optional(header);

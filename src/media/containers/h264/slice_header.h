@@ -9,6 +9,25 @@
 
 namespace fogrelay::containers {
 
+// slice_type modulo 5.
+inline constexpr unsigned p_slice = 0;
+inline constexpr unsigned b_slice = 1;
+inline constexpr unsigned i_slice = 2;
+
+// What the syntax of slice_data depends on.
+struct SliceDataFormat {
+  bool uses_cabac = false;
+  unsigned slice_type = i_slice;
+  unsigned first_macroblock = 0;  // Counts pairs if there are any.
+  unsigned column_count = 1;
+  bool has_macroblock_pairs = false;  // MbaffFrameFlag
+  unsigned chroma_array_type = 1;
+  unsigned pcm_bit_count = 0;  // Of the samples of one macroblock.
+  bool infers_direct_8x8 = false;
+  bool has_8x8_transform = false;
+  std::array<unsigned, 2> list_sizes{};
+};
+
 // A memory management control operation.
 struct MarkingOperation {
   BitRange bits;
@@ -34,8 +53,7 @@ struct SliceHeader {
   std::vector<MarkingOperation> operations;
   bool clears_references = false;  // One of the operations removes all reference pictures.
   std::size_t end_bit_index = 0;
-  // If set, bits of this value fill the byte after `end_bit_index`.
-  std::optional<bool> alignment_bit;
+  SliceDataFormat data_format;
 };
 
 // Each `unit` is a NAL unit with its header. Bit indices do not count emulation prevention bytes.
@@ -57,6 +75,9 @@ class SliceHeaderParser {
     bool has_order_count_deltas = false;
     unsigned max_reference_frame_count = 1;
     bool has_fields = false;
+    bool has_macroblock_pairs = false;
+    bool infers_direct_8x8 = false;
+    unsigned column_count = 1;
     unsigned map_unit_count = 0;
   };
   struct Pps {
@@ -69,6 +90,7 @@ class SliceHeaderParser {
     bool has_b_weights = false;
     bool has_deblocking_control = false;
     bool has_redundant_count = false;
+    bool has_8x8_transform = false;
   };
 
   // `header` must come from parse_slice.

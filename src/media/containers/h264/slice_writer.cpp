@@ -1,5 +1,6 @@
 #include "media/containers/h264/slice_writer.h"
 
+#include "media/containers/h264/pcm_finder.h"
 #include "media/containers/ts/nal_unit.h"
 
 namespace fogrelay::containers {
@@ -47,13 +48,17 @@ Bytes rewrite_marking(ByteView unit, const SliceHeader& header) {
   write_marking(writer, slice, header);
   writer.copy_bits(slice, {header.marking_bits.end, header.end_bit_index});
   std::size_t data_bit_index = header.end_bit_index;
-  if (header.alignment_bit) {
-    data_bit_index = (data_bit_index + 7) / 8 * 8;
-    while (!writer.is_aligned()) {
-      writer.write_flag(*header.alignment_bit);
-    }
+  const bool uses_cabac = header.data_format.uses_cabac;
+  const BitRange cabac_padding{data_bit_index, (data_bit_index + 7) / 8 * 8};
+  for (const BitRange padding :
+       uses_cabac ? std::vector{cabac_padding} : find_pcm_padding(slice, header)) {
+    writer.copy_bits(slice, {data_bit_index, padding.begin});
+    data_bit_index = padding.end;
+    while (!writer.is_aligned()) writer.write_flag(uses_cabac);  // PCM is padded with zeros.
   }
   writer.copy_bits(slice, {data_bit_index, 8 * slice.size()});
+  // A truncated slice has no stop bit, without which its header would lose its final zeros.
+  if (header.end_bit_index > find_stop_bit(slice)) writer.write_flag(true);
   return finish_nal_unit(writer);
 }
 

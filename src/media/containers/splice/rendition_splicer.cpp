@@ -52,11 +52,12 @@ void RenditionSplicer::add_chunk(const PlayedChunk& chunk) {
   output_packets();
 }
 
-void RenditionSplicer::handle_skip(SequenceNumber sequence) {
+bool RenditionSplicer::handle_skip(SequenceNumber sequence) {
   // A chunk of an ended epoch can be reported after later chunks have played.
-  if (!last_chunk_ || sequence <= last_chunk_->sequence) return;
+  if (!last_chunk_ || sequence <= last_chunk_->sequence) return false;
   follows_gap_ = false;
   if (is_splicing_) end_input(/*ends_at_keyframe=*/false);
+  return true;
 }
 
 void RenditionSplicer::start_rendition(TrackId track_id) {

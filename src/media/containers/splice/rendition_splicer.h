@@ -27,7 +27,8 @@ class RenditionSplicer {
 
   void add_chunk(const PlayedChunk& chunk);
   // Call it before telling the consumer of the skip, because it can output earlier packets.
-  void handle_skip(SequenceNumber sequence);
+  // Returns false if the skip does not interrupt the output, because a later chunk has played.
+  bool handle_skip(SequenceNumber sequence);
   // For PlayerNotice::gap, with which a rendition that has stopped ends. Unless a skip follows, the
   // next output after the gap is a discontinuity.
   void handle_gap() { follows_gap_ = true; }

@@ -3,11 +3,56 @@
 #include <utility>
 
 #include "media/containers/splice/stream_splicer.h"
+#include "media/containers/ts/nal_unit.h"
+#include "media/containers/ts/pes_reader.h"
 #include "media/containers/ts/video_headers.h"
 
 namespace fogrelay::containers {
+namespace {
+
+// Returns the address of each elementary stream byte of `pid` in `packets`.
+std::vector<std::uint8_t*> list_stream_bytes(MutableByteView packets, std::uint16_t pid) {
+  std::vector<std::uint8_t*> addresses;
+  PesReader reader;
+  for (; packets.size() >= ts_packet_size; packets = packets.subspan(ts_packet_size)) {
+    const MutableByteView packet = packets.first(ts_packet_size);
+    const TsPacket fields = parse_ts_packet(packet);
+    if (fields.pid != pid || fields.payload.empty()) continue;
+    for (std::uint8_t& byte : packet.last(reader.read_packet(fields).stream_bytes.size())) {
+      addresses.push_back(&byte);
+    }
+  }
+  return addresses;
+}
+
+// The preamble of a keyframe that starts inside a PES packet ends with that frame's first bytes,
+// in a PES packet without a length. Overwrites their copy at the end of `preceding_packets` with
+// zero bytes, which may precede any start code.
+void clear_repeated_frame_start(MutableByteView preceding_packets, MutableByteView preamble) {
+  const std::optional<std::size_t> offset = find_video_frame_start(preamble);
+  if (!offset) return;
+  const TsPacket fields = parse_ts_packet(preamble.subspan(*offset, ts_packet_size));
+  if (parse_pes_header(fields.payload).value().packet_size != 0) return;
+  const auto preceding_bytes = list_stream_bytes(preceding_packets, fields.pid);
+  const auto preamble_bytes = list_stream_bytes(preamble, fields.pid);
+  const auto read_byte = [](const std::uint8_t* address) { return *address; };
+  const auto common_start = std::ranges::mismatch(preceding_bytes.rbegin(), preceding_bytes.rend(),
+                                                  preamble_bytes.rbegin(), preamble_bytes.rend(),
+                                                  {}, read_byte, read_byte)
+                                .in1.base();
+  const auto start_code =
+      std::ranges::search(std::ranges::subrange(common_start, preceding_bytes.end()),
+                          to_byte_view(nal_start_code), {}, read_byte);
+  std::for_each(start_code.begin(), preceding_bytes.end(),
+                [](std::uint8_t* address) { *address = 0; });
+}
+
+}  // namespace
 
 ByteView WholeFrameCursor::select_bytes(TimePoint now, const PlayedChunk& chunk) {
+  is_spliced_ = chunk.can_switch;
+  const bool was_waiting = cursor_.is_waiting();
+  const std::size_t preamble_offset = held_bytes_.size() + chunk.random_access_offset.value_or(0);
   const ByteView bytes = cursor_.select_bytes(chunk, has_parameter_sets(chunk.preamble));
   if (held_bytes_.empty() && (chunk.can_switch || !can_hold_)) return bytes;
   if (chunk.is_discontinuity) video_pid_.reset();
@@ -26,6 +71,11 @@ ByteView WholeFrameCursor::select_bytes(TimePoint now, const PlayedChunk& chunk)
     append_bytes(held_bytes_, packet);
   });
   append_bytes(held_bytes_, bytes.last(bytes.size() % ts_packet_size));
+  if (!was_waiting && bytes.size() > chunk.payload.size()) {
+    const MutableByteView packets{held_bytes_};
+    clear_repeated_frame_start(packets.first(preamble_offset),
+                               packets.subspan(preamble_offset, chunk.preamble.size()));
+  }
   if (idle_chunk_count_ > max_idle_chunk_count) video_pid_.reset();
   if (!is_holding || !video_pid_ || chunk.can_switch || now >= release_time_) {
     return take_held_bytes();

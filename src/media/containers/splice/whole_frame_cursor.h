@@ -19,7 +19,10 @@ class WholeFrameCursor {
   [[nodiscard]] ByteView take_held_bytes();
   // Like take_held_bytes, and no further bytes are held.
   [[nodiscard]] ByteView stop_holding();
-  void handle_skip() { cursor_.handle_skip(); }
+  // In a ladder, RenditionSplicer inserts the preamble, without the audio that it would repeat.
+  void handle_skip() {
+    if (!is_spliced_) cursor_.handle_skip();
+  }
   // Discards the held bytes, and selects nothing until the next random access point.
   void restart_at_random_access();
   [[nodiscard]] bool is_waiting() const { return cursor_.is_waiting(); }
@@ -32,6 +35,7 @@ class WholeFrameCursor {
   TimePoint release_time_ = infinite_future;
   std::size_t idle_chunk_count_ = 0;  // Since the last video packet.
   bool can_hold_ = true;
+  bool is_spliced_ = false;  // Concerns the latest chunk.
 };
 
 }  // namespace fogrelay::containers

@@ -1,5 +1,7 @@
 #include "media/containers/ts/nal_unit.h"
 
+#include <bit>
+
 #include "media/containers/ts/ts_packet.h"
 
 namespace fogrelay::containers {
@@ -53,6 +55,11 @@ Bytes add_emulation_prevention(ByteView bytes) {
     zero_count = byte == 0 ? zero_count + 1 : 0;
   }
   return output;
+}
+
+std::size_t find_stop_bit(ByteView bytes) {
+  while (!bytes.empty() && bytes.back() == 0) bytes = bytes.first(bytes.size() - 1);
+  return bytes.empty() ? 0 : (8 * bytes.size()) - std::countr_zero(bytes.back()) - 1;
 }
 
 }  // namespace fogrelay::containers

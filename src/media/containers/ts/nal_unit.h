@@ -22,6 +22,8 @@ void append_nal_unit(Bytes& output, ByteView unit);
 
 [[nodiscard]] Bytes remove_emulation_prevention(ByteView bytes);
 [[nodiscard]] Bytes add_emulation_prevention(ByteView bytes);
+// Returns the index of the last bit that is set, or 0 if there is none.
+[[nodiscard]] std::size_t find_stop_bit(ByteView bytes);
 
 // Reads zeros past the end.
 class BitReader {
@@ -46,6 +48,7 @@ class BitReader {
     }
     return (1U << zero_count) - 1 + read_bits(zero_count);
   }
+  void skip_bits(std::size_t bit_count) { bit_index_ += bit_count; }
   void skip_exp_golombs(unsigned count) {
     for (; count > 0 && !is_past_end(); --count) {
       read_exp_golomb();

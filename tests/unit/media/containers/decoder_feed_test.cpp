@@ -1,5 +1,6 @@
 #include "media/containers/splice/decoder_feed.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/media/containers/ts_builder.h"
@@ -73,6 +74,15 @@ TEST_F(DecoderFeedTest, RenditionCallbackSeparatesTheRenditionsAndAStoppedOneIsA
   EXPECT_EQ(calls, "rendition 0 1 2 rendition 3 4 rendition discontinuity 25 ");
 }
 
+// See journal/bugs/wrong-frames-in-unusual-streams.md.
+TEST_F(DecoderFeedTest, OpenBugAStoppedRenditionDeliversItsLastWholeFrame) {
+  can_switch = true;
+  add_frames({0, 1, 2}, true);
+  feed.handle_gap();
+  start_rendition(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(calls, "0 1 2 rendition "), "0 1 rendition");
+}
+
 TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinuity) {
   add_frames({0}, true);
   std::int64_t index = 0;
@@ -87,6 +97,16 @@ TEST_F(DecoderFeedTest, RepeatsTheCodecHeadersOfThePreambleOnlyAfterADiscontinui
     add_frames({++index});
     EXPECT_EQ(!std::ranges::search(output, h264_parameter_sets).empty(), follows_discontinuity);
   }
+}
+
+TEST_F(DecoderFeedTest, ALateSkipReportRepeatsNoAudioFromThePreambleOfALadder) {
+  can_switch = true;
+  add_frames({0, 1}, true);
+  feed.handle_skip({});
+  add_keyframe(join_bytes({builder.build_tables(), builder.build_audio(frame_duration)}),
+               builder.build_video(2 * frame_duration, h264_keyframe));
+  add_frames({3, 4});
+  EXPECT_EQ(calls, "0 1 2 3 ");
 }
 
 TEST_F(DecoderFeedTest, SimilarStreamsWithDescendingPidsKeepTheirPidsAtASwitch) {

@@ -67,7 +67,7 @@ TEST_F(RenditionSplicerTest, PassesOneRenditionThroughWithoutDelayEvenAfterASkip
   can_switch = false;
   const Bytes frame = first.build_video(0, h264_keyframe);
   add_chunk(0, frame, first.build_tables());
-  splicer.handle_skip(sequence.get_next());
+  EXPECT_TRUE(splicer.handle_skip(sequence.get_next()));
   add_chunk(0, frame);
   EXPECT_EQ(output, join_bytes({frame, frame}));
 }
@@ -77,7 +77,7 @@ TEST_F(RenditionSplicerTest, HoldsOnlyTheLatestFrameAndChangesNoByteBeforeASwitc
   const Bytes end = first.build_video(3000, h264_predicted_slice);
   add_chunk(0, start, first.build_tables());
   add_chunk(0, end);
-  splicer.handle_skip({1});  // A late report of an earlier chunk.
+  EXPECT_FALSE(splicer.handle_skip({1}));  // A late report of an earlier chunk.
   EXPECT_EQ(output, start);
   splicer.flush_packets();
   EXPECT_EQ(output, join_bytes({start, end}));

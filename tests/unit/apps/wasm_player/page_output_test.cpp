@@ -1,0 +1,71 @@
+#include "apps/wasm_player/page_output.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "unit/media/containers/ts_builder.h"
+
+namespace fogrelay::wasm_player {
+namespace {
+
+// The bytes of all media segments.
+Bytes& get_posted_bytes() {
+  static Bytes bytes;
+  return bytes;
+}
+
+class PageOutputTest : public testing::Test {
+ protected:
+  PageOutputTest() { get_posted_bytes().clear(); }
+
+  static Bytes create_frame(std::uint8_t index) {
+    return containers::join_bytes(
+        {index % 100 == 0 ? containers::h264_keyframe : containers::h264_predicted_slice,
+         create_marker(index)});
+  }
+  static Bytes create_marker(std::uint8_t index) { return {'m', 'a', 'r', 'k', index, 0x80}; }
+  static bool has_frame(std::uint8_t index) {
+    return !std::ranges::search(get_posted_bytes(), create_marker(index)).empty();
+  }
+
+  // Each chunk has one frame, and the frame's index as its own. Every 100th is a keyframe.
+  void play_frames(std::uint8_t first_index, std::uint8_t last_index) {
+    for (std::uint8_t index = first_index; index <= last_index; ++index) {
+      const std::int64_t pts = std::int64_t{1920} * index;
+      const Bytes payload =
+          containers::join_bytes({builder.build_tables(), builder.build_audio(pts),
+                                  builder.build_video(pts, create_frame(index))});
+      output.play_chunk(
+          {.sequence = SequenceNumber::from_parts(2, index),
+           .payload = payload,
+           .random_access_offset = index % 100 == 0 ? std::optional(0U) : std::nullopt});
+    }
+  }
+
+  containers::TsBuilder builder;
+  PageOutput output{std::span<const std::string>{}};
+};
+
+TEST_F(PageOutputTest, ALateSkipReportLosesNoFrame) {
+  play_frames(0, 49);
+  output.report_skip(SequenceNumber::from_parts(1, 900), SkipReason::deadline);
+  play_frames(50, 150);
+  for (std::uint8_t index = 0; index <= 100; ++index) ASSERT_TRUE(has_frame(index)) << int{index};
+}
+
+// See journal/bugs/wrong-frames-in-unusual-streams.md.
+TEST_F(PageOutputTest, OpenBugAWholeFrameThatEndsTheChunkBeforeASkipIsShown) {
+  play_frames(0, 49);
+  output.report_skip(SequenceNumber::from_parts(2, 50), SkipReason::deadline);
+  play_frames(51, 150);
+  ASSERT_TRUE(has_frame(48));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_frame(49)), "has_frame");
+}
+
+}  // namespace
+
+void post_message(const nlohmann::json& /*message*/, ByteView bytes) {
+  append_bytes(get_posted_bytes(), bytes);
+}
+
+}  // namespace fogrelay::wasm_player
