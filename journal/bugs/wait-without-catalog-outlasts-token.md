@@ -7,11 +7,11 @@ When the origins returned, it was denied.
 
 **Cause.** An edge gave access only to the stream of a track, and only the catalog names that stream.
 
-**Fix, for known streams.** Without a catalog, an edge gives access and a queue lease for the first stream, whose name it has saved,
-and for each stream that has had an `end-match`.
+**Fix, for known streams.** An edge saves the names of its catalog's streams. Without a catalog, it gives access and a queue lease for
+those, and for each stream that has had an `end-match`. A first version saved only the default stream.
 
-**Still open** for a further stream in its first match, and for the first stream if the edges have lost their disks too. The edge cannot
-tell those names from that of a later match, which needs a token that is valid then. It would have to save all names of the catalog.
+**Still open** if all edges have lost their disks too. Such an edge cannot tell the requested name from that of a
+later match, which needs a token that is valid then (`WaitWithoutACatalogGivesNoAccessToALaterStreamName`). It must treat both alike, and refuses both.
 
-**Tests.** `ViewerAccessTest.WaitWithoutACatalogOutlastsTheTokenAndARestartButNotTheMatch`, and
-`OpenBugWaitWithoutACatalogForASecondStreamOutlastsTheToken`, which is expected to fail.
+**Tests.** `ViewerAccessTest.WaitWithoutACatalogOutlastsTheTokenAndARestartButNotTheMatch`, `WaitWithoutACatalogForASecondStreamOutlastsTheToken`,
+and `OpenBugWaitWithoutACatalogAtEdgesWithEmptyDisksOutlastsTheToken`, which is expected to fail.

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <thread>
 
 #include "apps/admin/control_replica.h"
@@ -68,18 +69,21 @@ void run_logged_service(posix::EventLoop& loop, Node& node) {
   spdlog::info("stopped");
 }
 
-// Between matches the origin may be off, and only its catalog says which stream is the default.
-void persist_default_stream_name(edge::EdgeConfig& config, const std::filesystem::path& path) {
+// Between matches the origin may be off, and only its catalog names the streams.
+void persist_stream_names(edge::EdgeConfig& config, const std::filesystem::path& path) {
   try {
-    if (exists(path)) config.default_stream_name = posix::read_text_file(path, max_track_name_size);
+    constexpr std::size_t max_size = max_stream_count * (max_track_name_size + 1);
+    std::istringstream text(exists(path) ? posix::read_text_file(path, max_size) : "");
+    for (std::string name; text >> name;) config.stream_names.push_back(name);
   } catch (const std::runtime_error& error) {
-    spdlog::warn("the default stream is unknown until an origin answers: {}", error.what());
+    spdlog::warn("the streams are unknown until an origin answers: {}", error.what());
   }
-  config.save_default_stream_name = [path](const std::string& name) {
+  config.save_stream_names = [path](const std::vector<std::string>& names) {
     try {
-      posix::write_text_file(path, name, posix::FileAccess::owner_only);
+      posix::write_text_file(path, fmt::to_string(fmt::join(names, "\n")),
+                             posix::FileAccess::owner_only);
     } catch (const std::system_error& error) {
-      spdlog::warn("cannot save the name of the default stream: {}", error.what());
+      spdlog::warn("cannot save the names of the streams: {}", error.what());
     }
   };
 }
@@ -329,7 +333,7 @@ void run_edge(EdgeFile file) {
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
-  persist_default_stream_name(file.config, file.host.state_directory / "default-stream");
+  persist_stream_names(file.config, file.host.state_directory / "default-stream");
   persist_match_breaks(file.config, file.host.state_directory / "match-breaks.json");
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);

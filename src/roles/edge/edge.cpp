@@ -380,7 +380,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_sweep() {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
-    save_default_stream_name();
+    save_stream_names();
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const ByteRate rate{
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed};
@@ -388,12 +388,14 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     sample_repairs();
   }
 
-  void save_default_stream_name() {
+  void save_stream_names() {
     EdgeConfig& config = context_.config;
-    const CatalogStream* stream = find_stream(follower_.get_catalog_store().get_catalog(), "");
-    if (stream == nullptr || stream->name == config.default_stream_name) return;
-    config.default_stream_name = stream->name;
-    if (config.save_default_stream_name) config.save_default_stream_name(stream->name);
+    std::vector<std::string> names;
+    for (const CatalogStream& stream : follower_.get_catalog_store().get_catalog().streams)
+      names.push_back(stream.name);
+    if (names.empty() || names == config.stream_names) return;
+    config.stream_names = names;
+    if (config.save_stream_names) config.save_stream_names(names);
   }
 
   void sample_repairs() {

@@ -31,9 +31,10 @@ struct EdgeConfig : ServerConfig {
   Bitrate egress_cap;                  // Wire rate, control traffic included.
   std::uint32_t max_stream_count = 0;  // Per account, over all edges. 0 means no limit.
   std::function<void(TimePoint now, const PlayerSample& sample)> observe_player;  // Optional.
-  // The first stream of the previous process's catalog. It counts until an origin sends a catalog.
-  std::string default_stream_name;
-  std::function<void(const std::string& name)> save_default_stream_name;  // Optional.
+  // The streams of the previous process's catalog, of which the first is the default. They count
+  // until an origin sends a catalog.
+  std::vector<std::string> stream_names;
+  std::function<void(const std::vector<std::string>& names)> save_stream_names;  // Optional.
   BreaksByTrack breaks;                                          // Of the previous process.
   std::function<void(const BreaksByTrack& breaks)> save_breaks;  // Optional.
   DatagramDeferrer defer_datagram;                               // Optional; see ChannelServer.

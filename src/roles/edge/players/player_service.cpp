@@ -30,6 +30,11 @@ SequenceNumber find_stop_within_match(const ChunkStore& store, std::uint32_t new
                                                                     : SequenceNumber{};
 }
 
+const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
+  return update.stream_name.empty() && !config.stream_names.empty() ? config.stream_names.front()
+                                                                    : update.stream_name;
+}
+
 }  // namespace
 
 void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
@@ -63,11 +68,12 @@ bool PlayerService::authorize_without_catalog(TimePoint now, PeerIndex peer,
                                               const PlayerUpdate& update) {
   if (!catalog_.get_catalog().streams.empty() || !is_first_join(update) || has_match_ended(update))
     return false;
-  const std::string& default_name = context_.config.default_stream_name;
-  const std::string& name = update.stream_name.empty() ? default_name : update.stream_name;
+  const std::string& name = get_stream_name(context_.config, update);
   const MatchId match = context_.config.get_current_match(derive_stream_id(name));
   // Any other name may be that of a later match, which needs a token that is valid then.
-  const bool is_known = !name.empty() && (name == default_name || match.serial > 0);
+  const bool is_known =
+      !name.empty() &&
+      (std::ranges::count(context_.config.stream_names, name) > 0 || match.serial > 0);
   return is_known && context_.server.authorize_peer(now, peer, match.stream_id,
                                                     update.queue_lease) == MatchAccess::granted;
 }
@@ -303,8 +309,7 @@ bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
                                     ? find_stream(catalog, update.stream_name)
                                     : find_stream_of_track(catalog, update.track_id);
   if (stream != nullptr) return ended_streams_.contains(stream->name);
-  return ended_streams_.contains(update.stream_name.empty() ? context_.config.default_stream_name
-                                                            : update.stream_name);
+  return ended_streams_.contains(get_stream_name(context_.config, update));
 }
 
 void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& message) {

@@ -83,8 +83,8 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     edge_config.save_breaks = [this, index = edge_configs_.size()](const auto& breaks) {
       edge_configs_.at(index).second.breaks = breaks;
     };
-    edge_config.save_default_stream_name = [this, index = edge_configs_.size()](const auto& name) {
-      edge_configs_.at(index).second.default_stream_name = name;
+    edge_config.save_stream_names = [this, index = edge_configs_.size()](const auto& names) {
+      edge_configs_.at(index).second.stream_names = names;
     };
     edge.node = edge::create_edge(edge_config, edge, now_);
     edge_configs_.emplace_back(&edge, edge_config);

@@ -109,6 +109,9 @@ class SmallCluster {
   void start_origin();                              // Replaces the running one.
   void restart_edge(std::size_t index);
   void restart_edges();
+  void erase_saved_stream_names() {
+    for (auto& [edge, config] : edge_configs_) config.stream_names.clear();
+  }
   void erase_saved_breaks(std::size_t index) { edge_configs_.at(index).second.breaks.clear(); }
   // Applies from the next start of the origin.
   void rename_stream(const std::string& name) {

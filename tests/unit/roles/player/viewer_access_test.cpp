@@ -178,12 +178,14 @@ TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
 }
 
 // Restarts the edges during an outage of the origin, which outlasts the token of a new viewer.
-const TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::string& stream_name) {
+const TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::string& stream_name,
+                                           bool has_empty_disks = false) {
   TestNode& origin = *std::ranges::find_if(cluster.get_nodes(), [](const TestNode& candidate) {
     return dynamic_cast<const origin::Origin*>(candidate.node.get()) != nullptr;
   });
   cluster.run_for(5s);
   origin.is_frozen = true;
+  if (has_empty_disks) cluster.erase_saved_stream_names();
   cluster.restart_edges();
   cluster.set_token_lifetime("expiring", 5s);
   const TestNode& player = cluster.add_viewer(stream_name, "expiring");
@@ -216,14 +218,21 @@ TEST(ViewerAccessTest, WaitWithoutACatalogGivesNoAccessToALaterStreamName) {
   EXPECT_GT(valid.played_count, 0);
 }
 
-// journal/bugs/wait-without-catalog-outlasts-token.md
-TEST(ViewerAccessTest, OpenBugWaitWithoutACatalogForASecondStreamOutlastsTheToken) {
+TEST(ViewerAccessTest, WaitWithoutACatalogForASecondStreamOutlastsTheToken) {
   origin::TrackConfig second_track = SmallCluster::default_track;
   second_track.id = TrackId{8};
   second_track.stream_name = "second";
   SmallCluster cluster({}, 40, 0, 2, true, {SmallCluster::default_track, second_track});
   const TestNode& player = add_viewer_without_catalog(cluster, "second");
   ASSERT_GT(count_played_chunks(cluster, cluster.add_viewer("second", "valid"), 20s), 0);
+  EXPECT_GT(player.played_count, 0);
+}
+
+// journal/bugs/wait-without-catalog-outlasts-token.md
+TEST(ViewerAccessTest, OpenBugWaitWithoutACatalogAtEdgesWithEmptyDisksOutlastsTheToken) {
+  SmallCluster cluster({}, 40, 0, 2);
+  const TestNode& player = add_viewer_without_catalog(cluster, "main", true);
+  ASSERT_GT(count_played_chunks(cluster, cluster.add_viewer("main", "valid"), 20s), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(player.played_count, 0), "played_count");
 }
 
