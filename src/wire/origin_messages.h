@@ -44,6 +44,7 @@ struct OriginPoll {
   std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
   std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
   std::vector<TimelinePeriod> timeline_periods;   // From a packager: the leader's latest list.
+  std::vector<SpliceOut> splice_outs;             // From a packager: its open ones.
 };
 
 struct SequenceRange {

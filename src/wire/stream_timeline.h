@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/units.h"
 
 namespace fogrelay::inline wire {
@@ -59,11 +60,36 @@ struct LastMatchChunk {
   SequenceNumber sequence;
 };
 
+// An SCTE-35 break. Packagers report it while it is open, and the origin keeps it for a packager
+// whose history starts after its cue.
+struct SpliceOut {
+  Bytes section;
+  std::uint64_t serial = 0;  // In the ID of its date range.
+  Duration start_wall_time{};
+  // Its cue, but no splice in, had arrived from the first of these times to the second.
+  Duration arrival_wall_time{};
+  Duration last_open_wall_time{};
+};
+
+// Removes entries from the end, so that the list takes at most 300 bytes of a message.
+inline void truncate_splice_outs(std::vector<SpliceOut>& splice_outs) {
+  constexpr std::size_t max_list_size = 300;
+  constexpr std::size_t max_entry_overhead = 42;
+  std::size_t size = 0;
+  auto end = splice_outs.begin();
+  for (; end != splice_outs.end(); ++end) {
+    size += end->section.size() + max_entry_overhead;
+    if (size > max_list_size) break;
+  }
+  splice_outs.erase(end, splice_outs.end());
+}
+
 // The part of an OriginStatus that only packagers get.
 struct TimelineStatus {
   Duration wall_time{};                 // When the status was sent.
   std::vector<TimelinePeriod> periods;  // The latest of the track, oldest first.
   std::optional<LastMatchChunk> last_match_chunk;
+  std::vector<SpliceOut> splice_outs;
 };
 
 }  // namespace fogrelay::inline wire

@@ -103,13 +103,15 @@ BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, overload, track_id, timeline_cursor, committed_rate,
-                       timeline_periods))
+                       timeline_periods, splice_outs))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
 BOOST_DESCRIBE_STRUCT(TimelineCursor, (), (discontinuity_sequence, next_segment_index, time_offset))
 BOOST_DESCRIBE_STRUCT(LastMatchChunk, (), (match_serial, sequence))
-BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods, last_match_chunk))
+BOOST_DESCRIBE_STRUCT(SpliceOut, (),
+                      (section, serial, start_wall_time, arrival_wall_time, last_open_wall_time))
+BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods, last_match_chunk, splice_outs))
 BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)
