@@ -1,12 +1,16 @@
-# A valid ladder with two languages at unequal rates raises the packing alarm.
+# A valid ladder with two languages at unequal rates raised the packing alarm.
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Ingest and players.
 
-**Found by** a model tester, after [the fix for a second language](switch-loses-second-language.md). The log blames the
-input's continuity counters, which are right.
+**Found by** a model tester, after [the fix for a second language](switch-loses-second-language.md). The log blamed the
+input's continuity counters, which were right.
 
-**Cause.** Not traced. The larger preambles of that fix probably pack less well. Their effect on full edges was not measured.
+**Cause.** One ratio served both admission and the alarm, and it included the preambles. It also divided them by the payload,
+although they depend on the time. So in a unit test, a rendition at a fifth of its declared rate was charged five times their cost.
 
-**Fix.** None was attempted.
+**Fix.** The alarm compares only packed payloads with their input. Admission still pays for the preambles, as a share of the
+declared rate.
 
-**Test.** None.
+**Cost.** None. The preambles themselves add about 1% to the planning rate of the tester's 1,200 kbit/s rendition.
+
+**Test.** `PackingTest.DeclaresTheRateOfLongPreamblesWithoutAnAlarm`.

@@ -40,12 +40,7 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   header.is_discontinuity = draft.is_discontinuity;
   header.packing = draft.packed ? Packing::transport_stream : Packing::none;
   const ChunkContent content = draft.packed.value_or(ChunkContent{draft.preamble, draft.payload});
-  // The declared rate excludes preambles, so the saving must cover them.
-  const std::size_t preamble_size =
-      uses_packing(config_.cluster->settings, config_.payload_alignment) ? content.preamble.size()
-                                                                         : 0;
-  packing_monitor_.add_chunk(draft.payload.size(), preamble_size + content.payload.size(),
-                             header.declared_mean_rate);
+  packing_monitor_.add_chunk(draft, content, header.declared_mean_rate);
   for (Bitrate* rate : {&header.declared_mean_rate, &header.planning_rate}) {
     *rate = packing_monitor_.get_packed_rate(*rate);
   }

@@ -22,18 +22,31 @@ PackingMonitor::PackingMonitor(const OriginConfig& config)
                           : 1},
       declared_ratio_{expected_ratio_} {}
 
-void PackingMonitor::add_chunk(std::size_t payload_size, std::size_t packed_size,
+void PackingMonitor::add_chunk(const ChunkDraft& draft, const ChunkContent& content,
                                Bitrate mean_rate) {
-  window_payload_size_ += payload_size;
-  window_packed_size_ += packed_size;
-  const auto window_size = static_cast<double>(window_payload_size_);
+  if (!uses_packing(config_.cluster->settings, config_.payload_alignment)) return;
+  window_.duration += draft.duration;
+  window_.payload_size += draft.payload.size();
+  window_.sealed_payload_size += content.payload.size();
+  window_.sealed_preamble_size += content.preamble.size();
+  if (draft.packed) {
+    window_.excess_size += static_cast<double>(content.payload.size()) -
+                           (expected_ratio_ * static_cast<double>(draft.payload.size()));
+  }
+  const auto window_size = static_cast<double>(window_.payload_size);
   if (window_size < mean_rate.get_bytes_per_second() * to_seconds(window_duration)) return;
-  window_ratios_.push_back(static_cast<double>(window_packed_size_) / window_size);
-  if (window_ratios_.size() > max_window_count) window_ratios_.pop_front();
-  window_payload_size_ = window_packed_size_ = 0;
-
   const bool had_shortfall = has_shortfall();
-  declared_ratio_ = std::max(expected_ratio_, std::ranges::max(window_ratios_));
+  // Preambles do not grow when an input below the declared rate rises to that rate.
+  const double declared_size =
+      std::max(window_size, mean_rate.get_bytes_per_second() * to_seconds(window_.duration));
+  window_ratios_.push_back(
+      {.total = (static_cast<double>(window_.sealed_payload_size) / window_size) +
+                (static_cast<double>(window_.sealed_preamble_size) / declared_size),
+       .excess = window_.excess_size / window_size});
+  if (window_ratios_.size() > max_window_count) window_ratios_.pop_front();
+  window_ = {};
+
+  declared_ratio_ = std::max(expected_ratio_, get_max_ratio(&WindowRatios::total));
   if (has_shortfall() == had_shortfall) return;
   if (had_shortfall) {
     write_log(config_, OriginLogLevel::info, "packing saves the expected share of the input again");
@@ -41,7 +54,8 @@ void PackingMonitor::add_chunk(std::size_t payload_size, std::size_t packed_size
     write_log(config_, OriginLogLevel::warning,
               "packing saves {:.2f}% of the input instead of at least {:.2f}%, so edges plan for a "
               "higher rate; check the encoder's continuity counters",
-              100 * (1 - declared_ratio_), 100 * (1 - expected_ratio_));
+              100 * (1 - expected_ratio_ - get_max_ratio(&WindowRatios::excess)),
+              100 * (1 - expected_ratio_));
   }
 }
 
@@ -51,11 +65,15 @@ Bitrate PackingMonitor::get_packed_rate(Bitrate unpacked_rate) const {
 }
 
 bool PackingMonitor::has_shortfall() const {
-  return declared_ratio_ > expected_ratio_ + alarm_tolerance;
+  return get_max_ratio(&WindowRatios::excess) > alarm_tolerance;
+}
+
+double PackingMonitor::get_max_ratio(double WindowRatios::*ratio) const {
+  return window_ratios_.empty() ? 0 : std::ranges::max(window_ratios_, {}, ratio).*ratio;
 }
 
 double PackingMonitor::get_measured_ratio() const {
-  return window_ratios_.empty() ? expected_ratio_ : window_ratios_.back();
+  return window_ratios_.empty() ? expected_ratio_ : window_ratios_.back().total;
 }
 
 }  // namespace fogrelay::origin

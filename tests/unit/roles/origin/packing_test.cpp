@@ -27,11 +27,22 @@ class SealedStream {
     sealer_.emplace(config_);
   }
 
-  void add_input(const InputData& input) {
-    chunker_->add_input({}, input, [this](const ChunkDraft& draft) {
-      ChunkHeader header{.declared_mean_rate = declared_rate};
-      chunks.push_back(sealer_->seal_draft({}, draft, header));
-    });
+  void add_input(const InputData& input, TimePoint arrival_time = {}) {
+    chunker_->add_input(arrival_time, input, std::bind_front(&SealedStream::seal_draft, this));
+  }
+  // Adds 20 s of input, with one preamble per second. `packet_rate` is in packets per second.
+  void add_paced_input(std::size_t packet_rate, std::size_t preamble_packet_count) {
+    const Bytes input = generate_packets(1, 20 * packet_rate, {.stuffing = 0});
+    const Bytes preamble = generate_packets(2, preamble_packet_count, {.stuffing = 0});
+    for (std::size_t index = 0; index < 20 * packet_rate; ++index) {
+      const TimePoint now{Duration{1s} * static_cast<int>(index) / static_cast<int>(packet_rate)};
+      chunker_->handle_timeout(now, std::bind_front(&SealedStream::seal_draft, this));
+      add_input(
+          {.bytes = ByteView{input}.subspan(index * packable_packet_size, packable_packet_size),
+           .is_random_access = index % packet_rate == 0,
+           .preamble = preamble},
+          now);
+    }
   }
   [[nodiscard]] ChunkContent open_content(const Bytes& chunk) {
     const ChunkHeader header = parse_chunk_header(chunk).value();
@@ -46,6 +57,11 @@ class SealedStream {
   std::vector<std::string> log;
 
  private:
+  void seal_draft(const ChunkDraft& draft) {
+    ChunkHeader header{.declared_mean_rate = declared_rate};
+    chunks.push_back(sealer_->seal_draft({}, draft, header));
+  }
+
   OriginConfig config_;
   std::optional<Chunker> chunker_;
   std::optional<ChunkSealer> sealer_;
@@ -136,6 +152,21 @@ TEST(PackingTest, DeclaresMoreForAMinuteAfterTheStreamYieldsLess) {
   stream.add_input({generate_packets(3, 25 * packets_per_second)});
   EXPECT_EQ(stream.get_last_header().declared_mean_rate, guaranteed_rate);
   EXPECT_EQ(stream.log.size(), 2U);
+}
+
+TEST(PackingTest, DeclaresTheRateOfLongPreamblesWithoutAnAlarm) {
+  for (const std::size_t packet_rate : {packets_per_second, packets_per_second / 5}) {
+    for (const std::size_t preamble_packet_count : {40, 100}) {  // Packed and unpacked.
+      SealedStream stream;
+      stream.add_paced_input(packet_rate, preamble_packet_count);
+      const double expected_rate = guaranteed_rate.get_bytes_per_second() +
+                                   (184 * static_cast<double>(preamble_packet_count));
+      const double rate = stream.get_last_header().declared_mean_rate.get_bytes_per_second();
+      EXPECT_GE(rate, expected_rate) << packet_rate;
+      EXPECT_LT(rate, 1.1 * expected_rate) << packet_rate;  // A window can have one more preamble.
+      EXPECT_THAT(stream.log, testing::IsEmpty());
+    }
+  }
 }
 
 TEST(PackingTest, ChangesNothingForOtherPayloadsOrIfDisabled) {
