@@ -1,13 +1,17 @@
 # A player that changes its account while it is offline can omit skips, or log a break as skips.
 
-Status: open. Area: Access.
+Status: fixed. Area: Access.
 
 **Found by** a model tester. With `end-match` or two restarts of the origin in the outage, each of 4 players logged only a `gap` for
 at least 16 chunks. With a whole break in the outage, each logged the break's chunks as skips.
 
-**Cause.** `MatchFollower` discards the session. The new one makes a first join, for which edges name no break and no earlier epoch.
+**Cause.** `MatchFollower` discarded the session. The new one makes a first join, for which edges name no break and no earlier epoch.
 
-**Fix.** None was attempted. Postponing the change until the gap ends would keep the old account's session through every outage of
-the input. The first join would have to carry the previous session's position and key id.
+**Fix.** The old session continues until an edge has answered an update from after the change, and the session has logged what that
+names. No new session could join earlier. Waiting for the end of the gap instead would outlast every outage of the input. A denial of
+the old account ends the wait, and is not reported.
 
-**Test.** `ViewerAccessTest.OpenBugOfflineAccountChangeLogsTheLastChunksOfTheMatch`, an expected failure.
+**Cost.** A change takes one more round trip, or up to 5 s if the edges' replies are incomplete. The new session still carries no
+position, so the fix does not cover an `end-match` between the old session's end and the new one's first chunk.
+
+**Test.** `OfflineAccountChangeTest`. `AccountChangeToAnotherRenditionReportsAGap` now reads the old track's last chunk after that round trip.

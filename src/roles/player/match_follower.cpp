@@ -33,32 +33,16 @@ class MatchFollower final : public Player, PlayerOutput {
   }
 
   void handle_timeout(TimePoint now) override {
-    if (std::exchange(has_new_account_, false)) {
-      if (!restart_time_) end_session(now);
-      if (is_position_due_ && !unlogged_chunk_)
-        unlogged_chunk_ = {track_id_, played_sequences_[track_id_].get_next()};
-      restart_time_ = now;
-      follows_other_match_ |= has_played_;
-    }
-    if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
-    if (now < restart_time_) return;
-    if (std::exchange(restart_time_, std::nullopt)) start_session(now);
-    session_->handle_timeout(now);
-    if (denial_time_ && now >= *denial_time_) {
-      denial_time_.reset();
-      if (const auto detail = std::exchange(held_denial_, std::nullopt))
-        report_notice(PlayerNotice::access_denied, *detail);
-    }
-    if (!std::exchange(is_session_obsolete_, false)) return;
-    denial_time_ = now + denial_delay;
-    end_session(now);
+    try_change_account(now);
+    run_session(now);
+    try_change_account(now);  // The session may have ended, or been denied.
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
     if (!restart_time_) session_->handle_resume(now, pause_duration);
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    if (has_new_account_) return TimePoint{};
+    if (has_new_account_ && !account_change_time_) return TimePoint{};
     return restart_time_ ? *restart_time_ : session_->get_next_timeout();
   }
   [[nodiscard]] bool can_defer_input() const override {
@@ -96,8 +80,42 @@ class MatchFollower final : public Player, PlayerOutput {
   [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
     return session_->find_last_before(epoch);
   }
+  [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
+    return session_->confirm_position(now, request_time);
+  }
 
  private:
+  void try_change_account(TimePoint now) {
+    if (!has_new_account_) return;
+    if (!account_change_time_) account_change_time_ = now;
+    // Edges name the breaks and epochs of an outage only to the session that has missed them.
+    if (!restart_time_ && is_position_due_ &&
+        !session_->confirm_position(now, *account_change_time_))
+      return;
+    has_new_account_ = false;
+    account_change_time_.reset();
+    if (!restart_time_) end_session(now);
+    if (is_position_due_ && !unlogged_chunk_)
+      unlogged_chunk_ = {track_id_, played_sequences_[track_id_].get_next()};
+    restart_time_ = now;
+    follows_other_match_ |= has_played_;
+  }
+
+  void run_session(TimePoint now) {
+    if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
+    if (now < restart_time_) return;
+    if (std::exchange(restart_time_, std::nullopt)) start_session(now);
+    session_->handle_timeout(now);
+    if (denial_time_ && now >= *denial_time_) {
+      denial_time_.reset();
+      if (const auto detail = std::exchange(held_denial_, std::nullopt))
+        report_notice(PlayerNotice::access_denied, *detail);
+    }
+    if (!std::exchange(is_session_obsolete_, false)) return;
+    denial_time_ = now + denial_delay;
+    end_session(now);
+  }
+
   void start_session(TimePoint now) {
     // The configured sites may all have been replaced since the first session.
     if (&get_cluster() != config_.cluster.get())
@@ -173,6 +191,7 @@ class MatchFollower final : public Player, PlayerOutput {
 
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     using enum PlayerNotice;
+    if (has_new_account_ && notice == access_denied) return;  // It concerns the previous account.
     if (notice == ended || notice == access_denied) {
       is_position_due_ = false;
       unlogged_chunk_.reset();
@@ -197,6 +216,7 @@ class MatchFollower final : public Player, PlayerOutput {
   SessionFactory create_session_;
   std::optional<std::uint64_t> account_;  // From hash_token_subject.
   bool has_new_account_ = false;
+  std::optional<TimePoint> account_change_time_;        // Set while the change waits for session_.
   TrackId track_id_;                                    // Of the latest chunks and skips.
   std::map<TrackId, SequenceNumber> played_sequences_;  // The latest played or skipped.
   std::map<TrackId, SequenceNumber> resume_sequences_;  // Their values at the end of a session.

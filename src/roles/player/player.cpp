@@ -27,6 +27,7 @@ constexpr Duration fetch_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 250ms;
 constexpr std::size_t max_held_stripe_count = 1024;
 constexpr Duration min_accusation_interval = 200ms;
+constexpr Duration position_timeout = 5s;        // For confirm_position, from the first reply.
 constexpr Duration inherited_credit_delay = 1s;  // For the replies to the inherited requests.
 
 // The uncredited bytes that a session passes to the next one.
@@ -218,6 +219,23 @@ class PlayerImpl final : public Player {
   [[nodiscard]] bool are_servers_unreachable() const override { return are_servers_unreachable_; }
   [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
     return timeline_.get_stream().get_epochs().find_last_before(epoch);
+  }
+
+  [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
+    if (denial_cause_ || (!lease_.is_active() && !lease_.has_ended())) return true;
+    bool has_match_ended = false;
+    for (const EdgeConnection& edge : edges_) {
+      if (edge.echo_time >= request_time)
+        position_reply_time_ = std::min(position_reply_time_, now);
+      has_match_ended |= edge.match_end_time > now - max_retry_after;
+    }
+    if (position_reply_time_ > now) {
+      client_.probe_edge(now, edges_.get_current());
+      return false;
+    }
+    return now - position_reply_time_ > position_timeout ||
+           (!has_match_ended && timeline_.get_stream().get_status_time() > request_time &&
+            !timeline_.get_assembler().get_log().get_open_epoch());
   }
 
   void collect_metrics(MetricSink& sink) const override {
@@ -609,6 +627,7 @@ class PlayerImpl final : public Player {
   TimePoint next_timeout_;
   TimePoint tick_time_;
   TimePoint edge_contact_time_ = infinite_past;  // The latest echo_time, also of replaced edges.
+  TimePoint position_reply_time_ = infinite_future;  // Of the first reply to confirm_position.
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
   std::optional<TimePoint> report_time_;

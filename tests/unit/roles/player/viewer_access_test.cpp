@@ -391,23 +391,78 @@ TEST(ViewerAccessTest, EachChunkIsLoggedOnceAcrossAnAccountChangeAndANewEpoch) {
   }
 }
 
-TEST(ViewerAccessTest, OpenBugOfflineAccountChangeLogsTheLastChunksOfTheMatch) {
-  SmallCluster cluster({}, 40, 0);
+class OfflineAccountChangeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.run_for(6s);
+    ASSERT_EQ(player.played_count, reference.played_count);
+    player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  }
+  void set_match_ended(bool has_ended) {
+    cluster.advance_match("main", 1);
+    control_edges(cluster, [&](edge::Edge& edge) {
+      edge.set_ended_streams(has_ended ? std::set<std::string>{"main"} : std::set<std::string>{});
+    });
+  }
+  void end_outage() {
+    cluster.run_for(1s);
+    player.filter_datagram = {};
+    cluster.run_for(10s);
+  }
+  void expect_session_of_new_account() {
+    revoke_accounts(cluster, {make_jwt("alice")});
+    cluster.run_for(3s);
+    EXPECT_GT(count_played_chunks(cluster, player, 2s), 30);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
+  }
+
+  SmallCluster cluster{{}, 40, 0};
   const TestNode& reference = cluster.add_player();
   TestNode& player = cluster.add_viewer("", make_jwt("alice"));
-  cluster.run_for(6s);
-  ASSERT_EQ(player.played_count, reference.played_count);
-  player.filter_datagram = [](const Address&, Bytes&) { return false; };
+};
+
+TEST_F(OfflineAccountChangeTest, LogsTheLastChunksOfTheMatch) {
   cluster.run_for(5s);
   set_token(player, make_jwt("bob"));
-  cluster.advance_match("main", 1);
-  control_edges(cluster, [](edge::Edge& edge) { edge.set_ended_streams({"main"}); });
-  cluster.run_for(1s);
-  player.filter_datagram = {};
-  cluster.run_for(10s);
+  set_match_ended(true);
+  end_outage();
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
-  const int logged_count = player.played_count + player.skipped_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(logged_count, reference.played_count), "logged_count");
+  EXPECT_EQ(player.played_count + player.skipped_count, reference.played_count);
+}
+
+TEST_F(OfflineAccountChangeTest, LogsNoChunkOfABreak) {
+  set_token(player, make_jwt("bob"));
+  cluster.run_for(2s);
+  set_match_ended(true);
+  cluster.run_for(12s);
+  const int missed_count = reference.played_count - player.played_count;
+  set_match_ended(false);
+  end_outage();
+  EXPECT_EQ(player.skipped_count, missed_count);
+  expect_session_of_new_account();
+}
+
+TEST_F(OfflineAccountChangeTest, LogsTheChunksOfTwoMissedEpochs) {
+  for (int count = 0; count < 2; ++count) {
+    cluster.run_for(4s);
+    cluster.start_origin();
+  }
+  cluster.run_for(4s);
+  set_token(player, make_jwt("bob"));
+  end_outage();
+  expect_session_of_new_account();
+  cluster.stop_input();
+  cluster.run_for(1s);
+  EXPECT_EQ(player.played_count + player.skipped_count,
+            reference.played_count + reference.skipped_count);
+}
+
+TEST_F(OfflineAccountChangeTest, RevocationOfThePreviousAccountDoesNotStopTheNewOne) {
+  cluster.run_for(5s);
+  set_token(player, make_jwt("bob"));
+  revoke_accounts(cluster, {make_jwt("alice")});
+  end_outage();
+  expect_session_of_new_account();
 }
 
 // A session whose chunks the test supplies.
@@ -429,6 +484,9 @@ class IdleSession final : public Player {
   [[nodiscard]] bool are_servers_unreachable() const override { return false; }
   [[nodiscard]] SequenceNumber find_last_before(std::uint32_t /*epoch*/) const override {
     return {};
+  }
+  [[nodiscard]] bool confirm_position(TimePoint /*now*/, TimePoint /*request_time*/) override {
+    return true;
   }
 
  private:
@@ -471,10 +529,13 @@ TEST(ViewerAccessTest, AccountChangeToAnotherRenditionReportsAGap) {
   SmallCluster cluster({}, 50, 0, 1, true, {SmallCluster::default_track, {TrackId{8}, low_rate}});
   TestNode& player = cluster.add_viewer("", make_jwt("alice"));
   cluster.run_for(3500ms);
-  const SequenceNumber next_sequence = player.last_sequence.get_next();
+  SequenceNumber next_sequence;
   set_token(player, make_jwt("bob"));
   dynamic_cast<Player&>(*player.node).set_max_rate(low_rate.mean_rate);
-  cluster.run_for(3s);
+  for (int count = 0; count < 3000; ++count) {
+    if (player.last_track_id != TrackId{8}) next_sequence = player.last_sequence.get_next();
+    cluster.run_for(1ms);
+  }
   ASSERT_EQ(player.last_track_id, TrackId{8});
   EXPECT_EQ(player.notices[PlayerNotice::gap], std::to_string(next_sequence.value));
   EXPECT_EQ(player.skipped_count, 0);
