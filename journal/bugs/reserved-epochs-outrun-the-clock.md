@@ -9,8 +9,8 @@ others were rolled back to 93ab6606. One of them won the next epoch, in which th
 **Cause.** A regression of the [reserved epochs](leader-pause-without-etcd-stops-stream.md): every election added at least 8.
 
 **Fix.** A winner reserves epochs only if its clock is at least 8 s past the previous epoch. Otherwise it reports
-`has_free_successors`, and the next election adds 1. The lead now stays within 7 s, and 8 s after an election the clock alone keeps
-earlier releases out of the reserved epochs. A replacement or a rollback would have to finish within that time.
+`has_free_successors`, and the next election adds 1. The lead now stays within 7 s, and a replacement would have to finish within
+that time. [etcd keeps earlier releases out](rollback-wins-reserved-epoch.md) of the reserved epochs.
 
 Delaying elections would bound the lead too, but would prolong outages.
 

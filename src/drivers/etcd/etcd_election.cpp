@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <atomic>
 #include <charconv>
 #include <nlohmann/json.hpp>
@@ -38,8 +39,20 @@ std::string decode_base64(const std::string& text) {
   return {result.begin(), result.begin() + static_cast<std::ptrdiff_t>(size)};
 }
 
-// A key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
-// has won.
+// A key's value is "<last reserved epoch> <campaign id> <epoch>". The id tells a campaign whose
+// reply was lost that it has won. Earlier releases read only the first field, and omit the third.
+std::string format_value(const Campaign& campaign) {
+  return fmt::format("{} {:016x} {}", campaign.proposed_epoch + campaign.reserved_count,
+                     Random{generate_system_seed()}.generate_integer(), campaign.proposed_epoch);
+}
+
+std::optional<std::uint32_t> parse_epoch(std::string_view value) {
+  if (std::ranges::count(value, ' ') == 2) value.remove_prefix(value.rfind(' ') + 1);
+  std::uint32_t epoch = 0;
+  const auto result = std::from_chars(value.data(), value.data() + value.size(), epoch);
+  return result.ec == std::errc{} ? std::optional{epoch} : std::nullopt;
+}
+
 struct EpochRegister {
   std::string value;  // Of the key with the newest epoch.
   std::uint32_t epoch = 0;
@@ -64,12 +77,12 @@ EpochRegister read_register(const EtcdMember& member, const std::vector<std::str
                                   {"mod_revision", entry ? entry->at("mod_revision") : Json("0")}});
     if (entry == nullptr) continue;
     const std::string value = decode_base64(entry->value("value", ""));
-    std::uint32_t epoch = 0;
-    if (std::from_chars(value.data(), value.data() + value.size(), epoch).ec != std::errc{}) {
+    const std::optional<std::uint32_t> epoch = parse_epoch(value);
+    if (!epoch) {
       throw std::runtime_error{fmt::format("key {} holds \"{}\": expected an epoch", keys[index],
                                            make_printable(value))};
     }
-    if (epoch > result.epoch) std::tie(result.epoch, result.value) = std::tie(epoch, value);
+    if (*epoch > result.epoch) std::tie(result.epoch, result.value) = std::tie(*epoch, value);
   }
   return result;
 }
@@ -109,8 +122,7 @@ class EtcdElection final : public Election {
 
  private:
   CampaignResult run_campaign(Campaign campaign, const std::stop_token& stop_token) {
-    const std::string value = fmt::format("{} {:016x}", campaign.proposed_epoch,
-                                          Random{generate_system_seed()}.generate_integer());
+    const std::string value = format_value(campaign);
     const SteadyClock::time_point deadline = SteadyClock::now() + options_.request_timeout;
     std::vector<std::string> keys = options_.alias_keys;
     keys.push_back(options_.key);

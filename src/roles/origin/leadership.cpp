@@ -268,9 +268,15 @@ void Leadership::consider_campaign(TimePoint now) {
   // A lone origin's election cannot fail, and its epochs must not be ahead of the wall clock.
   const std::uint32_t reserved_count = peers_.empty() ? 0 : reserved_epoch_count;
   const std::uint32_t free_epoch = epoch_ + (has_free_successors_ ? 0 : reserved_count) + 1;
-  proposed_reserved_count_ = wall_epoch > epoch_ + reserved_count ? reserved_count : 0;
-  election_.start_campaign(
-      now, {.known_epoch = epoch_, .proposed_epoch = std::max(free_epoch, wall_epoch)});
+  // An earlier release would need a second campaign to pass the reserved epochs.
+  const bool has_earlier_release = std::ranges::any_of(peers_, [&](const OriginLink& peer) {
+    return peer.is_serving(now) && !peer.status.omits_reserved_epochs;
+  });
+  proposed_reserved_count_ =
+      wall_epoch > epoch_ + reserved_count && !has_earlier_release ? reserved_count : 0;
+  election_.start_campaign(now, {.known_epoch = epoch_,
+                                 .proposed_epoch = std::max(free_epoch, wall_epoch),
+                                 .reserved_count = proposed_reserved_count_});
 }
 
 void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& result) {

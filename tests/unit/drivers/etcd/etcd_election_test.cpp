@@ -126,6 +126,19 @@ TEST_F(EtcdElectionTest, SharesEpochsWithACandidateThatKnowsOnlyAnAliasKey) {
   EXPECT_THAT(Candidate{get_options()}.run_campaign({7, 8}), FieldsAre(false, 8, ""));
 }
 
+// Earlier releases parse the leading number of the value, and can win only a higher epoch.
+TEST_F(EtcdElectionTest, EarlierReleasesReadTheLastReservedEpoch) {
+  Candidate candidate{get_options()};
+  EXPECT_THAT(candidate.run_campaign({.proposed_epoch = 100, .reserved_count = 7}),
+              FieldsAre(true, 100, ""));
+  const nlohmann::json response =
+      post_json({.address = address_}, "/v3/kv/range", {{"key", "L2ZvZ3JlbGF5L2Vwb2No"}});
+  // In base64, the key is "/fogrelay/epoch", and the prefix is "107".
+  EXPECT_THAT(response.at("kvs").at(0).at("value").get<std::string>(), testing::StartsWith("MTA3"));
+  EXPECT_THAT(candidate.run_campaign({}), FieldsAre(false, 100, ""));
+  EXPECT_THAT(candidate.run_campaign({100, 108}), FieldsAre(true, 108, ""));
+}
+
 TEST_F(EtcdElectionTest, MovesPastFrozenAndDeadMembers) {
   const SilentListener frozen_member;
   EtcdOptions options = get_options();

@@ -85,6 +85,12 @@ TEST_F(ReservedEpochTest, LeaderNeedsEtcdAfterItsLastReservedEpoch) {
   expect_live_stream();
 }
 
+TEST_F(ReservedEpochTest, LeaderUsesOnlyEpochsThatEtcdHasRecorded) {
+  drop_stripes(40s);
+  EXPECT_GT(leader_.get_metric("origin_epoch"), cluster_.etcd.epoch);
+  EXPECT_LE(leader_.get_metric("origin_epoch"), cluster_.etcd.last_reserved_epoch);
+}
+
 // Origins that replace these, with a new etcd, would take their epoch from the wall clock.
 TEST_F(ReservedEpochTest, RepeatedElectionsStayNearTheWallClock) {
   const double epoch = leader_.get_metric("origin_epoch");
