@@ -87,6 +87,22 @@ RELAY_SCRIPT = """
     socket.close();
     console.log(socket instanceof WebSocket, createSocket("ws://edge/") instanceof WebSocket);
     process.exit();"""
+RELAY_START_SCRIPT = """
+    const handlers = {};
+    globalThis.setTimeout = (handler) => handlers.timeout = handler;
+    globalThis.HTMLVideoElement = class { mozPaintedFrames() {} };
+    globalThis.Worker = class {
+        set onmessage(handler) { handler(); }
+        postMessage() { console.log("port"); }
+    };
+    globalThis.SharedWorker = class {
+        port = {set onmessage(handler) { handlers.message = handler; }};
+        set onerror(handler) { handlers.error = handler; }
+    };
+    startWorker().then(() => console.log("started"));
+    await new Promise(setImmediate);
+    console.log("event");
+    handlers[process.argv[1]]?.();"""
 END_SCRIPT = """
     const status = {interruption: "The end.", interruptionCause: "ended"};
     for (const isAtEnd of [false, true])
@@ -155,6 +171,12 @@ def test_an_edge_is_probed_until_a_websocket_has_opened():
 
 def test_a_relay_that_does_not_answer_is_replaced_by_direct_sockets():
     assert run_module("web/package/src/websocket_relay.js", RELAY_SCRIPT) == "false true"
+
+
+@pytest.mark.parametrize("event_name", ["message", "error", "timeout"])
+def test_player_starts_after_the_relay_has_answered_or_failed(event_name):
+    output = run_module("web/package/src/worker_loading.js", RELAY_START_SCRIPT, event_name)
+    assert output.split() == ["event", *["port"] * (event_name == "message"), "started"]
 
 
 def test_state_is_ended_as_soon_as_the_last_frames_have_played():

@@ -1,6 +1,8 @@
 // Loads the two files beside this module: the worker and the WebAssembly module.
 import { fetchResource } from "./resource_loading.js";
 
+const RELAY_START_TIMEOUT_MS = 3000;
+
 // Vite's development server copies this module, without those files, to node_modules/.vite/deps.
 const moduleUrl = import.meta.url;
 const packageUrl = moduleUrl.includes("/.vite/deps/") && new URL("../../fogrelay-player/", moduleUrl);
@@ -13,20 +15,27 @@ export async function fetchModule() {
 /**
  * See websocket_relay.js. Until the relay answers, `worker` opens its own sockets.
  * @param {Worker} worker
+ * @param {() => void} handleCompletion Called at the relay's answer, at its failure and at the timeout.
  */
-function startWebSocketRelay(worker) {
+function startWebSocketRelay(worker, handleCompletion) {
   try {
-    const { port } = packageUrl
+    const relay = packageUrl
       ? new SharedWorker(new URL("worker.js", packageUrl), { type: "module" })
       : new SharedWorker(new URL("./worker.js", import.meta.url), { type: "module" });
-    port.onmessage = () => worker.postMessage(port, [port]);
+    relay.port.onmessage = () => {
+      worker.postMessage(relay.port, [relay.port]);
+      handleCompletion();
+    };
+    relay.onerror = handleCompletion;
+    setTimeout(handleCompletion, RELAY_START_TIMEOUT_MS);
   } catch (error) {
     console.warn(`fogrelay: cannot start the WebSocket relay: ${error}`);
+    handleCompletion();
   }
 }
 
 /**
- * Resolves once the worker's script runs.
+ * Resolves once the worker's script runs and, in Firefox, the relay has answered or failed.
  * @returns {Promise<Worker>}
  */
 export function startWorker() {
@@ -36,8 +45,9 @@ export function startWorker() {
     : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
   return new Promise((resolve, reject) => {
     worker.onmessage = () => {
-      resolve(worker);
-      if ("mozPaintedFrames" in HTMLVideoElement.prototype) startWebSocketRelay(worker);
+      const isFirefox = "mozPaintedFrames" in HTMLVideoElement.prototype;
+      if (isFirefox) startWebSocketRelay(worker, () => resolve(worker));
+      else resolve(worker);
     };
     worker.onerror = (event) => {
       worker.terminate();
