@@ -99,6 +99,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
     poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
     poll.timeline_periods = periods_[poll.track_id];
+    poll.splice_outs = report_.splice_outs[poll.track_id];
   }
 
   void handle_status(TimePoint now, const OriginStatus& status) override {

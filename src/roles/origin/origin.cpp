@@ -474,6 +474,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         publisher != nullptr && poll.timeline_cursor) {
       publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
       publisher->get_timeline().merge_periods(poll.track_id, poll.timeline_periods);
+      publisher->get_timeline().merge_splice_outs(poll.track_id, poll.splice_outs);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }
@@ -532,6 +533,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     TimelineStatus status{.wall_time = config_.get_wall_time(now)};
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
       status.periods = publisher->get_timeline().list_periods(track_id);
+      status.splice_outs = publisher->get_timeline().list_splice_outs(track_id);
       status.last_match_chunk = publisher->get_last_match_chunk();
     }
     return status;

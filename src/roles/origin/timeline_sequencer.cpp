@@ -82,6 +82,25 @@ std::vector<TimelinePeriod> TimelineSequencer::list_periods(TrackId track_id) co
   return periods;
 }
 
+void TimelineSequencer::merge_splice_outs(TrackId track_id, const std::vector<SpliceOut>& reports) {
+  std::vector<SpliceOut>& splice_outs = splice_outs_[track_id];
+  for (const SpliceOut& report : reports) {
+    const auto known = std::ranges::find(splice_outs, report.serial, &SpliceOut::serial);
+    if (known == splice_outs.end()) {
+      splice_outs.push_back(report);
+    } else if (report.last_open_wall_time > known->last_open_wall_time) {
+      *known = report;
+    }
+  }
+  std::ranges::sort(splice_outs, std::greater{}, &SpliceOut::last_open_wall_time);
+  truncate_splice_outs(splice_outs);
+}
+
+std::vector<SpliceOut> TimelineSequencer::list_splice_outs(TrackId track_id) const {
+  const auto* splice_outs = find_value(splice_outs_, track_id);
+  return splice_outs != nullptr ? *splice_outs : std::vector<SpliceOut>{};
+}
+
 void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {
   Period& period = select_period(wall_time, track, pts);
   if (track.periods.empty() ||

@@ -21,6 +21,9 @@ class TimelineSequencer {
   // Keeps the newest list that a packager has echoed, which a starting one needs after a failover.
   void merge_periods(TrackId track_id, const std::vector<TimelinePeriod>& periods);
   [[nodiscard]] std::vector<TimelinePeriod> list_periods(TrackId track_id) const;
+  // Keeps those of all packagers' reports that were open most recently.
+  void merge_splice_outs(TrackId track_id, const std::vector<SpliceOut>& reports);
+  [[nodiscard]] std::vector<SpliceOut> list_splice_outs(TrackId track_id) const;
 
  private:
   struct Period : TimelinePeriod {
@@ -48,6 +51,7 @@ class TimelineSequencer {
   std::map<TrackId, Track> tracks_;
   std::deque<Period> periods_;  // Of all tracks, newest first.
   std::map<TrackId, std::vector<TimelinePeriod>> echoed_periods_;
+  std::map<TrackId, std::vector<SpliceOut>> splice_outs_;
   std::optional<TimelineCursor> cursor_;
   Duration input_wall_time_{};
   Duration interruption_wall_time_{};  // When the whole stream last resumed.

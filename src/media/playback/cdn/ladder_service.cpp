@@ -69,6 +69,14 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
   if (chunk.follows_skip()) {
     track.service.truncate_segment();
     track.grid.hide_segments_before(wall_time - max_history_age);
+    track.awaits_random_access = true;
+  }
+  if (chunk.get_view().random_access_offset && std::exchange(track.awaits_random_access, false)) {
+    std::vector<SpliceOut> splice_outs = timelines_[track_id].splice_outs;
+    std::erase_if(splice_outs, [this](const SpliceOut& splice_out) {
+      return splice_out.arrival_wall_time < min_start_wall_time_;
+    });
+    track.service.restore_splice_outs(splice_outs, origin_wall_time);
   }
   track.source.add_chunk(now, wall_time, chunk);
   track.last_sequence = chunk.get_view().sequence;
@@ -98,6 +106,12 @@ void LadderService::reject_blocked_requests(const http::HttpResponse& response) 
 std::optional<TimelineCursor> LadderService::get_cursor(TrackId track_id) const {
   const auto entry = tracks_.find(get_directory(track_id));
   return entry != tracks_.end() ? entry->second.grid.get_cursor() : std::nullopt;
+}
+
+std::vector<SpliceOut> LadderService::list_splice_outs(TrackId track_id) const {
+  const auto entry = tracks_.find(get_directory(track_id));
+  return entry != tracks_.end() ? entry->second.service.list_splice_outs()
+                                : std::vector<SpliceOut>{};
 }
 
 http::HttpResponse LadderService::get_unavailable_response() const {

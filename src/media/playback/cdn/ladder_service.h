@@ -32,6 +32,7 @@ class LadderService {
 
   [[nodiscard]] bool has_ended() const { return match_ && match_->has_ended; }
   [[nodiscard]] std::optional<TimelineCursor> get_cursor(TrackId track_id) const;
+  [[nodiscard]] std::vector<SpliceOut> list_splice_outs(TrackId track_id) const;
   // Returns nullopt until a rendition has a segment. `uri_prefix` leads to the stream's directory.
   [[nodiscard]] std::optional<std::string> get_multivariant_playlist(
       std::string_view uri_prefix) const;
@@ -50,6 +51,7 @@ class LadderService {
     FrameSource source{containers::AudioTiming::encoder};
     HlsService service;
     std::optional<SequenceNumber> last_sequence;
+    bool awaits_random_access = true;  // Until then, `source` discards cues.
   };
 
   // These two require has_ended().

@@ -109,6 +109,7 @@ void PullServer::update_state(PullState state) {
       const LadderService* stream = find_track_stream(track_id);
       if (const auto cursor = stream != nullptr ? stream->get_cursor(track_id) : std::nullopt) {
         report.cursors[track_id] = *cursor;
+        report.splice_outs[track_id] = stream->list_splice_outs(track_id);
       }
     }
     const std::scoped_lock lock{report_mutex_};

@@ -21,6 +21,7 @@ enum class PullState : std::uint8_t {
 struct PullReport {
   bool is_ready = false;  // The answer of /readyz.
   std::map<TrackId, TimelineCursor> cursors;
+  std::map<TrackId, std::vector<SpliceOut>> splice_outs;
 };
 
 // The methods pass their work to the server's thread, and never wait for it.

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "media/containers/timeline/frame_sink.h"
 
 namespace fogrelay::playback {
@@ -12,7 +14,9 @@ constexpr std::size_t max_range_count = 64;
 // A splice out without a duration stays listed this long if no splice in follows.
 constexpr Duration max_break_duration = 3600s;
 // Copies of an immediate cue differ in their time, which is that of their arrival.
-constexpr std::int64_t max_repetition_distance = containers::to_ticks(2s);
+constexpr Duration max_repetition_distance = 2s;
+// A cue's arrival time is that of the next frame.
+constexpr Duration max_arrival_error = 1s;
 
 std::string format_section(const containers::SpliceCue& cue) {
   constexpr std::array<std::string_view, 3> kind_names = {"OUT", "IN", "CMD"};
@@ -27,12 +31,14 @@ std::string format_hls_date(Duration wall_time) {
                      wall_time / 1ms % 1000);
 }
 
-void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time) {
-  if (is_repetition(cue)) {
+void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
+                         Duration arrival_time) {
+  if (is_repetition(cue, wall_time)) {
     return;
   }
-  if (Range* range =
-          cue.kind == containers::SpliceCue::Kind::splice_in ? find_open_range(cue) : nullptr) {
+  if (Range* range = cue.kind == containers::SpliceCue::Kind::splice_in
+                         ? find_open_range(cue, wall_time)
+                         : nullptr) {
     range->splice_in = cue;
     range->end_time = wall_time;
     range->tags += fmt::format("{},DURATION={:.3f}{}", range->common_attributes,
@@ -42,7 +48,37 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time) {
   // Every packager must give the range the same ID.
   const auto serial =
       (wall_time / 1ms) + std::ranges::count(ranges_, wall_time, &Range::start_time);
+  add_range(cue, serial, wall_time, arrival_time);
+}
+
+void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration arrival_time) {
+  std::ranges::sort(splice_outs, {}, &SpliceOut::serial);
+  for (const SpliceOut& splice_out : splice_outs) {
+    const auto cue = containers::parse_splice_cue(splice_out.section);
+    if (cue && splice_out.arrival_wall_time <= arrival_time + max_arrival_error &&
+        splice_out.last_open_wall_time >= arrival_time &&
+        !is_repetition(*cue, splice_out.start_wall_time)) {
+      add_range(*cue, splice_out.serial, splice_out.start_wall_time, splice_out.arrival_wall_time);
+    }
+  }
+}
+
+std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const {
+  std::vector<SpliceOut> splice_outs;
+  for (const Range& range : std::views::reverse(ranges_)) {
+    if (range.cue.kind != containers::SpliceCue::Kind::splice_out || range.splice_in) continue;
+    splice_outs.push_back(
+        {range.cue.section, range.serial, range.start_time, range.arrival_time, arrival_time});
+  }
+  truncate_splice_outs(splice_outs);
+  return splice_outs;
+}
+
+void DateRanges::add_range(const containers::SpliceCue& cue, std::uint64_t serial,
+                           Duration wall_time, Duration arrival_time) {
   Range range{.cue = cue,
+              .serial = serial,
+              .arrival_time = arrival_time,
               .start_time = wall_time,
               .end_time = wall_time,
               .common_attributes = fmt::format(R"(#EXT-X-DATERANGE:ID="{}-{}",START-DATE="{}")",
@@ -74,23 +110,24 @@ std::string DateRanges::format_tags() const {
   return text;
 }
 
-bool DateRanges::is_repetition(const containers::SpliceCue& cue) const {
-  const auto is_same_cue = [&cue](const containers::SpliceCue& other) {
-    return other.section == cue.section &&
-           std::abs(*other.pts - *cue.pts) <= max_repetition_distance;
+bool DateRanges::is_repetition(const containers::SpliceCue& cue, Duration wall_time) const {
+  const auto is_same_cue = [&](const containers::SpliceCue& other, Duration other_time) {
+    return other.section == cue.section && abs(other_time - wall_time) <= max_repetition_distance;
   };
   return std::ranges::any_of(ranges_, [&](const Range& range) {
-    return is_same_cue(range.cue) || (range.splice_in && is_same_cue(*range.splice_in));
+    return is_same_cue(range.cue, range.start_time) ||
+           (range.splice_in && is_same_cue(*range.splice_in, range.end_time));
   });
 }
 
 // Returns the latest splice out with the same event ID. Some encoders give the splice in an ID of
 // its own, so the latest splice out is the fallback.
-DateRanges::Range* DateRanges::find_open_range(const containers::SpliceCue& splice_in) {
+DateRanges::Range* DateRanges::find_open_range(const containers::SpliceCue& splice_in,
+                                               Duration wall_time) {
   Range* match = nullptr;
   for (Range& range : ranges_) {
     const bool is_open = range.cue.kind == containers::SpliceCue::Kind::splice_out &&
-                         !range.splice_in && range.cue.pts <= splice_in.pts;
+                         !range.splice_in && range.start_time <= wall_time;
     const bool has_exact_match = match != nullptr && match->cue.event_id == splice_in.event_id;
     if (is_open && (range.cue.event_id == splice_in.event_id || !has_exact_match)) {
       match = &range;

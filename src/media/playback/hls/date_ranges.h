@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "media/containers/ts/splice_cue.h"
+#include "wire/stream_timeline.h"
 
 namespace fogrelay::playback {
 
@@ -15,13 +16,19 @@ namespace fogrelay::playback {
 class DateRanges {
  public:
   // Ignores the repetition of a listed cue. A splice in ends the range of its splice out.
-  void add_cue(const containers::SpliceCue& cue, Duration wall_time);
+  void add_cue(const containers::SpliceCue& cue, Duration wall_time, Duration arrival_time);
+  // Adds the breaks that were open at `arrival_time`, from which on add_cue gets every cue.
+  void restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration arrival_time);
+  // The breaks without a splice in, newest first. add_cue has got every cue up to `arrival_time`.
+  [[nodiscard]] std::vector<SpliceOut> list_splice_outs(Duration arrival_time) const;
   void remove_ranges_before(Duration wall_time);
   [[nodiscard]] std::string format_tags() const;
 
  private:
   struct Range {
     containers::SpliceCue cue;
+    std::uint64_t serial;
+    Duration arrival_time;
     Duration start_time;
     Duration end_time;
     std::string common_attributes;
@@ -29,8 +36,10 @@ class DateRanges {
     std::optional<containers::SpliceCue> splice_in;
   };
 
-  [[nodiscard]] bool is_repetition(const containers::SpliceCue& cue) const;
-  [[nodiscard]] Range* find_open_range(const containers::SpliceCue& splice_in);
+  void add_range(const containers::SpliceCue& cue, std::uint64_t serial, Duration wall_time,
+                 Duration arrival_time);
+  [[nodiscard]] bool is_repetition(const containers::SpliceCue& cue, Duration wall_time) const;
+  [[nodiscard]] Range* find_open_range(const containers::SpliceCue& splice_in, Duration wall_time);
 
   std::deque<Range> ranges_;
 };

@@ -79,6 +79,7 @@ void HlsPackager::start_period(const containers::TrackSet& source_tracks) {
 }
 
 void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
+  capture_time_ = source_group.capture_time;
   const std::int64_t duration = source_group.video.duration;
   const std::int64_t last_duration =
       std::exchange(last_frame_duration_, duration).value_or(duration);
@@ -134,8 +135,11 @@ void HlsPackager::divide_frames(const containers::FrameGroup& group) {
 }
 
 void HlsPackager::add_cue(const containers::SpliceCue& cue) {
-  playlist_.add_cue(cue, wall_time_offset_ +
-                             containers::to_duration(*cue.pts + time_shift_ - composition_offset_));
+  const std::optional<Duration> wall_time =
+      grid_ != nullptr
+          ? grid_->find_wall_time(*cue.pts)
+          : wall_time_offset_ + containers::to_duration(*cue.pts - composition_offset_);
+  if (wall_time) playlist_.get_date_ranges().add_cue(cue, *wall_time, capture_time_);
 }
 
 // Only the grid ends its segments.

@@ -20,6 +20,9 @@ class HlsPackager final : public containers::FrameSink {
   void flush_frames() override;
 
   [[nodiscard]] const Presentation& get_presentation() const { return presentation_; }
+  [[nodiscard]] std::vector<SpliceOut> list_splice_outs() const {
+    return playlist_.get_date_ranges().list_splice_outs(capture_time_);
+  }
 
  private:
   // The frames of the incomplete part, for a strict decoder.
@@ -57,6 +60,7 @@ class HlsPackager final : public containers::FrameSink {
   std::optional<std::int64_t> last_frame_duration_;
   std::int64_t segment_duration_ = 0;
   bool is_period_start_ = true;
+  Duration capture_time_{};              // Of the latest frame.
   std::int64_t composition_offset_ = 0;  // The PTS minus the DTS of the period's first frame.
   // The date of a part minus its first DTS. It never decreases.
   Duration wall_time_offset_{};

@@ -66,9 +66,7 @@ class HlsPlaylist {
   // The first part after end_segment() or start_period() starts a segment. So does one that would
   // break a duration rule in the current one.
   void add_part(HlsPart part, Duration start_wall_time);
-  void add_cue(const containers::SpliceCue& cue, Duration wall_time) {
-    date_ranges_.add_cue(cue, wall_time);
-  }
+  [[nodiscard]] DateRanges& get_date_ranges() { return date_ranges_; }
   void end_segment();
   // Ends a segment that another playlist of the grid may continue. The parts that `add_last_parts`
   // adds are named by their content, the segment is segment/<index>_<tag>.m4s, and the hinted part

@@ -33,15 +33,18 @@ struct Encoder {
   // One audio stream for each, whose frames contain the code. Empty: one stream without a language.
   std::vector<std::string> languages;
   bool has_splice_stream = false;
-  bool starts_break = false;  // With its next frame.
+  bool starts_break = false;  // These two apply to its next frame.
+  bool ends_break = false;
 
   Bytes build_tables_with_splice_stream() {
     Bytes packets = builder.build_tables(
         {0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x0f, 0xe1, 1, 0xf0, 0, 0x86, 0xe2, 0, 0xf0, 0});
-    if (std::exchange(starts_break, false)) {
-      const Bytes immediate_splice_out{0, 0,    0xff, 0xf0, 10, 5, 0, 0, 0,
-                                       1, 0x7f, 0xdf, 0,    1,  0, 0, 0, 0};
-      append_bytes(packets, builder.build_section(0x200, 0xfc, immediate_splice_out));
+    if (starts_break || ends_break) {
+      const std::uint8_t flags = starts_break ? 0xdf : 0x5f;
+      const Bytes immediate_splice{0, 0,    0xff,  0xf0, 10, 5, 0, 0, 0,
+                                   1, 0x7f, flags, 0,    1,  0, 0, 0, 0};
+      append_bytes(packets, builder.build_section(0x200, 0xfc, immediate_splice));
+      starts_break = ends_break = false;
     }
     return packets;
   }
@@ -155,9 +158,32 @@ class LadderServiceTest : public testing::TestWithParam<int> {
     packager.update_timeline(chunk.track_id,
                              {.wall_time = get_wall_time(),
                               .periods = origin.list_periods(chunk.track_id),
-                              .last_match_chunk = last_match_chunks[chunk.track_id]});
+                              .last_match_chunk = last_match_chunks[chunk.track_id],
+                              .splice_outs = origin.list_splice_outs(chunk.track_id)});
     packager.add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
                        chunk.can_change_match);
+    origin.merge_splice_outs(chunk.track_id, packager.list_splice_outs(chunk.track_id));
+  }
+
+  void restart_packager_in_break(Duration outage_duration) {
+    encoders[0].has_splice_stream = true;
+    run_for(4s);
+    encoders[0].starts_break = true;
+    run_for(30s);
+    packagers.clear();
+    run_for(outage_duration);
+    start_packager();
+    replay_log(0, 32s, /*has_loss=*/true);
+  }
+
+  std::string get_date_ranges(std::size_t packager_index) {
+    std::istringstream playlist(get_resource("0/media.m3u8", packager_index));
+    EXPECT_THAT(playlist.str(), HasSubstr("#EXTINF"));
+    std::string tags;
+    for (std::string line; std::getline(playlist, line);) {
+      if (line.starts_with("#EXT-X-DATERANGE")) tags += line + "\n";
+    }
+    return tags;
   }
 
   // Delivers the chunks of the last `duration`. With `has_loss`, earlier ones are missing.
@@ -705,18 +731,41 @@ TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(find_conflicting_names("0/").empty()), "conflicting_names");
 }
 
-// See journal/bugs/restarted-packager-lacks-splice-out.md.
-TEST_P(LadderServiceTest, OpenBugARestartedPackagerListsTheBreakInProgress) {
+TEST_P(LadderServiceTest, ARestartedPackagerListsTheBreakInProgress) {
   encoders[0].has_splice_stream = true;
   run_for(4s);
   encoders[0].starts_break = true;
-  run_for(40s);
+  // The cue is first in the part of the history that has no segments, and then before the history.
+  for (const std::size_t index : {1, 2}) {
+    run_for(25s);
+    start_packager();
+    replay_log(index, 32s, /*has_loss=*/true);
+    ASSERT_THAT(get_date_ranges(0), HasSubstr("SCTE35-OUT"));
+    EXPECT_EQ(get_date_ranges(index), get_date_ranges(0));
+  }
+  encoders[0].ends_break = true;
+  run_for(10s);
   start_packager();
-  replay_log(1, 32s, /*has_loss=*/true);
-  ASSERT_THAT(get_resource("0/media.m3u8"), HasSubstr("SCTE35-OUT"));
-  const std::string playlist = get_resource("0/media.m3u8", 1);
-  ASSERT_THAT(playlist, HasSubstr("#EXTINF"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(playlist, HasSubstr("SCTE35-OUT")), "SCTE35-OUT");
+  replay_log(3, 32s, /*has_loss=*/true);
+  ASSERT_THAT(get_date_ranges(0), HasSubstr("SCTE35-IN"));
+  for (const std::size_t index : {1, 2, 3}) EXPECT_EQ(get_date_ranges(index), get_date_ranges(0));
+
+  run_for(25s);
+  start_packager();
+  replay_log(4, 32s, /*has_loss=*/true);
+  EXPECT_EQ(get_date_ranges(4), "");
+}
+
+TEST_P(LadderServiceTest, TheOnlyPackagerKeepsABreakAcrossItsRestart) {
+  restart_packager_in_break(10s);
+  EXPECT_THAT(get_date_ranges(0), HasSubstr("SCTE35-OUT"));
+}
+
+// See journal/bugs/packager-outage-loses-splice-out.md.
+TEST_P(LadderServiceTest, OpenBugABreakOutlastsALongOutageOfAllPackagers) {
+  restart_packager_in_break(40s);
+  const std::string tags = get_date_ranges(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(tags, HasSubstr("SCTE35-OUT")), "SCTE35-OUT");
 }
 
 }  // namespace

@@ -79,6 +79,21 @@ TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
   EXPECT_EQ(packager.timeline_periods.at({0}).at(0), packager.timeline_periods.at({1}).at(0));
 }
 
+TEST_P(InputHistoryTest, NewLeaderListsTheLatestBreaksThatPackagersHaveReported) {
+  TestHost& packager = cluster_.get_edge(1);
+  packager.timeline_cursor.emplace();
+  for (const std::uint64_t serial : {1, 2, 3}) {
+    packager.reported_splice_outs.push_back(
+        {.section = Bytes(100), .serial = serial, .last_open_wall_time = serial * 1s});
+  }
+  start_stream();
+  packager.reported_splice_outs.clear();
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  expect_lossless_failover();
+  ASSERT_EQ(packager.received_splice_outs.size(), 2U);
+  EXPECT_EQ(packager.received_splice_outs[0].serial, 3U);
+}
+
 TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
   start_stream();
   cluster_.tracks.at({1}).origins_without_input = {0};

@@ -66,10 +66,14 @@ class TestHost final : public Network, public edge::ChunkListener {
   void handle_epoch_start(const ChunkHeader& header) override {
     epoch_predecessors[header.sequence.get_epoch()] = header.predecessor;
   }
-  void prepare_poll(OriginPoll& poll) override { poll.timeline_cursor = timeline_cursor; }
+  void prepare_poll(OriginPoll& poll) override {
+    poll.timeline_cursor = timeline_cursor;
+    poll.splice_outs = reported_splice_outs;
+  }
   void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
     if (status.timeline && status.role == OriginRole::leader) {
       timeline_periods[status.track_id] = status.timeline->periods;
+      received_splice_outs = status.timeline->splice_outs;
     }
   }
 
@@ -109,6 +113,8 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::map<std::uint32_t, SequenceNumber> epoch_predecessors;
   std::optional<TimelineCursor> timeline_cursor;  // Set it to poll like a packager.
   std::map<TrackId, std::vector<TimelinePeriod>> timeline_periods;
+  std::vector<SpliceOut> reported_splice_outs;
+  std::vector<SpliceOut> received_splice_outs;
   std::vector<std::string> log_messages;
 };
 
