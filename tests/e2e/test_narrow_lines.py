@@ -52,3 +52,13 @@ def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     details = report["violation_details"] + report["liveness"]["violation_details"]
     if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
         raise OpenBugError(broken_rules)
+
+
+def test_browsers_break_no_rule_on_skips(tmp_path):
+    """Each fog node sends one stripe, so a full queue can drop all of its packets for 2 s."""
+    fog_group = 'count = 200\nuplink_mbps = [3, 8]\nnat = "port-restricted"'
+    path = tmp_path / "narrow-lines.toml"
+    path.write_text(SCENARIO.replace("count = 40", fog_group).replace("= 160", "= 400"))
+    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1)
+    assert report["players"]["admitted"] == 100
+    assert [item for item in report["violation_details"] if item["promise"] == "skip"] == []

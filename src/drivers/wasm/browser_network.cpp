@@ -66,6 +66,12 @@ bool BrowserNetwork::is_reachable(const Address& destination) const {
 
 void BrowserNetwork::request_introduction(const Address& fog_node, const Address& scheduler,
                                           ByteView token) {
+  // A silent node may have restarted, and the introduction permits a new socket.
+  const auto entry = connections_.find(fog_node);
+  if (entry != connections_.end() && entry->second->state == State::open &&
+      get_peer_silence(*entry->second) >= answer_timeout) {
+    close_connection(*entry->second);
+  }
   open_if_absent(fog_node, IntroductionRoute{scheduler, token}).is_fog_node = true;
 }
 
@@ -241,11 +247,19 @@ bool BrowserNetwork::close_if_expired(PeerConnection& connection) {
     return now_ - connection.activity_time >= fog_idle_timeout;
   }
   if (!has_expired(connection)) return false;
+  close_connection(connection);
+  return !connection.is_introduced;
+}
+
+void BrowserNetwork::close_connection(PeerConnection& connection) {
   cancel_replacement(connection);
   host_.close_connection(connection.id);
   connection.state = State::unreachable;
   connection.activity_time = now_;
-  return !connection.is_introduced;
+}
+
+Duration BrowserNetwork::get_peer_silence(const PeerConnection& connection) const {
+  return now_ - std::max(connection.unanswered_time.value_or(now_), outage_time_);
 }
 
 bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
@@ -259,10 +273,10 @@ bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
   const Duration silence = now_ - connection.unanswered_time.value_or(now_);
   const Duration idle_duration = now_ - connection.activity_time;
   if (connection.is_fog_node) {
-    // The node holds the player's slot during the player's outage, and its NAT would refuse a new
-    // socket.
-    return (silence >= answer_timeout && now_ - outage_time_ >= answer_timeout) ||
-           idle_duration >= fog_idle_timeout;
+    // An introduced node's NAT would refuse a new socket, so closing ends its subscriptions. A
+    // congested downlink can drop a node's few packets for longer than answer_timeout.
+    const Duration timeout = connection.is_introduced ? fog_idle_timeout : answer_timeout;
+    return get_peer_silence(connection) >= timeout || idle_duration >= fog_idle_timeout;
   }
   const Duration max_silence =
       connection.peer.transport == Transport::tcp

@@ -106,6 +106,9 @@ class BrowserNetwork final : public Network {
   void remove_expired();
   // Returns whether the entry can be removed.
   [[nodiscard]] bool close_if_expired(PeerConnection& connection);
+  void close_connection(PeerConnection& connection);
+  // How long `connection` has been unanswered, not counting an outage of all connections.
+  [[nodiscard]] Duration get_peer_silence(const PeerConnection& connection) const;
   [[nodiscard]] bool has_expired(const PeerConnection& connection) const;
 
   ConnectionHost& host_;

@@ -227,6 +227,12 @@ TimePoint EdgeClient::run_join(TimePoint now) {
       edge.is_home = true;
       send_update(now, edge);
     }
+    // After the admission, each round trip of a browser's handshake with the second edge would wait
+    // behind the first chunks in the downlink's queue.
+    if (is_first_request && &edge == &edges_.front() && edges_.size() > 1 &&
+        edge.get_network().has_socket_per_peer()) {
+      edges_[1].send_hello();
+    }
     if (!edge.is_home) break;
     // The next edge is asked once this one has said to wait, or is slow to answer.
     should_ask = !edge.is_awaiting_status || now >= edge.use_time + edge.get_retry_timeout();

@@ -11,6 +11,7 @@ constexpr double max_held_age_ratio = 0.65;  // and up to which age.
 // The offer of a rendition that lags by the backlog budget comes at up to this age.
 constexpr double max_late_offer_age_ratio = 0.75;
 constexpr double recovered_delay_ratio = 0.6;  // Below it, a shortage has ended.
+constexpr double decline_expiry_ratio = 2;     // It outlasts an oscillation of the rate limit.
 
 // A congested link loses most answers.
 constexpr Duration congested_poll_interval = 50ms;
@@ -170,6 +171,10 @@ void RenditionSwitcher::update_limit(TimePoint now) {
   rendition_.rtt = timeline_.get_stream().get_min_rtt();
   apply_exclusions(client_.get_catalog(), config_.excluded_track_ids, rendition_);
   limit_ = get_rate_limit(rendition_, settings_.playout_deadline);
+  // The declines of an earlier request do not justify an old keyframe for the next one.
+  if (stream == nullptr || needs_lower_rendition()) switch_need_time_ = now;
+  if (now - switch_need_time_ > scale_duration(settings_.playout_deadline, decline_expiry_ratio))
+    decline_time_.reset();
 }
 
 bool RenditionSwitcher::is_link_overloaded() const {

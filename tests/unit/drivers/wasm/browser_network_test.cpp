@@ -182,6 +182,33 @@ TEST_F(BrowserNetworkTest, ClosesASilentFogNodeOnlyWhileAnotherConnectionDeliver
   }
 }
 
+class SilentFogNodeTest : public BrowserNetworkTest {
+ protected:
+  // Connection 1 is unanswered for 4 s, while connection 2 delivers.
+  SilentFogNodeTest() {
+    network.request_introduction(udp_peer, {}, Bytes{4, 5});
+    network.send(udp_peer, request, {});
+    network.send(Address::from_ipv4(2, 7000), request, {});
+    for (const ConnectionId id : {1, 2}) network.handle_open(id);
+    while (now < TimePoint{4s}) {
+      receive_datagram(2, request);
+      advance_time(250ms);
+    }
+    datagrams.clear();
+  }
+};
+
+TEST_F(SilentFogNodeTest, DeliversAgainOnItsConnection) {
+  receive_datagram(1, request);
+  EXPECT_THAT(datagrams, ElementsAre(std::pair{udp_peer, request}));
+}
+
+TEST_F(SilentFogNodeTest, GetsANewConnectionWithANewIntroduction) {
+  network.request_introduction(udp_peer, {}, Bytes{6});
+  ASSERT_THAT(connections, ElementsAre(Key(2), Key(3)));
+  EXPECT_EQ(connections.at(3).token, Bytes{6});
+}
+
 TEST_F(BrowserNetworkTest, ReopensAnIntroducedFogNodeOnlyWithANewIntroduction) {
   network.request_introduction(udp_peer, {}, Bytes{4, 5});
   network.handle_open(1);

@@ -186,6 +186,39 @@ TEST(StrandedViewerTest, ViewerWithoutVideoTakesAnOldKeyframeInTheEnd) {
   EXPECT_EQ(choose_answer(state, limit, offer, 2s), take);
 }
 
+TEST(StrandedViewerTest, DeclinesAnOldKeyframeAgainForALaterRequest) {
+  SmallCluster cluster = make_ladder_cluster(50, 0);
+  cluster.set_keyframe_interval(200ms);
+  TestNode& player = cluster.add_player();
+  player.access_delay = 250ms;
+  cluster.run_for(8s);
+  // Without stripes, the playback delay stays above the deadline.
+  player.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    return !is_stripe_packet(datagram);
+  };
+  std::vector<EdgeStatus> offers;
+  std::set<SequenceNumber> requested_sequences;
+  player.observe_message = [&](const ControlMessage& message) {
+    if (const auto* offer = std::get_if<TrackSwitch>(&message)) offers.push_back(offer->status);
+    const auto* repair = std::get_if<RepairRequest>(&message);
+    if (repair == nullptr || repair->track_id != TrackId{10}) return;
+    for (const StripeRequest& request : repair->requests)
+      requested_sequences.insert(request.sequence);
+  };
+  for (const Duration idle_duration : {3s, 5s}) {
+    set_ceiling(player, 0);
+    cluster.run_for(idle_duration);
+    offers.clear();
+    set_ceiling(player, 500);
+    for (int step = 0; step < 40 && offers.empty(); ++step) cluster.run_for(50ms);
+    ASSERT_GT(offers.at(0).start_age, 1200ms);
+    cluster.run_for(20ms);
+  }
+  cluster.run_for(3s);
+  ASSERT_FALSE(requested_sequences.empty());
+  EXPECT_GT(*requested_sequences.begin(), offers.front().start_sequence);
+}
+
 TEST(StrandedViewerTest, DistantViewerOnAThrottledLinkSwitchesDown) {
   for (const Duration queue_delay : {300ms, 600ms, 900ms}) {
     SmallCluster cluster = make_ladder_cluster(50, 0);
