@@ -71,7 +71,7 @@ class RenditionSwitcher {
   std::optional<TimePoint> hold_time_;
   bool is_offer_late_ = false;             // An announced offer has not come within the usual hold.
   std::optional<TimePoint> decline_time_;  // As in OfferState::decline_duration.
-  TimePoint switch_need_time_;  // When the track last was stopped, or exceeded limit_.
+  TimePoint switch_need_time_;             // When the track last was stopped, or exceeded limit_.
   std::uint64_t switch_count_ = 0;
 };
 
