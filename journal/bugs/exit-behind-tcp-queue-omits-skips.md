@@ -1,12 +1,17 @@
-# A player that exits behind a TCP queue of several seconds logs only a gap for its last overdue chunks.
+# The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Tests.
 
 **Found by** the simulator: `skip_not_logged` in 2 of 700 schedules.
 
-**Cause.** The player runs about 3 s late, and no status has yet named the next chunks. A stripe does not state its chunk's age, so
-the player waits the whole playout deadline from its arrival. The session ends first.
+**Cause.** At 25.3 s, a lagging connection delivered stripes of the chunks 145 to 148 of the previous epoch. Their short headers have
+no epoch, and `SequenceTracker` assigned them to the new one, which was at chunk 32 and never passed 85. The checker then took all
+later chunks as named, some of them seconds before they existed.
 
-**Fix.** None. The last played chunk gives no upper bound on the next one's origin time, because the encoder may have stalled.
+**Wrong guess.** We had blamed the player, which waits a playout deadline from a stripe's arrival if no status dates the chunk.
+The rule allows that, and the player reports a `gap` for those chunks.
 
-**Test.** `scenarios/known-bugs/random-11000165.toml` is expected to fail.
+**Fix.** While the new epoch still uses long headers, a short one that is nearer to the previous epoch's end, and not beyond it,
+belongs to that epoch. The rule is unchanged.
+
+**Test.** `SequenceTrackerTest.AssignsAShortHeaderToThePreviousEpochOnlyNearItsEnd` and `scenarios/random/random-11000165.toml`.

@@ -1,12 +1,15 @@
 # If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** the simulator, as the remainder of [decodable-chunk-is-skipped](decodable-chunk-is-skipped.md).
 
-**Cause.** No audit is answered in time, and `StripeSearch` tries only 64 subsets, by node. In the traced case, nodes probably sent
-both intact and corrupt stripes of one chunk.
+**Cause.** No audit is answered in time, and `StripeSearch` tried only 64 subsets, by node. Trying more orders of the nodes changed nothing.
 
-**Attempt.** Trying more orders of the nodes changed nothing. A complete search would need about 20,000 signature checks there.
+**Fix.** The search first locates the corrupt stripes from the Reed-Solomon syndromes, whoever sent them. That needs 21 intact
+stripes, or 22 stripes in all if the errors are at different offsets. The signature still decides. On 24 seeds of
+`unmeasured-overload`, such skips fell from 25 to 1. [One case](too-few-stripes-to-locate-errors.md) remains.
 
-**Test.** `test_scenario_meets_its_floors[unmeasured-overload]` is an expected failure. It had 132 such skips before the search, and has about 2.
+**Cost.** A few million field multiplications at most, and one signature check, for a corrupt chunk that would otherwise be skipped.
+
+**Test.** `DeliveredStripesTest`: `BitErrorsOfManyNodesAreLocatedWithoutAnAudit` and `RandomStripesOfManyNodesAreLocatedBeside21IntactOnes`.

@@ -40,11 +40,30 @@ bool is_lost_to_fault(const RunDescription& description, NodeIndex player,
   return packet.is_sent && is_path_cut(description, player, packet.edge, {packet.time, reply_time});
 }
 
+// An edge that has restarted cannot decrypt a browser's packets. True if `time` is in the period in
+// which the browser replaces that connection: from its first packet after the restart to the edge's
+// first reply outside a handshake, and for at most answer_timeout.
+bool is_replacing_connection(const RunDescription& description, const SessionRecord& session,
+                             NodeIndex edge, RunTime time) {
+  if (!description.nodes[session.node].is_browser) return false;
+  return std::ranges::any_of(description.nodes[edge].outages, [&](const Outage& outage) {
+    if (outage.kind != OutageKind::crash || outage.end > time) return false;
+    RunTime send_time = never;
+    for (const ControlPacket& packet : find_packets(session, {outage.end, time + 1us})) {
+      if (packet.edge != edge) continue;
+      if (packet.is_sent) send_time = std::min(send_time, packet.time);
+      // What arrives at send_time has waited for a suspended browser.
+      if (!packet.is_sent && !packet.is_handshake && packet.time > send_time) return false;
+    }
+    return send_time != never && time - send_time <= answer_timeout;
+  });
+}
+
 struct RequestBalance {
   bool is_explained = false;  // The player kept asking, and no edge ignored a packet.
   bool has_loss = false;
   bool is_ignored = false;
-  bool is_message_ignored = false;  // is_ignored, without the hellos.
+  bool is_message_ignored = false;  // is_ignored, without the hellos and is_replacing_connection.
 };
 
 // With `allows_replies`, a reply settles all earlier requests to its edge, which answers only the
@@ -54,6 +73,7 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
                                 const SessionRecord& session, Period period, bool allows_replies) {
   // By edge and ControlPacket::is_handshake.
   std::map<std::pair<NodeIndex, bool>, int> unexplained_counts;
+  std::map<NodeIndex, int> undecryptable_counts;  // Of the unexplained messages.
   std::map<NodeIndex, RunTime> reset_times;
   // A wait behind a retransmission is recorded only from one RTT on, at each of the two links.
   const bool uses_tcp =
@@ -62,13 +82,19 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
   const auto get_reply_delay = [&](NodeIndex edge) {
     return (uses_tcp ? 3 : 1) * description.get_path_rtt(session.node, edge) + max_queueing_delay;
   };
+  const auto add_unexplained = [&](const auto& packet, int count) {
+    unexplained_counts[{packet.edge, packet.is_handshake}] += count;
+    if (!packet.is_handshake &&
+        is_replacing_connection(description, session, packet.edge, packet.time))
+      undecryptable_counts[packet.edge] += count;
+  };
   bool has_loss = false;
   RunTime send_time = period.start;
   for (const ControlPacket& packet : find_packets(session, period)) {
     int& unexplained_count = unexplained_counts[{packet.edge, packet.is_handshake}];
     if (!packet.is_sent) {
       if (allows_replies && !packet.is_handshake) {
-        unexplained_count = 0;
+        unexplained_count = undecryptable_counts[packet.edge] = 0;
       } else if (packet.is_handshake ||
                  packet.time - reset_times.try_emplace(packet.edge, packet.time).first->second <=
                      get_reply_delay(packet.edge)) {
@@ -78,20 +104,17 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
     }
     if (!packet.expects_reply) {  // Its own loss explains nothing.
       const auto losses = find_losses(record, session.node, {packet.time, packet.time + 1us});
-      unexplained_count +=
-          std::ranges::any_of(losses,
-                              [&](const PacketLoss& loss) {
-                                return loss.edge == packet.edge && loss.tag == packet.tag;
-                              })
-              ? 1
-              : 0;
+      const auto is_own_loss = [&](const PacketLoss& loss) {
+        return loss.edge == packet.edge && loss.tag == packet.tag;
+      };
+      if (std::ranges::any_of(losses, is_own_loss)) add_unexplained(packet, 1);
       continue;
     }
     if (packet.time - std::exchange(send_time, packet.time) > max_retry_interval) return {};
     if (is_lost_to_fault(description, session.node, packet)) {
       has_loss = true;
     } else if (packet.time + get_reply_delay(packet.edge) < period.end) {
-      ++unexplained_count;
+      add_unexplained(packet, 1);
     }
   }
   for (const PacketLoss& loss : find_losses(record, session.node, period)) {
@@ -99,13 +122,14 @@ RequestBalance balance_requests(const RunDescription& description, const Record&
     const RunTime reply_time = loss.recovery_time + get_reply_delay(loss.edge);
     if (reply_time >= period.end ||
         is_path_cut(description, session.node, loss.edge, {loss.time, reply_time})) {
-      --unexplained_counts[{loss.edge, loss.is_handshake}];
+      add_unexplained(loss, -1);
     }
   }
   const bool is_ignored =
       std::ranges::any_of(unexplained_counts, [](const auto& entry) { return entry.second > 0; });
-  const bool is_message_ignored = std::ranges::any_of(unexplained_counts, [](const auto& entry) {
-    return !entry.first.second && entry.second > 0;
+  const bool is_message_ignored = std::ranges::any_of(unexplained_counts, [&](const auto& entry) {
+    return !entry.first.second &&
+           entry.second > std::max(0, undecryptable_counts[entry.first.first]);
   });
   const bool has_asked = send_time > period.start && period.end - send_time <= max_retry_interval;
   return {has_asked && !is_ignored, has_loss, is_ignored, is_message_ignored};

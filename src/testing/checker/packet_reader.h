@@ -76,6 +76,14 @@ class SequenceTracker {
           sender_sequence.get_epoch() < latest_.get_epoch()) {
         sequence = expand_sequence(sequence, sender_sequence);
       }
+      // The sender may have named no chunk yet, or the new epoch on another connection.
+      if (sequence > latest_.get_next() && latest_.get_index() < long_header_chunk_count &&
+          previous_.is_set()) {
+        const SequenceNumber earlier = expand_sequence(sequence, previous_);
+        if (earlier <= previous_ &&
+            previous_.value - earlier.value < sequence.value - latest_.value)
+          return earlier;
+      }
     }
     return sequence;
   }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/stripes.h"
@@ -23,5 +24,12 @@ void encode_stripe(ByteView sealed_chunk, std::uint8_t index, MutableByteView st
 // sealed_chunk.size() / data_stripe_count bytes.
 void decode_stripes(std::span<const IndexedStripe, data_stripe_count> stripes,
                     MutableByteView sealed_chunk);
+
+// Returns a score for each of `stripes`, which must be more than 20, with distinct indices and
+// `size` bytes each. Corrupt stripes score higher than intact ones if their errors are linearly
+// independent and 21 stripes are intact, or if their errors are at different offsets and there are
+// 22 stripes. The result is no proof.
+[[nodiscard]] std::vector<std::size_t> score_corruption(std::span<const IndexedStripe> stripes,
+                                                        std::size_t size);
 
 }  // namespace fogrelay::inline wire

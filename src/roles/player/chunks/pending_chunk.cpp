@@ -1,6 +1,7 @@
 #include "roles/player/chunks/pending_chunk.h"
 
 #include <algorithm>
+#include <map>
 
 #include "wire/coding/erasure_code.h"
 
@@ -47,6 +48,29 @@ bool StripeBuffer::decode_chunk(Bytes& sealed_chunk) const {
   sealed_chunk.resize(size * data_stripe_count);
   decode_stripes(stripes, sealed_chunk);
   return true;
+}
+
+std::optional<StripeBuffer> StripeBuffer::select_consistent_stripes() const {
+  std::vector<const Entry*> entries;
+  std::vector<IndexedStripe> stripes;
+  for (const Entry& entry : entries_) {
+    if (entries.empty() ? std::ranges::count(entries_, entry.size, &Entry::size) > data_stripe_count
+                        : entry.size == entries.front()->size) {
+      entries.push_back(&entry);
+      stripes.push_back({entry.index, get_data(entry).data()});
+    }
+  }
+  if (entries.empty()) return std::nullopt;
+  const std::vector<std::size_t> scores = score_corruption(stripes, entries.front()->size);
+  std::multimap<std::size_t, const Entry*> ranking;
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    ranking.emplace(scores[index], entries[index]);
+  StripeBuffer subset;
+  for (const auto& [score, entry] : ranking) {
+    if (subset.get_count() < data_stripe_count)
+      subset.add_stripe(entry->index, get_data(*entry), entry->sender);
+  }
+  return subset;
 }
 
 AuditRequest StripeBuffer::make_audit_request(SequenceNumber sequence) const {

@@ -39,6 +39,8 @@ class StripeBuffer {
   void copy_all_stripes(const StripeBuffer& source);
   // Rebuilds the sealed chunk from the first 20 stripes. Returns false if their sizes differ.
   [[nodiscard]] bool decode_chunk(Bytes& sealed_chunk) const;
+  // The 20 stripes with the lowest score_corruption, if more than 20 have the same size.
+  [[nodiscard]] std::optional<StripeBuffer> select_consistent_stripes() const;
   [[nodiscard]] AuditRequest make_audit_request(SequenceNumber sequence) const;
   // Removes the stripes that `reply` proves wrong, and returns the fog nodes that sent them.
   [[nodiscard]] std::vector<std::uint64_t> remove_corrupt(const AuditReply& reply);

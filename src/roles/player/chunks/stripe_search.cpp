@@ -16,6 +16,8 @@ constexpr std::size_t max_verdict_count = 256;
 void StripeSearch::search_subsets(const StripeBuffer& stripes,
                                   const std::function<bool(const StripeBuffer&)>& verify_stripes) {
   if (stripes.get_count() < data_stripe_count) return;
+  if (const auto subset = stripes.select_consistent_stripes(); subset && verify_stripes(*subset))
+    return;
   std::vector<std::uint64_t> node_ids = stripes.list_fog_nodes();
   const auto get_rank = [&](std::uint64_t node_id) { return get_verdict(node_id); };
   std::ranges::stable_sort(node_ids, {}, get_rank);

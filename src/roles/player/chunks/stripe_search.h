@@ -11,8 +11,8 @@ namespace fogrelay::player {
 class StripeSearch {
  public:
   void add_corrupt_node(std::uint64_t node_id) { set_verdict(node_id, Verdict::corrupt); }
-  // Calls `verify_stripes` with subsets of `stripes` until it returns true. Each subset has the
-  // stripes of the edges and of some fog nodes. The number of calls is bounded.
+  // Calls `verify_stripes` with subsets of `stripes` until it returns true. Each but the first has
+  // the stripes of the edges and of some fog nodes. The number of calls is bounded.
   void search_subsets(const StripeBuffer& stripes,
                       const std::function<bool(const StripeBuffer&)>& verify_stripes);
 

@@ -1,5 +1,6 @@
 // A player plays each chunk of which fog nodes have delivered 20 intact stripes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "roles/player/chunks/timeline.h"
 #include "support/recording_network.h"
@@ -59,6 +60,10 @@ class DeliveredStripesTest : public testing::Test, public PlayerOutput {
     for (int node = first_node; node < end_node; ++node) {
       Bytes stripe = make_stripe(sequence, node);
       if (is_corrupt) stripe.at(node) ^= 1;
+      if (is_corrupt && has_dense_errors) {
+        for (std::uint8_t& byte : stripe)
+          byte = static_cast<std::uint8_t>(random.generate_integer());
+      }
       RecordingNetwork fog_network;
       send_stripe(fog_network, {}, {}, {},
                   {.sequence = sequence,
@@ -94,12 +99,34 @@ class DeliveredStripesTest : public testing::Test, public PlayerOutput {
   TimePoint now{10s};
   const ClusterInfo cluster{.origin_public_key = derive_origin_public_key({})};
   PlayerHooks hooks;
+  bool has_dense_errors = false;  // A corrupt stripe is random data.
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
   Timeline timeline{cluster, hooks, network, random, *this};
   std::vector<SequenceNumber> played;
   std::vector<SequenceNumber> skipped;
 };
+
+TEST_F(DeliveredStripesTest, BitErrorsOfManyNodesAreLocatedWithoutAnAudit) {
+  for (int node = 0; node < 30; ++node) deliver_stripes(start, node, node + 1, node % 3 == 0);
+  pass_deadline();
+  EXPECT_THAT(played, ElementsAre(start));
+}
+
+TEST_F(DeliveredStripesTest, RandomStripesOfManyNodesAreLocatedBeside21IntactOnes) {
+  has_dense_errors = true;
+  for (int node = 0; node < 32; ++node) deliver_stripes(start, node, node + 1, node % 3 == 0);
+  pass_deadline();
+  EXPECT_THAT(played, ElementsAre(start));
+}
+
+// journal/bugs/too-few-stripes-to-locate-errors.md
+TEST_F(DeliveredStripesTest, OpenBugRandomStripesOfManyNodesAreLocatedBeside20IntactOnes) {
+  has_dense_errors = true;
+  for (int node = 0; node < 30; ++node) deliver_stripes(start, node, node + 1, node % 3 == 0);
+  pass_deadline();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(played, ElementsAre(start)), "played");
+}
 
 TEST_F(DeliveredStripesTest, AnyOneCorruptNodeIsExcludedWithoutAnAudit) {
   for (int node = 0; node < 20; ++node) {

@@ -158,6 +158,35 @@ TEST_F(GracePeriodTest, UnansweredHandshakeStepsEndABrowsersAbsenceOnlyBetweenRa
   }
 }
 
+TEST_F(GracePeriodTest, RestartedEdgeIgnoresNoMessageWhileALossyBrowserReplacesItsConnection) {
+  struct Case {
+    bool is_browser = true;
+    OutageKind edge_outage = OutageKind::crash;
+    bool has_loss = true;
+    bool has_reply = false;
+    RunTime last_request_time = 11s;
+  };
+  const auto count_violations = [&](const Case& test_case) {
+    freeze_player(6s);
+    description.nodes[player].is_browser = test_case.is_browser;
+    description.nodes[player].outages.push_back({13s, 14s, OutageKind::pause});
+    description.nodes[edge].outages = {{5s, 5500ms, test_case.edge_outage}};
+    for (RunTime now = 6s; now <= test_case.last_request_time; now += 1s) {
+      send_packet(player, now, edge, PacketType::connect);
+      if (test_case.has_reply && now == 7s) receive_packet(player, now + path_rtt, edge);
+      if (test_case.has_loss && now % 2s == 1s) lose_packet(player, now, edge, PacketType::connect);
+    }
+    rejoin(14s);
+    return find_violations("admission")["session_ended"];
+  };
+  EXPECT_EQ(count_violations({}), 0);
+  EXPECT_EQ(count_violations({.is_browser = false}), 1);
+  EXPECT_EQ(count_violations({.edge_outage = OutageKind::pause}), 1);
+  EXPECT_EQ(count_violations({.has_loss = false}), 1);
+  EXPECT_EQ(count_violations({.has_reply = true}), 1);  // The edge ignores the new connection.
+  EXPECT_EQ(count_violations({.last_request_time = 12s}), 1);  // The browser never reconnects.
+}
+
 TEST_F(GracePeriodTest, TwoFaultsAreOneAbsenceOnlyIfNoEdgeIgnoredARequestBetweenThem) {
   for (const bool is_ignored : {false, true}) {
     freeze_player(8s);

@@ -482,6 +482,19 @@ TEST_F(ScriptedRun, APlayerWithoutEdgesMustLogTheEndOfAnEpoch) {
   EXPECT_EQ(omit_chunk(15s, false), 1);
 }
 
+TEST(SequenceTrackerTest, AssignsAShortHeaderToThePreviousEpochOnlyNearItsEnd) {
+  const auto find_epoch = [](std::uint32_t latest_index, std::uint32_t index) {
+    SequenceTracker tracker;
+    tracker.add_sequence(SequenceNumber::from_parts(1, 151));
+    tracker.add_sequence(SequenceNumber::from_parts(2, latest_index));
+    return tracker.get_sequence({.sequence = {index}}).get_epoch();
+  };
+  EXPECT_EQ(find_epoch(32, 145), 1);
+  EXPECT_EQ(find_epoch(32, 70), 2);
+  EXPECT_EQ(find_epoch(32, 152), 2);
+  EXPECT_EQ(find_epoch(long_header_chunk_count, 145), 2);
+}
+
 TEST(SequenceTrackerTest, AssignsAShortHeaderToTheEpochOfItsSender) {
   for (const std::uint32_t sender_epoch : {1, 2}) {
     SequenceTracker tracker;
