@@ -273,10 +273,9 @@ bool BrowserNetwork::has_expired(const PeerConnection& connection) const {
   const Duration silence = now_ - connection.unanswered_time.value_or(now_);
   const Duration idle_duration = now_ - connection.activity_time;
   if (connection.is_fog_node) {
-    // An introduced node's NAT would refuse a new socket, so closing ends its subscriptions. A
-    // congested downlink can drop a node's few packets for longer than answer_timeout.
-    const Duration timeout = connection.is_introduced ? fog_idle_timeout : answer_timeout;
-    return get_peer_silence(connection) >= timeout || idle_duration >= fog_idle_timeout;
+    // Closing loses the stripes of the node's subscriptions, which outlast its own short outage. A
+    // congested downlink can also drop a node's few packets for longer than answer_timeout.
+    return get_peer_silence(connection) >= fog_idle_timeout || idle_duration >= fog_idle_timeout;
   }
   const Duration max_silence =
       connection.peer.transport == Transport::tcp

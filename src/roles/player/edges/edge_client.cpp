@@ -406,7 +406,9 @@ bool EdgeClient::needs_stall_probe(TimePoint now, const EdgeConnection& edge, bo
 
 void EdgeClient::close_if_idle(TimePoint now, EdgeConnection& edge) {
   if (edge.has_keys() && now - edge.use_time > idle_close_timeout) {
-    if (edge.get_path().is_reliable()) edges_.retire_edge(now, edge);
+    // Stripes may be under way: in a TCP queue, or from a grant that the player has missed.
+    if (edge.get_path().is_reliable() || edge.data_time > now - renewal_interval)
+      edges_.retire_edge(now, edge);
     edge.close_channel();
     edge.is_lease_confirmed = false;
     edge.granted_mask = edge.previous_mask = 0;

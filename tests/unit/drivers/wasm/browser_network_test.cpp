@@ -209,6 +209,21 @@ TEST_F(SilentFogNodeTest, GetsANewConnectionWithANewIntroduction) {
   EXPECT_EQ(connections.at(3).token, Bytes{6});
 }
 
+TEST_F(BrowserNetworkTest, ReceivesFromAFogNodeThatResumesWithinTheSubscriptionTimeout) {
+  const Bytes update{static_cast<std::uint8_t>(PacketType::subscription_update)};
+  network.send(udp_peer, update, {});
+  network.send(Address::from_ipv4(2, 7000), request, {});
+  for (const ConnectionId id : {1, 2}) network.handle_open(id);
+  for (int index = 0; index < 9; ++index) {
+    network.send(udp_peer, update, {});
+    receive_datagram(2, request);
+    advance_time(500ms);
+  }
+  ASSERT_TRUE(network.is_connected(udp_peer));
+  receive_datagram(1, request);
+  EXPECT_EQ(datagrams.back(), std::pair(udp_peer, request));
+}
+
 TEST_F(BrowserNetworkTest, ReopensAnIntroducedFogNodeOnlyWithANewIntroduction) {
   network.request_introduction(udp_peer, {}, Bytes{4, 5});
   network.handle_open(1);
