@@ -11,6 +11,15 @@ POSITION_SCRIPT = """
     const video = {buffered, currentTime: Number(process.argv[1]), readyState: 2, videoWidth: 640};
     new LivePositionController(video).updatePosition(3);
     console.log(video.currentTime);"""
+GAP_SCRIPT = """
+    const buffered = {length: 2, start: (index) => [0, 1.4][index]};
+    const video = {buffered, played: {length: 1, start: () => Number(process.argv[1])}};
+    const guard = new VideoGapGuard(video);
+    for (const position of [0.9, 1.2, 1.5, 1.8]) {
+        video.currentTime = position;
+        guard.checkPlayback(process.argv[2] === "True");
+        if (video.currentTime !== position) console.log(position);
+    }"""
 STALL_SCRIPT = """
     const detector = new StallDetector();
     detector.addSegment(0, 0);
@@ -129,6 +138,15 @@ def test_a_burst_of_segments_after_an_outage_is_no_stall(interval_s, expected_ou
 def test_seeks_back_if_the_media_clock_has_passed_the_buffer(position_s, expected_position_s):
     output = run_module("web/player/live_position.js", POSITION_SCRIPT, position_s)
     assert float(output) == pytest.approx(expected_position_s)
+
+
+@pytest.mark.parametrize(
+    ("played_start_s", "can_seek", "expected_output"),
+    [(0, True, "1.5"), (1.45, True, ""), (0, False, "")],
+)
+def test_seeks_once_after_playing_through_a_video_gap(played_start_s, can_seek, expected_output):
+    output = run_module("web/player/live_position.js", GAP_SCRIPT, played_start_s, can_seek)
+    assert output == expected_output
 
 
 @pytest.mark.parametrize(("kind", "expected_output"), [("level", "delivered"), ("audioTrack", "")])

@@ -1,6 +1,6 @@
 // The low-delay format: one MP4 fragment per frame, appended through Media Source Extensions.
 import { FragmentReader } from "./fragment_stream.js";
-import { LivePositionController } from "./live_position.js";
+import { LivePositionController, VideoGapGuard } from "./live_position.js";
 
 /** @import {Engine, EngineOptions} from "./engine.js" */
 /** @import {Metadata, Tracks} from "./fragment_stream.js" */
@@ -22,6 +22,7 @@ function waitForEvent(target, type) {
 export class FragmentEngine {
   #video;
   #positionController;
+  #gapGuard;
   #abortController = new AbortController();
   #mediaSource = new MediaSourceClass();
   /** @type {SourceBuffer | undefined} */
@@ -38,6 +39,7 @@ export class FragmentEngine {
   constructor(video, options, isTranscoded) {
     this.#video = video;
     this.#positionController = new LivePositionController(video);
+    this.#gapGuard = new VideoGapGuard(video);
     const url = `stream.mp4?audio=${options.audioIndex}${isTranscoded ? "&transcode" : ""}`;
     this.#loadStream(url).catch((error) => {
       if (this.#abortController.signal.aborted || video.error) return;
@@ -49,6 +51,7 @@ export class FragmentEngine {
   /** @param {boolean} hasOpenGop */
   followLivePosition(hasOpenGop) {
     this.#positionController.updatePosition(this.#timeMappings.at(-1)?.time_s ?? 0, hasOpenGop);
+    this.#gapGuard.checkPlayback(!hasOpenGop);
   }
 
   getOriginTime() {

@@ -4,7 +4,7 @@ import { Cta608Parser } from "../vendor/cml-608.js";
 import { CaptionTracks } from "./caption_tracks.js";
 import { CdnCredentials } from "./cdn_source.js";
 import { ContinuousDates } from "./continuous_dates.js";
-import { UnderrunGuard } from "./live_position.js";
+import { UnderrunGuard, VideoGapGuard } from "./live_position.js";
 import { OverflowCaptions } from "./overflow_captions.js";
 import { createPlaylistLoader } from "./playlist_loader.js";
 
@@ -54,6 +54,7 @@ export class HlsEngine {
   /** @type {any} */
   #player;
   #underrunGuard;
+  #gapGuard;
   #dates;
   #video;
   #overflowMonitor;
@@ -70,6 +71,8 @@ export class HlsEngine {
     const monitor = (this.#overflowMonitor = overflowUrl ? overflowMonitor : undefined);
     this.#video = video;
     this.#underrunGuard = new UnderrunGuard(video);
+    // hls.js detects such gaps itself if the audio has a SourceBuffer of its own.
+    if (!overflowUrl && options.audioIndex === 0) this.#gapGuard = new VideoGapGuard(video);
     const dates = (this.#dates = overflowUrl ? undefined : new ContinuousDates());
     const credentials = new CdnCredentials(getOverflowUrl);
     const player = (this.#player = new Hls({
@@ -136,6 +139,7 @@ export class HlsEngine {
     this.#markBufferedParts();
     const wasLowered = this.#underrunGuard.isLowered;
     this.#underrunGuard.checkPlayback(!hasOpenGop);
+    this.#gapGuard?.checkPlayback(!hasOpenGop);
     const holdBack = this.#player.latestLevelDetails?.partHoldBack;
     if (holdBack && this.#underrunGuard.isLowered !== wasLowered) {
       this.#player.targetLatency = holdBack + (wasLowered ? 0 : LOWERED_EXTRA_DELAY_SECONDS);

@@ -54,6 +54,35 @@ export class UnderrunGuard {
   }
 }
 
+/** At a gap in the buffered video, Chromium plays only the audio for 3 s, unless the page seeks. */
+export class VideoGapGuard {
+  #video;
+  #lastPositionSeconds = Infinity;
+
+  /** @param {HTMLVideoElement} video */
+  constructor(video) {
+    this.#video = video;
+  }
+
+  /**
+   * Call it several times a second. Seeks once after the position has passed the end of a gap.
+   * @param {boolean} canSeek
+   */
+  checkPlayback(canSeek) {
+    const { buffered, currentTime, played, seeking } = this.#video;
+    const lastPositionSeconds = this.#lastPositionSeconds;
+    this.#lastPositionSeconds = currentTime;
+    if (!canSeek || seeking || played.length === 0) return;
+    // A seek across the gap starts a new played range.
+    const startSeconds = Math.max(lastPositionSeconds, played.start(played.length - 1));
+    for (let index = 1; index < buffered.length; index++) {
+      if (startSeconds < buffered.start(index) && buffered.start(index) <= currentTime) {
+        this.#video.currentTime = currentTime + 0.001;
+      }
+    }
+  }
+}
+
 /** Steers the minimum buffer level of the last WINDOW_MS to a target that each underrun raises. */
 export class LivePositionController {
   /** The video may have B-frames. */
