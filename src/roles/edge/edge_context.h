@@ -19,7 +19,8 @@ struct EdgeContext {
         server(config, {}, paced_network, listener, random, create_deferrer()),
         tracks(settings, config.cluster->initial_track_id),
         queue({config.cluster, &settings}, paced_network, server, tracks),
-        ledger(settings) {}
+        ledger(settings),
+        start_time(now) {}
 
   // An edge that lacks the CPU time for its viewers drops a surge of joins unread.
   [[nodiscard]] DatagramDeferrer create_deferrer() const {
@@ -73,6 +74,7 @@ struct EdgeContext {
   TrackSet tracks;
   EgressQueue queue;
   Ledger ledger;
+  TimePoint start_time;
   TimePoint origin_answer_time;    // When an origin last confirmed the latest chunks.
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.
   // The measured egress is below the cap, or the stream is above its declared rate.

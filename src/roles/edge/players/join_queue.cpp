@@ -19,17 +19,22 @@ bool has_input(const EdgeTrack& track) {
 
 void JoinQueue::add_player(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   EdgeSession& session = sessions_.get_session(peer);
+  session.player_start_time = std::min(
+      session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
   if (!session.queue_position) {
     sessions_.read_admitted_track(peer, update.lease);
     session.queue_position = {.priority = sessions_.was_admitted(now, peer, update.lease)
                                               ? JoinPriority::rejoin
                                               : JoinPriority::first_join,
                               .arrival_index = ++queue_counter_};
+    // A modified player can report any start, so an edge uses it only to rebuild its queue.
+    if (session.player_start_time < context_.start_time &&
+        now - context_.start_time < get_hold_duration(context_.settings)) {
+      session.queue_position->start_time = session.player_start_time;
+    }
   }
   // The player's class changes once it knows its NAT type.
   erase_entries(peer, *session.queue_position);
-  session.player_start_time = std::min(
-      session.player_start_time, now - std::clamp<Duration>(update.running_duration, 0us, 24h));
   if (session.is_first_join && !session.is_restart()) {
     if (const auto priority = sessions_.take_over_session(now, peer))
       session.queue_position->priority = *priority;

@@ -143,6 +143,11 @@ void PlayerService::set_ended_streams(TimePoint now, const std::set<std::string>
     has_changed = true;
     if (!has_ended) {
       breaks_[id].finish_break(track.store);
+      // The next match's stripes and keys would hide the break from a player that has missed it.
+      for (const PeerIndex peer : sessions_.list_direct_peers()) {
+        if (sessions_.get_session(peer).track == &track)
+          sessions_.release_direct_stripes(now, peer);
+      }
     } else if (context_.ledger.has_been_warm()) {  // Otherwise the end may precede this process.
       breaks_[id].start_break(now, track.stream->name, track.store, !context_.is_unavailable);
     }
@@ -280,7 +285,8 @@ std::optional<StreamError> PlayerService::refuse_update(TimePoint now, PeerIndex
     if (is_own_track) sessions_.end_session(now, peer);
     // The player has missed the end of its match, or its track now carries another stream. Fog
     // nodes would sustain it, so it must end its session and join again.
-    if (is_own_track || !match || match->stream_id == stream_id ||
+    if (is_own_track || access == MatchAccess::needs_token || !match ||
+        match->stream_id == stream_id ||
         context_.tracks.find_live_stream(match->stream_id) == nullptr) {
       return StreamError::ended;
     }
@@ -294,8 +300,23 @@ bool PlayerService::has_access(TimePoint now, PeerIndex peer) {
          MatchAccess::granted;
 }
 
+bool PlayerService::is_stream_removed(TrackId track_id) const {
+  const EdgeTrack* track = context_.tracks.find_track(track_id);
+  return track != nullptr && track->stream != nullptr && track->is_stopped &&
+         find_stream(catalog_.get_catalog(), track->stream->name) == nullptr;
+}
+
+bool PlayerService::is_stream_replaced(const PlayerUpdate& update) const {
+  if (is_first_join(update) || catalog_.get_catalog().version < update.catalog_version)
+    return false;
+  if (update.stream_name.empty()) return is_stream_removed(update.track_id);
+  const EdgeTrack* track = context_.tracks.find_track(update.track_id);
+  return track != nullptr && track->stream != nullptr && track->stream->name != update.stream_name;
+}
+
 bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
   if (update.is_leaving) return false;
+  if (is_stream_replaced(update)) return true;
   // A session that continued into the next match would log the break's expired chunks as skips.
   if (const MatchBreak* next_break = find_next_break(update);
       next_break != nullptr && next_break->last_key_id &&

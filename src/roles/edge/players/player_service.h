@@ -73,6 +73,11 @@ class PlayerService {
   // While the edge has no catalog, gives a waiting player access to the match that it requests.
   // Returns false if that does not apply.
   bool authorize_without_catalog(TimePoint now, PeerIndex peer, const PlayerUpdate& update);
+  // True if the catalog lists neither `track_id` nor the last stream of that track.
+  [[nodiscard]] bool is_stream_removed(TrackId track_id) const;
+  // True if another stream has replaced that of the session of `update`, on its track or as the
+  // default. A player that names a removed stream waits for its return.
+  [[nodiscard]] bool is_stream_replaced(const PlayerUpdate& update) const;
   // The first break after the match of the session of `update`, or nullptr.
   [[nodiscard]] const MatchBreak* find_next_break(const PlayerUpdate& update) const;
   // The maximum while the match runs, and not set if the edge did not observe its end.

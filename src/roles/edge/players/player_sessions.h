@@ -34,6 +34,7 @@ enum class JoinPriority : std::uint8_t {
 
 struct QueuePosition {
   JoinPriority priority = JoinPriority::first_join;
+  TimePoint start_time = infinite_future;  // Set if the player has waited since before the edge.
   std::uint64_t arrival_index = 0;
   auto operator<=>(const QueuePosition&) const = default;
 };

@@ -34,8 +34,9 @@ struct EdgeTrack {
   }
 
   TrackId id;
-  // These three are from the last catalog that named the track. `stream` is null before that.
+  // These four are from the last catalog that named the track. `stream` is null before that.
   const EdgeStream* stream = nullptr;
+  std::uint32_t catalog_epoch = 0;
   Bitrate mean_rate;
   Bitrate planning_rate;
   bool is_stopped = false;  // The catalog has named the track, and does not list it now.

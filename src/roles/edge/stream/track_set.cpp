@@ -31,6 +31,7 @@ void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
     track.is_live = false;
     track.is_stopped = track.stream != nullptr;
   }
+  stream_count_ = catalog.streams.size();
   ByteRate largest_rate;
   for (const CatalogStream& listed_stream : catalog.streams) {
     EdgeStream& stream = streams_[listed_stream.name];
@@ -38,6 +39,7 @@ void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
     const auto describe_track = [&](const CatalogTrack& rendition, bool is_stopped) -> EdgeTrack& {
       EdgeTrack& track = add_track(rendition.id);
       track.stream = &stream;
+      track.catalog_epoch = catalog.version.get_epoch();
       track.mean_rate = rendition.mean_rate;
       track.planning_rate = rendition.planning_rate;
       track.is_stopped = is_stopped;
@@ -56,6 +58,8 @@ void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
     }
     has_ladder_ |= stream.renditions.size() + listed_stream.stopped_renditions.size() > 1;
   }
+  for (const auto& [id, track] : tracks_)
+    has_ladder_ |= track.is_stopped && track.has_live_stream();
 }
 
 const EdgeStream* TrackSet::find_live_stream(std::uint64_t id) const {

@@ -28,8 +28,9 @@ class TrackSet {
   [[nodiscard]] const EdgeStream* find_live_stream(std::uint64_t id) const;
   // The live track with the highest rate, one stripe of which is a fog node's slot.
   [[nodiscard]] const EdgeTrack& get_largest_track() const { return *largest_track_; }
-  [[nodiscard]] std::size_t get_stream_count() const { return streams_.size(); }
-  // True once a stream has had several renditions.
+  // The number of streams in the catalog.
+  [[nodiscard]] std::size_t get_stream_count() const { return stream_count_; }
+  // True once a stream has had several renditions, together or in succession.
   [[nodiscard]] bool has_ladder() const { return has_ladder_; }
   [[nodiscard]] std::map<TrackId, EdgeTrack>& get_tracks() { return tracks_; }
   [[nodiscard]] const std::map<TrackId, EdgeTrack>& get_tracks() const { return tracks_; }
@@ -42,6 +43,7 @@ class TrackSet {
   std::map<std::string, EdgeStream> streams_;
   const EdgeTrack* largest_track_;
   TimePoint first_chunk_time_ = infinite_future;
+  std::size_t stream_count_ = 0;
   bool has_ladder_ = false;
 };
 

@@ -29,6 +29,11 @@ void add_keys(const EdgeContext& context, const EdgeTrack& track, const PlayerUp
               EdgeStatus& status) {
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
   if (chunks.empty()) return;
+  // Each epoch has its own catalog, which may give the track to another stream.
+  if (track.stream != nullptr &&
+      track.store.get_latest_header().sequence.get_epoch() > track.catalog_epoch) {
+    return;
+  }
   const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
   const std::uint32_t current_id = track.store.get_latest_header().key_id;
   const auto add_key = [&](std::uint32_t id) {

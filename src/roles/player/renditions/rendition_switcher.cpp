@@ -70,14 +70,15 @@ void RenditionSwitcher::handle_message(TimePoint now, const EdgeConnection& edge
 void RenditionSwitcher::handle_offer(TimePoint now, const EdgeConnection& edge,
                                      const TrackSwitch& offer) {
   if (!may_take_offer(client_.get_lease(), offer) || state_ == SwitchState::finishing ||
-      offer.previous_track_id != timeline_.get_stream().get_track_id() ||
-      offer.end_sequence < timeline_.get_current().get_start().get_playback_position()) {
+      offer.previous_track_id != timeline_.get_stream().get_track_id()) {
     return;
   }
   // The offer has waited for a suspended player, whose track may have resumed since.
   if (now - edge.get_request_time() > channel_idle_timeout) return;
-  // No catalog that the player has seen need have listed both tracks.
+  // No catalog that the player has seen need have listed both tracks. From now on, the updates
+  // report the position that a restarted edge needs for its offer.
   has_ladder_ = true;
+  if (offer.end_sequence < timeline_.get_current().get_start().get_playback_position()) return;
   // A repetition names newer chunks of the target, or a later end of a stopped track.
   if (offer_ && (offer.status.track_id != offer_->message.status.track_id ||
                  offer.status.start_sequence != offer_->message.status.start_sequence ||

@@ -9,6 +9,20 @@ namespace {
 
 bool is_admitted(const TestNode& player) { return player.notices.contains(PlayerNotice::admitted); }
 
+TEST(AdmissionTest, RestartedEdgeKeepsTheOrderOfArrival) {
+  SmallCluster cluster{{}, 10, 0};  // Room for two.
+  dynamic_cast<edge::Edge&>(*cluster.get_edges()[0]->node).set_joins_frozen(true);
+  std::vector<TestNode*> players;
+  for (int index = 0; index < 10; ++index) {
+    players.push_back(&cluster.add_player());
+    cluster.run_for(700ms);
+  }
+  cluster.restart_edges();
+  cluster.run_for(10s);
+  for (std::size_t index = 0; index < players.size(); ++index)
+    EXPECT_EQ(is_admitted(*players[index]), index < 2) << index;
+}
+
 TEST(AdmissionTest, AdmitsWaitingPlayersInOrderOfArrivalAndOffersTheOverflowUrl) {
   SmallCluster cluster{{.overflow_url = "https://cdn.example/live"}, 10, 0};  // Room for two.
   std::vector<TestNode*> players;

@@ -113,7 +113,8 @@ class SmallCluster {
     for (auto& [edge, config] : edge_configs_) config.stream_names.clear();
   }
   void erase_saved_breaks(std::size_t index) { edge_configs_.at(index).second.breaks.clear(); }
-  // Applies from the next start of the origin.
+  // These two apply from the next start of the origin.
+  void set_tracks(std::vector<origin::TrackConfig> tracks) { tracks_ = std::move(tracks); }
   void rename_stream(const std::string& name) {
     for (origin::TrackConfig& track : tracks_) track.stream_name = name;
   }
