@@ -11,9 +11,16 @@ abandoned those chunks.
 
 **Fix, for a failover with input.** The reader waits for up to 3 s until the end of the chain is published. That is also the cost.
 
-**No fix is possible otherwise.** If the leader has crashed and nothing is published afterwards, the survivors cannot tell
-whether it sent its last second to an edge. Omitting those chunks could lose played ones, and a refusal would withhold the whole
-minute. `fetch` includes them, and prints their count.
+**Fix, without input.** A second review found the earlier claim of impossibility too broad. An absent leader may be alive, and
+may have abandoned those chunks. An origin now refuses a reader while the chain's end is unconfirmed, if another origin is absent or that
+epoch is known to have ended. `fetch` then exits with 1, and needs `--allow-incomplete`. The cost is the same refusal if only two origins
+return after all origins and edges have stopped, until the input or the third origin returns.
 
-**Tests.** `PublishedChainTest.CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandons`, and
+**What remains.** If the leader has crashed and restarted, and no input follows, no disk tells whether it sent its last second to an edge.
+Omitting those chunks could lose played ones. A refusal was built too, and rejected: the log records a publication only with the next
+write, so every restart of all servers without input then withheld the whole minute. `fetch` includes the chunks and prints their count.
+The leader publishes them with its next input.
+
+**Tests.** `PublishedChainTest.CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandons`,
+`CopyWithoutInputNeverHasTheChunksThatAnIsolatedLeaderAbandons`, `CopySucceedsWithoutInputAfterAllServersRestart`, and
 `OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACrashedLeader`, which is expected to fail.

@@ -8,7 +8,9 @@ Status: open. Area: Origin.
 [reserved epochs](leader-pause-without-etcd-stops-stream.md) in 31 s. A leader that was elected
 [within 8 s of its predecessor](reserved-epochs-outrun-the-clock.md) has none.
 
-**Attempt.** None was built. A backoff would cover longer faults, but delay the resumption by as long as the fault lasted.
-More reserved epochs would be further ahead of the clock.
+**Attempt.** A backoff that doubles from 2 s between resumptions was built and rejected. After faults of 10, 20, 40 and 80 s, the
+stream resumed 7, 14, 26 and 51 s later, and after one of 300 s it did not resume. It thus prolongs the shorter faults, and does nothing for a
+leader without a reservation. More reserved epochs would be further ahead of the clock, and an epoch that etcd has not recorded
+could [have two leaders](rollback-wins-reserved-epoch.md).
 
 **Test.** `ReservedEpochTest.OpenBugLeaderResumesWithoutEtcdAfterALongReplicationFault` is expected to fail.

@@ -9,6 +9,8 @@ namespace {
 
 // MPEG-TS has a PCR in every interval of this length, so even a padded stream does not repeat.
 constexpr Duration min_pattern_duration = 100ms;
+// The history covers a previous leader that received the input this much later.
+constexpr Duration max_input_skew = 4s;
 
 // Returns nullopt unless `pattern` occurs exactly once. memmem takes linear time on null packets.
 std::optional<std::size_t> find_pattern_end(ByteView bytes, ByteView pattern) {
@@ -28,18 +30,32 @@ std::optional<std::size_t> find_pattern_end(ByteView bytes, ByteView pattern) {
 void InputHistory::add_input(TimePoint now, const InputData& input) {
   if (config_.origins.size() == 1) return;
   runs_.push_back({now, OwnedInputData{input}});
-  while (now - runs_.front().arrival_time > config_.cluster->settings.playout_deadline) {
+  while (now - runs_.front().arrival_time >
+         config_.cluster->settings.playout_deadline + max_input_skew) {
     runs_.pop_front();
   }
 }
 
 UnpublishedInput InputHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
-                                              TimePoint chain_end_time) {
+                                              std::optional<TimePoint> origin_time,
+                                              bool is_input_continuous) {
   const Duration budget = get_backlog_budget(config_.cluster->settings);
-  if (const std::optional<std::size_t> offset = locate_chain_end(read_chain_tail(chain))) {
+  const ChainTail tail = read_chain_tail(chain);
+  if (const std::optional<std::size_t> offset = locate_chain_end(tail)) {
     std::vector<TimedInput> runs = copy_runs(*offset);
-    if (runs.empty() || now - runs.front().arrival_time <= budget) return {std::move(runs), true};
+    if (runs.empty()) return {.is_contiguous = true};
+    const Duration age = now - runs.front().arrival_time;
+    Duration delay{};
+    // The shaper could mistake the silence after a delayed burst for a stall.
+    if (origin_time && (is_input_continuous || age > budget)) {
+      const TimePoint arrival_time =
+          copy_runs(*offset - tail.last_payload_size).front().arrival_time;
+      delay = std::max(0us, std::min(*origin_time - arrival_time, age - budget / 2));
+    }
+    if (age - delay <= budget) return {std::move(runs), true, delay};
   }
+  if (!origin_time) return {};
+  const TimePoint chain_end_time = *origin_time + config_.cluster->settings.max_chunk_duration;
   // Older input shortens the commit timeout, so with slow disks every new term could fail.
   const TimePoint min_arrival_time = std::max(chain_end_time, now - budget / 2);
   const auto keyframe = std::ranges::find_if(runs_, [&](const TimedInput& run) {
@@ -80,6 +96,7 @@ InputHistory::ChainTail InputHistory::read_chain_tail(const std::vector<ChainLin
   }
   for (const Bytes& payload : std::views::reverse(payloads)) {
     append_normalized_bytes(tail.bytes, payload);
+    tail.last_payload_size = payload.size();
   }
   return tail;
 }

@@ -15,6 +15,7 @@ namespace fogrelay::origin {
 struct UnpublishedInput {
   std::vector<TimedInput> runs;
   bool is_contiguous = false;  // With the last chunk. If `runs` is empty, the next input is.
+  Duration delay{};            // To add to the arrival times; see InputDelayLine.
 };
 
 class InputHistory {
@@ -24,9 +25,12 @@ class InputHistory {
   void add_input(TimePoint now, const InputData& input);
   void clear_input() { runs_.clear(); }
   // Returns the input after `chain`, which is newest first, if that is within the backlog budget.
-  // Otherwise, returns the input from a recent keyframe that arrived after `chain_end_time`.
+  // Otherwise, returns the input from a recent keyframe that arrived after the chain's end.
+  // `origin_time` is that of chain.front(). The time by which the previous
+  // leader received the input later does not count against the budget.
   [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
-                                                TimePoint chain_end_time);
+                                                std::optional<TimePoint> origin_time,
+                                                bool is_input_continuous);
   // The previous leader's input may have been ahead of this origin's. Removes the bytes of `input`
   // that the chain already has, or marks a discontinuity if they differ from it.
   [[nodiscard]] InputData remove_published_bytes(InputData input);
@@ -35,6 +39,7 @@ class InputHistory {
   struct ChainTail {
     Bytes bytes;
     std::size_t pattern_size = 0;  // This many bytes identify a position in the stream.
+    std::size_t last_payload_size = 0;
   };
 
   [[nodiscard]] ChainTail read_chain_tail(const std::vector<ChainLink>& chain) const;

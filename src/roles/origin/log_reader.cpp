@@ -186,6 +186,14 @@ class LogReader final : public Node, private OriginClientListener {
     const OriginLink& link = client_.get_links().front();
     if (link.channel.is_denied()) return "it rejected the cluster secret or server_public_key";
     if (!link.is_responsive(now)) return "it does not answer";
+    if (const OriginStatus* status = link.find_track_status(config_.track_id);
+        !is_listed_ && status != nullptr && status->chain_end &&
+        status->chain_end->sequence > status->published_sequence) {
+      return fmt::format(
+          "it has not caught up with the other origins, and cannot tell whether the chunks after "
+          "{} were published",
+          format_sequence(status->published_sequence));
+    }
     if (!is_listed_) return "it has not caught up with the other origins";
     if (missing_set_.empty()) return hole_description_;
     return fmt::format("{} chunks that it listed are unavailable or do not match origin_public_key",

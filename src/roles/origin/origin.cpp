@@ -526,6 +526,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       status.chain_end = {log_.get_track(track_id).find_chain_end(config_.cluster->settings),
                           now - leadership_.get_quorum_time(now)};
     }
+    // An absent origin may know that the unconfirmed end of the chain was never published.
+    if (const SequenceNumber last = status.chain_end->sequence; last > status.published_sequence) {
+      status.is_current &= leadership_.count_responsive_peers(now) == peers_.get_links().size() &&
+                           !log_.get_track(track_id).has_epoch_ended(last.get_epoch());
+    }
     return status;
   }
 

@@ -30,12 +30,30 @@ void TrackInput::add_input(TimePoint now, InputData input) {
                                 input.preamble.size(), max_size));
     input.preamble = {};
   }
-  const bool was_discarding = shaper_.is_discarding();
   monitor_.add_input(now, input);
   history_.add_input(now, input);
   const InputData unpublished_input = history_.remove_published_bytes(input);
   if (unpublished_input.bytes.empty() && !input.bytes.empty()) return;
-  shaper_.add_input(now, unpublished_input);
+  if (!delay_line_.is_delaying(now)) return shape_input(now, unpublished_input);
+  delay_line_.add_input({now, OwnedInputData{unpublished_input}});
+}
+
+void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {
+  if (!input.is_contiguous) shaper_.clear_backlog();
+  delay_line_ = {now, input.delay};
+  for (TimedInput& run : input.runs) delay_line_.add_input(std::move(run));
+  shaper_.replay_input(now, delay_line_.take_due_input(now));
+}
+
+void TrackInput::handle_timeout(TimePoint now) {
+  for (const TimedInput& run : delay_line_.take_due_input(now))
+    shape_input(now, run.data.get_view());
+  shaper_.handle_timeout(now);
+}
+
+void TrackInput::shape_input(TimePoint now, const InputData& input) {
+  const bool was_discarding = shaper_.is_discarding();
+  shaper_.add_input(now, input);
   if (shaper_.is_discarding()) history_.clear_input();
   if (shaper_.is_recovering()) monitor_.restart_comparison();
   if (shaper_.is_discarding() && !was_discarding) {

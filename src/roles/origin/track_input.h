@@ -1,6 +1,7 @@
 // The input of one track, on the leader and on standbys: measured, and then shaped.
 #pragma once
 
+#include "roles/origin/input_delay_line.h"
 #include "roles/origin/input_history.h"
 #include "roles/origin/input_monitor.h"
 #include "roles/origin/input_shaper.h"
@@ -23,6 +24,13 @@ class TrackInput {
   // The same for input that is of no use to viewers, which does not count as discarded.
   void omit_input(TimePoint now, const InputData& input);
   void handle_pause(TimePoint now, Duration pause_duration);
+  // Replaces the input that is not yet released.
+  void replay_input(TimePoint now, UnpublishedInput input);
+  void clear_delay() { delay_line_ = {}; }
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return std::min(delay_line_.get_next_timeout(), shaper_.get_next_timeout());
+  }
   // Call several times a second.
   void update_rates(TimePoint now) { monitor_.update_rates(now); }
 
@@ -39,9 +47,12 @@ class TrackInput {
   [[nodiscard]] InputFigures get_figures() const;
 
  private:
+  void shape_input(TimePoint now, const InputData& input);
+
   const OriginConfig& config_;
   TrackConfig track_;
   InputMonitor monitor_;
+  InputDelayLine delay_line_;
   InputShaper shaper_;
   InputHistory history_{config_};
   bool has_lost_input_ = false;

@@ -171,6 +171,8 @@ std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceN
     if (chunk != nullptr && successor != nullptr && successor->sequence == sequence.get_next()) {
       const Duration interval = std::max(0us, successor->origin_time - chunk->header.origin_time);
       depth += std::min(interval, settings.max_chunk_duration + burst_duration);
+      // The remainder of one burst must not count for the silence before an earlier one.
+      if (interval > settings.max_chunk_duration) burst_duration = 0us;
       burst_duration = std::clamp(burst_duration + get_burst_duration(*chunk, interval) - interval,
                                   0us, max_burst_duration);
     }

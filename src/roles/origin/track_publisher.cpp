@@ -54,13 +54,13 @@ void TrackPublisher::add_input(TimePoint now, const InputData& input) {
 
 void TrackPublisher::handle_timeout(TimePoint now) {
   now_ = now;
-  input_.get_shaper().handle_timeout(now);
+  input_.handle_timeout(now);
   if (now >= get_chunker_timeout()) term_->chunker.handle_timeout(now, draft_handler_);
 }
 
 TimePoint TrackPublisher::get_next_timeout() const {
   const bool has_unpublished_chunk = term_ && !term_->queue.empty();
-  return std::min({input_.get_shaper().get_next_timeout(), get_chunker_timeout(),
+  return std::min({input_.get_next_timeout(), get_chunker_timeout(),
                    has_unpublished_chunk ? term_->queue.front().expiry_time : infinite_future});
 }
 
@@ -97,17 +97,16 @@ void TrackPublisher::replay_input(const std::vector<ChainLink>& chain) {
   if (!chain.empty() && chain.front().chunk != nullptr) {
     origin_time = services_.peers.get_clocks().find_origin_time(chain.front().chunk->header);
   }
-  const TimePoint chain_end_time =
-      origin_time ? *origin_time + settings_.max_chunk_duration : infinite_future;
-  UnpublishedInput input = input_.get_history().continue_chain(now_, chain, chain_end_time);
+  UnpublishedInput input =
+      input_.get_history().continue_chain(now_, chain, origin_time, input_.is_continuous(now_));
   term_->chunker.set_contiguous(input.is_contiguous);
-  if (!input.is_contiguous) input_.get_shaper().clear_backlog();
-  input_.get_shaper().replay_input(now_, std::move(input.runs));
+  input_.replay_input(now_, std::move(input));
 }
 
 void TrackPublisher::end_term() {
   if (term_) services_.log.observe_epoch_end(term_->first_sequence.get_epoch());
   term_.reset();
+  input_.clear_delay();
 }
 
 void TrackPublisher::store_draft(const ChunkDraft& draft) {

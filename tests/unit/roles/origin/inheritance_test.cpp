@@ -68,23 +68,31 @@ TEST(RetentionTest, CountsTheIntervalsBetweenBurstsButNoPause) {
   }
 }
 
-// journal/bugs/pause-counts-as-stream-time.md
-TEST(RetentionTest, OpenBugCountsNoPauseBetweenBurstsAboveTheDeclaredRate) {
+// Each burst has 2 s of input at `rate_ratio` times the declared rate, in chunks of 100 ms. A pause
+// of 16 s follows every tenth.
+std::size_t count_retained_chunks(double rate_ratio) {
   TrackLog log;
   SequenceNumber predecessor;
-  // Each burst has 2 s of input at twice the declared rate. A pause of 16 s follows every tenth.
   for (std::uint32_t index = 0; index < 2000; ++index) {
     const auto sequence = SequenceNumber::from_parts(1, index);
     const ChunkHeader header{.sequence = sequence,
                              .predecessor = std::exchange(predecessor, sequence),
                              .origin_time = index / 200 * 16s + index / 20 * 2s + index % 20 * 1ms,
-                             .declared_mean_rate = Bitrate::from_mbps(0.04)};
+                             .declared_mean_rate = Bitrate::from_mbps(0.08 / rate_ratio)};
     log.add_chunk({}, {.header = header, .sealed_chunk = Bytes(1000 + chunk_overhead)});
   }
   log.observe_publication(predecessor);
   log.remove_expired_chunks({});
-  const std::size_t chunk_count = log.get_chunks().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(chunk_count, 600U), "chunk_count");
+  return log.get_chunks().size();
+}
+
+TEST(RetentionTest, CountsNoPauseBetweenBurstsAboveTheDeclaredRate) {
+  EXPECT_GE(count_retained_chunks(2), 600U);
+}
+
+// journal/bugs/pause-counts-as-stream-time.md
+TEST(RetentionTest, OpenBugCountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_retained_chunks(8), 600U), "count_retained_chunks");
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -20,6 +19,13 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
   void start_stream(Duration duration = 4300ms) {
     cluster_.run_for(duration);
     ASSERT_EQ(cluster_.get_leader_index(), 0U);
+  }
+
+  void start_skewed_stream(Duration skew) {
+    leader_.input_delay = 300ms;
+    start_stream();
+    for (; leader_.input_delay < skew; leader_.input_delay += 100ms) cluster_.run_for(1s);
+    start_stream();
   }
 
   void set_input_enabled(bool is_enabled) {
@@ -49,6 +55,17 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
     if (!GetParam() && standbys_[0]->input_delay == 0us) {
       EXPECT_LE(cluster_.get_longest_gap(), 130ms);
     }
+  }
+
+  // The skew must not become a backlog, and the delay that replaces it must decrease to zero.
+  void expect_lossless_failover_with_delay() {
+    for (int second = 0; second < 65; ++second) {
+      cluster_.run_for(1s);
+      ASSERT_LT(standbys_[0]->get_metric("origin_backlog_seconds"), 0.95) << "second " << second;
+    }
+    const RecordedChunk& chunk = *cluster_.get_published_chunks().back();
+    EXPECT_LT(chunk.publication_time.value() - chunk.input_time, 400ms);
+    EXPECT_EQ(finish_failover().size(), 0U);
   }
 
   TestCluster cluster_{create_options()};
@@ -136,15 +153,16 @@ TEST_P(InputHistoryTest, StandbyWithEarlierInputOmitsNothing) {
   expect_lossless_failover();
 }
 
-// journal/bugs/input-skew-over-one-second.md
-TEST_P(InputHistoryTest, OpenBugStandbyWithMuchEarlierInputOmitsNothing) {
-  leader_.input_delay = 300ms;
-  start_stream();
-  for (; leader_.input_delay < 1300ms; leader_.input_delay += 100ms) cluster_.run_for(1s);
-  start_stream();
+TEST_P(InputHistoryTest, StandbyWithMuchEarlierInputOmitsNothing) {
+  start_skewed_stream(1300ms);
   shut_down_leader();
-  const std::size_t discontinuity_count = finish_failover().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0U), "discontinuity_count");
+  expect_lossless_failover_with_delay();
+}
+
+TEST_P(InputHistoryTest, KilledLeaderWithLaterInputLosesNoInput) {
+  start_skewed_stream(800ms);
+  cluster_.kill_origin(0, fakes::DiskState::kept);
+  expect_lossless_failover_with_delay();
 }
 
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {

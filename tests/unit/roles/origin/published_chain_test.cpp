@@ -226,6 +226,33 @@ TEST_F(PublishedChainTest, CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandon
     EXPECT_TRUE(cluster_.sealed_chunks.at(sequence).is_received);
 }
 
+TEST_F(PublishedChainTest, CopyWithoutInputNeverHasTheChunksThatAnIsolatedLeaderAbandons) {
+  cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
+  cluster_.run_for(200ms);
+  set_input_enabled(false);
+  cluster_.run_for(400ms);
+  for (const bool is_isolated : {true, false}) {
+    cluster_.set_isolated(leader_, is_isolated);
+    cluster_.run_for(3s);
+    for (const auto& [sequence, chunk] : cluster_.read_log(standby_).sealed_chunks)
+      EXPECT_TRUE(cluster_.sealed_chunks.at(sequence).publication_time) << is_isolated;
+  }
+  set_input_enabled(true);
+  cluster_.run_for(2s);
+  EXPECT_EQ(cluster_.read_log(standby_).error, "");
+}
+
+TEST_F(PublishedChainTest, CopySucceedsWithoutInputAfterAllServersRestart) {
+  set_input_enabled(false);
+  cluster_.run_for(1s);
+  for (const std::size_t index : {0, 1, 2}) cluster_.kill_origin(index, fakes::DiskState::kept);
+  for (const std::size_t index : {leader_, standby_, other_standby_, near_edge, far_edge})
+    cluster_.start_node(index);
+  cluster_.run_for(3s);
+  EXPECT_EQ(cluster_.read_log(standby_).sealed_chunks.size(),
+            cluster_.get_published_chunks().size());
+}
+
 // journal/bugs/fetch-during-failover-lists-abandoned-chunks.md
 TEST_F(PublishedChainTest, OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACrashedLeader) {
   cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
@@ -233,6 +260,13 @@ TEST_F(PublishedChainTest, OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACr
   set_input_enabled(false);
   cluster_.run_for(400ms);
   cluster_.kill_origin(leader_, fakes::DiskState::kept);
+  cluster_.run_for(3s);
+  for (const std::size_t index : {standby_, other_standby_}) {
+    EXPECT_NE(cluster_.read_log(index).error.find("were published"), std::string::npos);
+    EXPECT_GT(cluster_.read_log(index, {}, true).unconfirmed_count, 0U);
+  }
+  cluster_.blocked_paths.clear();
+  cluster_.start_node(leader_);
   cluster_.run_for(3s);
   const LogCopy copy = cluster_.read_log(standby_);
   const std::size_t published_count = cluster_.get_published_chunks().size();
