@@ -7,6 +7,7 @@ import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
+from key_rotation import rotate_cluster_keys
 from operator_commands import Operator
 from processes import wait_until
 
@@ -85,6 +86,19 @@ def test_commands_report_an_operator_file_that_lacks_a_site(start_cluster) -> No
     for command in [*commands, ("control", "resume-joins")]:
         result = operator.run_command(*command, check=False)
         assert result.returncode == 1 and "lacks the site ids 1" in result.stderr
+
+
+def test_rotation_refuses_an_operator_file_that_lacks_a_site(start_cluster) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 2)
+    operator, secret_path = Operator(cluster), cluster.directory / "keys" / "cluster_secret"
+    text, secret = operator.config_path.read_text(), secret_path.read_text()
+    operator.config_path.write_text(text[: text.rindex("[[sites]]")])
+    result = rotate_cluster_keys(cluster, operator, check=False)
+    assert result.returncode == 1 and "lacks the site ids 1" in result.stderr
+    assert secret_path.read_text() == secret
+    options = ["--skip-unreachable", "--sync-command", "false"]
+    result = rotate_cluster_keys(cluster, operator, *options, check=False)
+    assert "lacks the site ids 1" in result.stderr and secret_path.read_text() != secret
 
 
 def test_site_without_an_origin_can_be_drained(start_cluster) -> None:

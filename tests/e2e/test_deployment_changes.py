@@ -82,6 +82,16 @@ def test_moved_origin_stops_and_its_machine_loses_its_keys(deployment):
     assert "disable --now fogrelay-origin" in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")
 
 
+def test_machine_with_a_new_admin_ip_keeps_its_services(deployment):
+    deployment.deploy_machines()
+    (deployment.directory / "etc" / "10.0.2.1").symlink_to(SITE_IPS[0])
+    deployment.deploy_machines(site_ips=("10.0.2.1",))
+    assert "disable" not in deployment.read_file(SITE_IPS[0], "systemctl-calls")
+    assert deployment.list_keys(SITE_IPS[1]) == set()
+    deployment.get_off_path(SITE_IPS[0]).touch()
+    assert "has left" not in deployment.run_script().stderr
+
+
 def test_machine_that_is_off_does_not_hold_up_the_others(deployment):
     deployment.deploy_machines()
     deployment.get_off_path(SITE_IPS[0]).touch()

@@ -42,6 +42,7 @@ class Rotation {
 
   // The files may be the leaked ones, whatever their phase, so every run stages new keys.
   void run_steps() {
+    check_unlisted_sites();
     const std::vector<admin::ServerReply> outdated = find_outdated_servers();
     const bool is_interrupted = ring_.get_phase().first_accepted < ring_.get_newest_generation();
     if (is_interrupted || has_outdated_reply_) {
@@ -66,6 +67,15 @@ class Rotation {
   }
 
  private:
+  // Such a site would keep the previous keys, and lose the other servers.
+  void check_unlisted_sites() const {
+    const auto replies = admin::fetch_statuses(config_.endpoints, admin_request_timeout);
+    if (print_unlisted_sites(config_, replies) == 0 || options_.skips_unreachable) return;
+    throw std::runtime_error(
+        "nothing was changed. Use the present operator file, or --skip-unreachable if those sites "
+        "are stopped");
+  }
+
   void wait_for_overlap() const {
     std::this_thread::sleep_for(from_seconds(options_.overlap_seconds));
   }

@@ -32,8 +32,10 @@ std::optional<CreditReply> CreditHistory::find_reply(std::uint64_t account_id,
 
 bool CreditHistory::may_have_counted(TimePoint now, std::uint64_t account_id,
                                      const CreditRequest& request) const {
-  // A player opens a request only after its previous one, which has reached this process.
-  if (find_reporter(account_id, request.reporter_id) != nullptr) return false;
+  // A request that follows this process's reply to the previous one has reached no other process.
+  // The last request of a match does not await that reply.
+  const Reporter* reporter = find_reporter(account_id, request.reporter_id);
+  if (reporter != nullptr && request.age <= now - reporter->time) return false;
   const Duration known_duration = std::min(now - start_time_, 2 * max_credit_request_age);
   return request.age > 0us && request.age > known_duration - max_transit_time;
 }

@@ -70,8 +70,10 @@ std::uint32_t Subscription::count_missing_stripes() {
 }
 
 bool Subscription::lacks_stream(TimePoint now) const {
-  return stream_.is_edge_behind() &&
-         now - assembler_.get_progress_time() > settings_.playout_deadline / 2;
+  // The chunks of a single fog node play without advancing the progress time.
+  const TimePoint chunk_time =
+      std::max(assembler_.get_progress_time(), assembler_.get_played_origin_time());
+  return stream_.is_edge_behind() && now - chunk_time > settings_.playout_deadline / 2;
 }
 
 bool Subscription::is_position_stale(TimePoint now) const {

@@ -17,14 +17,17 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
   void report_notice(PlayerNotice /*notice*/, std::string_view /*detail*/) override {}
 
   // Both subscriptions get the same session ids and tag keys, so only the track tells them apart.
-  void start_subscription(Subscription& subscription) {
+  void start_subscription(Subscription& subscription,
+                          std::uint64_t node_count = data_stripe_count) {
     const TrackId track_id = subscription.get_stream().get_track_id();
     FogSources& fog = &subscription == &first ? first_fog : second_fog;
     subscription.handle_status(now, {.start_sequence = sequence, .keys = {{.track_id = track_id}}},
                                10ms);
     for (std::uint8_t index = 0; index < std::uint8_t{data_stripe_count}; ++index) {
       fog.add_source(
-          now, {.node_id = index, .ticket = {.stripe_index = index, .track_id = track_id}}, 0, {});
+          now,
+          {.node_id = index % node_count, .ticket = {.stripe_index = index, .track_id = track_id}},
+          0, {});
     }
   }
   // Offers both subscriptions a chunk of `chunk_track_id` as stripes of `stripe_track_id`.
@@ -72,6 +75,17 @@ TEST_F(SubscriptionTest, OverlappingSubscriptionsEachPlayTheirOwnTrack) {
   deliver_chunk({1}, {1});
   EXPECT_THAT(played_tracks, ElementsAre(2, 1));
   EXPECT_EQ(first.get_assembler().get_counters().stripe_count, data_stripe_count);
+}
+
+TEST_F(SubscriptionTest, ChunkFromASingleFogNodeShowsThatTheStreamOutlastsTheEdge) {
+  start_subscription(first, /*node_count=*/1);
+  first.handle_status(
+      now, {.echoed_send_time = now.time_since_epoch(), .retry_after = 1s, .is_unavailable = true},
+      10ms);
+  deliver_chunk({1}, {1});
+  ASSERT_THAT(played_tracks, ElementsAre(1));
+  EXPECT_FALSE(first.lacks_stream(now));
+  EXPECT_TRUE(first.lacks_stream(now + cluster.settings.playout_deadline));
 }
 
 TEST_F(SubscriptionTest, LaterAdmissionAtAnotherEdgeDoesNotMoveTheKeyframeSearch) {

@@ -135,6 +135,13 @@ TEST_F(CreditRequestTest, CountsTheRepetitionOfTheSecondRequestAfterAStart) {
               ElementsAre(FieldsAre(node_id, "North", 1000, "main", TimePoint{2s})));
 }
 
+// At the end of a match, a player sends its last request without awaiting the previous reply.
+TEST_F(CreditRequestTest, CountsNeitherOfTwoRequestsFromBeforeTheStart) {
+  request_credit(20s, 7, 100, 50s);
+  EXPECT_THAT(request_credit(21s, 8, 1000, 26s), FieldsAre(8, IsEmpty()));
+  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
+}
+
 TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
   for (const Duration age : {0s, 1s}) {
     EXPECT_THAT(request_credit(60s + age, 1, 600'000, age).entries,
