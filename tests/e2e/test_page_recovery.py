@@ -35,6 +35,13 @@ LOADER_SCRIPT = """
     const loader = new (createPlaylistLoader(BaseLoader, () => ({inFlightFragments})))();
     loader.load({type: process.argv[1]}, {}, {onSuccess: () => console.log("delivered")});
     loader.abort();"""
+SYNC_POSITION_SCRIPT = """
+    class Hls {
+        media = {currentTime: Number(process.argv[1])};
+        latestLevelDetails = {edge: 30};
+        get liveSyncPosition() { return 29; }
+    }
+    console.log(createHlsPlayer(Hls, {}).liveSyncPosition);"""
 DATES_SCRIPT = r"""
     const dates = new ContinuousDates();
     const formatSegment = (seconds) =>
@@ -152,6 +159,15 @@ def test_seeks_once_after_playing_through_a_video_gap(played_start_s, can_seek, 
 @pytest.mark.parametrize(("kind", "expected_output"), [("level", "delivered"), ("audioTrack", "")])
 def test_an_audio_part_defers_only_the_audio_playlist(kind, expected_output):
     assert run_module("web/player/playlist_loader.js", LOADER_SCRIPT, kind) == expected_output
+
+
+@pytest.mark.parametrize(
+    ("position_s", "expected_output"), [(20, "29"), (30.02, "null"), (40, "29")]
+)
+def test_an_underrun_past_the_playlist_causes_no_seek_back(position_s, expected_output):
+    assert (
+        run_module("web/player/hls_player.js", SYNC_POSITION_SCRIPT, position_s) == expected_output
+    )
 
 
 def test_playlist_dates_follow_the_media_time_across_a_pause():

@@ -40,6 +40,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         {{playlist.get_statistics(), &packager.get_presentation(), ""}});
   }
   // In a stream, a checksum protects these sections.
-  std::ignore = containers::parse_splice_cue({data, size});
+  std::ignore = containers::parse_splice_cues({data, size});
   return 0;
 }

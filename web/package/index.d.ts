@@ -59,7 +59,10 @@ export type Cue = { timeSeconds: number; bytes: Uint8Array } & (
   | {
       /** `bytes` is a splice_info_section. */
       format: "scte35";
-      /** "out" starts a break, and "in" ends it. */
+      /**
+       * "out" starts a break or an advertisement, and "in" ends it. A section can have several. A scheduled
+       * cue is emitted again if lost video changes its time.
+       */
       kind: "out" | "in" | "other";
       eventId: number;
       durationSeconds?: number;

@@ -8,6 +8,7 @@ export interface EngineFailure {
 
 export interface EngineOptions {
   audioIndex: number;
+  maxBitrateKbps: number; // For the overflow. 0 means no limit.
   handleFailure(failure: EngineFailure): void;
 }
 

@@ -4,8 +4,10 @@ import { Cta608Parser } from "../vendor/cml-608.js";
 import { CaptionTracks } from "./caption_tracks.js";
 import { CdnCredentials } from "./cdn_source.js";
 import { ContinuousDates } from "./continuous_dates.js";
+import { createHlsPlayer, limitBitrate } from "./hls_player.js";
 import { UnderrunGuard, VideoGapGuard } from "./live_position.js";
 import { OverflowCaptions } from "./overflow_captions.js";
+import { createOverflowSegmentLoader, hasStartVersions } from "./overflow_segment_loader.js";
 import { createPlaylistLoader } from "./playlist_loader.js";
 
 /**
@@ -75,8 +77,11 @@ export class HlsEngine {
     if (!overflowUrl && options.audioIndex === 0) this.#gapGuard = new VideoGapGuard(video);
     const dates = (this.#dates = overflowUrl ? undefined : new ContinuousDates());
     const credentials = new CdnCredentials(getOverflowUrl);
-    const player = (this.#player = new Hls({
-      ...(overflowUrl ? { xhrSetup: credentials.prepareRequest } : { fLoader: createSegmentLoader() }),
+    const player = (this.#player = createHlsPlayer(Hls, {
+      xhrSetup: overflowUrl ? credentials.prepareRequest : undefined,
+      fLoader: overflowUrl
+        ? createOverflowSegmentLoader(Hls.DefaultConfig.loader, () => this.#player)
+        : createSegmentLoader(),
       pLoader: createPlaylistLoader(
         Hls.DefaultConfig.loader,
         () => this.#player,
@@ -111,6 +116,7 @@ export class HlsEngine {
     player.on(Hls.Events.LEVEL_LOADED, handlePlaylist);
     monitor?.startTimer();
     if (overflowUrl) {
+      player.on(Hls.Events.MANIFEST_PARSED, () => limitBitrate(player, options.maxBitrateKbps));
       this.#captionTracks = new CaptionTracks(video, Cta608Parser);
       new OverflowCaptions(video, this.#captionTracks).addListeners(player, Hls.Events);
     }
@@ -134,8 +140,9 @@ export class HlsEngine {
     return tracks.length > 0 ? tracks.map(({ lang }) => lang ?? "") : undefined;
   }
 
-  /** @param {boolean} hasOpenGop */
+  /** @param {boolean} hasOpenGop Of the media of fogrelay play. */
   followLivePosition(hasOpenGop) {
+    hasOpenGop ||= hasStartVersions(this.#player.latestLevelDetails);
     this.#markBufferedParts();
     const wasLowered = this.#underrunGuard.isLowered;
     this.#underrunGuard.checkPlayback(!hasOpenGop);

@@ -33,6 +33,7 @@ export class PlaybackController {
   /** @type {Engine | undefined} */
   #engine;
   #audioIndex = 0;
+  #maxBitrateKbps = 0;
   #needsRestart = true;
   #hasOpenGop = false;
   #overflowUrl = ""; // Plays while the viewer waits for admission.
@@ -131,6 +132,7 @@ export class PlaybackController {
       this.#overflowMonitor = new OverflowMonitor();
     }
     this.#overflowUrl = status.overflow_url;
+    this.#maxBitrateKbps = status.max_bitrate_kbps;
     const languages = this.#engine?.getLanguages?.() ?? this.overflowLanguages;
     this.overflowLanguages = this.hasOverflowSource ? languages : undefined;
     const playsOverflow = this.#overflowUrl && !this.#needsRestart;
@@ -192,6 +194,7 @@ export class PlaybackController {
     /** @type {EngineOptions} */
     const options = {
       audioIndex: this.#audioIndex,
+      maxBitrateKbps: this.#maxBitrateKbps,
       handleFailure: (failure) => this.#handleFailure(failure),
     };
     if (usesHls || overflowUrl) {

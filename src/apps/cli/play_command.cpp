@@ -59,7 +59,8 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
   }
   playback::PlayOutputOptions options{.stream_path = arguments.output_path,
                                       .events_path = arguments.events_path,
-                                      .is_token_renewable = file.token_file.has_value()};
+                                      .is_token_renewable = file.token_file.has_value(),
+                                      .max_rate = file.config.max_rate};
   for (const Site& site : file.config.cluster->sites) {
     options.edge_names.push_back(site.edge_hosts.empty() ? format_address(site.edge)
                                                          : site.edge_hosts.front());

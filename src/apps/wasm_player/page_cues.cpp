@@ -8,6 +8,7 @@ namespace fogrelay::wasm_player {
 namespace {
 
 constexpr std::size_t max_recent_cue_count = 64;
+constexpr std::int64_t max_rendition_skew = containers::to_ticks(15ms);  // Of the same frame's PTS.
 
 double convert_to_seconds(std::int64_t ticks) { return to_seconds(containers::to_duration(ticks)); }
 
@@ -25,12 +26,18 @@ void PageCues::add_frames(const containers::FrameGroup& group) {
                frame.caption_data);
 }
 
-// Encoders repeat the section of a scheduled splice until its time.
+// Encoders repeat the section of a scheduled splice until its time. The page gets a copy only
+// if lost video has moved the splice to an earlier time.
 void PageCues::add_cue(const containers::SpliceCue& cue) {
   const auto is_same_cue = [&cue](const containers::SpliceCue& other) {
-    return other.section == cue.section && other.pts == cue.pts;
+    return is_same_event(cue, other) &&
+           cue.pts.value() - other.pts.value() <=
+               containers::to_ticks(containers::max_cue_repetition_distance);
   };
-  const bool is_repetition = std::erase_if(recent_cues_, is_same_cue) > 0;
+  const auto previous = std::ranges::find_if(recent_cues_, is_same_cue);
+  const bool is_repetition = previous != recent_cues_.end() &&
+                             previous->pts.value() - cue.pts.value() <= max_rendition_skew;
+  std::erase_if(recent_cues_, is_same_cue);
   recent_cues_.push_back(cue);
   if (recent_cues_.size() > max_recent_cue_count) recent_cues_.pop_front();
   if (is_repetition) return;
@@ -43,7 +50,15 @@ void PageCues::add_cue(const containers::SpliceCue& cue) {
   post_message({{"type", "cue"}, {"detail", detail}}, cue.section);
 }
 
+// A tag can precede a keyframe in one rendition, and follow it in another.
 void PageCues::add_metadata(const containers::TimedMetadata& metadata) {
+  const auto is_same_tag = [&metadata](const containers::TimedMetadata& other) {
+    return std::abs(other.pts.value() - metadata.pts.value()) <= max_rendition_skew &&
+           other.bytes == metadata.bytes;
+  };
+  if (std::ranges::any_of(recent_tags_, is_same_tag)) return;
+  recent_tags_.push_back(metadata);
+  if (recent_tags_.size() > max_recent_cue_count) recent_tags_.pop_front();
   const nlohmann::json detail{{"format", "id3"},
                               {"timeSeconds", convert_to_seconds(metadata.pts.value())}};
   post_message({{"type", "cue"}, {"detail", detail}}, metadata.bytes);

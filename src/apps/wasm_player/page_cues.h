@@ -17,6 +17,7 @@ class PageCues final : public containers::FrameSink {
  private:
   bool has_captions_ = false;
   std::deque<containers::SpliceCue> recent_cues_;
+  std::deque<containers::TimedMetadata> recent_tags_;
 };
 
 }  // namespace fogrelay::wasm_player

@@ -27,7 +27,7 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
       messages_(options.edge_names) {
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
-    server_.emplace(*options.listen_address);
+    server_.emplace(*options.listen_address, options.max_rate);
     spdlog::info("watch at http://{0}/ or open http://{0}/stream.ts or http://{0}/stream.m3u8",
                  format_address(server_->get_address()));
   }

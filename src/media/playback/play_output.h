@@ -19,6 +19,7 @@ struct PlayOutputOptions {
   std::optional<Address> listen_address;
   std::vector<std::string> edge_names;  // For the message that no edge answers.
   bool is_token_renewable = false;      // The player rereads a token file.
+  Bitrate max_rate;                     // The page applies it to the overflow.
 };
 
 // No method blocks, except finish_output().

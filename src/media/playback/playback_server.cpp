@@ -8,7 +8,8 @@
 
 namespace fogrelay::playback {
 
-PlaybackServer::PlaybackServer(const Address& address) : server_({.address = address}) {
+PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate)
+    : server_({.address = address}), status_{.max_rate = max_rate} {
   frame_source_.add_sink(page_service_);
   http::add_asset_routes(server_, "player/index.html");
   server_.add_route("GET", "/status.json", [this](const auto&) { return get_status_response(); });
@@ -90,6 +91,7 @@ http::HttpResponse PlaybackServer::get_status_response() const {
       {"fog_bytes", status_.fog_bytes},       {"edge_bytes", status_.edge_bytes},
       {"delay_ms", status_.delay / 1ms},      {"interruption", status_.interruption},
       {"overflow_url", status_.overflow_url}, {"time_ms", posix::get_wall_time() / 1ms}};
+  document["max_bitrate_kbps"] = status_.max_rate.bits_per_second / 1000;
   document.update(page_service_.describe_media());
   return {.content_type = "application/json", .body = document.dump()};
 }

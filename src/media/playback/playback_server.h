@@ -13,7 +13,7 @@ namespace fogrelay::playback {
 class PlaybackServer {
  public:
   // Throws std::runtime_error if `address` cannot be bound.
-  explicit PlaybackServer(const Address& address);
+  PlaybackServer(const Address& address, Bitrate max_rate);
   ~PlaybackServer() { server_.stop(); }
 
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
@@ -30,6 +30,7 @@ class PlaybackServer {
     std::string message = "Connecting.";
     std::string interruption;
     std::string overflow_url;
+    Bitrate max_rate;
     std::uint64_t played_count = 0;
     std::uint64_t skipped_count = 0;
     std::uint64_t fog_bytes = 0;

@@ -1,6 +1,8 @@
 // Plays the operator's overflow URL, a Low-Latency HLS playlist, while the viewer waits.
 import { CdnCredentials } from "../../player/cdn_source.js";
+import { createHlsPlayer, limitBitrate } from "../../player/hls_player.js";
 import { OverflowCaptions } from "../../player/overflow_captions.js";
+import { createOverflowSegmentLoader } from "../../player/overflow_segment_loader.js";
 import { createPlaylistLoader } from "../../player/playlist_loader.js";
 import { importHls } from "./hls_loading.js";
 
@@ -82,7 +84,8 @@ export class OverflowPlayback {
     const { getUrl, monitor } = this.#options;
     const credentials = new CdnCredentials(getUrl);
     /** @type {any} */
-    const player = new Hls({
+    const player = createHlsPlayer(Hls, {
+      fLoader: createOverflowSegmentLoader(Hls.DefaultConfig.loader, () => player),
       pLoader: createPlaylistLoader(Hls.DefaultConfig.loader, () => player, removeAudioVariants, monitor),
       xhrSetup: credentials.prepareRequest,
       maxLiveSyncPlaybackRate: 1.2,
@@ -126,15 +129,8 @@ export class OverflowPlayback {
   }
 
   #limitBitrate() {
-    /** @type {{averageBitrate: number}[]} In ascending order. */
-    const levels = this.#player?.levels ?? [];
-    if (!this.#selection || levels.length === 0) return;
-    const { maxBitrateKbps, bitratesKbps } = this.#selection;
-    // The ceiling refers to declared rates, and a playlist has measured ones.
-    const rates =
-      bitratesKbps.length === levels.length ? bitratesKbps : levels.map((level) => level.averageBitrate / 1000);
-    const allowedCount = rates.filter((rate) => rate <= maxBitrateKbps).length;
-    this.#player.autoLevelCapping = maxBitrateKbps ? Math.max(0, allowedCount - 1) : -1;
+    if (!this.#selection || !this.#player) return;
+    limitBitrate(this.#player, this.#selection.maxBitrateKbps, this.#selection.bitratesKbps);
   }
 
   #selectAudioTrack() {

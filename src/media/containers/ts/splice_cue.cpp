@@ -74,46 +74,58 @@ void read_segmentation_descriptor(BitReader reader, SpliceCue& cue) {
   }
 }
 
-void read_time_signal(BitReader& reader, SpliceCue& cue) {
+// Returns the splices out and in, as copies of `cue`.
+std::vector<SpliceCue> read_time_signal(BitReader& reader, SpliceCue& cue) {
   cue.pts = read_splice_time(reader);
+  std::vector<SpliceCue> splices;
   const std::size_t loop_size = reader.read_bits(16);
   const std::size_t end_bit_index = reader.get_bit_index() + (8 * loop_size);
   while (reader.get_bit_index() < end_bit_index && !reader.is_past_end()) {
     const unsigned tag = reader.read_bits(8);
     const unsigned size = reader.read_bits(8);
-    if (tag == segmentation_descriptor_tag && cue.kind == SpliceCue::Kind::other) {
-      read_segmentation_descriptor(reader, cue);
+    if (tag == segmentation_descriptor_tag) {
+      SpliceCue splice = cue;
+      read_segmentation_descriptor(reader, splice);
+      if (splice.kind != SpliceCue::Kind::other) splices.push_back(std::move(splice));
     }
     reader.read_bits(8 * size);
   }
+  return splices;
 }
 
 }  // namespace
 
-std::optional<SpliceCue> parse_splice_cue(ByteView section) {
+std::vector<SpliceCue> parse_splice_cues(ByteView section) {
   BitReader reader(section);
   if (reader.read_bits(32) >> 24 != splice_table_id) {
-    return std::nullopt;
+    return {};
   }
   const bool is_encrypted = (reader.read_bits(7) & 0x40) != 0;
   const std::int64_t pts_adjustment = read_ticks(reader, 33);
   reader.read_bits(32);  // From cw_index to splice_command_length.
   const unsigned command = reader.read_bits(8);
   SpliceCue cue{.section = Bytes(section.begin(), section.end())};
+  std::vector<SpliceCue> cues;
   if (!is_encrypted) {
     if (command == splice_null || command == bandwidth_reservation) {
-      return std::nullopt;
+      return {};
     }
     if (command == splice_insert) {
       read_splice_insert(reader, cue);
     } else if (command == time_signal) {
-      read_time_signal(reader, cue);
+      cues = read_time_signal(reader, cue);
     }
   }
-  if (cue.pts) {
-    *cue.pts += pts_adjustment;
+  if (reader.is_past_end()) return {};
+  if (cues.empty()) cues.push_back(std::move(cue));
+  for (SpliceCue& item : cues) {
+    if (item.pts) *item.pts += pts_adjustment;
   }
-  return reader.is_past_end() ? std::nullopt : std::optional(std::move(cue));
+  return cues;
+}
+
+bool is_same_event(const SpliceCue& cue, const SpliceCue& other) {
+  return cue.section == other.section && cue.kind == other.kind && cue.event_id == other.event_id;
 }
 
 }  // namespace fogrelay::containers

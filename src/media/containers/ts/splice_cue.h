@@ -2,10 +2,15 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
+#include "base/units.h"
 
 namespace fogrelay::containers {
+
+// Copies of an immediate cue differ in their time, which is that of their arrival.
+inline constexpr Duration max_cue_repetition_distance = 2s;
 
 // Times are in ticks.
 struct SpliceCue {
@@ -18,7 +23,10 @@ struct SpliceCue {
   std::optional<std::int64_t> duration;
 };
 
-// Returns nullopt for a truncated section, another table or a heartbeat. Does not check the CRC.
-[[nodiscard]] std::optional<SpliceCue> parse_splice_cue(ByteView section);
+// A time_signal has one cue for each break or advertisement that it starts or ends. Returns none
+// for a truncated section, another table or a heartbeat. Does not check the CRC.
+[[nodiscard]] std::vector<SpliceCue> parse_splice_cues(ByteView section);
+// Ignores their times.
+[[nodiscard]] bool is_same_event(const SpliceCue& cue, const SpliceCue& other);
 
 }  // namespace fogrelay::containers

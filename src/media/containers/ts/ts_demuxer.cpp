@@ -39,9 +39,7 @@ void TsDemuxer::demux_packet(const TsPacket& packet) {
     read_pes_packet(stream->second, packet);
   } else if (const auto entry = cue_streams_.find(packet.pid); entry != cue_streams_.end()) {
     for (const Bytes& section : entry->second.add_packet(packet)) {
-      if (const auto cue = parse_splice_cue(section)) {
-        output_->handle_cue(*cue);
-      }
+      for (const SpliceCue& cue : parse_splice_cues(section)) output_->handle_cue(cue);
     }
   }
 }

@@ -160,6 +160,10 @@ void PullServer::authorize_request(TimePoint arrival_time, const http::HttpReque
     // For /access, nginx would take 404 for a failure.
     return responder->send({.status = 403, .body = "the URL has no signature\n"});
   }
+  if (constexpr std::string_view suffix = ".start.m4s"; resource.path.ends_with(suffix)) {
+    resource.path.replace(resource.path.size() - suffix.size(), suffix.size(), ".m4s");
+    resource.query.emplace("start", "");
+  }
   arrival_time -= max_hold_duration - get_hold_duration(request);
   serve_resource(arrival_time, resource, std::move(responder));
 }

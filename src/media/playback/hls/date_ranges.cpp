@@ -11,10 +11,11 @@ namespace fogrelay::playback {
 namespace {
 
 constexpr std::size_t max_range_count = 64;
-// A splice out without a duration stays listed this long if no splice in follows.
+// A splice out waits this long for its splice in. Without a duration, it also stays listed.
 constexpr Duration max_break_duration = 3600s;
-// Copies of an immediate cue differ in their time, which is that of their arrival.
-constexpr Duration max_repetition_distance = 2s;
+// A serial divided by this is the index of the cue in its section. It exceeds a date in
+// milliseconds.
+constexpr std::uint64_t cue_index_stride = 10'000'000'000'000;
 // A cue's arrival time is that of the next frame.
 constexpr Duration max_arrival_error = 1s;
 
@@ -22,6 +23,12 @@ std::string format_section(const containers::SpliceCue& cue) {
   constexpr std::array<std::string_view, 3> kind_names = {"OUT", "IN", "CMD"};
   return fmt::format(",SCTE35-{}=0x{:02X}\n", kind_names.at(static_cast<std::size_t>(cue.kind)),
                      fmt::join(cue.section, ""));
+}
+
+std::size_t find_cue_index(const containers::SpliceCue& cue) {
+  const std::vector<containers::SpliceCue> cues = containers::parse_splice_cues(cue.section);
+  return std::ranges::find_if(cues, [&](const auto& other) { return is_same_event(cue, other); }) -
+         cues.begin();
 }
 
 }  // namespace
@@ -45,20 +52,30 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
                                (wall_time - range->start_time) / 1.0s, format_section(cue));
     return;
   }
+  std::erase_if(ranges_, [&](const Range& range) {
+    return cue.kind == range.cue.kind && cue.event_id == range.cue.event_id && !is_listed(range);
+  });
   // Every packager must give the range the same ID.
+  const auto simultaneous_count = std::ranges::count_if(ranges_, [&](const Range& range) {
+    return range.start_time == wall_time && range.cue.section != cue.section;
+  });
   const auto serial =
-      (wall_time / 1ms) + std::ranges::count(ranges_, wall_time, &Range::start_time);
+      (find_cue_index(cue) * cue_index_stride) + (wall_time / 1ms) + simultaneous_count;
   add_range(cue, serial, wall_time, arrival_time);
 }
 
 void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration arrival_time) {
-  std::ranges::sort(splice_outs, {}, &SpliceOut::serial);
+  std::ranges::sort(splice_outs, {}, [](const SpliceOut& splice_out) {
+    return std::pair{splice_out.start_wall_time, splice_out.serial};
+  });
   for (const SpliceOut& splice_out : splice_outs) {
-    const auto cue = containers::parse_splice_cue(splice_out.section);
-    if (cue && splice_out.arrival_wall_time <= arrival_time + max_arrival_error &&
+    const auto cues = containers::parse_splice_cues(splice_out.section);
+    const std::size_t index = splice_out.serial / cue_index_stride;
+    if (index < cues.size() && splice_out.arrival_wall_time <= arrival_time + max_arrival_error &&
         splice_out.last_open_wall_time >= arrival_time &&
-        !is_repetition(*cue, splice_out.start_wall_time)) {
-      add_range(*cue, splice_out.serial, splice_out.start_wall_time, splice_out.arrival_wall_time);
+        !is_repetition(cues[index], splice_out.start_wall_time)) {
+      add_range(cues[index], splice_out.serial, splice_out.start_wall_time,
+                splice_out.arrival_wall_time);
     }
   }
 }
@@ -66,7 +83,7 @@ void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duratio
 std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const {
   std::vector<SpliceOut> splice_outs;
   for (const Range& range : std::views::reverse(ranges_)) {
-    if (range.cue.kind != containers::SpliceCue::Kind::splice_out || range.splice_in) continue;
+    if (!range.is_open() || !is_listed(range)) continue;
     splice_outs.push_back(
         {range.cue.section, range.serial, range.start_time, range.arrival_time, arrival_time});
   }
@@ -99,20 +116,26 @@ void DateRanges::add_range(const containers::SpliceCue& cue, std::uint64_t seria
 }
 
 void DateRanges::remove_ranges_before(Duration wall_time) {
-  std::erase_if(ranges_, [wall_time](const Range& range) { return range.end_time < wall_time; });
+  min_listed_end_time_ = wall_time;
+  // A break can outlast its planned duration.
+  std::erase_if(ranges_, [&](const Range& range) {
+    return !is_listed(range) &&
+           (!range.is_open() || range.start_time + max_break_duration < wall_time);
+  });
 }
 
 std::string DateRanges::format_tags() const {
   std::string text;
   for (const Range& range : ranges_) {
-    text += range.tags;
+    if (is_listed(range)) text += range.tags;
   }
   return text;
 }
 
 bool DateRanges::is_repetition(const containers::SpliceCue& cue, Duration wall_time) const {
   const auto is_same_cue = [&](const containers::SpliceCue& other, Duration other_time) {
-    return other.section == cue.section && abs(other_time - wall_time) <= max_repetition_distance;
+    return is_same_event(cue, other) &&
+           abs(other_time - wall_time) <= containers::max_cue_repetition_distance;
   };
   return std::ranges::any_of(ranges_, [&](const Range& range) {
     return is_same_cue(range.cue, range.start_time) ||
@@ -121,15 +144,15 @@ bool DateRanges::is_repetition(const containers::SpliceCue& cue, Duration wall_t
 }
 
 // Returns the latest splice out with the same event ID. Some encoders give the splice in an ID of
-// its own, so the latest splice out is the fallback.
+// its own, so the latest listed splice out is the fallback.
 DateRanges::Range* DateRanges::find_open_range(const containers::SpliceCue& splice_in,
                                                Duration wall_time) {
   Range* match = nullptr;
   for (Range& range : ranges_) {
-    const bool is_open = range.cue.kind == containers::SpliceCue::Kind::splice_out &&
-                         !range.splice_in && range.start_time <= wall_time;
+    const bool is_open = range.is_open() && range.start_time <= wall_time;
     const bool has_exact_match = match != nullptr && match->cue.event_id == splice_in.event_id;
-    if (is_open && (range.cue.event_id == splice_in.event_id || !has_exact_match)) {
+    if (is_open &&
+        (range.cue.event_id == splice_in.event_id || (!has_exact_match && is_listed(range)))) {
       match = &range;
     }
   }

@@ -34,14 +34,22 @@ class DateRanges {
     std::string common_attributes;
     std::string tags;
     std::optional<containers::SpliceCue> splice_in;
+
+    [[nodiscard]] bool is_open() const {
+      return cue.kind == containers::SpliceCue::Kind::splice_out && !splice_in;
+    }
   };
 
   void add_range(const containers::SpliceCue& cue, std::uint64_t serial, Duration wall_time,
                  Duration arrival_time);
+  [[nodiscard]] bool is_listed(const Range& range) const {
+    return range.end_time >= min_listed_end_time_;
+  }
   [[nodiscard]] bool is_repetition(const containers::SpliceCue& cue, Duration wall_time) const;
   [[nodiscard]] Range* find_open_range(const containers::SpliceCue& splice_in, Duration wall_time);
 
   std::deque<Range> ranges_;
+  Duration min_listed_end_time_ = Duration::min();
 };
 
 }  // namespace fogrelay::playback

@@ -181,6 +181,10 @@ std::string HlsPlaylist::format_playlist(const RenditionName& rendition,
       "#EXT-X-PART-INF:PART-TARGET={:.3f}\n",
       target_duration_, ticks_to_seconds(3 * part_target_), ticks_to_seconds(part_target_));
   if (!follows_grid_) text += format_origin_times(first->index);
+  const auto is_open_gop = [](const Segment& segment) { return segment.parts.front().is_open_gop; };
+  if (follows_grid_ && std::any_of(first, segments_.end(), is_open_gop)) {
+    text += "#HAS-START-VERSIONS\n";  // A comment for the pages.
+  }
   for (auto segment = first; segment != segments_.end(); ++segment) {
     const bool starts_period =
         segment == first || segment->period_index != std::prev(segment)->period_index;

@@ -17,6 +17,19 @@ std::string extract_plain_text(const char* ass_event) {
   return std::regex_replace(std::regex_replace(ass_event, markup, ""), line_break, "\n");
 }
 
+// Control codes are sent twice, but FFmpeg's decoder ignores every further copy too, and it has no
+// backspace. The pairs include their parity bits.
+CaptionPair adapt_pair(CaptionPair pair, CaptionPair& last_pair) {
+  constexpr CaptionPair alarm_off{0x94, 0xa2};  // It has no effect.
+  constexpr CaptionPair empty_extended_character{0x92,
+                                                 0x80};  // It replaces the previous character.
+  const bool is_control_code = (pair.first & 0x70) == 0x10;
+  if (is_control_code && pair == last_pair) return last_pair = alarm_off;
+  last_pair = pair;
+  const bool is_backspace = pair == CaptionPair{0x94, 0xa1} || pair == CaptionPair{0x15, 0xa1};
+  return is_backspace ? empty_extended_character : pair;
+}
+
 }  // namespace
 
 void CaptionLog::add_frames(const containers::FrameGroup& group) {
@@ -25,12 +38,16 @@ void CaptionLog::add_frames(const containers::FrameGroup& group) {
     reorder_queue_.clear();
     decoders_ = {};
     filters_ = {};
+    last_pairs_ = {};
     for (std::size_t field_index = 0; field_index < field_count; ++field_index) {
       add_caption(field_index, {group.capture_time, ""});
     }
   }
   if (!frame.caption_data.empty()) {
     reorder_queue_.emplace(frame.pts, frame.caption_data);
+  } else if (decoders_
+                 .front()) {  // The decoder reports the last characters only at a later packet.
+    reorder_queue_.emplace(frame.pts, Bytes{0, padding_byte, padding_byte});
   }
   // No later frame has a PTS before the next DTS.
   while (!reorder_queue_.empty() && (reorder_queue_.begin()->first <= frame.dts + frame.duration ||
@@ -66,7 +83,9 @@ void CaptionLog::decode_field(std::size_t field_index, std::int64_t pts, Duratio
     if (!filters_.at(field_index).accept_pair(entry[1] & 0x7f, entry[2] & 0x7f)) {
       entry[1] = entry[2] = padding_byte;
     }
-    if (((entry[1] | entry[2]) & 0x7f) != 0) data_times_.at(field_index) = origin_time;
+    if (((entry[1] | entry[2]) & 0x7f) == 0) continue;
+    data_times_.at(field_index) = origin_time;
+    std::tie(entry[1], entry[2]) = adapt_pair({entry[1], entry[2]}, last_pairs_.at(field_index));
   }
   containers::CodecContextPointer& decoder = decoders_.at(field_index);
   if (!decoder) {

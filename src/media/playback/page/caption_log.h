@@ -16,6 +16,8 @@ struct Caption {
   std::string text;      // Plain text with one line per row, or empty.
 };
 
+using CaptionPair = std::pair<std::uint8_t, std::uint8_t>;
+
 class CaptionLog {
  public:
   // Throws std::runtime_error if FFmpeg's decoder cannot be opened.
@@ -37,6 +39,7 @@ class CaptionLog {
   std::array<containers::CodecContextPointer, field_count> decoders_;
   std::array<CaptionFilter, field_count> filters_;
   std::array<Duration, field_count> data_times_{};  // Origin time of the last pair except padding.
+  std::array<CaptionPair, field_count> last_pairs_;
   std::map<std::string, std::deque<Caption>> captions_;
 };
 

@@ -1,6 +1,7 @@
 #include "media/containers/splice/audio_overlap.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/media/containers/ts_builder.h"
 
@@ -65,6 +66,19 @@ TEST_F(AudioOverlapTest, RepeatsTheStartOfAPesPacketThatSpansTheKeyframe) {
   Bytes packets = builders[0].build_audio(50 * frame_ticks, Bytes(300));
   packets.resize(ts_packet_size);
   EXPECT_THAT(send_keyframe(0, 1, 50, packets), ElementsAre(50));
+}
+
+// Expected to fail: see journal/bugs/switch-loses-metadata.md.
+TEST_F(AudioOverlapTest, OpenBugRepeatsAnId3TagThatTheOtherRenditionLacks) {
+  const Bytes pmt_body{0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x15, 0xe2, 0, 0xf0, 0};
+  for (const std::size_t id : {0, 1}) {
+    std::ignore = overlap.extend_preamble(id, {.bytes = builders.at(id).build_tables(pmt_body)});
+  }
+  std::ignore = overlap.extend_preamble(1, {.switch_point = 1});
+  std::ignore =
+      overlap.extend_preamble(0, {.bytes = builders[0].build_metadata(0x200, 0, {'I', 'D', '3'})});
+  const ByteView preamble = overlap.extend_preamble(0, {.switch_point = 1}).preamble;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(preamble.empty()), "preamble.empty()");
 }
 
 }  // namespace

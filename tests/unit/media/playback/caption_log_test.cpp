@@ -94,6 +94,22 @@ TEST_F(CaptionLogTest, ACaptionWithoutFurtherDataIsErasedAfter16Seconds) {
   EXPECT_EQ(get_last_caption("CC1").text, "Hi");
 }
 
+TEST_F(CaptionLogTest, EachTwoCopiesOfAControlCodeApplyOnce) {
+  const std::string backspace = "\x14\x21\x14\x21";
+  const std::string music_note = "\x11\x37\x11\x37";
+  send_bytes(roll_up_two_rows + row_15 + "Score 12" + backspace + backspace + "45" + music_note +
+             music_note);
+  EXPECT_EQ(get_last_caption("CC1").text, "Score 45\u266a\u266a");
+}
+
+TEST_F(CaptionLogTest, TheLastCharactersAppearAlthoughLaterFramesHaveNoData) {
+  for (const std::string& pair : std::vector<std::string>{roll_up_two_rows, row_15, "Go", "al"}) {
+    log.add_frames({.video = {.caption_data = {0xfc, add_parity(pair[0]), add_parity(pair[1])}}});
+  }
+  log.add_frames({.video = {.dts = 90000, .pts = 90000}});
+  EXPECT_EQ(get_last_caption("CC1").text, "Goal");
+}
+
 TEST_F(CaptionLogTest, KeepsABoundedHistory) {
   const std::string caption = resume_caption_loading + row_15 + "Goal" + end_of_caption;
   for (int index = 0; index < 100; ++index) send_bytes(caption);

@@ -25,6 +25,40 @@ TEST(DateRangesTest, ASpliceInEndsTheRangeOfItsSpliceOut) {
   EXPECT_EQ(ranges.format_tags(), open_range);
 }
 
+TEST(DateRangesTest, ACopyAfterLostVideoAddsNoRange) {
+  DateRanges ranges;
+  ranges.add_cue({.section = {0xa1}, .kind = splice_out, .pts = 900000}, 10s, 0s);
+  const std::string expected_tags = ranges.format_tags();
+  ranges.add_cue({.section = {0xa1}, .kind = splice_out, .pts = 630000}, 10s, 0s);
+  EXPECT_EQ(ranges.format_tags(), expected_tags);
+}
+
+TEST(DateRangesTest, ABreakThatOutlastsItsPlannedDurationKeepsItsId) {
+  DateRanges ranges;
+  ranges.add_cue({.kind = splice_out, .event_id = 7, .pts = 0, .duration = 900000}, 1s, 0s);
+  ranges.remove_ranges_before(30s);
+  EXPECT_EQ(ranges.format_tags(), "");
+  ranges.add_cue({.kind = splice_in, .event_id = 8, .pts = 4500000}, 51s, 0s);
+  ranges.add_cue({.kind = splice_in, .event_id = 7, .pts = 5400000}, 61s, 0s);
+  EXPECT_THAT(
+      ranges.format_tags(),
+      testing::HasSubstr(R"(ID="7-1000",START-DATE="1970-01-01T00:00:01.000Z",DURATION=60.000)"));
+}
+
+TEST(DateRangesTest, RestoresEachSpliceOutOfOneSection) {
+  Bytes section{0xfc, 0x30, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 6, 0x7f, 0, 34};
+  for (const std::uint8_t id : {1, 2}) {
+    section.insert(section.end(),
+                   {2, 15, 'C', 'U', 'E', 'I', 0, 0, 0, id, 0x7f, 0xbf, 0, 0, 0x30, 0, 0});
+  }
+  DateRanges ranges;
+  for (const auto& cue : containers::parse_splice_cues(section)) ranges.add_cue(cue, 1s, 0s);
+  ASSERT_EQ(std::ranges::count(ranges.format_tags(), '\n'), 2);
+  DateRanges restored_ranges;
+  restored_ranges.restore_splice_outs(ranges.list_splice_outs(40s), 8s);
+  EXPECT_EQ(restored_ranges.format_tags(), ranges.format_tags());
+}
+
 TEST(DateRangesTest, ListsAtMost64Ranges) {
   DateRanges ranges;
   for (std::uint8_t index = 0; index < 100; ++index)

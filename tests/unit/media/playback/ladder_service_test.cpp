@@ -768,5 +768,20 @@ TEST_P(LadderServiceTest, OpenBugABreakOutlastsALongOutageOfAllPackagers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(tags, HasSubstr("SCTE35-OUT")), "SCTE35-OUT");
 }
 
+// See journal/bugs/lagging-packager-ends-early-after-failover.md.
+TEST_P(LadderServiceTest, OpenBugALaggingPackagerServesTheEndOfTheMatchAfterAFailover) {
+  start_packager();
+  run_for(10s);
+  isolated_index = 1;
+  run_for(5s);
+  for (LadderService& packager : packagers) {  // The new leader names no last chunk.
+    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  }
+  replay_log(1, 5s);
+  ASSERT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_positions("0/", 1), read_positions("0/")),
+                          "read_positions");
+}
+
 }  // namespace
 }  // namespace fogrelay::playback
