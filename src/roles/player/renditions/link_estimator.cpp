@@ -267,9 +267,11 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
     return;
   }
   // An edge refuses the train of a player that has used up its repairs. Then only lost direct
-  // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes.
+  // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes. A player that skips
+  // keeps using up its repairs, so it cannot wait for a train.
   const bool is_refused =
-      !(rate_ && is_policed_) && sample.lost_direct_count < min_measured_count &&
+      input.playback_delay <= settings_->playout_deadline && !(rate_ && is_policed_) &&
+      sample.lost_direct_count < min_measured_count &&
       (counts.is_refused ? !is_rate_even(sample)
                          : counts.lost_count == counts.requested_count && has_bursts(sample));
   if (counts.received_count >= complete_train_count || is_refused) {

@@ -191,6 +191,13 @@ TEST(LinkEstimatorTest, RefusedTrainIsNoEvidenceOfAPolicer) {
   EXPECT_EQ(model.get_limit_kbps(), 0);
 }
 
+TEST(LinkEstimatorTest, SkippingViewerIsLoweredAlthoughItsTrainsAreRefused) {
+  LineModel model;
+  model.run_for(2s, {}, true);
+  model.run_for(7s, {.mbps = 2, .is_policer = true, .refuses_trains = true}, true);
+  EXPECT_EQ(model.get_limit_kbps(), 1200);
+}
+
 TEST(LinkEstimatorTest, FollowsAFurtherSlowdownOfALineWithAShortQueue) {
   LineModel model;
   model.run_for(200ms, {.mbps = 5.2}, false);
