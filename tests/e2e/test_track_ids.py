@@ -1,6 +1,8 @@
 """A track keeps its id when [[tracks]] are removed or reordered."""
 
+import json
 import re
+from functools import partial
 
 from operator_commands import find_free_port
 from processes import FOGRELAY, run_fogrelay, stop_process, wait_until
@@ -47,6 +49,23 @@ def test_lone_origin_keeps_the_id_of_each_name(pool, tmp_path):
         (["middle", "new", "low"], [1, 3, 2]),
     ]:
         assert read_track_ids(pool, config_path, renditions) == expected_ids, renditions
+
+
+def test_default_fetch_omits_a_removed_track(pool, tmp_path, stream_path):
+    config_path = write_config(tmp_path, "origin", "")
+
+    def fetch_epoch(*arguments):
+        command = ["fetch", "--config", config_path, "--manifest", "-", *arguments]
+        lines = run_fogrelay(*command, check=False).stdout.splitlines()
+        return json.loads(lines[-1])["epoch"] if lines else None
+
+    for track_id in (0, 1):
+        text = format_origin([f"high={track_id}"], 1)
+        config_path.write_text(re.sub(r"udp://[\d.:]+", str(stream_path), text))
+        process = pool.start_process("origin", [FOGRELAY, "origin", "--config", config_path])
+        epoch = wait_until(partial(fetch_epoch, "--track-id", track_id), "a published chunk")
+        assert fetch_epoch() == epoch
+        stop_process(process)
 
 
 def test_one_of_three_origins_refuses_to_start_until_moved_tracks_have_ids(pool, tmp_path):

@@ -23,7 +23,7 @@ struct FetchOptions {
   std::filesystem::path output_path;
   std::filesystem::path manifest_path;
   std::optional<std::size_t> origin_index;
-  TrackId track_id;
+  std::optional<std::uint16_t> track_id;
   bool accepts_incomplete_log = false;
   bool includes_abandoned_chunks = false;
 };
@@ -55,6 +55,13 @@ origin::LogCopy copy_first_available_log(origin::LogReaderConfig config,
   throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
 }
 
+bool is_track_removed(const Catalog& catalog, TrackId track_id) {
+  return !catalog.streams.empty() && find_track(catalog, track_id) == nullptr &&
+         std::ranges::none_of(catalog.streams, [&](const CatalogStream& stream) {
+           return std::ranges::count(stream.stopped_renditions, track_id, &CatalogTrack::id) > 0;
+         });
+}
+
 std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
   Key256 digest{};
   crypto_hash_sha256(digest.data(), payload.data(), payload.size());
@@ -84,7 +91,7 @@ int run_fetch(const FetchOptions& options) {
   origin::LogReaderConfig config;
   config.cluster = config::read_cluster_info(table);
   config.keys = std::make_shared<KeyRing>(config::read_key_ring(table, *config.cluster));
-  config.track_id = options.track_id;
+  config.track_id = {options.track_id.value_or(0)};
   config.accepts_incomplete_log = options.accepts_incomplete_log;
   config.includes_abandoned_chunks = options.includes_abandoned_chunks;
   std::vector<Address> origins = config::read_server_addresses(table, "origins");
@@ -95,7 +102,12 @@ int run_fetch(const FetchOptions& options) {
   }
   if (options.origin_index) origins = {origins[*options.origin_index]};
 
-  const origin::LogCopy copy = copy_first_available_log(config, origins);
+  origin::LogCopy copy = copy_first_available_log(config, origins);
+  // The log of a removed track never expires.
+  if (!options.track_id && is_track_removed(copy.catalog, config.track_id)) {
+    config.track_id = copy.catalog.streams.front().renditions.front().id;
+    copy = copy_first_available_log(config, origins);
+  }
   std::string stream;
   std::string manifest;
   Bytes buffer;
@@ -134,10 +146,9 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
                       "File for one JSON line per chunk: sequence, size, sha256 and more");
   command->add_option("--origin-index", options->origin_index,
                       "Read this origin; default: the first one that answers");
-  command
-      ->add_option("--track-id", options->track_id.value,
-                   "The track, as `fogrelay status` lists it")
-      ->capture_default_str();
+  command->add_option(
+      "--track-id", options->track_id,
+      "The track, as `fogrelay status` lists it; default: 0, unless it was removed");
   command->add_flag("--allow-incomplete", options->accepts_incomplete_log,
                     "Read a log with missing chunks, or the only survivor of three origins");
   command->add_flag("--include-abandoned", options->includes_abandoned_chunks,

@@ -202,6 +202,7 @@ class LogReader final : public Node, private OriginClientListener {
 
   void finish_copy(std::string error) {
     copy_.error = std::move(error);
+    copy_.catalog = client_.get_catalog_store().get_catalog();
     std::exchange(handle_copy_, nullptr)(std::move(copy_));
   }
 

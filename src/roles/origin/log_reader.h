@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/node.h"
+#include "wire/catalog.h"
 #include "wire/cluster.h"
 
 namespace fogrelay::origin {
@@ -25,6 +26,7 @@ struct LogCopy {
   std::string error;                              // Empty if the copy is complete or accepted.
   std::string warning;                            // What an accepted incomplete copy lacks.
   std::size_t unconfirmed_count = 0;  // The last chunks, which a failed leader may have published.
+  Catalog catalog;                    // Empty if the origin has sent none.
 };
 
 // Calls `handle_copy` once. `network` must outlive the result.
