@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import shutil
 import time
 from pathlib import Path
 
@@ -166,6 +167,41 @@ def test_restarted_origin_keeps_codec_headers_that_were_sent_once(start_cluster,
         wait_until(lambda: is_active(cluster), "the restarted origin")
         metric_name = "ingest_random_access_points_total"
         wait_until(lambda: get_origin_metric(cluster, metric_name) >= 3, "keyframes")
+        assert_new_viewer_sees(cluster, source_path)
+    finally:
+        encoder.stop_sending()
+
+
+class ThreeOriginEncoder(UdpEncoder):
+    def send_bytes(self, frame):
+        for offset in range(0, len(frame), 1316):
+            for port in range(self.port, self.port + 3):
+                self.sockets[-1].sendto(frame[offset : offset + 1316], ("127.0.0.1", port))
+
+
+def test_replaced_origins_get_codec_headers_from_the_others(start_cluster, tmp_path):
+    source_path = encode_stream(tmp_path / "source.ts", kbps=300, options="-t 90")
+    port = find_free_port(3)
+    options = ["--origin-count", 3, "--input", f"udp://127.0.0.1:{port}"]
+    cluster = start_cluster(*MINIMAL_CLUSTER, *options)
+
+    def wait_for_keyframes(origin):
+        def has_keyframes():
+            with contextlib.suppress(OSError):  # The origin may not listen yet.
+                return origin.get_metrics().get("ingest_random_access_points_total", 0) >= 3
+            return False
+
+        wait_until(has_keyframes, f"keyframes in {origin.name}")
+
+    encoder = ThreeOriginEncoder(port)
+    encoder.start_sending(remove_repeated_headers(read_frames(source_path), H264))
+    try:
+        for origin in cluster.get_members("origin"):
+            wait_for_keyframes(origin)
+            cluster.kill_member(origin)
+            shutil.rmtree(cluster.directory / "data" / origin.name)
+            cluster.restart_member(origin)
+            wait_for_keyframes(origin)
         assert_new_viewer_sees(cluster, source_path)
     finally:
         encoder.stop_sending()

@@ -1,11 +1,18 @@
-// Makes the codec headers of a track's encoder outlast a restart, because it may never repeat them.
+// Keeps the codec headers of a track's encoder across a restart, and shares them with the other
+// origins, because the encoder may never repeat them.
 #pragma once
 
 #include <filesystem>
 
 #include "media/ingest/codec_header_cache.h"
+#include "media/ingest/ingest.h"
+#include "roles/origin/origin.h"
 
 namespace fogrelay::server {
+
+// Passes the headers between the ingest and the other origins. Call it several times a second.
+void exchange_codec_headers(ingest::Ingest& ingest, std::size_t track_index, origin::Origin& origin,
+                            const origin::OriginConfig& config);
 
 class CodecHeaderFile {
  public:

@@ -311,6 +311,7 @@ void run_origin(OriginFile file) {
     for (std::size_t index = 0; index < file.inputs.size(); ++index) {
       ingest->set_preferred_encoder(index,
                                     preferred_encoders[file.config.tracks[index].stream_name]);
+      exchange_codec_headers(*ingest, index, *origin, file.config);
       if (const auto headers = ingest->find_codec_headers(index)) {
         header_files[index].store_headers(*headers, file.config.get_wall_clock_offset());
       }

@@ -51,6 +51,7 @@ Bytes CodecHeaderCache::find_parameter_sets(const CodecHeaders& headers) const {
     }
   };
   if (restored_headers_) add_candidate(*restored_headers_, true);
+  for (const CodecHeaders& candidate : peer_headers_) add_candidate(candidate, true);
   for (const auto& [key, candidate] : headers_by_sender_) add_candidate(candidate, false);
   return candidates_by_rank.empty() ? Bytes{} : candidates_by_rank.rbegin()->second->parameter_sets;
 }

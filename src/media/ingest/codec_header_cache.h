@@ -25,6 +25,8 @@ class CodecHeaderCache {
  public:
   // From an earlier process.
   void restore_headers(const CodecHeaders& headers) { restored_headers_ = headers; }
+  // From the other origins.
+  void set_peer_headers(std::vector<CodecHeaders> headers) { peer_headers_ = std::move(headers); }
   // Call it for the frames of each sender. Returns `headers`,
   // with the parameter sets of the best matching encoder if it has none.
   CodecHeaders update_sender(const std::string& sender_name, CodecHeaders headers);
@@ -34,6 +36,7 @@ class CodecHeaderCache {
 
   std::map<std::pair<std::string, TimePoint>, CodecHeaders> headers_by_sender_;
   std::optional<CodecHeaders> restored_headers_;
+  std::vector<CodecHeaders> peer_headers_;
 };
 
 }  // namespace fogrelay::ingest

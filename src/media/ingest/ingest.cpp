@@ -120,6 +120,9 @@ class ThreadedIngest final : public Ingest {
         pipeline->set_default_encoder(host);
     }
   }
+  void set_peer_codec_headers(std::size_t track_index, std::vector<CodecHeaders> headers) override {
+    pipelines_.at(track_index)->set_peer_codec_headers(std::move(headers));
+  }
   [[nodiscard]] std::optional<CodecHeaders> find_codec_headers(
       std::size_t track_index) const override {
     return pipelines_.at(track_index)->find_codec_headers();

@@ -63,6 +63,8 @@ class Ingest {
   [[nodiscard]] virtual std::vector<std::uint16_t> get_chosen_programs(
       std::size_t track_index) const = 0;
   virtual void set_preferred_encoder(std::size_t track_index, const std::string& address) = 0;
+  virtual void set_peer_codec_headers(std::size_t track_index,
+                                      std::vector<CodecHeaders> headers) = 0;
   [[nodiscard]] virtual std::optional<CodecHeaders> find_codec_headers(
       std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;

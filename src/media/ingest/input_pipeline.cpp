@@ -98,6 +98,11 @@ void InputPipeline::restore_codec_headers(const CodecHeaders& headers) {
   header_cache_.restore_headers(headers);
 }
 
+void InputPipeline::set_peer_codec_headers(std::vector<CodecHeaders> headers) {
+  const std::scoped_lock lock(mutex_);
+  header_cache_.set_peer_headers(std::move(headers));
+}
+
 std::optional<CodecHeaders> InputPipeline::find_codec_headers() const {
   const std::scoped_lock lock(mutex_);
   if (active_sender_ == nullptr || !scanner_.needs_parameter_sets()) return std::nullopt;
@@ -195,6 +200,9 @@ void InputPipeline::update_codec_headers(TimePoint now, NamedSender& named_sende
   if (!headers) return;
   headers->host = EncoderStatus{find_address(name)}.get_host();
   headers->start_time = sender.codec_headers ? sender.codec_headers->start_time : now;
+  // Another origin can supply the parameter sets after the sender has become active.
+  are_cached_headers_due_ |= &named_sender == active_sender_ && headers->parameter_sets.empty() &&
+                             sender.codec_headers && sender.codec_headers->parameter_sets.empty();
   sender.codec_headers = header_cache_.update_sender(name, std::move(*headers));
 }
 

@@ -45,6 +45,7 @@ class InputPipeline {
   // The same for the time in which set_preferred_encoder selects none.
   void set_default_encoder(const std::string& address);
   void restore_codec_headers(const CodecHeaders& headers);  // Call it before any input.
+  void set_peer_codec_headers(std::vector<CodecHeaders> headers);
   // Those of the active sender, if its keyframes lack them.
   [[nodiscard]] std::optional<CodecHeaders> find_codec_headers() const;
   // Each sender relays the first of the chosen programs that its PAT lists, and keeps it while it

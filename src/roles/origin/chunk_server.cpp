@@ -161,6 +161,10 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
       return log.find_chunk(SequenceNumber::from_parts(start.epoch, 0)) != nullptr;
     });
   }
+  if (!status.codec_headers.empty() && (poll.kind != OriginClientKind::origin ||
+                                        encode_origin_message(status).size() > max_message_size)) {
+    status.codec_headers.clear();
+  }
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }
 

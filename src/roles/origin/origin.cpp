@@ -141,6 +141,20 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     return numbers;
   }
 
+  void set_codec_headers(TrackId track_id, Bytes record) override {
+    codec_headers_[track_id] = std::move(record);
+  }
+
+  [[nodiscard]] std::vector<Bytes> list_peer_codec_headers(TrackId track_id) const override {
+    std::vector<Bytes> records;
+    for (const OriginLink& peer : peers_.get_links()) {
+      const OriginStatus* status = peer.find_track_status(track_id);
+      if (status != nullptr && !status->codec_headers.empty())
+        records.push_back(status->codec_headers);
+    }
+    return records;
+  }
+
   [[nodiscard]] std::optional<ByteView> find_stored_chunk(TrackId track_id,
                                                           SequenceNumber sequence) const override {
     const TrackLog& log = log_.get_track(track_id);
@@ -492,6 +506,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     status.ended_epoch = ended_epoch_;
     if (const auto* numbers = find_value(input_programs_, track_id))
       status.input_programs = *numbers;
+    if (const Bytes* record = find_value(codec_headers_, track_id)) status.codec_headers = *record;
     status.overload = overload_.get_ages(now);
     status.clocks = peers_.get_clocks().get_readings(now);
     if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
@@ -561,6 +576,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   std::vector<LadderMonitor> ladders_;  // One for each stream, in the configured order.
   std::map<TrackId, std::size_t> ladder_indices_;
   std::map<TrackId, std::vector<std::uint16_t>> input_programs_;
+  std::map<TrackId, Bytes> codec_headers_;
   std::optional<Term> term_;
   std::uint32_t ended_epoch_ = 0;
   // Published chunks up to this epoch may be unknown; see verify_log.

@@ -76,6 +76,9 @@ class Origin : public Node {
   // The choice of the leader, if that is another origin and has one. Otherwise, unless this origin
   // has a choice of its own, that of any other origin.
   [[nodiscard]] virtual std::vector<std::uint16_t> get_peer_programs(TrackId track_id) const = 0;
+  // Offers the other origins an opaque record of the codec headers that the track's keyframes lack.
+  virtual void set_codec_headers(TrackId track_id, Bytes record) = 0;
+  [[nodiscard]] virtual std::vector<Bytes> list_peer_codec_headers(TrackId track_id) const = 0;
   // The sealed chunk, if it is durable in this origin's log. Valid until the next non-const call.
   [[nodiscard]] virtual std::optional<ByteView> find_stored_chunk(
       TrackId track_id, SequenceNumber sequence) const = 0;
