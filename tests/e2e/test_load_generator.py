@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from namespaces import can_create_namespaces
+from open_bugs import OpenBugError
 from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 
 pytestmark = pytest.mark.real_time
@@ -41,6 +43,20 @@ def test_a_case_completes_with_every_byte_correct(tmp_path, arguments, keys):
     figures = json.loads(run_command(*command, "--work-directory", tmp_path).stdout)
     assert all(figures[key] > 0 for key in keys), figures
     assert figures.get("corrupt_count", 0) == 0
+
+
+@pytest.mark.skipif(
+    "FOGRELAY_TEST_FULL_SITE" not in os.environ,
+    reason="needs root and 24 idle cores; set FOGRELAY_TEST_FULL_SITE=1",
+)
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-on-half-its-cpu-time.md")
+def test_edge_with_half_its_cpu_time_delivers_40_percent(tmp_path):
+    (tmp_path / "bin").symlink_to(BUILD_DIRECTORY / "bin")
+    command = [sys.executable, REPOSITORY / "benchmarks/run_benchmarks.py"]
+    run_command(*command, "site_half_cpu_sender_only", "--build-directory", tmp_path, timeout_s=300)
+    report = json.loads((tmp_path / "bench.json").read_text())
+    if (delivered_fraction := report["site_half_cpu_delivered_fraction"]) < 0.4:
+        raise OpenBugError(f"delivered_fraction is {delivered_fraction}")
 
 
 def has_process(namespace):
