@@ -54,11 +54,29 @@ def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
         raise OpenBugError(broken_rules)
 
 
+def list_violations(tmp_path, scenario, *options):
+    path = tmp_path / "narrow-lines.toml"
+    path.write_text(scenario)
+    _, report = run_bench(tmp_path, path, "--mode", "sim", *options)
+    assert report["players"]["admitted"] == 100
+    return report["violation_details"] + report["liveness"]["violation_details"]
+
+
 def test_browsers_break_no_rule_on_skips(tmp_path):
     """Each fog node sends one stripe, so a full queue can drop all of its packets for 2 s."""
     fog_group = 'count = 200\nuplink_mbps = [3, 8]\nnat = "port-restricted"'
-    path = tmp_path / "narrow-lines.toml"
-    path.write_text(SCENARIO.replace("count = 40", fog_group).replace("= 160", "= 400"))
-    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1)
-    assert report["players"]["admitted"] == 100
-    assert [item for item in report["violation_details"] if item["promise"] == "skip"] == []
+    scenario = SCENARIO.replace("count = 40", fog_group).replace("= 160", "= 400")
+    violations = list_violations(tmp_path, scenario, "--bitrate-scale", 0.1)
+    assert [item for item in violations if item["promise"] == "skip"] == []
+
+
+def test_handshakes_with_fog_nodes_lower_no_browser(tmp_path):
+    """A stream of 1 Mbps, on lines of 0.25 to 1.6 Mbps that queue 100 ms."""
+    scenario = (
+        SCENARIO.replace("count = 40", "count = 200\nuplink_mbps = [0.75, 2]")
+        .replace("= 4000", "= 1000")
+        .replace("[2400, 1200, 500]", "[600, 300, 125]")
+        .replace("[1.5, 3.5]", "[0.25, 1.6]")
+    )
+    violations = list_violations(tmp_path, scenario)
+    assert [item for item in violations if item["promise"] == "admission"] == []

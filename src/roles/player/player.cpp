@@ -25,6 +25,9 @@ constexpr Duration pause_threshold = 700ms;
 constexpr Duration max_edge_backlog = 100ms;  // A longer one delays a train beyond its timeout.
 constexpr Duration fetch_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 250ms;
+// A WebRTC handshake delivers about 1.5 kB, which takes 0.1 s at this rate.
+constexpr Bitrate rate_per_handshake{125'000};
+constexpr std::uint64_t min_fog_batch_size = 4;  // A smaller one needs direct stripes for longer.
 constexpr std::size_t max_held_stripe_count = 1024;
 constexpr Duration min_accusation_interval = 200ms;
 constexpr Duration position_timeout = 5s;        // For confirm_position, from the first reply.
@@ -297,7 +300,7 @@ class PlayerImpl final : public Player {
                                       5 * edges_.get_current().get_rtt());
     if (link_.is_insufficient() ||
         (!must_avoid_sources_ &&
-         (!can_use_fog() || has_connected ||
+         (!can_use_fog() || has_connected || get_fog_batch_size(now) < data_stripe_count ||
           now - std::max(client_.get_discovery_start_time(), avoidance_time_) > timeout))) {
       client_.complete_discovery(now);
       catch_up_end_time_ = now + 2 * timeline_.get_stream().get_chunk_interval();
@@ -448,7 +451,21 @@ class PlayerImpl final : public Player {
     // The planner last saw planned_supply_, which is older if a source has been marked since.
     fog_.run_tick(
         now, client_.get_planner().is_complete() && planned_supply_.live == fog_.get_supply().live);
-    schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner());
+    schedulers_.run_search(now, lease_.get_bytes(), edges_.get_current(), client_.get_planner(),
+                           get_fog_batch_size(now));
+  }
+
+  // A browser's handshakes with 20 fog nodes would fill a narrow line's queue. Direct stripes
+  // replace the later batches, so a player that the edges refuse connects to all nodes at once.
+  [[nodiscard]] std::uint32_t get_fog_batch_size(TimePoint now) const {
+    const std::optional<Bitrate> rate = link_.get_rate();
+    if (!rate || !edges_.front().get_network().has_socket_per_peer() || is_starved_ ||
+        client_.get_planner().is_refused(now)) {
+      return data_stripe_count;
+    }
+    return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+        rate->bits_per_second / rate_per_handshake.bits_per_second, min_fog_batch_size,
+        data_stripe_count));
   }
 
   void start_track() {

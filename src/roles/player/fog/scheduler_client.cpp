@@ -106,7 +106,8 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
 }
 
 void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
-                                 const DirectPlanner& planner) {
+                                 const DirectPlanner& planner, std::uint32_t batch_size) {
+  const bool is_batched = batch_size < data_stripe_count;
   const bool is_starved = planner.is_starved();
   if (!std::exchange(was_starved_, is_starved) && is_starved) {
     draw_release(now);
@@ -121,6 +122,7 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
       return;
     }
   } else {
+    if (is_batched && fog_.get_supply().live != fog_.get_supply().expected) return;
     if (!can_search_ || !is_search_due(now, planner)) return;
     search_site_ids_.clear();
   }
@@ -130,6 +132,12 @@ void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connec
                             .is_site_confirmed = sites_.is_home_site_confirmed(),
                             .is_repeated = !was_satisfied_};
   fog_.fill_request(now, request);
+  if (is_batched && request_ && request_->received_grant_count > 0 && request.needed_count > 0) {
+    end_search(now, /*is_satisfied=*/true);
+    next_search_time_ = now;
+    return;
+  }
+  request.needed_count = std::min(request.needed_count, batch_size);
   const bool lacks_extras = request.extra_count < config_.cluster->settings.max_extra_stripes;
   // A complete player asks too, since its site may have changed or its pool may have room again.
   const bool should_ask = !request_ || request.needed_count > 0 || lacks_extras;

@@ -25,9 +25,10 @@ class SchedulerClient {
   void send_hello() { schedulers_.send_hello(); }
   // Returns false if the datagram is from none of the schedulers.
   [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
-  // A starved player searches more often, and may release its fog stripes.
+  // A starved player searches more often, and may release its fog stripes. A `batch_size` below
+  // data_stripe_count limits the number of sources that connect at once.
   void run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
-                  const DirectPlanner& planner);
+                  const DirectPlanner& planner, std::uint32_t batch_size);
   // nullopt until an edge and a scheduler have answered.
   std::optional<NatType> detect_nat_type(const Connection& home_edge);
   void send_report(TimePoint now, ReceiverReport report, std::uint32_t scheduler_mask);

@@ -1,5 +1,8 @@
 // Which waiting player an edge admits next.
+#include <gtest/gtest-spi.h>
+
 #include "ladder_cluster.h"
+#include "roles/fog/fog_node.h"
 
 namespace fogrelay::player {
 namespace {
@@ -328,6 +331,37 @@ TEST(RepeatedRestartTest, LeavesTheReserveOfSmallFullEdges) {
   cluster.run_for(5s);
   EXPECT_EQ(count_playing(), initial_count);
   for (const TestNode* player : players) EXPECT_EQ(player->skipped_count, 0);
+}
+
+// journal/bugs/restart-skips-on-small-full-edges.md. The restarts end at the first skip.
+TEST(RepeatedRestartTest, OpenBugRestartedPlayerSkipsNothingOnSmallFullEdges) {
+  SmallCluster cluster{{}, 2, 48, 16, true, {make_track(7, 500)}};
+  for (TestNode* fog_node : cluster.get_fog_nodes())
+    dynamic_cast<fog::FogNode&>(*fog_node->node).set_upload_cap({600'000});
+  cluster.run_for(5s);
+  std::vector<TestNode*> players;
+  while (players.size() < 40 || players.end()[-40]->played_count > 0)
+    players.push_back(&add_device(cluster, std::to_string(players.size())));
+  cluster.run_for(12s);
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < players.size(); ++index) {
+    if (players[index]->played_count > 0) indices.push_back(index);
+  }
+  ASSERT_GE(indices.size(), 60);
+  int skipped_count = 0;
+  for (int round = 0; round < 80 && skipped_count == 0; ++round) {
+    const auto group = std::span{indices}.first(5);
+    for (const std::size_t index : group) cluster.remove_player(*players[index]);
+    cluster.run_for(5s);
+    for (const std::size_t index : group) {
+      cluster.set_account(std::to_string(index));
+      players[index] = &cluster.add_player();
+    }
+    cluster.run_for(4s);
+    for (const std::size_t index : group) skipped_count += players[index]->skipped_count;
+    std::ranges::rotate(indices, indices.begin() + std::ssize(group));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
 }  // namespace
