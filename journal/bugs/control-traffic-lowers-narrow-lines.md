@@ -39,7 +39,7 @@ None is in use. Without fog nodes, the test's cluster still admits only about 75
 to spare, and rarer test bursts, 96. The traced cases of `no_second_edge_asked` are in the join: a browser's handshake with the
 second edge waits behind the first packet train. Keeping that channel open afterwards changed nothing.
 
-Without any of this, four sites of 1,000 players of `national-match-day.toml` admit all with a wait p99 of 1.3 s, and break
-`no_second_edge_asked` 10 times, `decodable_chunk_skipped` 7 times and `join_overtook_lowered_player` twice.
+**Since then.** [The late handshake](second-edge-handshake-behind-first-chunks.md), [closed connections](browser-closes-congested-fog-connection.md)
+and [simultaneous handshakes](fog-handshakes-congest-narrow-lines.md) are fixed. The polls and the test bursts remain.
 
-**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail.
+**Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail. Only 3 of 8 seeds still show the bug, so it tries up to 12.

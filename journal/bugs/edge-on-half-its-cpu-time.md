@@ -10,5 +10,6 @@ byte of a feed costs six times as much as a coalesced one, so the estimate settl
 
 **Fix.** None was tried.
 
-**Test.** None in the suite: the simulator charges every byte alike, and a real run depends on the machine's speed.
-`fogrelay-load half_cpu` measures it.
+**Test.** `test_edge_with_half_its_cpu_time_delivers_40_percent` runs the benchmark that showed it, and is expected to fail. It needs
+24 idle cores, so it is skipped without `FOGRELAY_TEST_FULL_SITE=1`. It has not yet run to its end: on one core of a loaded machine, its clients timed out while they joined.
+The simulator cannot show the bug, because it charges every byte alike.

@@ -11,4 +11,5 @@ stripes, and does not get the chunks of that time from its full edges before the
 **Attempt.** Splitting the direct stripes so that each edge kept room for repairs left 6 of 360. Untried: fog nodes that hold a
 leaver's slots for its account, and an edge that names no start until the player has sources.
 
-**Test.** None. A test that repeats restarts until one skips took over a minute in three of five runs.
+**Test.** `OpenBugRestartedPlayerSkipsNothingOnSmallFullEdges` is expected to fail. It restarts five players at a time on edges of 2 Mbit/s
+with a stream of 0.5 Mbit/s, until one skips. That happened in 7 of 56 rounds.

@@ -16,4 +16,4 @@ left 45 violations.
 
 **Cost.** A browser that would never have needed its second edge costs that edge one handshake, and an idle connection for 10 minutes.
 
-**Test.** `test_browsers_break_no_rule_on_skips`.
+**Test.** `test_browsers_break_no_rule_on_skips`, and `scenarios/random/random-9600762.toml`.

@@ -4,11 +4,23 @@ Status: open. Area: Delivery.
 
 **Found by** the simulator. [The report](../reports/failing-schedules.md) has the rate of each rule.
 
-**Cause.** Not traced. The five mild schedules that break `window_p99_over_3_s` fail alike at `35814f7`, so they do not
-depend on chance. In one earlier `direct_stripe_revoked` (10000491), the edge revoked 2.05 s after its capacity had
-returned, where 2 s are allowed. The run of `national-match-day.toml` with 16 sites breaks three rules, and is not traced either.
+**Cause.** Traces of the first violation explain a part of them:
 
-**Fix.** None was attempted.
+| Rule | Schedules | Cause |
+|---|---|---|
+| `window_p99_over_3_s` | 4 of 6 | [A killed predecessor's stream](predecessor-stream-congests-line.md) |
+| | 12000100; 12000374 | A line of 172 kbps; [a short outage](short-faults-on-full-ladder.md) |
+| `decodable_chunk_skipped` | 4 of 8 | The chunk was complete, but its [key was missing](fog-only-player-lacks-key-of-new-epoch.md) |
+| | 3 of 8 | A browser had [closed](browser-closes-congested-fog-connection.md) or replaced the connection |
+| | 12000673 | Corrupt stripes |
+| `join_unanswered` | 6 of 7 | Edges restart, and a waiting browser needs about ten round trips to notice and reconnect, at an RTT of 400 ms or with 30% loss |
+| `below_entitlement` | 5 of 7 | The link estimate stays too low for over 8 s after the line was slowed or congested |
+| `no_edge_asked`, `no_second_edge_asked` | 6 | [Late requests](late-requests-to-edges.md) |
+
+The revoked and stopped stripes and `player_not_playing` are not traced. In one earlier `direct_stripe_revoked` (10000491), the edge revoked
+2.05 s after its capacity had returned, where 2 s are allowed.
+
+**Fix.** Only those that the linked entries describe. None was attempted for the other rows.
 
 **Test.** The schedules `*-1200*.toml` in `scenarios/known-bugs/` are expected to fail, one for each rule.
 

@@ -47,11 +47,13 @@ RESTORATION_RULES = {"join_overtook_lowered_player", "rendition_not_restored", "
 def test_control_traffic_keeps_no_viewer_below_its_entitlement(tmp_path):
     path = tmp_path / "narrow-lines.toml"
     path.write_text(SCENARIO)
-    _, report = run_bench(tmp_path, path, "--mode", "sim", "--bitrate-scale", 0.1)
-    assert report["players"]["admitted"] == 100
-    details = report["violation_details"] + report["liveness"]["violation_details"]
-    if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
-        raise OpenBugError(broken_rules)
+    for seed in range(1, 13):  # About a third of the seeds break a rule.
+        options = ["--mode", "sim", "--bitrate-scale", 0.1, "--seed", seed]
+        _, report = run_bench(tmp_path, path, *options)
+        assert seed > 1 or report["players"]["admitted"] == 100
+        details = report["violation_details"] + report["liveness"]["violation_details"]
+        if broken_rules := RESTORATION_RULES & {detail["rule"] for detail in details}:
+            raise OpenBugError(broken_rules)
 
 
 def list_violations(tmp_path, scenario, *options):

@@ -463,9 +463,9 @@ class PlayerImpl final : public Player {
         client_.get_planner().is_refused(now)) {
       return data_stripe_count;
     }
-    return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
-        rate->bits_per_second / rate_per_handshake.bits_per_second, min_fog_batch_size,
-        data_stripe_count));
+    return static_cast<std::uint32_t>(
+        std::clamp<std::uint64_t>(rate->bits_per_second / rate_per_handshake.bits_per_second,
+                                  min_fog_batch_size, data_stripe_count));
   }
 
   void start_track() {
