@@ -47,7 +47,7 @@ In the valid runs, nearly every skip, and the first example of nearly every brok
 for up to 75 ms, and the first packet train for 1.5 s. The player's thresholds for queues, 40 to 50 ms, are below one packet.
 A traced player fell behind during its join, asked two edges for whole chunks, overflowed its queue, and moved lower than its
 line requires. The checker reports that as `join_overtook_lowered_player`. A handshake that the full queue delays is the likely cause of
-`no_second_edge_asked`. Nothing was changed for these viewers.
+`no_second_edge_asked`. [Later fixes](bugs/control-traffic-lowers-narrow-lines.md) removed most of these violations.
 
 ## Machines
 

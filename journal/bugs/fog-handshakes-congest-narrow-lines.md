@@ -15,8 +15,10 @@ stripes replace the rest meanwhile. If edges refuse them, it connects to all nod
 |---|---|---|---|---|---|
 | 100 on 0.25 to 1.6 Mbps, with batches of at least two | 3 | 401 to 166 | 31 to 0 | 28 to 0 | 1 to 0 |
 | 80 on 150 to 350 kbps, with a queue of 1 s | 8 | 7,366 to 6,311 | 108 to 54 | 50 to 3 | 11 to 2 |
+| 80 on 1.5 to 1.9 Mbps, at the full bitrate | 4 | 66 to 2 | 0 | 0 | 0 |
 
-The second row [has further causes](control-traffic-lowers-narrow-lines.md).
+The second row [has further causes](control-traffic-lowers-narrow-lines.md). In another run, the handshakes still lowered a viewer on 1.53 Mbps, which barely
+carries its rendition. It skipped 33 chunks after the next raise.
 
 **Cost.** A browser below 2.5 Mbps takes direct stripes for some seconds. The nearly saturated edges of the second row admitted 784
 of 800 viewers instead of 792.

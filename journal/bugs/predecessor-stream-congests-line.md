@@ -11,4 +11,4 @@ the simulator is too harsh: a real host resets the connection of a killed proces
 **Fix.** None was attempted. The promises forbid a server to stop sending within 5 s of a player's silence, and the successor asks
 other servers than its predecessor did.
 
-**Test.** `scenarios/known-bugs/random-12000092.toml` is expected to fail.
+**Test.** `scenarios/known-bugs/random-12000652.toml` is expected to fail.
