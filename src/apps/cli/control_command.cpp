@@ -192,17 +192,6 @@ int run_control(const ControlOptions& options, admin::ControlAction action) {
   return exit_code;
 }
 
-// Omits the origins of earlier releases, which refuse end-match.
-std::vector<admin::AdminEndpoint> list_responsive_origins(
-    const std::vector<admin::ServerReply>& statuses) {
-  std::vector<admin::AdminEndpoint> origins;
-  for (const admin::ServerReply& reply : statuses) {
-    if (reply.endpoint.name.role == Role::origin && reply.status && reply.status->recent_controls)
-      origins.push_back(reply.endpoint);
-  }
-  return origins;
-}
-
 int run_match_control(const ControlOptions& options, admin::ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
@@ -214,7 +203,7 @@ int run_match_control(const ControlOptions& options, admin::ControlAction action
            {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
            statuses)) {
     exit_code |= request.action == end_match
-                     ? send_request(config, request, list_responsive_origins(statuses))
+                     ? send_request(config, request, admin::list_origins_for_end_match(statuses))
                      : send_request(config, request);
     needs_fleet_check |= request.action == idle_fleet || request.action == start_match;
     if (request.action == switch_encoder) {

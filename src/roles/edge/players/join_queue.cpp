@@ -100,7 +100,7 @@ const JoinQueue::WaitingQueue::value_type* JoinQueue::find_first_admissible(
     // A freeze stops the players that rejoin, and not the restarts behind them.
     if (entry->first.priority == JoinPriority::rejoin &&
         context_.ledger.get_budget(Demand::join).reason == BudgetReason::frozen) {
-      entry = queue.lower_bound({.priority = JoinPriority::restart});
+      entry = queue.lower_bound({.priority = JoinPriority::restart, .start_time = infinite_past});
       if (entry == queue.end()) continue;
     }
     const auto& [position, peer] = *entry;

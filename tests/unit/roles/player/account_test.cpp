@@ -97,6 +97,31 @@ TEST(AccountTest, RestartPassesFrozenJoinsAtOneOfManySitesOnlyWithinTheGracePeri
   }
 }
 
+TEST(AccountTest, RestartFromBeforeTheEdgePassesARejoinWhileJoinsAreFrozen) {
+  origin::TrackConfig second_track = SmallCluster::default_track;
+  second_track.id = TrackId{8};
+  second_track.stream_name = "second";
+  SmallCluster cluster{{}, 40, 0, 1, true, {SmallCluster::default_track, second_track}};
+  const auto freeze_joins = [](edge::Edge& edge) { edge.set_joins_frozen(true); };
+  TestNode& returning = cluster.add_viewer("second");
+  TestNode& leaving = add_player(cluster, "restarting");
+  cluster.run_for(3s);
+  for_each_edge(cluster, freeze_joins);
+  returning.is_frozen = true;
+  cluster.run_for(25s);
+  returning.is_frozen = false;
+  cluster.run_for(4s);
+  const TestNode& restarted = cluster.add_viewer("second", "restarting");
+  cluster.run_for(200ms);
+  cluster.restart_edges();
+  for_each_edge(cluster, freeze_joins);
+  cluster.run_for(4s);
+  cluster.remove_player(leaving);
+  cluster.run_for(8s);
+  EXPECT_TRUE(is_playing(cluster, restarted));
+  EXPECT_FALSE(is_playing(cluster, returning));
+}
+
 TEST(AccountTest, RestartPrecedesAPlayerThatWaitsToRejoin) {
   SmallCluster cluster{{.grace_period = 5s}, 10, 0};  // Room for two.
   TestNode& returning = add_player(cluster, "returning");
