@@ -40,6 +40,7 @@ to spare, and rarer test bursts, 96. The traced cases of `no_second_edge_asked` 
 second edge waits behind the first packet train. Keeping that channel open afterwards changed nothing.
 
 **Since then.** [The late handshake](second-edge-handshake-behind-first-chunks.md), [closed connections](browser-closes-congested-fog-connection.md)
-and [simultaneous handshakes](fog-handshakes-congest-narrow-lines.md) are fixed. The polls and the test bursts remain.
+and [simultaneous handshakes](fog-handshakes-congest-narrow-lines.md) are fixed. The polls and the test bursts remain. The run on 16 sites now breaks
+`join_overtook_lowered_player` twice, and no other rule. It had 181 violations, and its skips fell from 9,313 to 7,176.
 
 **Test.** `test_control_traffic_keeps_no_viewer_below_its_entitlement` is expected to fail. Only 3 of 8 seeds still show the bug, so it tries up to 12.

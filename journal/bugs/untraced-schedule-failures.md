@@ -20,7 +20,9 @@ Status: open. Area: Delivery.
 The revoked and stopped stripes and `player_not_playing` are not traced. In one earlier `direct_stripe_revoked` (10000491), the edge revoked
 2.05 s after its capacity had returned, where 2 s are allowed.
 
-**Fix.** Only those that the linked entries describe. None was attempted for the other rows.
+**Fix.** Only those that the linked entries describe. None was attempted for the other rows. Of 400 schedules from seed 13,000,000,
+13 failed before those fixes and 11 after, which is within the noise. Three of them break further rules, and their causes are not established: `skip_before_deadline`
+(13000221), `delivered_chunk_skipped` (13000223) and `join_took_withdrawn_room` (13000001).
 
 **Test.** The schedules `*-1200*.toml` in `scenarios/known-bugs/` are expected to fail, one for each rule.
 
