@@ -180,13 +180,14 @@ model testers and a code review made at that commit.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
 - [failover-loses-input](bugs/failover-loses-input.md): The input that arrived during a failover was lost, although the standbys had received it.
+- [fetch-copies-removed-track](bugs/fetch-copies-removed-track.md): `fetch` copied the old video of a removed track 0 by default.
 - [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published. *Open.*
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
 - [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
-- [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover loses input if the standby receives it over 1 s before the leader. *Open.*
+- [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
@@ -199,6 +200,7 @@ model testers and a code review made at that commit.
 - [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
 - [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
+- [rollback-wins-reserved-epoch](bugs/rollback-wins-reserved-epoch.md): After a rollback within 7 s of an election, two leaders could use one epoch.
 - [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
 - [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
 - [stale-edge-abandons-played-chunks](bugs/stale-edge-abandons-played-chunks.md): After the origins restarted, a stale edge made them abandon 20 s of played chunks.
@@ -209,13 +211,15 @@ model testers and a code review made at that commit.
 
 ### Delivery
 
+- [announced-key-hides-missed-break](bugs/announced-key-hides-missed-break.md): A paused viewer logged a short break as skips if the next match started with a new epoch.
 - [break-logged-as-skips](bugs/break-logged-as-skips.md): A player that missed `end-match` logged the chunks of the break as skips.
 - [break-resets-capacity-estimates](bugs/break-resets-capacity-estimates.md): A break made edges and fog nodes forget their measured capacity.
 - [break-without-chunks-omits-skips](bugs/break-without-chunks-omits-skips.md): A player that is offline for a whole break without input logs none of the chunks that it missed.
+- [browser-closes-congested-fog-connection](bugs/browser-closes-congested-fog-connection.md): A browser on a congested line closed the connections of working fog nodes, and skipped chunks that they had completed.
 - [burst-after-stall-counts-as-rate](bugs/burst-after-stall-counts-as-rate.md): The burst after an encoder stall counted as 70 times the stream's rate.
 - [bursts-and-slow-lines-stop-all-joins](bugs/bursts-and-slow-lines-stop-all-joins.md): Slow lines and a burst at any edge stopped the joins at all edges.
 - [chunks-named-after-player-left-track](bugs/chunks-named-after-player-left-track.md): A player gave only a gap notice for chunks that edges named after it had left their track.
-- [closed-connection-loses-stripes](bugs/closed-connection-loses-stripes.md): A player can skip a chunk whose last stripes arrive on a connection that it has closed. *Open.*
+- [closed-connection-loses-stripes](bugs/closed-connection-loses-stripes.md): A player can skip a chunk whose last stripes arrive on a connection that it has closed.
 - [control-traffic-lowers-narrow-lines](bugs/control-traffic-lowers-narrow-lines.md): A player's own control traffic keeps it on a lower rendition on lines below 400 kbps. *Open.*
 - [cut-within-reserve-causes-skips](bugs/cut-within-reserve-causes-skips.md): A cut of 5% can cause skips although the reserve covers it. *Open.*
 - [dead-edge-and-one-skip-stop-joins](bugs/dead-edge-and-one-skip-stop-joins.md): An edge's death stopped all joins for 12 s if a few viewers skipped.
@@ -226,17 +230,22 @@ model testers and a code review made at that commit.
 - [drain-never-ends-in-break](bugs/drain-never-ends-in-break.md): While the encoder was off, a drain never ended, and every fog node held two feeds.
 - [droppers-never-demoted-at-low-bitrates](bugs/droppers-never-demoted-at-low-bitrates.md): Fog nodes that dropped 3% were never demoted below 2.6 Mbit/s.
 - [duplicate-repairs-congest-narrow-lines](bugs/duplicate-repairs-congest-narrow-lines.md): A viewer who falls behind on a narrow line can keep skipping, because two edges send each late chunk. *Open.*
+- [earlier-decline-admits-old-keyframe](bugs/earlier-decline-admits-old-keyframe.md): A player switched to a keyframe that was too old to request, because it had declined another offer long before.
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
-- [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are down or warming up, a player logs only a `gap` for its missed chunks. *Open.*
+- [edge-restart-shuffles-queue](bugs/edge-restart-shuffles-queue.md): A restart of the edges shuffled the waiting viewers.
+- [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
+- [fog-handshakes-congest-narrow-lines](bugs/fog-handshakes-congest-narrow-lines.md): A browser's handshakes with 20 fog nodes congested a narrow line, so it skipped and was lowered.
 - [fog-node-exceeds-cap-in-kernel-queue](bugs/fog-node-exceeds-cap-in-kernel-queue.md): The pacer counted datagrams as sent while they waited in the kernel's queue.
 - [fog-only-player-lacks-key-of-new-epoch](bugs/fog-only-player-lacks-key-of-new-epoch.md): A player that reaches no edge after an origin's restart skips the chunks that fog nodes deliver. *Open.*
 - [fog-only-players-not-counted](bugs/fog-only-players-not-counted.md): A player that reached only fog nodes for 19 s lost its share of the reserve.
 - [fog-restart-in-break-admits-joins](bugs/fog-restart-in-break-admits-joins.md): Fog nodes that restarted in a break gave their viewers' slots to new viewers.
 - [fog-stripes-hide-edge-mtu-black-holes](bugs/fog-stripes-hide-edge-mtu-black-holes.md): A player with some fog stripes skipped every chunk if two of its edges lost their large UDP packets.
-- [isolated-edges-let-players-see-the-break](bugs/isolated-edges-let-players-see-the-break.md): If `end-match` arrives while all edges are cut off, players play about 2 s of the break. *Open.*
+- [frozen-rejoin-hides-earlier-restart](bugs/frozen-rejoin-hides-earlier-restart.md): During a freeze, a restarted edge overlooked a restarted player behind a returning one.
+- [full-queue-counts-as-longer-path](bugs/full-queue-counts-as-longer-path.md): A fog node stops yielding once a TCP upload has filled a deep queue.
+- [isolated-edges-let-players-see-the-break](bugs/isolated-edges-let-players-see-the-break.md): If `end-match` arrives while all edges are cut off, players play about 2 s of the break.
 - [lagging-rendition-never-selected](bugs/lagging-rendition-never-selected.md): No viewer could switch to a rendition that arrived 0.7 to 1 s after its own, although that counts as aligned.
 - [last-chunks-of-match-unlogged](bugs/last-chunks-of-match-unlogged.md): A player that returned soon after `end-match`, or to a restarted edge, omitted skips.
 - [late-direct-stripes-stop-feeds](bugs/late-direct-stripes-stop-feeds.md): An edge whose direct stripes are late stops its feeds, and nearly all viewers skip.
@@ -245,12 +254,15 @@ model testers and a code review made at that commit.
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
+- [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`. *Open.*
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
+- [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
 - [player-stays-with-edge-behind-mtu-black-hole](bugs/player-stays-with-edge-behind-mtu-black-hole.md): Players stayed with an edge whose large packets were lost, and skipped although another edge was idle.
 - [players-leave-working-fog-nodes](bugs/players-leave-working-fog-nodes.md): If UDP was blocked only to the edges, players left their working fog nodes and starved.
+- [predecessor-stream-congests-line](bugs/predecessor-stream-congests-line.md): A player on a narrow line skips while servers still send to its killed predecessor. *Open.*
 - [rate-declared-in-break-ignored](bugs/rate-declared-in-break-ignored.md): A rate that was declared while the encoder was off was ignored, and the kickoff starved half the audience.
 - [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
@@ -276,6 +288,7 @@ model testers and a code review made at that commit.
 - [returning-device-duplicates-admission](bugs/returning-device-duplicates-admission.md): A device that returned after another had taken over its admission played on beside it.
 - [returning-viewer-blocks-all-joins](bugs/returning-viewer-blocks-all-joins.md): A returning viewer of a track without input blocked every join, and stayed on that track.
 - [returning-viewer-blocks-restarts](bugs/returning-viewer-blocks-restarts.md): While joins were frozen, one returning viewer blocked every restart.
+- [second-edge-handshake-behind-first-chunks](bugs/second-edge-handshake-behind-first-chunks.md): A browser on a narrow line skipped its first chunks before it could ask a second edge.
 - [short-faults-on-full-ladder](bugs/short-faults-on-full-ladder.md): Short faults make the viewers of a full ladder skip. *Open.*
 - [silent-fog-node-never-demoted](bugs/silent-fog-node-never-demoted.md): A fog node that answered but lost its stripes was never demoted.
 - [simultaneous-path-probes-delay-tcp](bugs/simultaneous-path-probes-delay-tcp.md): Players that lose large UDP packets at the same moment skip before they change to TCP.
@@ -285,7 +298,8 @@ model testers and a code review made at that commit.
 - [small-edges-admit-nobody](bugs/small-edges-admit-nobody.md): Edges that carry a stream only together admit nobody. *Open.*
 - [small-stripes-keep-unusable-fog-nodes](bugs/small-stripes-keep-unusable-fog-nodes.md): A player behind a small path MTU keeps skipping on TCP, because it still relies on its fog nodes.
 - [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
-- [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes. *Open.*
+- [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
+- [too-few-stripes-to-locate-errors](bugs/too-few-stripes-to-locate-errors.md): Without an audit, a player can skip a chunk that has exactly 20 intact stripes among corrupt ones. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
 - [untraced-schedule-failures](bugs/untraced-schedule-failures.md): Some random schedules break rules of admission and timeliness for unknown causes. *Open.*
 - [viewers-stay-on-rendition-without-video](bugs/viewers-stay-on-rendition-without-video.md): Viewers never left a rendition that had lost its video while its audio or tables continued.
@@ -307,10 +321,13 @@ model testers and a code review made at that commit.
 - [expired-tokens-block-shared-address](bugs/expired-tokens-block-shared-address.md): Players with expired tokens kept valid viewers of their address out.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
+- [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
 - [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
+- [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match. *Open.*
+- [named-viewer-plays-renamed-track](bugs/named-viewer-plays-renamed-track.md): A viewer who had selected a stream by name played the stream that took its track.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
-- [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips. *Open.*
+- [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips.
 - [overflow-url-outlasts-revocation](bugs/overflow-url-outlasts-revocation.md): An overflow URL served a revoked account for up to 4 hours.
 - [overflow-url-serves-next-match](bugs/overflow-url-serves-next-match.md): An overflow URL of one match played the next from the CDN.
 - [packager-serves-unsigned-paths](bugs/packager-serves-unsigned-paths.md): The packager served paths without a signature by default.
@@ -319,8 +336,11 @@ model testers and a code review made at that commit.
 - [queued-viewer-denied-with-token-for-other-streams](bugs/queued-viewer-denied-with-token-for-other-streams.md): A queued viewer whose new token no longer listed the stream was denied after a rolling restart.
 - [released-edge-lease-ends-running-match](bugs/released-edge-lease-ends-running-match.md): Upgrading a released edge ended the running match for its viewers with expired tokens.
 - [removed-login-key-joins-next-match](bugs/removed-login-key-joins-next-match.md): A token whose login key was removed joined the next match.
+- [rename-with-new-track-ids-strands-viewers](bugs/rename-with-new-track-ids-strands-viewers.md): A rename that changed the track ids stopped the viewers for good.
+- [rename-withholds-overflow-url](bugs/rename-withholds-overflow-url.md): After a rename, edges no longer offered a third-party overflow URL.
 - [repeated-start-match-stops-viewers](bugs/repeated-start-match-stops-viewers.md): A repeated start-match stopped viewers in the middle of the match.
 - [returning-origin-reuses-content-keys](bugs/returning-origin-reuses-content-keys.md): A lone origin that moves back to its old disk later reuses the content keys of its replacement.
+- [returning-viewer-denied-on-reused-track](bugs/returning-viewer-denied-on-reused-track.md): A returning viewer with an unrestricted token was denied for good.
 - [returning-viewer-ignores-queue-lease](bugs/returning-viewer-ignores-queue-lease.md): A returning viewer with an expired token was denied if the keys were rotated while it was queued.
 - [rollback-ends-match-for-early-viewers](bugs/rollback-ends-match-for-early-viewers.md): A rollback ended the match for viewers who had joined in its first second.
 - [rollback-resets-match-serials](bugs/rollback-resets-match-serials.md): A rollback reset the match serials, so an expired token watched a later match.
@@ -370,12 +390,14 @@ model testers and a code review made at that commit.
 - [large-controls-file-blocks-rollback](bugs/large-controls-file-blocks-rollback.md): A large `controls.json` of 0.2.0 blocked a later rollback to bb1ba53.
 - [limit-of-accounts-cannot-be-revoked](bugs/limit-of-accounts-cannot-be-revoked.md): `revoke-accounts` refused the documented 10,000 accounts if they were UUIDs.
 - [moved-origin-changes-track-ids](bugs/moved-origin-changes-track-ids.md): Moving or rolling back a lone origin gave a control to another track.
+- [new-admin-ip-stops-services](bugs/new-admin-ip-stops-services.md): `deploy` stopped all services of a machine whose `admin_ip` had changed.
 - [new-cluster-file-discards-renewed-token](bugs/new-cluster-file-discards-renewed-token.md): A new `cluster.toml` made a fog node discard its renewed token.
 - [no-start-without-ipv6](bugs/no-start-without-ipv6.md): On a kernel without IPv6, a site with a host name ended each fog node and player at its start.
 - [nodes-counted-twice-after-new-site](bugs/nodes-counted-twice-after-new-site.md): Fog nodes that were off while a site was added counted twice in `status`.
 - [old-operator-file-gives-partial-totals](bugs/old-operator-file-gives-partial-totals.md): `status` and `fleet export` silently omitted a site that the operator file lacked.
 - [one-stopped-stream-raises-no-alert](bugs/one-stopped-stream-raises-no-alert.md): No alert fired if one of several streams stopped.
 - [operator-figures-mislead](bugs/operator-figures-mislead.md): The operations page, `status` and the bench summary had misleading figures.
+- [origin-misses-start-match-of-released-edges](bugs/origin-misses-start-match-of-released-edges.md): Edges that were upgraded from bb1ba53 ended the running match.
 - [overflow-url-in-public-cluster-file](bugs/overflow-url-in-public-cluster-file.md): `configure` put `overflow_url` into the public `cluster.toml`.
 - [overwritten-prefix-database-kills-scheduler](bugs/overwritten-prefix-database-kills-scheduler.md): Overwriting an `.mmdb` prefix file during a reload killed the scheduler.
 - [own-host-name-unreachable](bugs/own-host-name-unreachable.md): A server could not reach another on its own machine by the machine's name.
@@ -390,6 +412,7 @@ model testers and a code review made at that commit.
 - [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
 - [rollback-cannot-read-controls](bugs/rollback-cannot-read-controls.md): After a rollback, no server started once `controls.json` exceeded 1 MiB.
 - [rotation-fails-while-machine-is-off](bugs/rotation-fails-while-machine-is-off.md): With one machine off, keys could not be rotated, and nothing could be deployed.
+- [rotation-omits-unlisted-site](bugs/rotation-omits-unlisted-site.md): `rotate` succeeded although a site that the operator file lacked kept the old keys.
 - [second-upgrade-ends-match-on-cdn](bugs/second-upgrade-ends-match-on-cdn.md): After a second upgrade from bb1ba53, the origin's stored `end-match` ended a running match on the CDN.
 - [second-upgrade-restores-old-controls](bugs/second-upgrade-restores-old-controls.md): A second upgrade after a rollback ended the running match, and undid revocations.
 - [short-overlap-locks-out-idle-nodes](bugs/short-overlap-locks-out-idle-nodes.md): `rotate --retire-fog-tokens` with a short overlap locked out running nodes that idled.
@@ -417,11 +440,13 @@ model testers and a code review made at that commit.
 - [drained-scheduler-still-gets-credit](bugs/drained-scheduler-still-gets-credit.md): `drain` returned while players still requested credit at that site.
 - [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
 - [last-report-goes-to-next-match](bugs/last-report-goes-to-next-match.md): A report that arrives after `start-match` counts for the new match. *Open.*
+- [last-request-of-match-counts-twice](bugs/last-request-of-match-counts-twice.md): The last credit request of a match counted twice if the scheduler restarted in the break.
 - [last-session-record-lacks-stripes](bugs/last-session-record-lacks-stripes.md): `sessions` showed "0/0" stripes if a viewer left at the start of a minute.
 - [last-skips-lost-during-transport-change](bugs/last-skips-lost-during-transport-change.md): `sessions` lacked the last skips of a player that exited during a change of transport.
 - [lost-request-after-restart-loses-credit](bugs/lost-request-after-restart-loses-credit.md): One lost packet after a scheduler's restart lost a player's credit of the whole downtime.
 - [lost-update-loses-counts](bugs/lost-update-loses-counts.md): A player's counts of played and skipped chunks were lost with an update that the network dropped.
 - [new-scheduler-drops-first-request](bugs/new-scheduler-drops-first-request.md): The scheduler of a new site dropped a player's first request for credit.
+- [policer-reported-as-shortage](bugs/policer-reported-as-shortage.md): A viewer behind a policer is occasionally reported as lowered for lack of capacity. *Open.*
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
 - [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
 - [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions. *Open.*
@@ -448,7 +473,6 @@ model testers and a code review made at that commit.
 - [distant-viewer-fails-tcp-test](bugs/distant-viewer-fails-tcp-test.md): A distant viewer with throttled UDP leaves TCP although it plays there, and skips for minutes.
 - [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
-- [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): A player that exits behind a TCP queue of several seconds logs only a gap for its last overdue chunks. *Open.*
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
 - [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
@@ -456,10 +480,12 @@ model testers and a code review made at that commit.
 - [hls-language-changes-at-takeover](bugs/hls-language-changes-at-takeover.md): After a takeover, the HLS playlist of one language had another language.
 - [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *Open.*
 - [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
+- [keyframe-start-repeats-after-skip](bugs/keyframe-start-repeats-after-skip.md): After a skip, MPEG-TS output had the first bytes of a keyframe twice if it started inside a PES packet.
 - [ladder-drops-backup-audio](bugs/ladder-drops-backup-audio.md): In a ladder, the backup's audio did not start before its first keyframe.
 - [ladder-swaps-audio-tracks](bugs/ladder-swaps-audio-tracks.md): In a ladder, two audio streams of one language were exchanged at the first switch.
 - [late-player-declines-restoration](bugs/late-player-declines-restoration.md): A player that was over 1.7 s late never returned to its entitlement.
 - [late-requests-to-edges](bugs/late-requests-to-edges.md): Under severe faults, a player still skips some chunks for which it had not asked two edges in time. *Open.*
+- [late-skip-report-disturbs-output](bugs/late-skip-report-disturbs-output.md): A skip that was reported after later chunks had played repeated audio in a ladder, and cost the browser its frames up to a keyframe.
 - [library-omits-video-silently](bugs/library-omits-video-silently.md): When a rendition stopped, the library omitted video without a callback.
 - [library-starts-threads](bugs/library-starts-threads.md): The library started threads, which crashed an application that unloaded it.
 - [link-estimator-lacks-evidence](bugs/link-estimator-lacks-evidence.md): A viewer on a narrow line can still be lowered by its own catch-up, or find its rendition too slowly. *Open.*
@@ -470,16 +496,19 @@ model testers and a code review made at that commit.
 - [multichannel-opus-becomes-noise](bugs/multichannel-opus-becomes-noise.md): Opus with more than two channels was converted to noise.
 - [ninth-language-without-aac](bugs/ninth-language-without-aac.md): `add_aac_audio` omitted the ninth language.
 - [nonblocking-pipe-ends-player](bugs/nonblocking-pipe-ends-player.md): The player exited when its standard output was a full non-blocking pipe.
+- [open-gop-start-corrupts-pcm](bugs/open-gop-start-corrupts-pcm.md): PCM macroblocks in CAVLC were corrupted where a browser started in an open GOP.
 - [origin-pause-replaces-primary](bugs/origin-pause-replaces-primary.md): A pause of the origin replaced a healthy primary encoder.
 - [origin-restart-logs-break-as-skips](bugs/origin-restart-logs-break-as-skips.md): After an origin's restart in a break, a player that had missed `end-match` logged chunks of the break as skips.
 - [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` was low by 10 ms or more.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
 - [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap. *Open.*
-- [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raises the packing alarm. *Open.*
+- [policed-viewer-keeps-skipping](bugs/policed-viewer-keeps-skipping.md): A viewer whose line became policed could stay on its rendition, and skip most chunks for over 30 s.
+- [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raised the packing alarm.
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
+- [reference-filter-replaces-first-frame](bugs/reference-filter-replaces-first-frame.md): The reference filter could replace its first frame, and its fuzz property had been narrowed to allow that.
 - [relisted-program-stops-stream](bugs/relisted-program-stops-stream.md): An earlier choice that the PAT listed again without streams stopped the playing program.
 - [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
 - [rendition-returns-to-failing-encoder](bugs/rendition-returns-to-failing-encoder.md): A rendition returned to a failing encoder after every takeover.
@@ -491,7 +520,7 @@ model testers and a code review made at that commit.
 - [rtmp-open-gop-never-plays](bugs/rtmp-open-gop-never-plays.md): H.264 over RTMP that had no IDR picture never played.
 - [second-admission-omits-first-keyframe](bugs/second-admission-omits-first-keyframe.md): A queued player that a second edge admitted later omitted its first keyframe interval without a log entry.
 - [sequence-numbers-rounded-in-json](bugs/sequence-numbers-rounded-in-json.md): JavaScript and jq rounded the sequence numbers of events and manifests.
-- [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): A session can end although faults kept its player out of contact for less than the grace period. *Open.*
+- [single-fog-node-causes-false-gaps](bugs/single-fog-node-causes-false-gaps.md): A player with one fog node logged gaps during a drain, although it played every chunk.
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
 - [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch could omit 0.3 s of a further language.
@@ -502,7 +531,7 @@ model testers and a code review made at that commit.
 - [unaligned-204-byte-packets-lost](bugs/unaligned-204-byte-packets-lost.md): Unaligned datagrams of 204-byte packets were discarded as RTP or RTCP.
 - [unaligned-pes-gives-wrong-pictures](bugs/unaligned-pes-gives-wrong-pictures.md): Video frames that did not start PES packets gave wrong pictures at a rendition switch.
 - [viewers-skip-on-sufficient-lines](bugs/viewers-skip-on-sufficient-lines.md): A viewer with a very short queue, or with mildly throttled UDP, skips although its line carries the stream. *Open.*
-- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): Some unusual streams give wrong frames at a switch or a skip. *Open.*
+- [wrong-frames-in-unusual-streams](bugs/wrong-frames-in-unusual-streams.md): A whole frame can be omitted before a loss, and unaligned audio can start inside a frame. *Open.*
 
 ### Page and packager
 
@@ -513,34 +542,44 @@ model testers and a code review made at that commit.
 - [caption-outlasts-its-data](bugs/caption-outlasts-its-data.md): The last caption stayed on screen indefinitely when the caption data stopped.
 - [caption-outlasts-its-match](bugs/caption-outlasts-its-match.md): The last caption of a match stayed on screen in the next one.
 - [captions-mixed-with-other-services](bugs/captions-mixed-with-other-services.md): Captions contained the characters of other CEA-608 services.
+- [cue-copies-become-new-cues](bugs/cue-copies-become-new-cues.md): Copies of an SCTE-35 cue or an ID3 tag counted as new ones.
 - [ended-page-never-reloads-addresses](bugs/ended-page-never-reloads-addresses.md): A page between two matches never reloaded cluster.json.
 - [firefox-hls-delay-test-fails-under-load](bugs/firefox-hls-delay-test-fails-under-load.md): With a slow encoder, the HLS page showed a delay that was up to 1 s too high.
 - [firefox-never-retries-hls-download](bugs/firefox-never-retries-hls-download.md): In Firefox, one failed download of hls.js stopped the overflow permanently.
 - [firefox-websocket-keeps-bandwidth](bugs/firefox-websocket-keeps-bandwidth.md): Firefox over a WebSocket kept its bandwidth for 18 s after a navigation.
+- [firefox-websocket-precedes-its-relay](bugs/firefox-websocket-precedes-its-relay.md): Firefox on a busy machine opened its first WebSocket before the relay ran, and then could not leave at a navigation.
 - [hls-part-exceeds-target](bugs/hls-part-exceeds-target.md): An HLS part was longer than the part target if frames were missing after it.
 - [hung-packager-stops-clients](bugs/hung-packager-stops-clients.md): A packager that hung delayed the requests that reached it by 13 s.
 - [id3-tag-loses-repeated-timestamp](bugs/id3-tag-loses-repeated-timestamp.md): An ID3 tag with the timestamp of its predecessor got the time of the next video frame.
 - [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifted, had lost frames or was converted differed between two packagers under one name.
 - [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
 - [lagging-packager-ends-early](bugs/lagging-packager-ends-early.md): A packager that lagged at `end-match` ended its playlists early.
+- [lagging-packager-ends-early-after-failover](bugs/lagging-packager-ends-early-after-failover.md): A packager that lags across both an origin failover and `end-match` ends its playlists early. *Open.*
 - [live-button-seeks-outside-the-buffer](bugs/live-button-seeks-outside-the-buffer.md): The live button could seek to a position without media.
+- [long-break-loses-its-id](bugs/long-break-loses-its-id.md): The `SCTE35-IN` of a break that outlasted its planned duration got another `ID`.
 - [looped-file-loses-its-only-tag](bugs/looped-file-loses-its-only-tag.md): A looped file with a single ID3 tag gave that cue only in the first loop.
+- [native-captions-ignore-backspace](bugs/native-captions-ignore-backspace.md): The page of `fogrelay play` ignored backspaces in captions, and omitted some characters.
+- [native-overflow-ignores-ceiling](bugs/native-overflow-ignores-ceiling.md): The page of `fogrelay play` ignored `--max-bitrate-kbps` in the overflow.
 - [native-page-overflow-lacks-menus](bugs/native-page-overflow-lacks-menus.md): The page of `fogrelay play` had no captions in the overflow.
 - [native-page-overflow-never-restarts](bugs/native-page-overflow-never-restarts.md): The page of `fogrelay play` never restarted a stopped overflow.
 - [open-gop-ends-replay](bugs/open-gop-ends-replay.md): With open GOPs, a replay in Chromium returned to the live position.
+- [open-gop-overflow-has-no-picture](bugs/open-gop-overflow-has-no-picture.md): With open GOPs, the overflow showed no picture in Chromium.
 - [open-gop-seek-discards-replay](bugs/open-gop-seek-discards-replay.md): With open GOPs, the Live button in Chromium discarded the last 60 s.
 - [overflow-captions-garbled-at-switch](bugs/overflow-captions-garbled-at-switch.md): The overflow's captions had repeated characters at a rendition switch.
 - [overflow-ignores-menus](bugs/overflow-ignores-menus.md): The overflow ignored the chosen language and quality, and showed old captions.
 - [overflow-never-restarts](bugs/overflow-never-restarts.md): A waiting page never restarted the overflow after an ended playlist or a CDN outage.
 - [overflow-recording-never-restarts](bugs/overflow-recording-never-restarts.md): An overflow URL with a recording never played again after an error.
+- [overflow-repeats-its-last-seconds](bugs/overflow-repeats-its-last-seconds.md): A waiting page repeated its last 4 s indefinitely when the input of its rendition stopped.
 - [overflow-replays-stale-playlist](bugs/overflow-replays-stale-playlist.md): While all packagers were down, both pages repeated 10 s of the overflow.
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
 - [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists changed their languages if a backup's PMT had another order.
+- [packager-outage-loses-splice-out](bugs/packager-outage-loses-splice-out.md): If all packagers are down for about 30 s in an SCTE-35 break, its `SCTE35-OUT` is lost. *Open.*
 - [packager-outage-reuses-part-names](bugs/packager-outage-reuses-part-names.md): After a short outage of one packager, an immutable name had different video in two packagers.
 - [packager-restart-without-input-stops-ffmpeg](bugs/packager-restart-without-input-stops-ffmpeg.md): FFmpeg stopped if a packager restarted while the encoder was silent.
 - [packager-skips-available-chunks](bugs/packager-skips-available-chunks.md): A packager skipped chunks that the origin had, after which its audio could differ from another packager's.
 - [page-controls-show-wrong-state](bugs/page-controls-show-wrong-state.md): The page's controls and messages were wrong in six cases.
+- [page-freezes-at-a-video-gap](bugs/page-freezes-at-a-video-gap.md): In Chromium, the page of `fogrelay play` froze its picture for 3 s at a gap in the buffered video.
 - [page-repeats-interleaved-cues](bugs/page-repeats-interleaved-cues.md): The browser player emitted two interleaved SCTE-35 cues at each repetition.
 - [page-says-ended-late](bugs/page-says-ended-late.md): The page said `ended` late, and then returned to `playing` for a second.
 - [player-forgets-sites-at-match-end](bugs/player-forgets-sites-at-match-end.md): A player forgot `set-sites` when a match ended.
@@ -550,11 +589,13 @@ model testers and a code review made at that commit.
 - [restarted-packager-lacks-audio-playlists](bugs/restarted-packager-lacks-audio-playlists.md): FFmpeg stopped at a packager's restart if the encoder now had fewer audio tracks.
 - [restarted-packager-lacks-earlier-segments](bugs/restarted-packager-lacks-earlier-segments.md): A packager that restarted after an origin failover lacked the segments from before it.
 - [restarted-packager-lacks-end-of-match](bugs/restarted-packager-lacks-end-of-match.md): If all packagers restarted right after `end-match`, a client that was behind missed the last seconds.
-- [restarted-packager-lacks-splice-out](bugs/restarted-packager-lacks-splice-out.md): A packager that restarts over 32 s into an SCTE-35 break lacks its `SCTE35-OUT`. *Open.*
+- [restarted-packager-lacks-splice-out](bugs/restarted-packager-lacks-splice-out.md): A packager that restarted over 20 s into an SCTE-35 break lacked its `SCTE35-OUT`, or misdated it.
 - [restarted-packager-serves-break](bugs/restarted-packager-serves-break.md): A restarted packager served the video from between two matches.
 - [rolling-packager-restart-stops-cdn](bugs/rolling-packager-restart-stops-cdn.md): A rolling restart of two packagers took the CDN down for 7 s.
 - [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and several languages, the pages froze for 1 to 4 s, above all after a pause of the encoder.
 - [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
+- [switch-loses-metadata](bugs/switch-loses-metadata.md): A rendition switch can lose an ID3 tag that lies just before the keyframe. *Open.*
+- [time-signal-ends-break-early](bugs/time-signal-ends-break-early.md): A `time_signal` with several segmentation descriptors ended a break after its first advertisement.
 - [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
 - [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser could not decode also excluded the higher ones.
 - [unsupported-state-during-exclusion](bugs/unsupported-state-during-exclusion.md): The page said that the browser cannot play the match while it was leaving an undecodable rendition.
@@ -565,7 +606,9 @@ model testers and a code review made at that commit.
 
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
 - [checker-ignores-replacement-of-silent-source](bugs/checker-ignores-replacement-of-silent-source.md): The checker counted a shed stripe as lacking for as long as its player probed the fog node.
+- [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
+- [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.
 - [tests-miss-strict-limits](bugs/tests-miss-strict-limits.md): Some tests miss their original limits on a busy machine. *Open.*
 
 ## Reports of past runs
