@@ -22,3 +22,10 @@ still breaks a promise is a [known issue](../../README.md#known-issues), and no 
 | 15 to 20 | Clocks, the order of upgrades, the default program, final denials, debts, and authentication | The pages disagreed about unchanged behaviour, and now agree |
 | 21 | The fog design | The brief's 18 stripes of ten players are an example. One parity stripe for 174 players needs an 18th of the feeds |
 | 22 | The planner's accuracy | [Open](../bugs/plan-errs-by-13-percent.md) for edges of a few streams |
+
+## The former known weaknesses
+
+docs/internals.md listed eight. Three break a promise, and are now known issues with tests: a viewer who is
+[lowered because of a slow edge](../bugs/link-estimator-lacks-evidence.md), [short queues](../bugs/viewers-skip-on-sufficient-lines.md),
+and [a lone origin's epoch](../bugs/lone-origin-repeats-an-epoch.md). In the first, the reason is reported as `slow_downlink`, and new viewers may be
+admitted before the downlink has passed its test. The other five remain as [limits of the design](../../docs/internals.md#limits-of-the-design).
