@@ -38,7 +38,7 @@ void InputHistory::add_input(TimePoint now, const InputData& input) {
 
 UnpublishedInput InputHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
                                               std::optional<TimePoint> origin_time,
-                                              bool is_input_continuous) {
+                                              bool is_input_continuous, bool allows_delay) {
   const Duration budget = get_backlog_budget(config_.cluster->settings);
   const ChainTail tail = read_chain_tail(chain);
   if (const std::optional<std::size_t> offset = locate_chain_end(tail)) {
@@ -47,7 +47,7 @@ UnpublishedInput InputHistory::continue_chain(TimePoint now, const std::vector<C
     const Duration age = now - runs.front().arrival_time;
     Duration delay{};
     // The shaper could mistake the silence after a delayed burst for a stall.
-    if (origin_time && (is_input_continuous || age > budget)) {
+    if (allows_delay && origin_time && (is_input_continuous || age > budget)) {
       const TimePoint arrival_time =
           copy_runs(*offset - tail.last_payload_size).front().arrival_time;
       delay = std::max(0us, std::min(*origin_time - arrival_time, age - budget / 2));

@@ -26,11 +26,11 @@ class InputHistory {
   void clear_input() { runs_.clear(); }
   // Returns the input after `chain`, which is newest first, if that is within the backlog budget.
   // Otherwise, returns the input from a recent keyframe that arrived after the chain's end.
-  // `origin_time` is that of chain.front(). The time by which the previous
+  // `origin_time` is that of chain.front(). If `allows_delay`, the time by which the previous
   // leader received the input later does not count against the budget.
   [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
                                                 std::optional<TimePoint> origin_time,
-                                                bool is_input_continuous);
+                                                bool is_input_continuous, bool allows_delay);
   // The previous leader's input may have been ahead of this origin's. Removes the bytes of `input`
   // that the chain already has, or marks a discontinuity if they differ from it.
   [[nodiscard]] InputData remove_published_bytes(InputData input);

@@ -401,8 +401,13 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   void start_term(TimePoint now) {
     term_ = Term{leadership_.get_epoch(), now - initial_stream_time};
     for (auto& [stream_name, timeline] : timelines_) timeline.start_term();
+    std::map<std::size_t, std::vector<TrackPublisher*>> publishers_by_ladder;
     for (auto& [track_id, publisher] : publishers_) {
       publisher.start_term(now, term_->epoch, term_->clock_zero_time);
+      publishers_by_ladder[ladder_indices_.at(track_id)].push_back(&publisher);
+    }
+    for (const auto& [index, renditions] : publishers_by_ladder) {
+      TrackPublisher::replay_inputs(now, renditions);
     }
     leadership_.activate_epoch();
     announce_term(now);

@@ -89,18 +89,37 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                                   now - settings_.key_rotation_interval),
                          chain.front().chunk->header.key_id);
   }
-  replay_input(chain);
 }
 
-void TrackPublisher::replay_input(const std::vector<ChainLink>& chain) {
+// LadderMonitor compares the renditions before their delays, so these must keep them aligned.
+void TrackPublisher::replay_inputs(TimePoint now, const std::vector<TrackPublisher*>& renditions) {
+  std::vector<UnpublishedInput> inputs;
+  for (TrackPublisher* rendition : renditions) {
+    inputs.push_back(rendition->find_unpublished_input(/*allows_delay=*/true));
+  }
+  const Duration max_delay = std::ranges::max_element(inputs, {}, &UnpublishedInput::delay)->delay;
+  bool are_aligned = true;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    UnpublishedInput& input = inputs[index];
+    if (input.runs.empty() && !renditions[index]->input_.has_input(now)) input.delay = max_delay;
+    are_aligned &= max_delay - input.delay <= get_backlog_budget(renditions[index]->settings_);
+  }
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    TrackPublisher& rendition = *renditions[index];
+    if (!are_aligned) inputs[index] = rendition.find_unpublished_input(/*allows_delay=*/false);
+    rendition.term_->chunker.set_contiguous(inputs[index].is_contiguous);
+    rendition.input_.replay_input(now, std::move(inputs[index]));
+  }
+}
+
+UnpublishedInput TrackPublisher::find_unpublished_input(bool allows_delay) {
+  const std::vector<ChainLink> chain = services_.log.trace_chain(settings_, term_->predecessor);
   std::optional<TimePoint> origin_time;
   if (!chain.empty() && chain.front().chunk != nullptr) {
     origin_time = services_.peers.get_clocks().find_origin_time(chain.front().chunk->header);
   }
-  UnpublishedInput input =
-      input_.get_history().continue_chain(now_, chain, origin_time, input_.is_continuous(now_));
-  term_->chunker.set_contiguous(input.is_contiguous);
-  input_.replay_input(now_, std::move(input));
+  return input_.get_history().continue_chain(now_, chain, origin_time, input_.is_continuous(now_),
+                                             allows_delay);
 }
 
 void TrackPublisher::end_term() {

@@ -31,9 +31,10 @@ class TrackPublisher {
 
   // The stream clock of `epoch` is zero at `clock_zero_time`. The term inherits every chunk that an
   // earlier leader may have published. Each of those is on two origins, so the log holds it once
-  // the caller has copied from one origin that accepted `epoch`. It then seals the input that
-  // arrived since the last of them.
+  // the caller has copied from one origin that accepted `epoch`. Call replay_inputs next.
   void start_term(TimePoint now, std::uint32_t epoch, TimePoint clock_zero_time);
+  // Seals the input that arrived since the inherited chunks. `renditions` are all of one stream.
+  static void replay_inputs(TimePoint now, const std::vector<TrackPublisher*>& renditions);
   void end_term();
   // Sends the committed chunks to the edges, and returns them.
   std::vector<const LoggedChunk*> publish_chunks(TimePoint now);
@@ -74,7 +75,7 @@ class TrackPublisher {
     std::deque<UnpublishedChunk> queue;
     std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
-  void replay_input(const std::vector<ChainLink>& chain);
+  [[nodiscard]] UnpublishedInput find_unpublished_input(bool allows_delay);
   [[nodiscard]] TimePoint get_chunker_timeout() const;
   void store_draft(const ChunkDraft& draft);
   [[nodiscard]] bool is_durable_on_quorum(SequenceNumber sequence) const;

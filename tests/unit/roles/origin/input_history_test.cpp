@@ -68,6 +68,14 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
     EXPECT_EQ(finish_failover().size(), 0U);
   }
 
+  Duration get_publication_skew() {
+    std::map<TrackId, Duration> delays;
+    for (const RecordedChunk* chunk : cluster_.get_published_chunks_of_all_tracks()) {
+      delays[chunk->header.track_id] = chunk->publication_time.value() - chunk->input_time;
+    }
+    return std::chrono::abs(delays.at({0}) - delays.at({1}));
+  }
+
   TestCluster cluster_{create_options()};
   TestHost& leader_ = cluster_.get_host(0);
   std::array<TestHost*, 2> standbys_{&cluster_.get_host(1), &cluster_.get_host(2)};
@@ -163,6 +171,25 @@ TEST_P(InputHistoryTest, KilledLeaderWithLaterInputLosesNoInput) {
   start_skewed_stream(800ms);
   cluster_.kill_origin(0, fakes::DiskState::kept);
   expect_lossless_failover_with_delay();
+}
+
+TEST_P(InputHistoryTest, LeaderWithOneLateRenditionDoesNotMisalignItsSuccessor) {
+  cluster_.tracks.at({1}).ignores_input_delay = true;
+  start_skewed_stream(1600ms);
+  shut_down_leader();
+  finish_failover();
+  EXPECT_LT(get_publication_skew(), 500ms);
+}
+
+TEST_P(InputHistoryTest, RenditionThatResumesAfterAFailoverHasTheDelayOfTheOthers) {
+  start_skewed_stream(1600ms);
+  cluster_.tracks.at({1}).origins_without_input = {0, 1, 2};
+  cluster_.run_for(5s);
+  shut_down_leader();
+  cluster_.run_for(1s);
+  cluster_.tracks.at({1}).origins_without_input.clear();
+  cluster_.run_for(5s);
+  EXPECT_LT(get_publication_skew(), 500ms);
 }
 
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {

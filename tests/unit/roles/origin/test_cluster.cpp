@@ -264,7 +264,7 @@ void TestCluster::produce_frame(TestTrack& track) {
                                              input.offset + frame->size()) != input.offset;
       if (host.origin) host.origin->handle_input(host.get_local_time(), track_id, input);
     };
-    if (host->input_delay == 0us) {
+    if (host->input_delay == 0us || track.ignores_input_delay) {
       deliver_event(*host, receive_frame);
     } else {
       schedule_event(host->input_delay,

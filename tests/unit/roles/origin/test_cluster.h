@@ -46,6 +46,7 @@ struct TestTrack {
   std::uint64_t input_offset = 0;
   std::size_t keyframe_phase = 0;  // In frames.
   std::set<std::size_t> origins_without_input;
+  bool ignores_input_delay = false;
 };
 
 struct ReceivedChunk {
