@@ -12,6 +12,7 @@ later chunks as named, some of them seconds before they existed.
 The rule allows that, and the player reports a `gap` for those chunks.
 
 **Fix.** While the new epoch still uses long headers, a short one that is nearer to the previous epoch's end, and not beyond it,
-belongs to that epoch. The rule is unchanged.
+belongs to that epoch. The rule is unchanged. A review limited this to a player that has heard of a new chunk within the last second:
+after an outage, it had hidden unlogged skips (`ScriptedRun.AShortHeaderAfterAnOutageNamesAChunkOfTheCurrentEpoch`).
 
 **Test.** `SequenceTrackerTest.AssignsAShortHeaderToThePreviousEpochOnlyNearItsEnd` and `scenarios/random/random-11000165.toml`.

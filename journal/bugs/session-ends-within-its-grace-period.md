@@ -22,3 +22,4 @@ That starts with its first packet after the edge's restart, and ends at the edge
 
 **Test.** `GracePeriodTest.RestartedEdgeIgnoresNoMessageWhileALossyBrowserReplacesItsConnection`. Its five planted faults are still reported:
 a native player, an edge that has not restarted, no loss, an edge that ignores the new connection, and a browser that never reconnects.
+A review added two that the first version excused: a restart before the absence, and an edge to which the browser had no connection.

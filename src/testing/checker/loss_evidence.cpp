@@ -40,14 +40,20 @@ bool is_lost_to_fault(const RunDescription& description, NodeIndex player,
   return packet.is_sent && is_path_cut(description, player, packet.edge, {packet.time, reply_time});
 }
 
-// An edge that has restarted cannot decrypt a browser's packets. True if `time` is in the period in
-// which the browser replaces that connection: from its first packet after the restart to the edge's
-// first reply outside a handshake, and for at most answer_timeout.
+// An edge that has restarted during a browser's final_absence cannot decrypt the packets of an
+// earlier connection. True if `time` is in the period in which the browser replaces that
+// connection: from its first packet after the restart to the edge's first reply outside a
+// handshake, and for at most answer_timeout.
 bool is_replacing_connection(const RunDescription& description, const SessionRecord& session,
                              NodeIndex edge, RunTime time) {
-  if (!description.nodes[session.node].is_browser) return false;
+  if (!description.nodes[session.node].is_browser || !session.final_absence) return false;
   return std::ranges::any_of(description.nodes[edge].outages, [&](const Outage& outage) {
     if (outage.kind != OutageKind::crash || outage.end > time) return false;
+    const auto earlier_packets = find_packets(session, {-never, outage.end});
+    if (outage.end < session.final_absence->start ||
+        std::ranges::count(earlier_packets, edge, &ControlPacket::edge) == 0) {
+      return false;
+    }
     RunTime send_time = never;
     for (const ControlPacket& packet : find_packets(session, {outage.end, time + 1us})) {
       if (packet.edge != edge) continue;

@@ -60,9 +60,11 @@ class SequenceTracker {
   }
 
   // Returns the whole sequence number, which is not set if a short header cannot be expanded.
-  // `sender_sequence`, if set, is the highest that the stripe's sender has named.
+  // `sender_sequence`, if set, is the highest that the stripe's sender has named. Without
+  // `is_latest_recent`, the current epoch may be far ahead of get_latest().
   [[nodiscard]] SequenceNumber get_sequence(const StripeHeader& header,
-                                            SequenceNumber sender_sequence = {}) const {
+                                            SequenceNumber sender_sequence = {},
+                                            bool is_latest_recent = false) const {
     SequenceNumber sequence = header.sequence;
     if (sequence.get_epoch() == 0) {
       // While an epoch is far from using short headers, they belong to the one before.
@@ -78,7 +80,7 @@ class SequenceTracker {
       }
       // The sender may have named no chunk yet, or the new epoch on another connection.
       if (sequence > latest_.get_next() && latest_.get_index() < long_header_chunk_count &&
-          previous_.is_set()) {
+          previous_.is_set() && is_latest_recent) {
         const SequenceNumber earlier = expand_sequence(sequence, previous_);
         if (earlier <= previous_ &&
             previous_.value - earlier.value < sequence.value - latest_.value)
@@ -88,8 +90,9 @@ class SequenceTracker {
     return sequence;
   }
 
-  SequenceNumber add_stripe(const StripeHeader& header, SequenceNumber sender_sequence = {}) {
-    const SequenceNumber sequence = get_sequence(header, sender_sequence);
+  SequenceNumber add_stripe(const StripeHeader& header, SequenceNumber sender_sequence = {},
+                            bool is_latest_recent = false) {
+    const SequenceNumber sequence = get_sequence(header, sender_sequence, is_latest_recent);
     add_sequence(sequence);
     return sequence;
   }

@@ -14,6 +14,9 @@
 namespace fogrelay::checker {
 namespace {
 
+// A player that has heard of no new chunk for longer may have missed any number of them.
+constexpr Duration max_naming_interval = 1s;
+
 struct PlayerTrack {
   SequenceTracker chunks;
   std::map<NodeIndex, SequenceNumber> edge_sequences;  // The highest that each edge has named.
@@ -315,8 +318,9 @@ class PlayerRecorder final : public SenderRecorder {
     stripe.track_id = is_from_edge ? get_edge_stripe_track(stripe)
                                    : supply.get_subscription_track(stripe.session_id);
     PlayerTrack& track = process_->tracks[stripe.track_id];
+    const bool is_latest_recent = track.naming_times.back().first >= now - max_naming_interval;
     const SequenceNumber sequence = track.chunks.add_stripe(
-        stripe, is_from_edge ? track.edge_sequences[source] : SequenceNumber{});
+        stripe, is_from_edge ? track.edge_sequences[source] : SequenceNumber{}, is_latest_recent);
     const bool is_intact =
         is_from_edge || (supply.has_subscribed(source, stripe) &&
                          now < shard_.description.nodes[source].corruption_start_time);

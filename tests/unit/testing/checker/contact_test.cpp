@@ -165,12 +165,16 @@ TEST_F(GracePeriodTest, RestartedEdgeIgnoresNoMessageWhileALossyBrowserReplacesI
     bool has_loss = true;
     bool has_reply = false;
     RunTime last_request_time = 11s;
+    RunTime restart_time = 5500ms;
+    bool has_old_connection = true;
   };
   const auto count_violations = [&](const Case& test_case) {
     freeze_player(6s);
     description.nodes[player].is_browser = test_case.is_browser;
     description.nodes[player].outages.push_back({13s, 14s, OutageKind::pause});
-    description.nodes[edge].outages = {{5s, 5500ms, test_case.edge_outage}};
+    description.nodes[edge].outages = {
+        {test_case.restart_time - 500ms, test_case.restart_time, test_case.edge_outage}};
+    if (test_case.has_old_connection) receive_packet(player, 1s, edge);
     for (RunTime now = 6s; now <= test_case.last_request_time; now += 1s) {
       send_packet(player, now, edge, PacketType::connect);
       if (test_case.has_reply && now == 7s) receive_packet(player, now + path_rtt, edge);
@@ -185,6 +189,8 @@ TEST_F(GracePeriodTest, RestartedEdgeIgnoresNoMessageWhileALossyBrowserReplacesI
   EXPECT_EQ(count_violations({.has_loss = false}), 1);
   EXPECT_EQ(count_violations({.has_reply = true}), 1);  // The edge ignores the new connection.
   EXPECT_EQ(count_violations({.last_request_time = 12s}), 1);  // The browser never reconnects.
+  EXPECT_EQ(count_violations({.restart_time = 2s}), 1);  // The edge has answered an update at 3 s.
+  EXPECT_EQ(count_violations({.has_old_connection = false}), 1);
 }
 
 TEST_F(GracePeriodTest, TwoFaultsAreOneAbsenceOnlyIfNoEdgeIgnoredARequestBetweenThem) {

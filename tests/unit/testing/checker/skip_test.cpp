@@ -482,12 +482,39 @@ TEST_F(ScriptedRun, APlayerWithoutEdgesMustLogTheEndOfAnEpoch) {
   EXPECT_EQ(omit_chunk(15s, false), 1);
 }
 
+TEST_F(ScriptedRun, AShortHeaderAfterAnOutageNamesAChunkOfTheCurrentEpoch) {
+  // Epoch 1 ends at index 99. The player plays epoch 2 up to index 40, which is named at 14.2 s.
+  const auto count_violations = [&](RunTime arrival_time) {
+    admit_player(player);
+    play_chunks(player, 0, 100);
+    for (const auto& [now, sequence] : {std::pair{10000ms, get_sequence(99)},
+                                        std::pair{14200ms, SequenceNumber::from_parts(2, 40)}}) {
+      trace_message(player, now, Direction::received, edge,
+                    EdgeStatus{.is_admitted = true, .latest_sequence = sequence});
+    }
+    for (std::uint32_t index = 0; index <= 70; ++index) {
+      const auto sequence = SequenceNumber::from_parts(2, index);
+      const RunTime now = get_t0(100 + index) + 110ms;
+      get_recorder().record_published_chunk(now, sequence, get_payload(100 + index));
+      trace_message(edge, now, Direction::sent, fog, FeedStatus{.latest_sequence = sequence});
+      if (index <= 40) play_payload(player, now, sequence, get_payload(100 + index));
+    }
+    description.nodes[player].outages = {{14400ms, 17100ms, OutageKind::partition, Role::edge},
+                                         {17300ms, never, OutageKind::partition, Role::edge}};
+    get_node(player).record_receive(arrival_time, edge, create_stripe({get_sequence(70)}));
+    get_node(player).record_notice(17500ms, PlayerNotice::gap);
+    return find_violations("skip")["skip_not_logged"];
+  };
+  EXPECT_EQ(count_violations(14300ms), 0);  // Index 70 exists only in epoch 1.
+  EXPECT_GT(count_violations(17200ms), 0);
+}
+
 TEST(SequenceTrackerTest, AssignsAShortHeaderToThePreviousEpochOnlyNearItsEnd) {
   const auto find_epoch = [](std::uint32_t latest_index, std::uint32_t index) {
     SequenceTracker tracker;
     tracker.add_sequence(SequenceNumber::from_parts(1, 151));
     tracker.add_sequence(SequenceNumber::from_parts(2, latest_index));
-    return tracker.get_sequence({.sequence = {index}}).get_epoch();
+    return tracker.get_sequence({.sequence = {index}}, {}, /*is_latest_recent=*/true).get_epoch();
   };
   EXPECT_EQ(find_epoch(32, 145), 1);
   EXPECT_EQ(find_epoch(32, 70), 2);

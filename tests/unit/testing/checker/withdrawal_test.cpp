@@ -37,10 +37,9 @@ class WithdrawalTest : public ScriptedRun {
     trace_message(player, now, Direction::received, peer,
                   EdgeStatus{.is_admitted = true, .direct_mask = mask});
   }
-  void replace_stripes(RunTime now) {
-    trace_message(player, now, Direction::sent, second_edge,
-                  PlayerUpdate{.direct_mask = all_data_stripes_mask});
-    receive_grant(now, second_edge, all_data_stripes_mask);
+  void replace_stripes(RunTime now, StripeMask mask = all_data_stripes_mask) {
+    trace_message(player, now, Direction::sent, second_edge, PlayerUpdate{.direct_mask = mask});
+    receive_grant(now, second_edge, mask);
   }
   void accept_join(RunTime now) {
     trace_message(edge, now, Direction::received, second_player, PlayerUpdate{});
@@ -294,22 +293,24 @@ TEST_F(WithdrawalTest, AFogNodeThatHasShedFreesNoRoomForAJoin) {
 
 TEST_F(WithdrawalTest, APlayerThatProbesAShedSubscriptionLacksItOnlyUntilItsReplacement) {
   description.nodes[fog].slowdowns = {{8s, never, 0.0004}};
-  for (const RunTime replacement_time : {15500ms, 19000ms}) {
+  const auto count_violations = [&](RunTime replacement_time, StripeMask replacement_mask) {
     stop_subscription(SubscriptionState::ending, 150, /*is_notice_lost=*/true);
     trace_message(player, 1s, Direction::received, fog,
                   SubscriptionStatus{.state = SubscriptionState::accepted, .session_id = 1});
     trace_message(player, 15s, Direction::sent, fog,
                   SubscriptionUpdate{.session_id = 1, .ticket = Ticket{1, get_parity_index(1)}});
-    replace_stripes(replacement_time);
+    replace_stripes(replacement_time, replacement_mask);
     trace_message(player, 19500ms, Direction::sent, fog,
                   SubscriptionUpdate{.session_id = 1, .is_leaving = true});
     admit_player(second_player, 15s);
     trace_message(fog, 16s, Direction::received, second_player,
                   SubscriptionUpdate{.session_id = 1, .ticket = Ticket{2}});
     send_subscription_status(16s, second_player, SubscriptionState::accepted);
-    EXPECT_EQ(find_violations("admission")["join_took_withdrawn_room"],
-              replacement_time < 16s ? 0 : 1);
-  }
+    return find_violations("admission")["join_took_withdrawn_room"];
+  };
+  EXPECT_EQ(count_violations(15500ms, all_data_stripes_mask), 0);
+  EXPECT_EQ(count_violations(19s, all_data_stripes_mask), 1);
+  EXPECT_EQ(count_violations(15500ms, all_data_stripes_mask >> 1), 1);
 }
 
 TEST_F(WithdrawalTest, AFogNodeMayHandOverIfTheReplacementPrecedesTheStop) {
