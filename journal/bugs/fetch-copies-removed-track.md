@@ -8,6 +8,7 @@ a viewer had just played.
 **Cause.** The default was track 0, and the log of a removed track never expires.
 
 **Fix.** If the origin's catalog omits track 0, the default is its first track. An origin that has had no leader since its
-start has no catalog, so the default is then still 0.
+start has no catalog, and a first version of the fix then kept track 0. Its status now tells a reader that the track is not
+configured, and the default is its first configured track.
 
 **Test.** `test_default_fetch_omits_a_removed_track`.

@@ -125,7 +125,8 @@ struct OriginStatus {
   bool omits_reserved_epochs = false;
   bool has_free_successors = false;  // The winner of `epoch` is known to have reserved none.
   std::optional<MatchEndPosition> match_end;  // From a leader to an edge, until `start-match`.
-  Bytes codec_headers;  // For another origin, if it fits. See Origin::set_codec_headers.
+  Bytes codec_headers;            // For another origin, if it fits. See Origin::set_codec_headers.
+  bool is_track_removed = false;  // For a reader: the origin's configuration omits track_id.
 };
 
 // Client to origin: asks for data stripes of one chunk.

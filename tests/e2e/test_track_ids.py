@@ -67,6 +67,12 @@ def test_default_fetch_omits_a_removed_track(pool, tmp_path, stream_path):
         assert fetch_epoch() == epoch
         stop_process(process)
 
+    # One of three origins elects no leader, so it has no catalog.
+    config_path.write_text(format_origin(["high=1"], 3))
+    pool.start_process("origin", [FOGRELAY, "origin", "--config", config_path])
+    fetch_survivor_epoch = partial(fetch_epoch, "--origin-index", 0, "--allow-incomplete")
+    assert wait_until(fetch_survivor_epoch, "a copy of the stored log") == epoch
+
 
 def test_one_of_three_origins_refuses_to_start_until_moved_tracks_have_ids(pool, tmp_path):
     config_path = write_config(tmp_path, "origin", "")

@@ -62,6 +62,13 @@ bool is_track_removed(const Catalog& catalog, TrackId track_id) {
          });
 }
 
+// Returns a current track if `track_id`, the track of `copy`, has been removed.
+std::optional<TrackId> find_replacement_track(const origin::LogCopy& copy, TrackId track_id) {
+  if (copy.catalog.streams.empty()) return copy.configured_track_id;
+  if (!is_track_removed(copy.catalog, track_id)) return std::nullopt;
+  return copy.catalog.streams.front().renditions.front().id;
+}
+
 std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
   Key256 digest{};
   crypto_hash_sha256(digest.data(), payload.data(), payload.size());
@@ -104,8 +111,9 @@ int run_fetch(const FetchOptions& options) {
 
   origin::LogCopy copy = copy_first_available_log(config, origins);
   // The log of a removed track never expires.
-  if (!options.track_id && is_track_removed(copy.catalog, config.track_id)) {
-    config.track_id = copy.catalog.streams.front().renditions.front().id;
+  if (const auto track_id = find_replacement_track(copy, config.track_id);
+      track_id && !options.track_id) {
+    config.track_id = *track_id;
     copy = copy_first_available_log(config, origins);
   }
   std::string stream;

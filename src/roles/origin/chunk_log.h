@@ -27,6 +27,7 @@ class ChunkLog {
   // An unknown track has an empty log.
   [[nodiscard]] const TrackLog& get_track(TrackId track_id) const;
   [[nodiscard]] const std::map<TrackId, TrackLog>& get_tracks() const { return tracks_; }
+  [[nodiscard]] bool is_configured(TrackId track_id) const;
   // The configured tracks, then the others that have chunks; at most max_status_track_count.
   [[nodiscard]] std::vector<TrackId> list_track_ids() const;
   // False after a failed write until one succeeds, and while a write is stalled.
@@ -38,7 +39,6 @@ class ChunkLog {
 
   void recover_segment(TimePoint now, const Segment& segment);
   void record_durable_chunk(SegmentId segment_id, ChunkId chunk_id);
-  [[nodiscard]] bool is_configured(TrackId track_id) const;
   [[nodiscard]] bool has_unwritten_chunks() const;
   [[nodiscard]] bool needs_write() const;
   void start_segment();

@@ -149,6 +149,7 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
       status.ended_range_mask |= std::uint64_t{has_ended} << index;
     }
   } else if (poll.kind == OriginClientKind::reader) {
+    status.is_track_removed = !log_.is_configured(poll.track_id);
     // A published chunk is durable on two origins, even while this one's disk is full.
     status.stored_ranges =
         to_newest_ranges(log.get_durable_set() + log.get_published_set(), poll.range_cursor);

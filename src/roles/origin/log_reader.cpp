@@ -69,6 +69,7 @@ class LogReader final : public Node, private OriginClientListener {
       return finish_copy(fmt::format("it has no track with the id {}, only {}",
                                      config_.track_id.value, fmt::join(ids, ", ")));
     }
+    if (status.is_track_removed) copy_.configured_track_id = status.track_ids.front();
     published_sequence_ = std::max(published_sequence_, status.published_sequence);
     if (!chain_end_ && status.chain_end && status.chain_end->sequence > published_sequence_) {
       confirmation_end_time_ = std::min(confirmation_end_time_, now + confirmation_timeout);

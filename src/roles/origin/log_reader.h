@@ -27,6 +27,8 @@ struct LogCopy {
   std::string warning;                            // What an accepted incomplete copy lacks.
   std::size_t unconfirmed_count = 0;  // The last chunks, which a failed leader may have published.
   Catalog catalog;                    // Empty if the origin has sent none.
+  // The origin's first configured track. Set only if its configuration omits the copied one.
+  std::optional<TrackId> configured_track_id;
 };
 
 // Calls `handle_copy` once. `network` must outlive the result.
