@@ -10,6 +10,6 @@ Status: fixed. Area: Delivery.
 they report. A sealed time would need a new lease format.
 
 **Cost.** A modified player can pass other new viewers during those 19 s. Returning viewers report no such time, so they stay
-ahead of the new ones in any order.
+ahead of the new ones [in any order](edge-restart-reorders-returning-viewers.md).
 
 **Test.** `AdmissionTest.RestartedEdgeKeepsTheOrderOfArrival`.

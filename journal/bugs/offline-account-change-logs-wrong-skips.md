@@ -12,6 +12,6 @@ names. No new session could join earlier. Waiting for the end of the gap instead
 the old account ends the wait, and is not reported.
 
 **Cost.** A change takes one more round trip, or up to 5 s if the edges' replies are incomplete. The new session still carries no
-position, so the fix does not cover an `end-match` between the old session's end and the new one's first chunk.
+position, so the fix does not cover [an `end-match`](match-end-during-account-change-omits-skips.md) between the old session's end and the new one's first chunk.
 
 **Test.** `OfflineAccountChangeTest`. `AccountChangeToAnotherRenditionReportsAGap` now reads the old track's last chunk after that round trip.

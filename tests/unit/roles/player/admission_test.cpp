@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -21,6 +22,52 @@ TEST(AdmissionTest, RestartedEdgeKeepsTheOrderOfArrival) {
   cluster.run_for(10s);
   for (std::size_t index = 0; index < players.size(); ++index)
     EXPECT_EQ(is_admitted(*players[index]), index < 2) << index;
+}
+
+// Six players return after their grace period, 700 ms apart, to an edge that others have filled.
+// Returns their indices in the order in which the departures of those others admit them.
+std::vector<std::size_t> list_rejoin_order(bool restarts_edge) {
+  constexpr std::size_t player_count = 6;
+  SmallCluster cluster{{.grace_period = 5s}, 28, 0};  // Room for six.
+  std::vector<TestNode*> players;
+  std::vector<TestNode*> successors;
+  for (auto* group : {&players, &successors}) {
+    while (group->size() < player_count) group->push_back(&cluster.add_player());
+    cluster.run_for(5s);
+  }
+  EXPECT_TRUE(std::ranges::none_of(successors, [](auto* node) { return is_admitted(*node); }));
+  for (TestNode* player : players) {
+    EXPECT_EQ(player->notices.erase(PlayerNotice::admitted), 1U);
+    player->is_frozen = true;
+  }
+  cluster.run_for(15s);
+  for (TestNode* player : players) {
+    player->is_frozen = false;
+    cluster.run_for(700ms);
+  }
+  cluster.run_for(5s);
+  if (restarts_edge) cluster.restart_edges();
+  cluster.run_for(20s);
+  std::vector<std::size_t> indices;
+  for (TestNode* successor : successors) {
+    cluster.remove_player(*successor);
+    cluster.run_for(5s);
+    for (std::size_t index = 0; index < player_count; ++index) {
+      if (players[index]->notices.erase(PlayerNotice::admitted) > 0) indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
+TEST(AdmissionTest, AdmitsReturningPlayersInOrderOfArrival) {
+  EXPECT_THAT(list_rejoin_order(false), testing::ElementsAre(0, 1, 2, 3, 4, 5));
+}
+
+// journal/bugs/edge-restart-reorders-returning-viewers.md
+TEST(AdmissionTest, OpenBugRestartedEdgeKeepsTheOrderOfReturningPlayers) {
+  const std::vector<std::size_t> indices = list_rejoin_order(true);
+  ASSERT_THAT(indices, testing::UnorderedElementsAre(0, 1, 2, 3, 4, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::ranges::is_sorted(indices)), "is_sorted");
 }
 
 TEST(AdmissionTest, AdmitsWaitingPlayersInOrderOfArrivalAndOffersTheOverflowUrl) {

@@ -30,6 +30,19 @@ TEST(JoinOrderTest, LaterViewersDoNotOvertakeOneWithoutFogNodesIndefinitely) {
   EXPECT_TRUE(is_admitted(edge_only_player));
 }
 
+TEST(JoinOrderTest, ViewerWithoutFogNodesIsAdmittedOnceTheOthersHaveLeft) {
+  SmallCluster cluster{{.max_edge_only_fraction = 1}, 18, 20};
+  const std::vector<TestNode*> players = add_players(cluster, 24);
+  cluster.add_player(/*is_edge_only=*/true);
+  cluster.run_for(100ms);
+  const TestNode* edge_only_player = &cluster.add_player(/*is_edge_only=*/true);
+  cluster.run_for(5s);
+  ASSERT_FALSE(is_admitted(edge_only_player));
+  for (TestNode* player : players) cluster.remove_player(*player);
+  cluster.run_for(8s);
+  EXPECT_TRUE(is_admitted(edge_only_player));
+}
+
 TEST(JoinOrderTest, ViewerBeyondTheEdgeOnlyFractionDelaysNoOther) {
   SmallCluster cluster{{.max_edge_only_fraction = 0.1}, 18, 20};
   const TestNode* edge_only_player = &cluster.add_player(/*is_edge_only=*/true);

@@ -465,6 +465,26 @@ TEST_F(OfflineAccountChangeTest, RevocationOfThePreviousAccountDoesNotStopTheNew
   expect_session_of_new_account();
 }
 
+// journal/bugs/match-end-during-account-change-omits-skips.md
+TEST_F(OfflineAccountChangeTest, OpenBugLogsTheLastChunksIfTheMatchEndsBetweenTheSessions) {
+  // The outage starts when the session of the previous account ends.
+  player.filter_datagram = {};
+  player.observe_message = [&](const ControlMessage& message) {
+    const auto* update = std::get_if<PlayerUpdate>(&message);
+    if (update != nullptr && update->is_leaving)
+      player.filter_datagram = [](const Address&, Bytes&) { return false; };
+  };
+  set_token(player, make_jwt("bob"));
+  cluster.run_for(3s);
+  ASSERT_TRUE(player.filter_datagram);
+  player.observe_message = {};
+  set_match_ended(true);
+  end_outage();
+  ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
+  const int logged_count = player.played_count + player.skipped_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(logged_count, reference.played_count), "logged_count");
+}
+
 // A session whose chunks the test supplies.
 class IdleSession final : public Player {
  public:
@@ -529,6 +549,7 @@ TEST(ViewerAccessTest, AccountChangeToAnotherRenditionReportsAGap) {
   SmallCluster cluster({}, 50, 0, 1, true, {SmallCluster::default_track, {TrackId{8}, low_rate}});
   TestNode& player = cluster.add_viewer("", make_jwt("alice"));
   cluster.run_for(3500ms);
+  const SequenceNumber change_sequence = player.last_sequence.get_next();
   SequenceNumber next_sequence;
   set_token(player, make_jwt("bob"));
   dynamic_cast<Player&>(*player.node).set_max_rate(low_rate.mean_rate);
@@ -537,6 +558,7 @@ TEST(ViewerAccessTest, AccountChangeToAnotherRenditionReportsAGap) {
     cluster.run_for(1ms);
   }
   ASSERT_EQ(player.last_track_id, TrackId{8});
+  EXPECT_LE(next_sequence, change_sequence.get_next());  // The old session lasts one more RTT.
   EXPECT_EQ(player.notices[PlayerNotice::gap], std::to_string(next_sequence.value));
   EXPECT_EQ(player.skipped_count, 0);
 }
