@@ -9,6 +9,6 @@ viewers played after 35 s if the rate rose, or if the edges restarted too.
 higher rate. The player reported no position, so a restarted edge offered a switch before it, which the player ignored.
 
 **Fix.** A stopped track of a live stream counts as a ladder at the edge, and any offer for its track does at the player.
-Released players still need a restart in the second case.
+Released players ignore such an offer in both cases, so [the origin now keeps the id](released-player-ignores-new-track-id.md).
 
 **Test.** `StreamChangeTest.ViewersFollowTheOnlyRenditionToAHigherRate` and `ViewersFollowTheOnlyRenditionAtRestartedEdges`.

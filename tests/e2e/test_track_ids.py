@@ -10,14 +10,16 @@ from test_configuration import SERVER, write_config
 
 
 def format_origin(renditions, origin_count):
-    """Each of `renditions` is a name, or a name and a track_id."""
+    """Each of `renditions` has the form [STREAM/]NAME[=TRACK_ID]."""
     first_port = find_free_port(origin_count + 1)
     origins = [f"127.0.0.1:{first_port + 1 + index}" for index in range(origin_count)]
     text = f'{SERVER}signing_seed_file = "keys/signing_seed"\norigins = {origins}\n'
     if origin_count > 1:
         text += f'origin_index = 0\netcd_endpoints = ["127.0.0.1:{first_port}"]\n'
     for name, _, track_id in (rendition.partition("=") for rendition in renditions):
-        text += f'[[tracks]]\nrendition = "{name}"\nmean_rate_kbps = 1000\n'
+        stream, _, rendition_name = name.rpartition("/")
+        text += f'[[tracks]]\nrendition = "{rendition_name}"\nmean_rate_kbps = 1000\n'
+        text += f'stream = "{stream}"\n' if stream else ""
         text += f'input = "udp://127.0.0.1:{find_free_port()}"\n'
         text += f"track_id = {track_id}\n" if track_id else ""
     return text
@@ -47,6 +49,16 @@ def test_lone_origin_keeps_the_id_of_each_name(pool, tmp_path):
         (["low", "renamed", "middle"], [2, 0, 1]),
         (["middle"], [1]),
         (["middle", "new", "low"], [1, 3, 2]),
+    ]:
+        assert read_track_ids(pool, config_path, renditions) == expected_ids, renditions
+
+
+def test_only_rendition_of_a_stream_keeps_its_id_under_a_new_name(pool, tmp_path):
+    config_path = write_config(tmp_path, "origin", "")
+    for renditions, expected_ids in [
+        (["final/high", "derby/high"], [0, 1]),
+        (["derby/middle", "final/middle"], [1, 0]),
+        (["final/low"], [0]),
     ]:
         assert read_track_ids(pool, config_path, renditions) == expected_ids, renditions
 

@@ -44,6 +44,15 @@ const StoredTrack* find_track(const std::vector<StoredTrack>& tracks, Value Stor
   return track == tracks.end() ? nullptr : &*track;
 }
 
+// Returns nullptr unless `tracks` have exactly one rendition of the stream of `track`.
+const StoredTrack* find_only_rendition(const std::vector<StoredTrack>& tracks,
+                                       const StoredTrack& track) {
+  const std::string prefix = track.name.substr(0, track.name.find('/') + 1);
+  const auto has_prefix = [&](const StoredTrack& other) { return other.name.starts_with(prefix); };
+  return std::ranges::count_if(tracks, has_prefix) == 1 ? &*std::ranges::find_if(tracks, has_prefix)
+                                                        : nullptr;
+}
+
 // `tracks` have their explicit ids, or their indices. `indices` are those of the latter.
 void assign_ids(const TrackRecord& record, std::set<std::size_t> indices,
                 std::vector<StoredTrack>& tracks) {
@@ -64,6 +73,12 @@ void assign_ids(const TrackRecord& record, std::set<std::size_t> indices,
       return find_track(*stored_tracks, &StoredTrack::name, tracks[index].name);
     });
   }
+  // Players up to 0.2.0 cannot follow a stream to another id unless they have seen a ladder.
+  assign_stored_ids([&](std::size_t index) {
+    return find_only_rendition(tracks, tracks[index]) != nullptr
+               ? find_only_rendition(record.configured, tracks[index])
+               : nullptr;
+  });
   // A new name at the index of a vanished one is a rename, such as by a change of the rate.
   assign_stored_ids([&](std::size_t index) {
     const bool has_predecessor =
