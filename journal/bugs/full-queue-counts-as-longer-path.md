@@ -14,11 +14,13 @@ There were two causes.
 - The pacing rate was at least 45% of the delivery rate, which is as old as the queue is long. TCP had doubled its share since.
 
 A longer path is one step. The estimator now adds up the growth of the delay, with at most 50 ms for each sample and with every decrease in
-full, so that neither a step nor jitter counts. At 300 ms the delay is a queue without a test, until it is below 300 ms again.
+full, so that neither a step nor jitter counts. At 300 ms the delay is a queue without a test, until it falls below the level at which that happened.
+A first version waited for a total delay below 300 ms. A model tester noticed that an earlier step of the path could prevent that for minutes.
 The pacing rate follows the queue's length without the floor of 45%. That cannot leave the link idle: after one feedback delay, the same
 fraction of the queue is left. Only the absolute floor for control traffic remains.
 
 Afterwards 36 runs measured 0.07 to 0.21 Mbps. The cost: if the uplink's path grows by over 300 ms while such a queue stands, the node
 yields until its delay baseline has adapted.
 
-Tests: `SharedLinkTest.KeepsYieldingAfterAnotherFlowHasFilledADeepQueue` and `SendsUnderAQuarterOfItsCapacityIntoADeepQueue`.
+Tests: `SharedLinkTest.KeepsYieldingAfterAnotherFlowHasFilledADeepQueue`, `StopsYieldingAfterADeepQueueOnAPathThatHadBecomeLonger`
+and `SendsUnderAQuarterOfItsCapacityIntoADeepQueue`.

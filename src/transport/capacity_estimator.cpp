@@ -118,7 +118,7 @@ void CapacityEstimator::add_sample(std::uint32_t path_id, DelaySample sample) {
 // have filled it so that a pause no longer changes it.
 void CapacityEstimator::track_growth(Duration delay) {
   const Duration increase = delay - std::exchange(newest_delay_, delay);
-  if (!has_deep_queue()) gradual_delay_ += std::min(increase, min_step);
+  gradual_delay_ += has_deep_queue() ? increase : std::min(increase, min_step);
   gradual_delay_ = std::max(0us, std::min(gradual_delay_, delay));
 }
 

@@ -27,7 +27,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                                                      .preamble = chunk.preamble,
                                                                      .switch_point = selector % 4})
                          .preamble;
-    selector % 13 == 1 ? splicer.handle_skip(chunk.sequence) : splicer.add_chunk(chunk);
+    if (selector % 13 == 1) {
+      splicer.handle_skip(chunk.sequence);
+    } else {
+      splicer.add_chunk(chunk);
+    }
   }
   splicer.flush_packets();
   return 0;

@@ -77,6 +77,17 @@ TEST(SharedLinkTest, KeepsYieldingAfterAnotherFlowHasFilledADeepQueue) {
   }
 }
 
+TEST(SharedLinkTest, StopsYieldingAfterADeepQueueOnAPathThatHadBecomeLonger) {
+  SaturatedUplink uplink{.link = {.max_queue_delay = 2s}, .path_delay = 600ms};
+  uplink.run_link(72, 2s);
+  uplink.link.other_utilization = 1.2;
+  uplink.run_link(72, 3s);
+  ASSERT_TRUE(uplink.estimator.is_congested());
+  uplink.link.other_utilization = 0;
+  uplink.run_link(72, 4s);
+  EXPECT_FALSE(uplink.estimator.is_congested());
+}
+
 // A sample from a deep queue is old, and the node's share of the link may have fallen since.
 TEST(SharedLinkTest, SendsUnderAQuarterOfItsCapacityIntoADeepQueue) {
   SaturatedUplink uplink{.link = {.max_queue_delay = 2s}};
