@@ -9,7 +9,7 @@ namespace {
 
 // MPEG-TS has a PCR in every interval of this length, so even a padded stream does not repeat.
 constexpr Duration min_pattern_duration = 100ms;
-// The history covers a previous leader that received the input this much later.
+// The previous leader may have received the input this much later or earlier.
 constexpr Duration max_input_skew = 4s;
 
 // Returns nullopt unless `pattern` occurs exactly once. memmem takes linear time on null packets.
@@ -84,7 +84,9 @@ InputHistory::ChainTail InputHistory::read_chain_tail(const std::vector<ChainLin
   Duration depth{};
   Bytes buffer;
   for (const ChainLink& link : chain) {
-    if (link.chunk == nullptr || depth >= config_.cluster->settings.playout_deadline) break;
+    if (link.chunk == nullptr ||
+        depth >= config_.cluster->settings.playout_deadline + max_input_skew)
+      break;
     const ChunkHeader& header = link.chunk->header;
     const std::optional<ChunkContent> content =
         open_chunk(link.chunk->sealed_chunk,

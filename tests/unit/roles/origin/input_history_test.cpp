@@ -199,6 +199,16 @@ TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {
   expect_lossless_failover();
 }
 
+TEST_P(InputHistoryTest, StandbyWithMuchLaterInputRepeatsNothing) {
+  for (TestHost* standby : standbys_) standby->input_delay = 3s;
+  start_stream(8s);
+  shut_down_leader();
+  const std::uint32_t epoch = cluster_.get_published_chunks().back()->header.sequence.get_epoch();
+  cluster_.run_for(2500ms);
+  EXPECT_EQ(cluster_.get_leader_index(), 1U);
+  EXPECT_EQ(cluster_.get_published_chunks().back()->header.sequence.get_epoch(), epoch);
+}
+
 TEST_P(InputHistoryTest, LaterInputThatDepartsFromTheChainIsADiscontinuity) {
   for (TestHost* standby : standbys_) standby->input_delay = 600ms;
   start_stream();
