@@ -39,6 +39,13 @@ class Deployment:
             path.write_text("")
         return self.run_script()
 
+    def remove_generated_files(self):
+        """Leaves only keys/, as after a restore of a current backup."""
+        backup = (self.cluster / "keys").rename(self.directory / "backup")
+        shutil.rmtree(self.cluster)
+        self.cluster.mkdir()
+        backup.rename(self.cluster / "keys")
+
     def read_file(self, ip, name):
         return (self.directory / "etc" / ip / name).read_text()
 
@@ -299,3 +306,57 @@ def test_origin_that_moves_in_a_restore_stops(deployment):
     deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
     assert deployment.list_keys(ORIGIN_IPS[0]) == set()
     assert "disable --now fogrelay-origin" in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")
+
+
+def test_former_machine_that_was_off_stops_after_a_restore(deployment):
+    deployment.deploy_machines()
+    off_path = deployment.get_off_path(ORIGIN_IPS[0])
+    off_path.touch()
+    deployment.run_configure(origin_ips=ORIGIN_IPS[1:2])
+    deployment.remove_generated_files()
+    assert "has left" in deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2]).stderr
+    deployment.remove_generated_files()
+    off_path.unlink()
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2])
+    assert deployment.list_keys(ORIGIN_IPS[0]) == set()
+    assert "disable --now fogrelay-origin" in deployment.read_file(ORIGIN_IPS[0], "systemctl-calls")
+    deployment.remove_generated_files()
+    off_path.touch()
+    assert "has left" not in deployment.deploy_machines(origin_ips=ORIGIN_IPS[1:2]).stderr
+
+
+def test_former_machine_whose_directory_is_deleted_is_not_contacted_again(deployment):
+    deployment.deploy_machines()
+    deployment.get_off_path(SITE_IPS[1]).touch()
+    assert "has left" in deployment.deploy_machines(site_ips=SITE_IPS[:1]).stderr
+    shutil.rmtree(deployment.cluster / "machines" / SITE_IPS[1])
+    assert "has left" not in deployment.deploy_machines(site_ips=SITE_IPS[:1]).stderr
+
+
+def test_failure_to_disable_a_unit_is_ignored_only_if_its_package_is_removed(deployment):
+    deployment.deploy_machines()
+    deployment.run_configure(site_ips=SITE_IPS[:1])
+    for state, exit_code, key_names in [("loaded", 1, SITE_KEY_NAMES), ("not-found", 0, set())]:
+        (deployment.directory / "bin" / "systemctl").write_text(
+            f"#!/bin/sh\ncase $1 in disable) exit 1 ;; show) echo {state} ;; esac\n"
+        )
+        assert deployment.run_script(check=False).returncode == exit_code
+        assert deployment.list_keys(SITE_IPS[1]) == key_names
+
+
+def test_backup_does_not_replace_renewed_etcd_certificates(deployment, tmp_path):
+    def renew_certificates():
+        for path in deployment.cluster.glob("keys/etcd-*"):
+            path.unlink()
+        deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+        return deployment.read_file(ORIGIN_IPS[0], "etcd/etcd-ca.crt")
+
+    deployment.deploy_machines(origin_ips=ORIGIN_IPS)
+    backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)
+    certificate = renew_certificates()
+    deployment.cluster = backup
+    for script_name in ("deploy", "copy-keys"):
+        result = deployment.run_script(script_name, check=False)
+        assert result.returncode == 1 and "etcd-ca.crt" in result.stderr
+        assert deployment.read_file(ORIGIN_IPS[0], "fogrelay/keys/etcd-ca.crt") == certificate
+    assert renew_certificates() != certificate

@@ -101,18 +101,23 @@ class DeploymentWriter {
   bool write_files() {
     if (fs::create_directories(directory_)) fs::permissions(directory_, fs::perms::owner_all);
     const bool had_keys = fs::exists(key_directory_ / cluster_secret_file_name);
-    if (fs::exists(cluster_path_)) check_keys();
+    const bool had_cluster_file = fs::exists(cluster_path_);
+    if (had_cluster_file) check_keys();
     write_scripts();
     if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
     write_keys();
     update_undeployed_file(had_keys);
     write_cluster_file(had_keys);
+    add_listed_machines("machines.txt");
+    // Except after a restore, a former machine without a directory was deleted on purpose.
+    if (!had_cluster_file) add_listed_machines("former_machines.txt");
     clear_machines();
     for (std::uint32_t index = 0; index < deployment_.origins.size(); ++index) add_origin(index);
     for (const DeployedSite& site : deployment_.sites) add_site(site);
     for (std::uint32_t index = 0; index < deployment_.packagers.size(); ++index)
       add_packager(index);
     if (deployment_.enrolment) add_enrolment(*deployment_.enrolment);
+    write_former_machines();
     write_operator_files();
     const bool has_new_sites = !fs::is_empty(incomplete_path_);
     fs::remove(incomplete_path_);
@@ -153,15 +158,29 @@ class DeploymentWriter {
     }
   }
 
-  // Removes what earlier calls have written, so that a machine has only its present roles' files.
-  void clear_machines() const {
-    fs::create_directories(directory_ / "machines");
-    // After a restore from a backup, only this file names the earlier machines.
-    std::ifstream previous_ips{key_directory_ / "machines.txt"};
+  // After a restore from a backup, only the lists in keys/ name the earlier machines.
+  void add_listed_machines(std::string_view file_name) const {
+    std::ifstream previous_ips{key_directory_ / file_name};
     for (std::string ip; previous_ips >> ip;) {
       fs::create_directories(directory_ / "machines" / ip / "keys");
       write_plain_file(directory_ / "machines" / ip / services_file_name, "");
     }
+  }
+
+  // Lists the machines that have left the deployment, and that `deploy` has not yet stopped.
+  void write_former_machines() const {
+    std::string ips;
+    for (const fs::path& machine : fs::directory_iterator{directory_ / "machines"}) {
+      const fs::path path = machine / services_file_name;
+      if (fs::exists(path) && fs::is_empty(path)) ips += machine.filename().string() + '\n';
+    }
+    posix::write_text_file(key_directory_ / "former_machines.txt", ips,
+                           posix::FileAccess::owner_only);
+  }
+
+  // Removes what earlier calls have written, so that a machine has only its present roles' files.
+  void clear_machines() const {
+    fs::create_directories(directory_ / "machines");
     for (const fs::path& machine : fs::directory_iterator{directory_ / "machines"}) {
       if (!fs::remove(machine / "start-services") && !fs::exists(machine / services_file_name))
         continue;
