@@ -9,7 +9,7 @@ players skipped 45 to 203 chunks. With 93ab6606, six players together skipped at
 player that skips keeps using up its repairs, so its edge refused every train.
 
 **Fix.** A refused train counts as lost once playback is later than the playout deadline. In concurrent runs, the worst of 54 players
-skipped 26 chunks. A viewer who skips because of lossy fog nodes can now be lowered as if its line were slow. Players whose trains are
-refused still skip for a second or two first; their share varied from a third to over half between runs.
+skipped 26 chunks. That caused [lossy-fog-nodes-reported-as-slow-line](lossy-fog-nodes-reported-as-slow-line.md), and players
+[still skip first](policed-viewer-skips-before-switch.md).
 
 **Test.** `LinkEstimatorTest.SkippingViewerIsLoweredAlthoughItsTrainsAreRefused`.

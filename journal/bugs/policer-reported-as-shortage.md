@@ -12,4 +12,5 @@ Loss without a usable home edge counts as a shortage.
 chunks instead of 748. That preceded the other fix, and such runs vary widely. It was left out, because its effect on real black holes
 is unknown.
 
-**Test.** None. Over 200 policed players in `SmallCluster` did not show it.
+**Test.** `SlowLineTest.OpenBugPolicerIsNotReportedAsAShortage`. With two sites, 8 fog nodes and a round trip of 0.4 ms, 2 of 300 policed
+players in `SmallCluster` show it.

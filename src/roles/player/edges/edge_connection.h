@@ -59,6 +59,7 @@ struct EdgeConnection : SiteConnection {
   // The edge has refused or withdrawn such stripes, and has yet to hear that the player has 20.
   bool has_debt = false;
   TimePoint repair_refusal_end_time = infinite_past;
+  TimePoint repair_timeout_time = infinite_past;  // A repair was neither received nor refused.
 
   // Hides SiteConnection::is_usable.
   [[nodiscard]] bool is_usable(TimePoint now) const {

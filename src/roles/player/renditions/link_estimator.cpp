@@ -24,6 +24,7 @@ constexpr Duration max_deciding_sample_age = 100ms;
 constexpr Duration queue_poll_interval = 30ms;
 constexpr Duration deficit_poll_interval = 300ms;
 constexpr Duration edge_delay_lifetime = 1s;
+constexpr Duration repair_loss_lifetime = 1s;
 constexpr double min_loss = 0.15;             // A slow edge causes less, until it has noticed.
 constexpr double max_even_peak_ratio = 1.25;  // To the mean rate. Only a busy line is that even.
 constexpr double max_exclusive_peak_ratio = 1.4;
@@ -268,12 +269,20 @@ void LinkEstimator::confirm_loss(TimePoint now, const LinkInput& input, const Li
   }
   // An edge refuses the train of a player that has used up its repairs. Then only lost direct
   // stripes, or the absence of bursts, tell a lossy line from lossy fog nodes. A player that skips
-  // keeps using up its repairs, so it cannot wait for a train.
+  // keeps using up its repairs, so it cannot wait for a train. A lost repair then suffices, and
+  // none is needed on the lowest rendition, where a shortage has no remedy.
+  const bool is_skipping = input.playback_delay > settings_->playout_deadline;
+  const bool ignores_refusal =
+      is_skipping && (repair_timeout_time_ > sample.start_time ||
+                      input.current_rate == input.renditions.back().mean_rate);
   const bool is_refused =
-      input.playback_delay <= settings_->playout_deadline && !(rate_ && is_policed_) &&
+      !ignores_refusal && !(rate_ && is_policed_) &&
       sample.lost_direct_count < min_measured_count &&
       (counts.is_refused ? !is_rate_even(sample)
                          : counts.lost_count == counts.requested_count && has_bursts(sample));
+  // The line loses no repair, so the edges are failing to replace lossy fog nodes.
+  if (is_refused && is_skipping && repair_timeout_time_ + repair_loss_lifetime < now)
+    deficit_end_time_ = now + edge_delay_lifetime;
   if (counts.received_count >= complete_train_count || is_refused) {
     failed_train_count_ = 0;
     set_state(now, State::monitoring);

@@ -43,6 +43,10 @@ class LinkEstimator {
                       bool is_edge_delayed);
   // Call for each RepairRefusal of the home edge for the current track.
   void handle_refusal(const RepairRefusal& refusal) { trains_.handle_refusal(refusal); }
+  // Call with the repair_timeout_time of each edge.
+  void record_repair_timeout(TimePoint time) {
+    repair_timeout_time_ = std::max(repair_timeout_time_, time);
+  }
   // Call when a raise is announced. A lower rendition does not reveal that the line has slowed.
   void repeat_measurement(TimePoint now);
   [[nodiscard]] LinkRequests run_tick(TimePoint now, const LinkInput& input);
@@ -131,6 +135,7 @@ class LinkEstimator {
   Duration min_playback_delay_ = Duration::max();  // Since the last switch or congestion.
   TimePoint deficit_end_time_ = infinite_past;
   TimePoint supply_time_ = infinite_past;  // When the player last had live stripes.
+  TimePoint repair_timeout_time_ = infinite_past;
   TimePoint raise_time_ = infinite_past;
   TimePoint probe_time_;  // Of the last probe, congestion or switch.
   Duration probe_interval_{};

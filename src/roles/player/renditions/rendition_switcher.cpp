@@ -130,6 +130,8 @@ void RenditionSwitcher::set_rendition(const CatalogTrack& track, SwitchReason re
 }
 
 bool RenditionSwitcher::run_tick(TimePoint now) {
+  for (const EdgeConnection& edge : client_.get_edges())
+    link_.record_repair_timeout(edge.repair_timeout_time);
   if (has_ladder_) update_limit(now);
   const bool has_switched = offer_ && answer_offer(now, *offer_);
   if (has_switched) update_limit(now);

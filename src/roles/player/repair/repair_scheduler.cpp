@@ -216,6 +216,7 @@ void RepairScheduler::remove_timed_out(TimePoint now, PendingChunk& chunk) {
     if (now < repair.expiry_time) return false;
     if (repair.edge_index && (repair.mask & ~get_data_mask(chunk.stripes.get_indices())) != 0) {
       has_timed_out = true;
+      edges_[*repair.edge_index].repair_timeout_time = now;
       client_.probe_edge(now, edges_[*repair.edge_index]);
     }
     return true;

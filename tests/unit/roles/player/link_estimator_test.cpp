@@ -69,6 +69,7 @@ class LineModel {
       const auto packet = sent_packets_.extract(sent_packets_.begin());
       if (line_.is_policer ? !policer_.try_consume_tokens(now_, packet_size)
                            : queue_end_time_ - now_ > line_.max_queue_delay) {
+        estimator_.record_repair_timeout(now_);  // The line drops ordinary repairs as well.
         continue;
       }
       queue_end_time_ = std::max(queue_end_time_, now_) +

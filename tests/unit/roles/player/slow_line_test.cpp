@@ -145,6 +145,39 @@ TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   expect_continuous_playback(player);
 }
 
+// Limits the lines of four players on an idle cluster to 960 kbps. Returns true if `predicate`
+// holds for a player in any of 100 trials, so that the result does not depend on one trial's
+// timing.
+bool has_policed_player(const std::function<bool(const TestNode&)>& predicate) {
+  for (int trial = 0; trial < 100; ++trial) {
+    SmallCluster cluster{{}, 500, 8, 2, true, {make_track(7, 1500), make_track(8, 500)}};
+    const std::vector<TestNode*> players = add_players(cluster, 4, 100us);
+    cluster.run_for(3600ms + trial * 140ms);
+    for (TestNode* player : players) player->downlink = TokenBucket{120'000, 16'000};
+    cluster.run_for(15s);
+    for (const TestNode* player : players) {
+      EXPECT_THAT(player->renditions, Contains(Pair(500, testing::_)));
+      if (predicate(*player)) return true;
+    }
+  }
+  return false;
+}
+
+// journal/bugs/policed-viewer-skips-before-switch.md
+TEST(SlowLineTest, OpenBugPolicedViewerIsLoweredBeforeItSkipsForASecond) {
+  const bool has_skipped =
+      has_policed_player([](const TestNode& player) { return player.skipped_count >= 7; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_skipped), "has_skipped");
+}
+
+// journal/bugs/policer-reported-as-shortage.md
+TEST(SlowLineTest, OpenBugPolicerIsNotReportedAsAShortage) {
+  const bool has_shortage = has_policed_player([](const TestNode& player) {
+    return testing::Value(player.renditions, Contains(Pair(500, shortage)));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_shortage), "has_shortage");
+}
+
 TEST(SlowLineTest, DistantViewerOnANarrowLineDoesNotRequestItsDirectStripesAgain) {
   SmallCluster cluster = make_ladder_cluster(50, 0);
   TestNode& player = cluster.add_player();
@@ -221,6 +254,25 @@ TEST(SlowLineTest, LossyFogNodesAreNoSlowLine) {
   cluster.run_for(4s);
   for (const TestNode* player : players)
     EXPECT_THAT(player->renditions, Not(Contains(Pair(testing::_, slow_downlink))));
+}
+
+TEST(SlowLineTest, ViewerWhoSkipsBecauseOfLossyFogNodesReportsAShortage) {
+  SmallCluster cluster = make_ladder_cluster(500, 24);
+  const std::vector<TestNode*> players = add_players(cluster, 6);
+  cluster.run_for(4s);
+  Random random{expand_test_seed(1)};
+  for (TestNode* player : players) {
+    player->filter_datagram = [&](const Address& source, Bytes& datagram) {
+      return cluster.is_edge(source) || !is_stripe_packet(datagram) ||
+             random.generate_fraction() > 0.7;
+    };
+  }
+  cluster.run_for(20s);
+  std::vector<SwitchReason> reasons;
+  for (const TestNode* player : players)
+    for (const auto& [kbps, reason] : player->renditions) reasons.push_back(reason);
+  EXPECT_THAT(reasons, Contains(shortage));
+  EXPECT_THAT(reasons, Not(Contains(slow_downlink)));
 }
 
 TEST(SlowLineTest, LongLossyLinePassesTheProbeOnceItIsFast) {

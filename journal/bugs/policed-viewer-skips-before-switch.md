@@ -1,0 +1,14 @@
+# A viewer whose line becomes policed can skip for up to about 3 s before it is lowered
+
+Status: open. Area: Ingest and players.
+
+**Found by** a model tester, in the setup of [policed-viewer-keeps-skipping](policed-viewer-keeps-skipping.md). Of 48 players, 8 skipped
+9 to 25 chunks.
+
+**Cause.** A policer builds no queue, so the evidence is a lost packet train. An edge refuses the trains of a player that has used up its
+repairs, and a refused train counts only once playback has passed the playout deadline.
+
+**Attempt.** None beyond that entry's fix, which ended skips of over 30 s. Counting a refused train at once
+[lowers viewers whose lines suffice](link-estimator-lowers-wrongly.md).
+
+**Test.** `SlowLineTest.OpenBugPolicedViewerIsLoweredBeforeItSkipsForASecond`.
