@@ -4,6 +4,7 @@ import json
 import re
 from functools import partial
 
+import pytest
 from operator_commands import find_free_port
 from processes import FOGRELAY, run_fogrelay, stop_process, wait_until
 from test_configuration import SERVER, write_config
@@ -63,7 +64,8 @@ def test_only_rendition_of_a_stream_keeps_its_id_under_a_new_name(pool, tmp_path
         assert read_track_ids(pool, config_path, renditions) == expected_ids, renditions
 
 
-def test_default_fetch_omits_a_removed_track(pool, tmp_path, stream_path):
+@pytest.mark.parametrize("track_ids", [(0, 1), (1,)], ids=["with_its_log", "without_its_log"])
+def test_default_fetch_omits_a_removed_track(pool, tmp_path, stream_path, track_ids):
     config_path = write_config(tmp_path, "origin", "")
 
     def fetch_epoch(*arguments):
@@ -71,7 +73,7 @@ def test_default_fetch_omits_a_removed_track(pool, tmp_path, stream_path):
         lines = run_fogrelay(*command, check=False).stdout.splitlines()
         return json.loads(lines[-1])["epoch"] if lines else None
 
-    for track_id in (0, 1):
+    for track_id in track_ids:
         text = format_origin([f"high={track_id}"], 1)
         config_path.write_text(re.sub(r"udp://[\d.:]+", str(stream_path), text))
         process = pool.start_process("origin", [FOGRELAY, "origin", "--config", config_path])

@@ -28,7 +28,8 @@ struct FetchOptions {
   bool includes_abandoned_chunks = false;
 };
 
-origin::LogCopy copy_log(const origin::LogReaderConfig& config) {
+origin::LogCopy copy_log(origin::LogReaderConfig config) {
+  config.random_seed = generate_system_seed();
   const Address bind_address =
       config.origin_address.is_ipv4() ? Address::from_ipv4(0, 0) : Address{};
   posix::EventLoop loop{{.bind_address = bind_address}};
@@ -40,19 +41,6 @@ origin::LogCopy copy_log(const origin::LogReaderConfig& config) {
   loop.run_node(*origin::create_log_reader(config, loop.get_network(), handle_copy,
                                            posix::get_monotonic_time()));
   return result;
-}
-
-origin::LogCopy copy_first_available_log(origin::LogReaderConfig config,
-                                         const std::vector<Address>& origins) {
-  std::vector<std::string> errors;
-  for (const Address& address : origins) {
-    config.origin_address = address;
-    config.random_seed = generate_system_seed();
-    origin::LogCopy copy = copy_log(config);
-    if (copy.error.empty()) return copy;
-    errors.push_back(fmt::format("origin {}: {}", format_address(address), copy.error));
-  }
-  throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
 }
 
 bool is_track_removed(const Catalog& catalog, TrackId track_id) {
@@ -67,6 +55,26 @@ std::optional<TrackId> find_replacement_track(const origin::LogCopy& copy, Track
   if (copy.catalog.streams.empty()) return copy.configured_track_id;
   if (!is_track_removed(copy.catalog, track_id)) return std::nullopt;
   return copy.catalog.streams.front().renditions.front().id;
+}
+
+origin::LogCopy copy_first_available_log(origin::LogReaderConfig config,
+                                         const std::vector<Address>& origins,
+                                         std::optional<std::uint16_t> requested_track_id) {
+  std::vector<std::string> errors;
+  for (const Address& address : origins) {
+    config.origin_address = address;
+    config.track_id = {requested_track_id.value_or(0)};
+    origin::LogCopy copy = copy_log(config);
+    // An origin either lacks the log of a removed track, or keeps it without expiry.
+    if (const auto track_id = find_replacement_track(copy, config.track_id);
+        track_id && !requested_track_id) {
+      config.track_id = *track_id;
+      copy = copy_log(config);
+    }
+    if (copy.error.empty()) return copy;
+    errors.push_back(fmt::format("origin {}: {}", format_address(address), copy.error));
+  }
+  throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
 }
 
 std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
@@ -98,7 +106,6 @@ int run_fetch(const FetchOptions& options) {
   origin::LogReaderConfig config;
   config.cluster = config::read_cluster_info(table);
   config.keys = std::make_shared<KeyRing>(config::read_key_ring(table, *config.cluster));
-  config.track_id = {options.track_id.value_or(0)};
   config.accepts_incomplete_log = options.accepts_incomplete_log;
   config.includes_abandoned_chunks = options.includes_abandoned_chunks;
   std::vector<Address> origins = config::read_server_addresses(table, "origins");
@@ -109,13 +116,7 @@ int run_fetch(const FetchOptions& options) {
   }
   if (options.origin_index) origins = {origins[*options.origin_index]};
 
-  origin::LogCopy copy = copy_first_available_log(config, origins);
-  // The log of a removed track never expires.
-  if (const auto track_id = find_replacement_track(copy, config.track_id);
-      track_id && !options.track_id) {
-    config.track_id = *track_id;
-    copy = copy_first_available_log(config, origins);
-  }
+  const origin::LogCopy copy = copy_first_available_log(config, origins, options.track_id);
   std::string stream;
   std::string manifest;
   Bytes buffer;

@@ -63,13 +63,14 @@ class LogReader final : public Node, private OriginClientListener {
                      const OriginStatus& status) override {
     if (!handle_copy_) return;
     if (!chain_end_ && !config_.accepts_incomplete_log && !is_up_to_date(status)) return;
+    if (status.is_track_removed && !status.track_ids.empty())
+      copy_.configured_track_id = status.track_ids.front();
     if (std::ranges::count(status.track_ids, config_.track_id) == 0) {
       std::vector<std::uint16_t> ids;
       for (const TrackId track_id : status.track_ids) ids.push_back(track_id.value);
       return finish_copy(fmt::format("it has no track with the id {}, only {}",
                                      config_.track_id.value, fmt::join(ids, ", ")));
     }
-    if (status.is_track_removed) copy_.configured_track_id = status.track_ids.front();
     published_sequence_ = std::max(published_sequence_, status.published_sequence);
     if (!chain_end_ && status.chain_end && status.chain_end->sequence > published_sequence_) {
       confirmation_end_time_ = std::min(confirmation_end_time_, now + confirmation_timeout);
