@@ -7,6 +7,10 @@ Status: open. Area: Delivery.
 **Cause.** A new epoch advances the key id by two, past the key that players hold in advance. Only edges supply keys. The player
 verifies the chunks, asks every edge, and logs the skips.
 
+In schedule 13500195, a browser is partitioned from the edges across the restart, and needs another 1.7 s to reconnect. In 13500221,
+50% loss drops the eight replies that edges send in the epoch's first 2 s. With the seeds 1 to 20, these two break the rule in 5 and 4
+runs before `6d572da3`, and in 7 and 0 at `c1262e24`.
+
 **Attempt.** With an origin that continues the key of its log, the schedule's 21 such skips vanished, but three tests of keys
 failed, among them `ContentKeyTest.RestartedOriginUsesNoKeyOfItsLog`. We reverted it, because these skips are logged and a leaked
 match is worse. A new origin does not know whether a match has ended since the last chunk. If it used the next key, viewers of

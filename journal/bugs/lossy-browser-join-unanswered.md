@@ -11,4 +11,8 @@ and then repeats the WebRTC handshake, whose lost steps the browser retries with
 eight edges, and the first answer comes 5.2 s after they return: a connection needs six round trips of 400 ms, and most
 round trips lose a packet.
 
+Schedule 9700537 began to fail with `6d572da3`, but is no regression: with the seeds 1 to 20, 28 joins are unanswered both before
+and after (in 15 and 16 runs). Its waits of 11 to 15 s include the edges' outages. In the longest, the edges are up for 5.3 s,
+down for 5 s and up for 5.1 s, and the browser must reconnect in both periods.
+
 **Test.** `scenarios/known-bugs/random-9601637.toml` is expected to fail.

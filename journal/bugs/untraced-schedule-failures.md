@@ -21,8 +21,11 @@ The revoked and stopped stripes and `player_not_playing` are not traced. In one 
 2.05 s after its capacity had returned, where 2 s are allowed.
 
 **Fix.** Only those that the linked entries describe. None was attempted for the other rows. Of 400 schedules from seed 13,000,000,
-13 failed before those fixes and 11 after, which is within the noise. Three of them break further rules, and their causes are not established: `skip_before_deadline`
-(13000221), `delivered_chunk_skipped` (13000223) and `join_took_withdrawn_room` (13000001).
+13 failed before those fixes and 11 after, which is within the noise. Three of them break further rules, for causes that are older than those fixes:
+[`skip_before_deadline`](one-way-delay-advances-edge-clock.md) (13000221),
+[`delivered_chunk_skipped`](rejoining-player-drops-newest-stripes.md) (13000223) and
+[`join_took_withdrawn_room`](checker-misattributes-delayed-subscription.md) (13000001).
+Schedule 13500195 breaks `skip_not_logged` with 4 of the seeds 1 to 20 before those fixes and 1 after. That is not traced.
 
 **Test.** The schedules `*-1200*.toml` in `scenarios/known-bugs/` are expected to fail, one for each rule.
 

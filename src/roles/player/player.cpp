@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <list>
+
 #include "base/input_deferral.h"
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/edges/transport_selector.h"
@@ -28,7 +30,7 @@ constexpr Duration idle_poll_interval = 250ms;
 // A WebRTC handshake delivers about 1.5 kB, which takes 0.1 s at this rate.
 constexpr Bitrate rate_per_handshake{125'000};
 constexpr std::uint64_t min_fog_batch_size = 4;  // A smaller one needs direct stripes for longer.
-constexpr std::size_t max_held_stripe_count = 1024;
+constexpr std::size_t max_held_stripe_count = 2048;  // Over 2 s of 4 Mbps from each of two edges.
 constexpr Duration min_accusation_interval = 200ms;
 constexpr Duration position_timeout = 5s;        // For confirm_position, from the first reply.
 constexpr Duration inherited_credit_delay = 1s;  // For the replies to the inherited requests.
@@ -78,8 +80,10 @@ class PlayerImpl final : public Player {
     if (packet) {
       link_.add_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
       handle_retired_stripe(now, source, *packet);
-      if (lease_.has_ended() && held_stripes_.size() < max_held_stripe_count)
+      if (lease_.has_ended()) {
+        if (held_stripes_.size() == max_held_stripe_count) held_stripes_.pop_front();
         held_stripes_.emplace_back(source, Bytes{datagram.begin(), datagram.end()});
+      }
     }
     EdgeConnection* edge = edges_.find_server(source);
     if (packet && edge == nullptr) {
@@ -627,7 +631,7 @@ class PlayerImpl final : public Player {
   SchedulerClient schedulers_;
   FogSupply planned_supply_;
   // What an ended session delivers while the player waits. Its chunks may be due after readmission.
-  std::vector<std::pair<Address, Bytes>> held_stripes_;
+  std::list<std::pair<Address, Bytes>> held_stripes_;
   // The player has no fog or direct stripes, and requests chunks at the rate of its line.
   bool must_avoid_sources_ = false;
   TimePoint avoidance_time_ = infinite_past;

@@ -116,9 +116,22 @@ class AdmissionChecker {
     return nearest;
   }
 
+  // The session that requested the withdrawn grant, or nullptr.
+  [[nodiscard]] const SessionRecord* find_grant_session(const Withdrawal& withdrawal,
+                                                        Duration rtt) const {
+    const SessionRecord* session = find_session(withdrawal.player, withdrawal.grant_time - rtt / 2);
+    // A session has no ticket before its admission, so the subscription is its predecessor's, and
+    // has waited in a queue or in the fog node's socket.
+    if (session != nullptr && description_.nodes[withdrawal.server].role == Role::fog &&
+        session->admission_time.value_or(never) > withdrawal.grant_time) {
+      return find_session(withdrawal.player, session->join_time - 1us);
+    }
+    return session;
+  }
+
   void check_withdrawal(const Withdrawal& withdrawal) {
     const Duration rtt = description_.get_path_rtt(withdrawal.server, withdrawal.player);
-    const SessionRecord* session = find_session(withdrawal.player, withdrawal.grant_time - rtt / 2);
+    const SessionRecord* session = find_grant_session(withdrawal, rtt);
     const RunTime end_time = session == nullptr ? never : session->end_time;
     if (end_time <= withdrawal.stop_time + rtt) return;  // The viewer had left.
     const SourceEnd* end = session == nullptr ? nullptr : find_source_end(*session, withdrawal);

@@ -172,5 +172,36 @@ TEST(InterruptionTest, SendsNoLeaveToANodeThatAwaitsAReplacement) {
   EXPECT_EQ(leave_count, 0);
 }
 
+TEST(InterruptionTest, ReadmittedPlayerPlaysTheNewestStripesOfItsEndedSession) {
+  const Settings settings;
+  const Bitrate rate = Bitrate::from_mbps(10);  // 2.5 s of it exceed max_held_stripe_count.
+  SmallCluster cluster{settings, 100, 0, 1, true, {{SmallCluster::track_id, {rate, rate}}}};
+  TestNode& player = cluster.add_player(/*is_edge_only=*/true);
+  const TestNode& reference_player = cluster.add_player(/*is_edge_only=*/true);
+  cluster.run_for(3s);
+  player.is_frozen = true;
+  cluster.run_for(get_hold_duration(settings) - 1500ms);
+  player.is_frozen = false;
+
+  // The edge resumes the direct stripes, but its replies are dropped, so the lease expires.
+  const TimePoint expiry_time = cluster.get_time() + 1500ms;
+  bool has_edge_resumed = false;
+  player.filter_datagram = [&](const Address& /*source*/, Bytes& datagram) {
+    has_edge_resumed |= is_stripe_packet(datagram);
+    if (is_stripe_packet(datagram)) return cluster.get_time() > expiry_time;
+    return !has_edge_resumed && !has_packet_type(datagram, PacketType::sealed_reply);
+  };
+  cluster.run_for(4s);
+  const SequenceNumber delivered_sequence = reference_player.last_sequence;
+  cluster.run_for(50ms);
+  ASSERT_LT(player.last_sequence, delivered_sequence);
+
+  player.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    return !is_stripe_packet(datagram);
+  };
+  cluster.run_for(3s);
+  EXPECT_GE(player.last_sequence.get_index(), delivered_sequence.get_index());
+}
+
 }  // namespace
 }  // namespace fogrelay::player

@@ -313,6 +313,19 @@ TEST_F(WithdrawalTest, APlayerThatProbesAShedSubscriptionLacksItOnlyUntilItsRepl
   EXPECT_EQ(count_violations(15500ms, all_data_stripes_mask >> 1), 1);
 }
 
+TEST_F(WithdrawalTest, ASubscriptionThatPrecedesTheAdmissionBelongsToThePreviousSession) {
+  for (const RunTime admission_time : {5100ms, 5201ms}) {
+    admit_player(player, -1s);
+    get_node(player).record_leave(5s);
+    get_node(player).record_join(5s);
+    trace_message(player, admission_time, Direction::received, edge,
+                  EdgeStatus{.is_admitted = true});
+    trace_message(fog, 5200ms, Direction::received, player, SubscriptionUpdate{.session_id = 1});
+    send_subscription_status(6s, player, SubscriptionState::revoked);
+    EXPECT_EQ(find_violations("admission")["fog_stripe_revoked"], admission_time < 5200ms ? 1 : 0);
+  }
+}
+
 TEST_F(WithdrawalTest, AFogNodeMayHandOverIfTheReplacementPrecedesTheStop) {
   stop_subscription(SubscriptionState::ending);
   replace_stripes(9900ms);
