@@ -62,6 +62,9 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
     for (int second = 0; second < 65; ++second) {
       cluster_.run_for(1s);
       ASSERT_LT(standbys_[0]->get_metric("origin_backlog_seconds"), 0.95) << "second " << second;
+      if (second < 2) continue;  // The failover may take 3 s, as in finish_failover.
+      const Duration age = cluster_.now - cluster_.get_published_chunks().back()->input_time;
+      ASSERT_LT(age, 1500ms) << "second " << second;
     }
     const RecordedChunk& chunk = *cluster_.get_published_chunks().back();
     EXPECT_LT(chunk.publication_time.value() - chunk.input_time, 400ms);
