@@ -8,6 +8,6 @@ Status: fixed. Area: Page and packager.
 
 **Fix.** It then only stops being listed. For an hour, or until its event id is reused, a splice in with that id lists it again.
 
-**Cost.** None. A packager that restarts while the range is not listed does not restore it.
+**Cost.** None.
 
 **Test.** `DateRangesTest.ABreakThatOutlastsItsPlannedDurationKeepsItsId`.

@@ -12,7 +12,7 @@ because only listed segments set the offset of the dates.
 its first keyframe, also after a skip, so it cannot miss their `SCTE35-IN`. A cue's date now comes from the origin's period.
 An `ID` without the time was rejected: encoders reuse event ids.
 
-**Cost.** Up to 300 bytes in each poll and status of a packager. It needs upgraded origins.
+**Cost.** A packager's polls and statuses are [larger](advertisements-displace-their-break.md). It needs upgraded origins.
 
 **Not covered.** [An outage of all packagers](packager-outage-loses-splice-out.md).
 

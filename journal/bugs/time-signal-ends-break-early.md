@@ -9,8 +9,6 @@ Status: fixed. Area: Page and packager.
 **Fix.** Each descriptor that starts or ends something is a cue of its own. The `ID` includes its index in the section, from which
 a restarted packager restores it.
 
-**Cost.** The section appears in one tag for each. Advertisements now share the 300 bytes that an origin
-[keeps for a restart](restarted-packager-lacks-splice-out.md), which hold about two such sections. A packager that restarts late in
-a break with several advertisements can therefore still end it early; that was not run.
+**Cost.** The section appears in one tag for each.
 
 **Test.** `SpliceCueTest.ATimeSignalHasOneCueForEachSegmentationDescriptor` and `DateRangesTest.RestoresEachSpliceOutOfOneSection`.

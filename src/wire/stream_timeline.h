@@ -4,6 +4,7 @@
 // only on its PTS. See journal/shared-timeline.md. The order of the members is the wire format.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -71,9 +72,8 @@ struct SpliceOut {
   Duration last_open_wall_time{};
 };
 
-// Removes entries from the end, so that the list takes at most 300 bytes of a message.
-inline void truncate_splice_outs(std::vector<SpliceOut>& splice_outs) {
-  constexpr std::size_t max_list_size = 300;
+// Removes entries from the end, so that the list takes at most `max_list_size` bytes of a message.
+inline void truncate_splice_outs(std::vector<SpliceOut>& splice_outs, std::size_t max_list_size) {
   constexpr std::size_t max_entry_overhead = 42;
   std::size_t size = 0;
   auto end = splice_outs.begin();
@@ -82,6 +82,17 @@ inline void truncate_splice_outs(std::vector<SpliceOut>& splice_outs) {
     if (size > max_list_size) break;
   }
   splice_outs.erase(end, splice_outs.end());
+}
+
+// Returns those that fit into a poll. Consecutive polls start at consecutive entries.
+[[nodiscard]] inline std::vector<SpliceOut> select_splice_outs(std::vector<SpliceOut> splice_outs,
+                                                               std::size_t poll_index) {
+  constexpr std::size_t max_list_size = 500;
+  if (splice_outs.empty()) return {};
+  std::ranges::rotate(splice_outs, splice_outs.begin() + static_cast<std::ptrdiff_t>(
+                                                             poll_index % splice_outs.size()));
+  truncate_splice_outs(splice_outs, max_list_size);
+  return splice_outs;
 }
 
 // The part of an OriginStatus that only packagers get.

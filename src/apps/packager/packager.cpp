@@ -99,7 +99,8 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
     poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
     poll.timeline_periods = periods_[poll.track_id];
-    poll.splice_outs = report_.splice_outs[poll.track_id];
+    poll.splice_outs =
+        select_splice_outs(report_.splice_outs[poll.track_id], poll_counts_[poll.track_id]++);
   }
 
   void handle_status(TimePoint now, const OriginStatus& status) override {
@@ -193,6 +194,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   SequenceNumber catalog_version_;
   std::map<TrackId, ChunkSequencer> sequencers_;
   std::map<TrackId, std::vector<TimelinePeriod>> periods_;  // Echoed for the next leader.
+  std::map<TrackId, std::size_t> poll_counts_;
   Bytes buffer_;
   std::uint64_t chunk_count_ = 0;
   std::uint64_t gap_count_ = 0;

@@ -166,6 +166,13 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
                                         encode_origin_message(status).size() > max_message_size)) {
     status.codec_headers.clear();
   }
+  if (status.timeline && !status.timeline->splice_outs.empty()) {
+    std::vector<SpliceOut> splice_outs = std::exchange(status.timeline->splice_outs, {});
+    const std::size_t used_size = encode_origin_message(status).size();
+    const std::size_t max_size = channels_.get_peer(peer).get_message_limit();
+    truncate_splice_outs(splice_outs, max_size - std::min(used_size, max_size));
+    status.timeline->splice_outs = std::move(splice_outs);
+  }
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }
 

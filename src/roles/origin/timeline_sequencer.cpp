@@ -11,6 +11,7 @@ namespace {
 // 2024-01-01. It keeps media sequence numbers below 2^31 for 68 years.
 constexpr Duration zero_wall_time = 1'704'067'200s;
 constexpr std::size_t max_period_count = 8;  // Keeps an OriginStatus within max_message_size.
+constexpr std::size_t max_splice_out_count = 16;
 constexpr Duration min_interruption = 300ms;
 // The variation in the arrival of keyframes, above which a marked discontinuity is a jump in PTS.
 constexpr Duration max_arrival_jitter = 500ms;
@@ -93,7 +94,7 @@ void TimelineSequencer::merge_splice_outs(TrackId track_id, const std::vector<Sp
     }
   }
   std::ranges::sort(splice_outs, std::greater{}, &SpliceOut::last_open_wall_time);
-  truncate_splice_outs(splice_outs);
+  if (splice_outs.size() > max_splice_out_count) splice_outs.resize(max_splice_out_count);
 }
 
 std::vector<SpliceOut> TimelineSequencer::list_splice_outs(TrackId track_id) const {

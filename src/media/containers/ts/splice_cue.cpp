@@ -71,6 +71,7 @@ void read_segmentation_descriptor(BitReader reader, SpliceCue& cue) {
     cue.kind = type % 2 == 0 ? SpliceCue::Kind::splice_out : SpliceCue::Kind::splice_in;
     cue.event_id = event_id;
     cue.duration = duration;
+    cue.start_type = type & ~1U;
   }
 }
 

@@ -21,6 +21,7 @@ struct SpliceCue {
   std::uint32_t event_id = 0;
   std::optional<std::int64_t> pts;  // nullopt: immediately.
   std::optional<std::int64_t> duration;
+  unsigned start_type = 0;  // The segmentation_type_id of the splice out. Zero for a splice_insert.
 };
 
 // A time_signal has one cue for each break or advertisement that it starts or ends. Returns none

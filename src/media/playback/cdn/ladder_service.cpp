@@ -76,8 +76,9 @@ void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChun
     std::erase_if(splice_outs, [this](const SpliceOut& splice_out) {
       return splice_out.arrival_wall_time < min_start_wall_time_;
     });
-    track.service.restore_splice_outs(splice_outs, origin_wall_time);
+    track.service.restore_splice_outs(splice_outs, track.last_read_wall_time, origin_wall_time);
   }
+  if (!track.awaits_random_access) track.last_read_wall_time = origin_wall_time;
   track.source.add_chunk(now, wall_time, chunk);
   track.last_sequence = chunk.get_view().sequence;
   end_complete_playlists(now);

@@ -52,6 +52,7 @@ class LadderService {
     HlsService service;
     std::optional<SequenceNumber> last_sequence;
     bool awaits_random_access = true;  // Until then, `source` discards cues.
+    Duration last_read_wall_time{};    // Of the latest chunk whose cues it has read.
   };
 
   // These two require has_ended().

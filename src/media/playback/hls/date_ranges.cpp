@@ -31,6 +31,13 @@ std::size_t find_cue_index(const containers::SpliceCue& cue) {
          cues.begin();
 }
 
+// The end of an advertisement whose start was missed ends neither its break nor its successor.
+bool can_end_range(const containers::SpliceCue& splice_in,
+                   const containers::SpliceCue& splice_out) {
+  return splice_in.start_type == 0 || splice_out.start_type == 0 ||
+         (splice_in.start_type == splice_out.start_type && splice_in.pts != splice_out.pts);
+}
+
 }  // namespace
 
 std::string format_hls_date(Duration wall_time) {
@@ -64,11 +71,21 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
   add_range(cue, serial, wall_time, arrival_time);
 }
 
-void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration arrival_time) {
+void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration gap_start_time,
+                                     Duration arrival_time) {
+  if (ranges_.empty() && !splice_outs.empty())
+    min_listed_end_time_ = arrival_time - max_timeline_drift;
   std::ranges::sort(splice_outs, {}, [](const SpliceOut& splice_out) {
     return std::pair{splice_out.start_wall_time, splice_out.serial};
   });
   for (const SpliceOut& splice_out : splice_outs) {
+    // Another packager has received the skipped chunks, and has stopped reporting the break there.
+    if (splice_out.last_open_wall_time > gap_start_time + max_arrival_error &&
+        splice_out.last_open_wall_time < arrival_time - max_arrival_error) {
+      std::erase_if(ranges_, [&](const Range& range) {
+        return range.is_open() && range.serial == splice_out.serial;
+      });
+    }
     const auto cues = containers::parse_splice_cues(splice_out.section);
     const std::size_t index = splice_out.serial / cue_index_stride;
     if (index < cues.size() && splice_out.arrival_wall_time <= arrival_time + max_arrival_error &&
@@ -82,12 +99,17 @@ void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duratio
 
 std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const {
   std::vector<SpliceOut> splice_outs;
+  // Many breaks with a planned duration get no splice in, so only the latest can be overrunning.
+  std::optional<Duration> overrun_start_time;
   for (const Range& range : std::views::reverse(ranges_)) {
-    if (!range.is_open() || !is_listed(range)) continue;
+    if (!range.is_open()) continue;
+    if (!is_listed(range)) {
+      if (overrun_start_time.value_or(range.start_time) != range.start_time) continue;
+      overrun_start_time = range.start_time;
+    }
     splice_outs.push_back(
         {range.cue.section, range.serial, range.start_time, range.arrival_time, arrival_time});
   }
-  truncate_splice_outs(splice_outs);
   return splice_outs;
 }
 
@@ -144,7 +166,7 @@ bool DateRanges::is_repetition(const containers::SpliceCue& cue, Duration wall_t
 }
 
 // Returns the latest splice out with the same event ID. Some encoders give the splice in an ID of
-// its own, so the latest listed splice out is the fallback.
+// its own, so the fallback is the latest listed splice out that can_end_range accepts.
 DateRanges::Range* DateRanges::find_open_range(const containers::SpliceCue& splice_in,
                                                Duration wall_time) {
   Range* match = nullptr;
@@ -152,7 +174,8 @@ DateRanges::Range* DateRanges::find_open_range(const containers::SpliceCue& spli
     const bool is_open = range.is_open() && range.start_time <= wall_time;
     const bool has_exact_match = match != nullptr && match->cue.event_id == splice_in.event_id;
     if (is_open &&
-        (range.cue.event_id == splice_in.event_id || (!has_exact_match && is_listed(range)))) {
+        (range.cue.event_id == splice_in.event_id ||
+         (!has_exact_match && is_listed(range) && can_end_range(splice_in, range.cue)))) {
       match = &range;
     }
   }

@@ -18,7 +18,9 @@ class DateRanges {
   // Ignores the repetition of a listed cue. A splice in ends the range of its splice out.
   void add_cue(const containers::SpliceCue& cue, Duration wall_time, Duration arrival_time);
   // Adds the breaks that were open at `arrival_time`, from which on add_cue gets every cue.
-  void restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration arrival_time);
+  // Removes those that ended between `gap_start_time` and then.
+  void restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration gap_start_time,
+                           Duration arrival_time);
   // The breaks without a splice in, newest first. add_cue has got every cue up to `arrival_time`.
   [[nodiscard]] std::vector<SpliceOut> list_splice_outs(Duration arrival_time) const;
   void remove_ranges_before(Duration wall_time);

@@ -756,6 +756,22 @@ TEST_P(LadderServiceTest, ARestartedPackagerListsTheBreakInProgress) {
   EXPECT_EQ(get_date_ranges(4), "");
 }
 
+TEST_P(LadderServiceTest, APackagerThatSkipsASpliceInLeavesNoBreakOpen) {
+  start_packager();
+  encoders[0].has_splice_stream = true;
+  run_for(4s);
+  encoders[0].starts_break = true;
+  run_for(4s);
+  isolated_index = 1;
+  run_for(4s);
+  encoders[0].ends_break = true;
+  isolate_packager(10s, 6s);
+  run_for(40s);
+  start_packager();
+  replay_log(2, 32s, /*has_loss=*/true);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_EQ(get_date_ranges(index), "");
+}
+
 TEST_P(LadderServiceTest, TheOnlyPackagerKeepsABreakAcrossItsRestart) {
   restart_packager_in_break(10s);
   EXPECT_THAT(get_date_ranges(0), HasSubstr("SCTE35-OUT"));

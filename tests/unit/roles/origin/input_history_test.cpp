@@ -110,16 +110,16 @@ TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
 TEST_P(InputHistoryTest, NewLeaderListsTheLatestBreaksThatPackagersHaveReported) {
   TestHost& packager = cluster_.get_edge(1);
   packager.timeline_cursor.emplace();
-  for (const std::uint64_t serial : {1, 2, 3}) {
+  for (std::uint64_t serial = 1; serial <= 8; ++serial) {
     packager.reported_splice_outs.push_back(
-        {.section = Bytes(100), .serial = serial, .last_open_wall_time = serial * 1s});
+        {.section = Bytes(110), .serial = serial, .last_open_wall_time = serial * 1s});
   }
   start_stream();
   packager.reported_splice_outs.clear();
   cluster_.kill_origin(0, fakes::DiskState::kept);
   expect_lossless_failover();
-  ASSERT_EQ(packager.received_splice_outs.size(), 2U);
-  EXPECT_EQ(packager.received_splice_outs[0].serial, 3U);
+  ASSERT_EQ(packager.received_splice_outs.size(), 6U);  // No more fit into a status.
+  EXPECT_EQ(packager.received_splice_outs[0].serial, 8U);
 }
 
 TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {
