@@ -3,12 +3,11 @@
 import itertools
 
 import pytest
-from browser import start_browser
+from browser import BROWSER_CLASSES, start_browser
 from cluster import Cluster
 from host_stalls import describe_longest_stall
 from namespaces import SERVER_IPV4, Internet, can_create_namespaces
 from processes import ProcessPool
-from strict_limits import MAY_LACK_CPU_TIME
 
 pytest.register_assert_rewrite("stream_checks")
 
@@ -50,14 +49,7 @@ def start_cluster(pool, tmp_path):
     return start
 
 
-@pytest.fixture(
-    scope="module",
-    params=[
-        "chromium",
-        pytest.param("chromium_default_priority", marks=MAY_LACK_CPU_TIME),
-        "firefox",
-    ],
-)
+@pytest.fixture(scope="module", params=BROWSER_CLASSES)
 def shared_browser(request):
     with start_browser(request.param) as instance:
         yield instance

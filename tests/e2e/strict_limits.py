@@ -5,12 +5,6 @@ failure, and not as passed. journal/bugs/tests-miss-strict-limits.md lists the l
 """
 
 import pytest
-from selenium.common import WebDriverException
-
-# Not strict: at niceness 0 the browser competes with the CPU-bound tests, and fails only at times.
-MAY_LACK_CPU_TIME = pytest.mark.xfail(
-    raises=(AssertionError, WebDriverException), reason="journal/bugs/tests-miss-strict-limits.md"
-)
 
 missed_limits = set()
 

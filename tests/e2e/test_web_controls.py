@@ -9,12 +9,14 @@ import threading
 import time
 
 import pytest
+from browser import DefaultPriorityChromium
 from cluster import Cluster
 from host_stalls import count_excused_chunks
 from media_streams import FFMPEG, SMALL_CLUSTER
 from page_streams import CAPTION_TEXT, TONE_FREQUENCIES, encode_multilingual_stream
 from processes import REPOSITORY, ProcessPool, run_command, wait_for_value, wait_until
 from repackaging import encode_source
+from strict_limits import check_strict_limit
 from test_player_page import (
     evaluate_on_video,
     get_text,
@@ -175,10 +177,15 @@ def test_replay_stays_behind_until_the_live_button(cluster, browser):
     start_playback(browser, cluster.url)
     span = "currentTime - document.querySelector('video').seekable.start(0)"
     wait_until(lambda: evaluate_on_video(browser, span) > 4, "4 s of playback")
+    restart_count = browser.count_restarts()
     browser.find_element("id", "rewind").click()
     browser.take_frames()
     wait_for_frames(browser, 40)
-    assert get_delay_s() > 4 and not call_player(browser, "isLive()")
+    is_replaying = get_delay_s() > 4 and not call_player(browser, "isLive()")
+    if isinstance(browser, DefaultPriorityChromium) and browser.count_restarts() > restart_count:
+        check_strict_limit(is_replaying, "a restart of the playback ended the replay")
+    else:
+        assert is_replaying, f"the delay is {get_delay_s()} s"
     browser.find_element("id", "live").click()
     wait_for_value(get_delay_s, lambda delay_s: 0 < delay_s < 2.5, "the live position")
     assert call_player(browser, "isLive()")
