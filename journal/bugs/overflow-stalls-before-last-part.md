@@ -2,12 +2,12 @@
 
 Status: open. Area: Page and packager.
 
-**Found by** a model tester, in 3 of about 20 runs of 100 s, in Firefox and Chromium. One had no version for starting yet. The page
+**Found by** a model tester, in 4 of about 25 runs of 100 s, in Firefox and Chromium. One had no version for starting yet. The page
 recovers when it seeks to the live position.
 
-**Cause.** hls.js did not request the last video part of a segment, nor any later one, although it reloaded the playlist. Probably
+**Cause.** hls.js did not request the last video part of a segment, nor any later one, although it reloaded the playlist. Perhaps
 it [takes the segment for complete](../page-recovery.md#a-segments-last-part), because under 0.2 s of it are missing.
 
-**Not attempted.** Five runs that logged the state of its fragment tracker had no such stall, so the cause is unconfirmed.
+**Not attempted.** The cause is unconfirmed: in one stall with a probe, no append had left a segment complete too early.
 
 **Test.** None.
