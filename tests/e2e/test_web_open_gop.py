@@ -1,12 +1,28 @@
 """Open GOPs in a replay of the browser player, and in the overflow."""
 
+import functools
+import re
+
 import pytest
 from cdn import start_cache, start_packager
-from media_streams import SMALL_CLUSTER, encode_stream, start_http_player
-from processes import wait_until
+from media_streams import SMALL_CLUSTER, encode_stream, hash_frames, read_frames, start_http_player
+from processes import wait_for_value, wait_until
 from test_packager import send_viewers_to_cache
+from test_packager_history import fetch_resource
+from test_page_recovery import run_module
 from test_player_page import evaluate_on_video, wait_for_frames
 from test_web_controls import only_chromium, start_playback
+
+# Each name has the segment number and the part index.
+LOADER_SCRIPT = """
+    class BaseLoader { load({url}) { console.log(url.replace(".m4s", "")); } }
+    const player = {levels: [{details: {m3u8: "#HAS-START-VERSIONS"}}]};
+    const Loader = createOverflowSegmentLoader(BaseLoader, () => player);
+    for (const name of [13, 14, 15, 16, 16, 20, 23, 30, 50]) {
+        const frag = {type: "main", level: 0, sn: Math.floor(name / 10)};
+        const part = {index: name % 10, independent: name % 10 % 3 === 0};
+        new Loader().load({url: `${name}.m4s`, frag, part});
+    }"""
 
 
 @only_chromium
@@ -50,3 +66,33 @@ def test_both_pages_play_open_gops_in_the_overflow(start_cluster, browser, tmp_p
     for url in (start_http_player(cluster).url, cluster.description["web_player_url"]):
         browser.open_player_page(url)
         wait_for_frames(browser, 75)
+
+
+def test_decoder_starts_at_each_independent_part_of_the_packager(start_cluster, tmp_path):
+    """A segment has two or three GOPs, each of three parts."""
+    options = "-t 60 -bf 3 -g 24 -x264-params open-gop=1:b-adapt=0"
+    path = encode_stream(tmp_path / "input.ts", options=options)
+    source_hashes = set(hash_frames(path))
+    path.write_bytes(b"".join(read_frames(path)[1:]))  # Omits the only IDR picture.
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--input", path)
+    fetch_file = functools.partial(fetch_resource, cluster, start_packager(cluster))
+
+    def list_independent_parts(playlist):
+        return re.findall(r'URI="(part/\d+).m4s",INDEPENDENT=YES', playlist)
+
+    playlist = wait_for_value(
+        lambda: fetch_file("media.m3u8").decode(),
+        lambda playlist: len(list_independent_parts(playlist)) >= 3,
+        "three independent parts",
+    )
+    initialization = fetch_file(re.findall(r'MAP:URI="(.*?)"', playlist)[-1])
+    for name in list_independent_parts(playlist)[-3:]:
+        content = initialization + fetch_file(f"{name}.start.m4s")
+        (tmp_path / "part.mp4").write_bytes(content)
+        hashes = hash_frames(tmp_path / "part.mp4")
+        assert len(hashes) >= 4 and set(hashes) <= source_hashes
+
+
+def test_page_requests_start_versions_up_to_the_next_independent_part():
+    output = run_module("web/player/overflow_segment_loader.js", LOADER_SCRIPT)
+    assert output.split() == "13.start 14.start 15.start 16 16 20 23.start 30 50.start".split()

@@ -109,6 +109,8 @@ void HlsPackager::add_frames(const containers::FrameGroup& source_group) {
 }
 
 void HlsPackager::extend_part(const containers::FrameGroup& group, std::int64_t duration) {
+  // A segment of the grid can have several GOPs, and a client may start at any independent part.
+  if (grid_ != nullptr && groups_.empty() && group.video.is_keyframe) reset_start_variant(group);
   groups_.push_back(group);
   for (auto& [variant, part] : filtered_parts_) {
     part.add_frames(group);
@@ -190,6 +192,10 @@ void HlsPackager::start_segment(const containers::FrameGroup& group) {
   if (std::exchange(is_period_start_, false)) {
     composition_offset_ = group.video.pts - group.video.dts;
   }
+  reset_start_variant(group);
+}
+
+void HlsPackager::reset_start_variant(const containers::FrameGroup& group) {
   filtered_parts_.erase(MediaVariant::start);
   if (group.video.is_open_gop && presentation_.tracks.video) {
     filtered_parts_.insert(

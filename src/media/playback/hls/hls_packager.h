@@ -42,6 +42,7 @@ class HlsPackager final : public containers::FrameSink {
   [[nodiscard]] bool follow_grid(const containers::FrameGroup& group);
   [[nodiscard]] containers::FrameGroup shift_times(containers::FrameGroup group) const;
   void start_segment(const containers::FrameGroup& group);
+  void reset_start_variant(const containers::FrameGroup& group);
   void end_segment();
   void end_part();
   [[nodiscard]] bool can_extend_part(std::int64_t duration) const;
