@@ -175,11 +175,13 @@ model testers and a code review made at that commit.
 
 - [bursts-make-the-log-grow](bugs/bursts-make-the-log-grow.md): With a sender that works in bursts, the origin's log grew to many times its documented size.
 - [catch-up-delays-commits](bugs/catch-up-delays-commits.md): A replaced origin's catch-up stopped the stream if the third origin failed meanwhile.
+- [default-fetch-fails-without-track-0](bugs/default-fetch-fails-without-track-0.md): Without `--track-id`, `fetch` failed on an origin that had no log of a removed track 0.
 - [deposed-leader-commits-with-replaced-origin](bugs/deposed-leader-commits-with-replaced-origin.md): A deposed leader committed chunks with a replaced origin, and the stream forked.
 - [distant-origins-form-no-quorum](bugs/distant-origins-form-no-quorum.md): Origins with a round trip of 800 ms never formed a quorum.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
 - [failover-loses-input](bugs/failover-loses-input.md): The input that arrived during a failover was lost, although the standbys had received it.
+- [failover-misaligns-renditions](bugs/failover-misaligns-renditions.md): After a failover, renditions whose input was aligned could be published seconds apart.
 - [fetch-copies-removed-track](bugs/fetch-copies-removed-track.md): `fetch` copied the old video of a removed track 0 by default.
 - [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published. *Open.*
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
@@ -189,6 +191,7 @@ model testers and a code review made at that commit.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
+- [late-standby-repeats-input](bugs/late-standby-repeats-input.md): A new leader repeated video if it received the input over 2 s after its predecessor.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
 - [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
@@ -233,6 +236,7 @@ model testers and a code review made at that commit.
 - [earlier-decline-admits-old-keyframe](bugs/earlier-decline-admits-old-keyframe.md): A player switched to a keyframe that was too old to request, because it had declined another offer long before.
 - [edge-on-half-its-cpu-time](bugs/edge-on-half-its-cpu-time.md): A full-size edge with half of its CPU time delivers a fifth of its load. *Open.*
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
+- [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lose their order among themselves. *Open.*
 - [edge-restart-shuffles-queue](bugs/edge-restart-shuffles-queue.md): A restart of the edges shuffled the waiting viewers.
 - [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
@@ -257,6 +261,7 @@ model testers and a code review made at that commit.
 - [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`. *Open.*
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
+- [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skip up to 0.4 s early if an origin fails over while an edge's outgoing packets are delayed by 0.8 s. *Open.*
 - [overload-is-detected-late](bugs/overload-is-detected-late.md): An edge that was short of CPU time admitted viewers for seconds more.
 - [paused-probe-target-lowers-capacity](bugs/paused-probe-target-lowers-capacity.md): An edge took the pauses of its probe targets for a queue on its own link.
 - [player-ignores-offer-without-ladder](bugs/player-ignores-offer-without-ladder.md): A player that had never seen two live renditions ignored every switch, and stayed on a stopped one.
@@ -267,6 +272,7 @@ model testers and a code review made at that commit.
 - [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
 - [rejoin-takes-bandwidth-of-restart](bugs/rejoin-takes-bandwidth-of-restart.md): A device that had lost its admission rejoined with the bandwidth of another account's restart.
+- [released-player-ignores-new-track-id](bugs/released-player-ignores-new-track-id.md): Released players stopped for good when the origin gave their only rendition a new track id.
 - [rename-leaves-break-open](bugs/rename-leaves-break-open.md): After a stream got a new name between matches, each later `end-match` left missed chunks unlogged.
 - [rename-without-end-match-omits-skips](bugs/rename-without-end-match-omits-skips.md): After a rename without `end-match`, a player that had been offline logged none of its missed chunks.
 - [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm outlasted its fault.
@@ -322,6 +328,7 @@ model testers and a code review made at that commit.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
 - [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
+- [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips. *Open.*
 - [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
 - [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match. *Open.*
@@ -368,10 +375,12 @@ model testers and a code review made at that commit.
 - [audit-entry-lost-after-full-disk](bugs/audit-entry-lost-after-full-disk.md): After a full disk, the next confirmed control was missing from the audit log.
 - [audit-omits-site-and-older-entries](bugs/audit-omits-site-and-older-entries.md): `fogrelay audit` named no drained site, and read only the last 512 KiB of each log.
 - [audit-repeats-controls-of-mixed-releases](bugs/audit-repeats-controls-of-mixed-releases.md): `audit` printed a control twice if it had reached servers of bb1ba53 and of a later release.
+- [backup-reinstalls-etcd-certificates](bugs/backup-reinstalls-etcd-certificates.md): A backup reinstalled etcd certificates that had been renewed since.
 - [catch-up-never-ends-during-changes](bugs/catch-up-never-ends-during-changes.md): A restarted edge was ready, but admitted nobody while a script revoked accounts.
 - [concurrent-drains-empty-the-cluster](bugs/concurrent-drains-empty-the-cluster.md): Two concurrent drains took the last ready edge out of service.
 - [concurrent-rotations-split-keys](bugs/concurrent-rotations-split-keys.md): Two simultaneous rotations both exited with 0, and left key files that the servers did not use.
 - [delayed-control-reverts-its-undo](bugs/delayed-control-reverts-its-undo.md): A control that had timed out arrived late, and reverted its own undo on every server.
+- [deploy-fails-after-package-removal](bugs/deploy-fails-after-package-removal.md): `deploy` failed at every run once a former machine's package was removed.
 - [deploy-overwrites-running-keys](bugs/deploy-overwrites-running-keys.md): `configure` without `keys/` created new keys, and `deploy` overwrote those of the running cluster.
 - [deploy-restores-older-key-files](bugs/deploy-restores-older-key-files.md): `deploy` replaced the login key and the operators' keys with those of an older backup.
 - [drain-after-origin-restart](bugs/drain-after-origin-restart.md): Just after an origin's restart, the last working edge could be drained.
@@ -407,6 +416,7 @@ model testers and a code review made at that commit.
 - [repeated-switch-encoder-switches-back](bugs/repeated-switch-encoder-switches-back.md): A repeated `switch-encoder` switched back to the first encoder.
 - [restore-before-rotation-forgets-machines](bugs/restore-before-rotation-forgets-machines.md): With a backup from before a rotation, `deploy` left all former machines running.
 - [restore-forgets-former-machines](bugs/restore-forgets-former-machines.md): After a restore, `deploy` never stopped a role that moved in the same step.
+- [restore-forgets-offline-machines](bugs/restore-forgets-offline-machines.md): After a restore, `deploy` never stopped a former machine that had been off.
 - [restore-leaves-former-origin-running](bugs/restore-leaves-former-origin-running.md): After a restore, `deploy` left a former origin running, and gave its successor an older key.
 - [restored-keys-count-as-first-deployment](bugs/restored-keys-count-as-first-deployment.md): After a restore, a moved origin can count as a first deployment, and a new site admits revoked accounts.
 - [restored-keys-reset-site-list-version](bugs/restored-keys-reset-site-list-version.md): With only the backup of `keys/`, the site list's version restarted at 0.
@@ -491,6 +501,7 @@ model testers and a code review made at that commit.
 - [link-estimator-lacks-evidence](bugs/link-estimator-lacks-evidence.md): A viewer on a narrow line can still be lowered by its own catch-up, or find its rendition too slowly. *Open.*
 - [link-estimator-lowers-wrongly](bugs/link-estimator-lowers-wrongly.md): `LinkEstimator` lowered viewers whose lines were sufficient, and kept them lowered.
 - [lossy-browser-join-unanswered](bugs/lossy-browser-join-unanswered.md): A browser that loses 30% of its packets can wait more than 5 s for an answer to its join. *Open.*
+- [lossy-fog-nodes-reported-as-slow-line](bugs/lossy-fog-nodes-reported-as-slow-line.md): A viewer who skipped because of lossy fog nodes was lowered with the reason `slow_downlink`.
 - [match-boundary-has-broken-frames](bugs/match-boundary-has-broken-frames.md): A match ended inside a frame, and the next one started before its keyframe.
 - [missing-video-not-explained](bugs/missing-video-not-explained.md): Missing video was not explained while the audio continued.
 - [multichannel-opus-becomes-noise](bugs/multichannel-opus-becomes-noise.md): Opus with more than two channels was converted to noise.
@@ -503,12 +514,14 @@ model testers and a code review made at that commit.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
 - [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap. *Open.*
 - [policed-viewer-keeps-skipping](bugs/policed-viewer-keeps-skipping.md): A viewer whose line became policed could stay on its rendition, and skip most chunks for over 30 s.
+- [policed-viewer-skips-before-switch](bugs/policed-viewer-skips-before-switch.md): A viewer whose line becomes policed can skip for up to about 3 s before it is lowered. *Open.*
 - [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raised the packing alarm.
 - [raise-exceeds-slowed-line](bugs/raise-exceeds-slowed-line.md): A viewer whose line slowed while it played a lower rendition was raised beyond the line, and skipped.
 - [reconnected-backup-gets-primary-headers](bugs/reconnected-backup-gets-primary-headers.md): A backup that had reconnected got the primary's codec headers.
 - [reconnection-changes-channel](bugs/reconnection-changes-channel.md): A sender that connected during an outage changed the channel for good.
 - [reconnection-without-video-loses-audio](bugs/reconnection-without-video-loses-audio.md): A sender that reconnected without video could not replace its dead predecessor.
 - [reference-filter-replaces-first-frame](bugs/reference-filter-replaces-first-frame.md): The reference filter could replace its first frame, and its fuzz property had been narrowed to allow that.
+- [rejoining-player-drops-newest-stripes](bugs/rejoining-player-drops-newest-stripes.md): A player that waited to rejoin dropped the newest stripes of its ended session, and skipped chunks that an edge had delivered.
 - [relisted-program-stops-stream](bugs/relisted-program-stops-stream.md): An earlier choice that the PAT listed again without streams stopped the playing program.
 - [rendition-callback-too-early](bugs/rendition-callback-too-early.md): The library's rendition callback preceded the previous rendition's last frame.
 - [rendition-returns-to-failing-encoder](bugs/rendition-returns-to-failing-encoder.md): A rendition returned to a failing encoder after every takeover.
@@ -535,6 +548,7 @@ model testers and a code review made at that commit.
 
 ### Page and packager
 
+- [advertisements-displace-their-break](bugs/advertisements-displace-their-break.md): A restarted packager lacked a break that had advertisements, or had outlasted its planned duration.
 - [audio-differs-after-packager-loss](bugs/audio-differs-after-packager-loss.md): Irregular or converted audio differs for up to 9 s if all origins have lost chunks that only one packager received. *Open.*
 - [audio-differs-between-packagers](bugs/audio-differs-between-packagers.md): Two packagers served different audio, and after an input loss different video, under one name.
 - [cached-page-keeps-bandwidth](bugs/cached-page-keeps-bandwidth.md): A page in the back-forward cache kept its bandwidth.
@@ -558,6 +572,7 @@ model testers and a code review made at that commit.
 - [live-button-seeks-outside-the-buffer](bugs/live-button-seeks-outside-the-buffer.md): The live button could seek to a position without media.
 - [long-break-loses-its-id](bugs/long-break-loses-its-id.md): The `SCTE35-IN` of a break that outlasted its planned duration got another `ID`.
 - [looped-file-loses-its-only-tag](bugs/looped-file-loses-its-only-tag.md): A looped file with a single ID3 tag gave that cue only in the first loop.
+- [missed-advertisement-ends-another](bugs/missed-advertisement-ends-another.md): After a join in a break, the end of an advertisement ended another range.
 - [native-captions-ignore-backspace](bugs/native-captions-ignore-backspace.md): The page of `fogrelay play` ignored backspaces in captions, and omitted some characters.
 - [native-overflow-ignores-ceiling](bugs/native-overflow-ignores-ceiling.md): The page of `fogrelay play` ignored `--max-bitrate-kbps` in the overflow.
 - [native-page-overflow-lacks-menus](bugs/native-page-overflow-lacks-menus.md): The page of `fogrelay play` had no captions in the overflow.
@@ -571,6 +586,7 @@ model testers and a code review made at that commit.
 - [overflow-recording-never-restarts](bugs/overflow-recording-never-restarts.md): An overflow URL with a recording never played again after an error.
 - [overflow-repeats-its-last-seconds](bugs/overflow-repeats-its-last-seconds.md): A waiting page repeated its last 4 s indefinitely when the input of its rendition stopped.
 - [overflow-replays-stale-playlist](bugs/overflow-replays-stale-playlist.md): While all packagers were down, both pages repeated 10 s of the overflow.
+- [overflow-stalls-before-last-part](bugs/overflow-stalls-before-last-part.md): With open GOPs and a second language, the browser player's overflow can freeze for 5 s. *Open.*
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
 - [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists changed their languages if a backup's PMT had another order.
@@ -593,6 +609,7 @@ model testers and a code review made at that commit.
 - [restarted-packager-serves-break](bugs/restarted-packager-serves-break.md): A restarted packager served the video from between two matches.
 - [rolling-packager-restart-stops-cdn](bugs/rolling-packager-restart-stops-cdn.md): A rolling restart of two packagers took the CDN down for 7 s.
 - [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and several languages, the pages froze for 1 to 4 s, above all after a pause of the encoder.
+- [skipped-splice-in-reopens-break](bugs/skipped-splice-in-reopens-break.md): A packager that had skipped a splice in made every later packager list the break as open.
 - [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
 - [switch-loses-metadata](bugs/switch-loses-metadata.md): A rendition switch can lose an ID3 tag that lies just before the keyframe. *Open.*
 - [time-signal-ends-break-early](bugs/time-signal-ends-break-early.md): A `time_signal` with several segmentation descriptors ended a break after its first advertisement.
@@ -606,6 +623,7 @@ model testers and a code review made at that commit.
 
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
 - [checker-ignores-replacement-of-silent-source](bugs/checker-ignores-replacement-of-silent-source.md): The checker counted a shed stripe as lacking for as long as its player probed the fog node.
+- [checker-misattributes-delayed-subscription](bugs/checker-misattributes-delayed-subscription.md): The checker attributed a departed viewer's delayed subscription to the next viewer on that node.
 - [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.
