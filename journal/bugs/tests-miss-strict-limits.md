@@ -20,7 +20,7 @@ reported as an expected failure (`tests/e2e/strict_limits.py`). Such a miss ther
 | Lateness of 10 ms on sockets, also with the default thread count | An expected failure. At a load of 80, four cases ran 11 to 39 ms late |
 | No skip, gap or omitted byte | An expected failure after a host stall of 0.5 s |
 | The first displayed delay, the household's delay over all packets, and players' return to a resumed node | They held in one run. A miss is an expected failure |
-| Chromium's own priorities | Each test with the fixture `browser` also runs with them, beside its two strict cases, and a failure is expected. On an oversubscribed machine, a replay once restarted at the live position, probably because its decoder got no CPU time for 3 s |
+| Chromium's own priorities | Each test with the fixture `browser` also runs with them, and must pass. On an oversubscribed machine, a replay once restarted at the live position, probably because its decoder got no CPU time for 3 s. Only that, and a failure of the test with killed fog nodes, are expected failures |
 | Real-time tests under host pauses of 1 s, and the [collapse of sockets mode](../swarm-speed.md) after a stall | Not measured again, not fixed, and without a test |
 
 **Test.** `test_smoke_scenario_is_valid_on_sockets_with_the_default_thread_count`, `test_first_seed_meets_the_strict_floors` and

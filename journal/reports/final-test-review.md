@@ -1,7 +1,7 @@
 # Fourth review of changed tests
 
 A reviewer who wrote none of the changes read every changed or deleted line of the tests, scenarios, tools and checker
-from `e616f05a` to `a9ab2b91`, and six older changes. No floor was lowered. The earlier versions of the tests were not run again.
+from `e616f05a` to `6218b05e`, and six older changes. No floor was lowered. The earlier versions of the tests were not run again.
 
 ## The checker
 
@@ -31,6 +31,7 @@ With the narrowed rules on `83215c0c`, the false reports of 9700537 and 11000165
 | `test_switch_keeps_audio_frames_that_span_pes_packets` | Moved | Stricter: the same input and three more, and FFmpeg must decode without a warning |
 | `test_control_traffic_keeps_no_viewer_below_its_entitlement` | Up to 12 seeds | Stricter: it passes only if the old seed and 11 more do. Only the old seed must admit all 100 |
 | `IsolatedEdgesTest`, the reference filter's fuzzer | A tolerance of 1 chunk, not 20; an exception removed | Stricter |
+| `NewLeaderListsTheLatestBreaks…` | 6 of 8 breaks, not 2 of 3 | The new limit, asserted exactly |
 | `offline_relay` | It uses `WholeFrameCursor` | As the player's output does |
 | `random-12000092` | Reseeded, and then replaced by 12000652 | Both seeds pass now. The replacement breaks the same rule |
 | `random-9700537` | It breaks `join_unanswered` | Its two earlier rules are no longer allowed |
