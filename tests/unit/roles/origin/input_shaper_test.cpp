@@ -1,5 +1,6 @@
 #include "roles/origin/input_shaper.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace fogrelay::origin {
@@ -222,6 +223,21 @@ TEST_P(InputShaperTest, SenderOfWholeSegmentsIsNotDiscarded) {
   }
   EXPECT_EQ(released_offset, input_offset);
   EXPECT_EQ(discontinuity_count, 0);
+}
+
+// Expected to fail: see journal/bugs/one-second-bursts-count-as-stalls.md.
+TEST_P(InputShaperTest, OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded) {
+  const auto send_segments = [this](Duration jitter) {
+    for (int index = 0; index < 10; ++index) {
+      rate_ratio = index % 2 == 0 ? 1.1 : 0.9;  // The mean is the declared rate.
+      run_encoder(1s + (index % 2 == 0 ? jitter : -jitter), 0);
+      for (int frame_index = 0; frame_index < 1s / frame_interval; ++frame_index) send_frame();
+    }
+  };
+  send_segments(0ms);
+  ASSERT_EQ(shaper.get_discarded_size(), 0U);
+  send_segments(1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shaper.get_discarded_size(), 0U), "get_discarded_size");
 }
 
 INSTANTIATE_TEST_SUITE_P(Variants, InputShaperTest, testing::Bool());

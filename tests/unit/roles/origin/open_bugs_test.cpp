@@ -39,5 +39,69 @@ TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheLastLea
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_error, ""), "caught up");
 }
 
+// Origin 0 receives its input `delay` later than the others. Steps of 100 ms cause no failover.
+void delay_leader_input(TestCluster& cluster, Duration delay) {
+  TestHost& leader = cluster.get_host(0);
+  cluster.run_for(4s);
+  for (; leader.input_delay < delay; leader.input_delay += 100ms) cluster.run_for(1s);
+  cluster.run_for(4300ms);
+  ASSERT_EQ(cluster.get_leader_index(), 0U);
+}
+
+// Returns the number of discontinuities that the new leader publishes.
+std::ptrdiff_t run_failover(TestCluster& cluster) {
+  TestHost& leader = cluster.get_host(0);
+  leader.origin->shut_down(leader.get_local_time());
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.run_for(4s);
+  EXPECT_NE(cluster.get_leader_index(), 0U);
+  cluster.expect_unbroken_chain();
+  return std::ranges::count_if(
+      cluster.get_published_chunks_of_all_tracks(), [](const RecordedChunk* chunk) {
+        return chunk->header.is_discontinuity && chunk->header.predecessor.is_set();
+      });
+}
+
+// journal/bugs/late-rendition-loses-skew-at-failover.md
+TEST(OpenOriginBugTest, OpenBugLeaderWithOneLateRenditionLosesNoInput) {
+  const auto count_discontinuities = [](Duration delay) {
+    TestCluster cluster{{.origin_count = 3, .other_tracks = {{{1}, {Bitrate::from_mbps(0.4)}}}}};
+    cluster.tracks.at({1}).ignores_input_delay = true;
+    delay_leader_input(cluster, delay);
+    return run_failover(cluster);
+  };
+  ASSERT_EQ(count_discontinuities(800ms), 0);
+  const auto discontinuity_count = count_discontinuities(1600ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0), "discontinuity_count");
+}
+
+// journal/bugs/hls-timestamps-decrease-at-skewed-failover.md
+TEST(OpenOriginBugTest, OpenBugStandbyWithEarlierInputKeepsTheTimelineMonotonic) {
+  // Returns the change of the timeline's PTS minus the encoder's PTS at the failover.
+  const auto measure_step_ms = [](Duration delay) {
+    TestCluster cluster{{.origin_count = 3}};
+    TestHost& packager = cluster.get_edge(1);
+    packager.timeline_cursor.emplace();
+    delay_leader_input(cluster, delay);
+    const TimelinePeriod old_period = packager.timeline_periods.at({0}).at(0);
+    // As in a SegmentGrid, time_offset is that of the latest keyframe, which `delay` affects.
+    packager.timeline_cursor = {
+        .discontinuity_sequence = old_period.discontinuity_sequence,
+        .next_segment_index = old_period.first_segment_index + 1,
+        .time_offset =
+            duration_cast<Duration>(Ticks{old_period.timeline_pts}) - old_period.wall_time - delay};
+    cluster.run_for(1s);
+    EXPECT_EQ(run_failover(cluster), 0);
+    const TimelinePeriod new_period = packager.timeline_periods.at({0}).at(0);
+    EXPECT_EQ(new_period.discontinuity_sequence, old_period.discontinuity_sequence + 1);
+    return (Ticks{new_period.timeline_pts - old_period.timeline_pts} -
+            Ticks{new_period.encoder_pts - old_period.encoder_pts}) /
+           1ms;
+  };
+  ASSERT_GE(measure_step_ms(0ms), 0);
+  const auto step_ms = measure_step_ms(1300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(step_ms, 0), "step_ms");
+}
+
 }  // namespace
 }  // namespace fogrelay::origin

@@ -27,5 +27,63 @@ TEST(OpenPlayerBugTest, EdgesThatCarryAStreamOnlyTogetherAdmitAViewer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(player.played_count, 0), "played_count");
 }
 
+// journal/bugs/edges-isolated-for-whole-break-omit-skips.md
+TEST(OpenPlayerBugTest, OpenBugEdgesIsolatedForAWholeBreakReportTheLastChunksOfTheMatch) {
+  // The outage starts 2 s before a break of 8 s. Counts the match's played and skipped chunks.
+  const auto count_released_chunks = [](Duration outage_duration) {
+    SmallCluster cluster{{}, 80, 0, 2};
+    const TestNode& player = cluster.add_player();
+    const auto set_ended_streams = [&](const std::set<std::string>& names) {
+      cluster.advance_match("main", 1);
+      for (TestNode* edge : cluster.get_edges())
+        dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams(names);
+    };
+    cluster.run_for(8s);
+    const TimePoint outage_end_time = cluster.get_time() + outage_duration;
+    for (TestNode* edge : cluster.get_edges()) {
+      edge->filter_datagram = [&](const Address& source, Bytes&) {
+        return source != cluster.get_nodes().front().address ||
+               cluster.get_time() >= outage_end_time;
+      };
+    }
+    cluster.run_for(2s);
+    set_ended_streams({"main"});
+    cluster.run_for(8s);
+    set_ended_streams({});
+    cluster.run_for(12s);
+    EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+    EXPECT_GT(player.played_count, player.released_count_at_end);
+    return player.released_count_at_end;
+  };
+  const int expected_count = count_released_chunks(0s);
+  ASSERT_GE(count_released_chunks(3s), expected_count);
+  const int released_count = count_released_chunks(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(released_count, expected_count), "released_count");
+}
+
+// journal/bugs/failover-pause-logs-false-gap.md
+TEST(OpenPlayerBugTest, OpenBugLosslessFailoverToALateStandbyLogsNoGap) {
+  const auto has_gap_after_failover = [](Duration input_lag) {
+    SmallCluster cluster{{}, 40, 0, 1, /*has_input=*/false};
+    cluster.add_standby_origins(input_lag);
+    cluster.start_input();
+    cluster.run_for(8s);
+    const TestNode& player = cluster.add_player();
+    cluster.run_for(4s);
+    const std::uint32_t old_epoch = player.last_sequence.get_epoch();
+    EXPECT_GT(player.played_count, 0);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::gap));
+    cluster.shut_down_origin(0);
+    cluster.run_for(8s);
+    EXPECT_GT(player.last_sequence.get_epoch(), old_epoch);
+    EXPECT_EQ(player.skipped_count, 0);
+    EXPECT_EQ(player.frame_jump_count, 0);
+    return player.notices.contains(PlayerNotice::gap);
+  };
+  ASSERT_FALSE(has_gap_after_failover(400ms));
+  const bool has_gap = has_gap_after_failover(2200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gap), "has_gap");
+}
+
 }  // namespace
 }  // namespace fogrelay::player

@@ -60,8 +60,8 @@ Config SmallCluster::make_config() {
 SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint32_t fog_count,
                            std::uint32_t site_count, bool has_input,
                            std::vector<origin::TrackConfig> tracks, std::uint32_t max_stream_count)
-    : has_input_(has_input), tracks_(std::move(tracks)), secret_(expand_test_seed(1000)), disk_(1) {
-  TestNode& origin = add_node();
+    : has_input_(has_input), tracks_(std::move(tracks)), secret_(expand_test_seed(1000)) {
+  origins_.emplace_back(add_node(), etcd_);
   *info_ = {.settings = settings,
             .origin_public_key = derive_origin_public_key(secret_),
             .server_public_key = derive_server_public_key(secret_),
@@ -78,7 +78,7 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     auto edge_config = make_config<edge::EdgeConfig>();
     edge_config.site_id = site.id;
     edge_config.max_stream_count = max_stream_count;
-    edge_config.origins = {origin.address};
+    edge_config.origins = list_origin_addresses();
     edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
     edge_config.save_breaks = [this, index = edge_configs_.size()](const auto& breaks) {
       edge_configs_.at(index).second.breaks = breaks;
@@ -119,14 +119,37 @@ void SmallCluster::advance_match(const std::string& stream_name, std::uint32_t i
   (*match_serials_)[derive_stream_id(stream_name)] += increment;
 }
 
-void SmallCluster::start_origin() {
-  TestNode& origin = nodes_.front();
+std::vector<Address> SmallCluster::list_origin_addresses() const {
+  std::vector<Address> addresses(origins_.size());
+  std::ranges::transform(origins_, addresses.begin(),
+                         [](const OriginHost& entry) { return entry.host.address; });
+  return addresses;
+}
+
+void SmallCluster::start_origin(std::size_t index) {
+  OriginHost& entry = origins_.at(index);
   auto origin_config = make_config<origin::OriginConfig>();
-  origin_config.origins = {origin.address};
+  origin_config.origins = list_origin_addresses();
+  origin_config.origin_index = index;
   origin_config.tracks = tracks_;
-  auto created_origin = origin::create_origin(origin_config, {origin, disk_}, now_);
-  origin_ = created_origin.get();
-  origin.node = std::move(created_origin);
+  Election* election = origins_.size() > 1 ? &entry.election : nullptr;
+  auto created_origin =
+      origin::create_origin(origin_config, {entry.host, entry.disk, election}, now_);
+  entry.origin = created_origin.get();
+  entry.host.node = std::move(created_origin);
+}
+
+void SmallCluster::add_standby_origins(Duration input_lag) {
+  while (origins_.size() < 3) origins_.emplace_back(add_node(), etcd_).input_lag = input_lag;
+  for (std::size_t index = 0; index < origins_.size(); ++index) start_origin(index);
+  for (auto& [edge, config] : edge_configs_) config.origins = list_origin_addresses();
+  restart_edges();
+}
+
+void SmallCluster::shut_down_origin(std::size_t index) {
+  OriginHost& entry = origins_.at(index);
+  std::exchange(entry.origin, nullptr)->shut_down(now_);
+  entry.host.node.reset();
 }
 
 void SmallCluster::distribute_keys(const KeyRing& keys, Duration interval) {
@@ -205,25 +228,32 @@ bool SmallCluster::is_edge(const Address& address) const {
                              [&](const Site& site) { return site.edge.ip == address.ip; });
 }
 
+void SmallCluster::send_frames(const OriginHost& target) {
+  for (const origin::TrackConfig& track : tracks_) {
+    const Duration time = now_.time_since_epoch() - input_lags_[track.id] - target.input_lag;
+    if (!has_input_ || time % 20ms != 0us || track.id == stopped_track_id_) continue;
+    const auto frame_index = static_cast<std::uint32_t>(time / 20ms);
+    Bytes frame(std::lround(input_rate_ratio_ *
+                            static_cast<double>(track.contract.mean_rate.bits_per_second) / 400),
+                static_cast<std::uint8_t>(frame_index));
+    // A standby locates the leader's position by content, which must not repeat after 256 frames.
+    if (origins_.size() > 1) frame.resize(frame.size() + frame_index / 256, frame.back());
+    const bool has_video = track.id != track_id_without_video_;
+    InputData input{.bytes = frame,
+                    .is_random_access = has_video && time % keyframe_interval_ == 0us,
+                    .has_video = has_video};
+    if (input.is_random_access) input.switch_point = frame_index * 1800;
+    target.origin->handle_input(now_, track.id, input);
+  }
+}
+
 void SmallCluster::run_for(Duration duration) {
   for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
     for (TestNode& target : nodes_) {
       if (target.node && !target.is_frozen) target.pause_detector.advance_time(*target.node, now_);
     }
-    for (const origin::TrackConfig& track : tracks_) {
-      const Duration time = now_.time_since_epoch() - input_lags_[track.id];
-      if (!has_input_ || time % 20ms != 0us || track.id == stopped_track_id_) continue;
-      const auto frame_index = static_cast<std::uint32_t>(time / 20ms);
-      const Bytes frame(
-          std::lround(input_rate_ratio_ *
-                      static_cast<double>(track.contract.mean_rate.bits_per_second) / 400),
-          static_cast<std::uint8_t>(frame_index));
-      const bool has_video = track.id != track_id_without_video_;
-      InputData input{.bytes = frame,
-                      .is_random_access = has_video && time % keyframe_interval_ == 0us,
-                      .has_video = has_video};
-      if (input.is_random_access) input.switch_point = frame_index * 1800;
-      origin_->handle_input(now_, track.id, input);
+    for (const OriginHost& target : origins_) {
+      if (target.origin != nullptr) send_frames(target);
     }
     while (!packets_.empty() && packets_.begin()->first <= now_) {
       Packet packet = std::move(packets_.extract(packets_.begin()).mapped());

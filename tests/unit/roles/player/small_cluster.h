@@ -10,6 +10,7 @@
 #include "roles/edge/edge.h"
 #include "roles/origin/origin.h"
 #include "roles/player/player.h"
+#include "testing/fakes/simulated_election.h"
 #include "testing/fakes/virtual_disk.h"
 #include "wire/messages.h"
 
@@ -106,7 +107,11 @@ class SmallCluster {
   // `interval` is a multiple of 20 ms.
   void set_keyframe_interval(Duration interval) { keyframe_interval_ = interval; }
   void remove_last_track() { tracks_.pop_back(); }  // Call start_origin next.
-  void start_origin();                              // Replaces the running one.
+  void start_origin(std::size_t index = 0);         // Replaces the running one.
+  // Adds two origins whose input is `input_lag` later, a multiple of 20 ms. Restarts the first
+  // origin and the edges.
+  void add_standby_origins(Duration input_lag);
+  void shut_down_origin(std::size_t index);
   void restart_edge(std::size_t index);
   void restart_edges();
   void erase_saved_stream_names() {
@@ -151,7 +156,17 @@ class SmallCluster {
     Address destination;
     Bytes datagram;
   };
+  struct OriginHost {
+    OriginHost(TestNode& host, fakes::SimulatedEtcd& etcd) : host(host), election(etcd) {}
+    TestNode& host;
+    fakes::VirtualDisk disk{1};
+    fakes::SimulatedElection election;
+    Duration input_lag{};
+    origin::Origin* origin = nullptr;  // Null after shut_down_origin.
+  };
   TestNode& add_node();
+  [[nodiscard]] std::vector<Address> list_origin_addresses() const;
+  void send_frames(const OriginHost& target);
   template <typename Config>
   Config make_config();
 
@@ -171,11 +186,11 @@ class SmallCluster {
   std::shared_ptr<MatchSerials> match_serials_ = std::make_shared<MatchSerials>();
   std::uint64_t seed_count_ = 0;
   std::shared_ptr<ClusterInfo> info_ = std::make_shared<ClusterInfo>();
-  fakes::VirtualDisk disk_;
+  fakes::SimulatedEtcd etcd_;
+  std::deque<OriginHost> origins_;
   std::deque<TestNode> nodes_;  // The index is the IPv4 address.
   std::vector<TestNode*> fog_nodes_;
   std::vector<std::pair<TestNode*, edge::EdgeConfig>> edge_configs_;
-  origin::Origin* origin_ = nullptr;
   std::multimap<TimePoint, Packet> packets_;  // By arrival time.
 };
 

@@ -1,0 +1,15 @@
+# Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall.
+
+Status: open. Area: Origin.
+
+**Found by** a model tester, whose sender wrote 25 frames at once. Some bursts were discarded. In the test, intervals that alternate
+between 999 and 1,001 ms lose nearly all of 10 bursts. Intervals of exactly 1 s lose nothing.
+
+**Cause.** `InputShaper::detect_stall` recognizes a sender of bursts only if consecutive silences exceed the backlog budget of 1 s.
+Two bursts 999 ms apart count as continuous input, so a following silence of 1,001 ms starts a recovery. That discards the next
+burst if it exceeds 1 s at the planning rate.
+
+**Fix.** None was attempted. The duration of continuous input could be measured from `gap_end_time_` instead of `resume_time_`.
+A long stall that follows a short one within 0.5 s would then be released at once.
+
+**Test.** `InputShaperTest.OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded`, an expected failure.
