@@ -10,6 +10,6 @@ the input before it. A rendition that was stopped during the failover, or whose 
 
 **Fix.** A stopped rendition gets the longest delay of its stream. If the others' delays differ by more than the alignment's tolerance of 1 s, none is delayed.
 
-**Cost.** In that case, the late rendition loses its skew and continues at a keyframe, with a logged gap. Delaying all would stall the viewers of the others.
+**Cost.** In that case, the late rendition loses its skew and continues at a keyframe, which is marked as a discontinuity. Delaying all would stall the viewers of the others.
 
 **Tests.** `InputHistoryTest.LeaderWithOneLateRenditionDoesNotMisalignItsSuccessor` and `RenditionThatResumesAfterAFailoverHasTheDelayOfTheOthers`.

@@ -25,6 +25,10 @@ class InputMonitor {
 
   // Input without video does not count: see InputData::has_video.
   [[nodiscard]] bool has_input(TimePoint now) const;
+  // For how long has_input has been true without interruption.
+  [[nodiscard]] Duration get_input_duration(TimePoint now) const {
+    return has_input(now) ? now - resume_time_ : 0us;
+  }
   // True if input is arriving now, and has_input has been true for longer than any input's skew.
   [[nodiscard]] bool is_input_continuous(TimePoint now) const;
   [[nodiscard]] InputFigures get_figures() const;

@@ -39,6 +39,9 @@ class TrackInput {
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }
+  [[nodiscard]] Duration get_input_duration(TimePoint now) const {
+    return monitor_.get_input_duration(now);
+  }
   [[nodiscard]] bool is_continuous(TimePoint now) const {
     return monitor_.is_input_continuous(now);
   }

@@ -101,8 +101,16 @@ void TrackPublisher::replay_inputs(TimePoint now, const std::vector<TrackPublish
   bool are_aligned = true;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     UnpublishedInput& input = inputs[index];
-    if (input.runs.empty() && !renditions[index]->input_.has_input(now)) input.delay = max_delay;
-    are_aligned &= max_delay - input.delay <= get_backlog_budget(renditions[index]->settings_);
+    const TrackInput& track_input = renditions[index]->input_;
+    const Duration budget = get_backlog_budget(renditions[index]->settings_);
+    if (input.runs.empty() && !track_input.has_input(now)) input.delay = max_delay;
+    if (max_delay - input.delay <= budget) continue;
+    // The chain does not show the skew of an input that had not yet resumed at the previous leader.
+    if (track_input.get_input_duration(now) < max_delay + budget) {
+      input.delay = max_delay;
+    } else {
+      are_aligned = false;
+    }
   }
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     TrackPublisher& rendition = *renditions[index];

@@ -195,6 +195,20 @@ TEST_P(InputHistoryTest, RenditionThatResumesAfterAFailoverHasTheDelayOfTheOther
   EXPECT_LT(get_publication_skew(), 500ms);
 }
 
+TEST_P(InputHistoryTest, RenditionThatResumesJustBeforeAFailoverCostsTheOthersNoInput) {
+  start_skewed_stream(1600ms);
+  cluster_.tracks.at({1}).origins_without_input = {0, 1, 2};
+  cluster_.run_for(8s);
+  cluster_.tracks.at({1}).origins_without_input.clear();
+  cluster_.run_for(300ms);
+  shut_down_leader();
+  cluster_.run_for(6s);
+  EXPECT_LT(get_publication_skew(), 500ms);
+  for (const RecordedChunk* chunk : cluster_.get_published_chunks()) {
+    EXPECT_FALSE(chunk->header.is_discontinuity && chunk->header.predecessor.is_set());
+  }
+}
+
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {
   for (TestHost* standby : standbys_) standby->input_delay = 400ms;
   start_stream();
