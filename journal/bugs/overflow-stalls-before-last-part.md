@@ -10,4 +10,6 @@ it [takes the segment for complete](../page-recovery.md#a-segments-last-part), b
 
 **Not attempted.** The cause is unconfirmed: in one stall with a probe, no append had left a segment complete too early.
 
-**Test.** None.
+**Test.** `test_overflow_with_a_second_language_does_not_freeze`, an expected failure that is not strict. It froze in 2 of 26 runs, for
+2.7 and 6.9 s, with three runs at a time on two cores. Both freezes came soon after the selection of the language, and the page
+restarted its video. The requests were not recorded, so it is unconfirmed that a last part was missing in them.

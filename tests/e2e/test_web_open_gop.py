@@ -2,15 +2,17 @@
 
 import functools
 import re
+import time
 
 import pytest
 from cdn import start_cache, start_packager
 from media_streams import SMALL_CLUSTER, encode_stream, hash_frames, read_frames, start_http_player
+from open_bugs import OpenBugError
 from processes import wait_for_value, wait_until
 from test_packager import send_viewers_to_cache
 from test_packager_history import fetch_resource
 from test_page_recovery import run_module
-from test_player_page import evaluate_on_video, wait_for_frames
+from test_player_page import evaluate_on_video, select_option, wait_for_frames, wait_for_text
 from test_web_controls import only_chromium, start_playback
 
 # Each name has the segment number and the part index.
@@ -23,6 +25,12 @@ LOADER_SCRIPT = """
         const part = {index: name % 10, independent: name % 10 % 3 === 0};
         new Loader().load({url: `${name}.m4s`, frag, part});
     }"""
+BLOCK_THREAD_SCRIPT = """
+    window.setTimeout(function blockThread() {
+        const endTime = performance.now() + 300 * Math.random();
+        while (performance.now() < endTime);
+        window.setTimeout(blockThread, 400 * Math.random());
+    });"""
 
 
 @only_chromium
@@ -66,6 +74,30 @@ def test_both_pages_play_open_gops_in_the_overflow(start_cluster, browser, tmp_p
     for url in (start_http_player(cluster).url, cluster.description["web_player_url"]):
         browser.open_player_page(url)
         wait_for_frames(browser, 75)
+
+
+# Not strict: most runs have no freeze.
+@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="overflow-stalls-before-last-part.md")
+@pytest.mark.real_time
+@pytest.mark.slow
+@only_chromium
+def test_overflow_with_a_second_language_does_not_freeze(start_cluster, browser, tmp_path):
+    options = """-t 120 -bf 3 -g 50 -x264-params open-gop=1:b-adapt=0:b-pyramid=normal:ref=3
+        -map 0 -map 1 -map 1 -aac_coder fast
+        -metadata:s:a:0 language=eng -metadata:s:a:1 language=ger"""
+    path = encode_stream(tmp_path / "input.ts", kbps=300, options=options)
+    cluster = start_cluster(*SMALL_CLUSTER, "--input", path)
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
+    browser.open_player_page(cluster.description["web_player_url"])
+    wait_for_frames(browser, 25)
+    wait_for_text(browser, "audio", "German")
+    select_option(browser, "German")
+    browser.execute_script(BLOCK_THREAD_SCRIPT)
+    end_time = time.monotonic() + 25
+    while (start_time := time.monotonic()) < end_time:
+        wait_for_frames(browser, 1)
+        if (freeze_s := time.monotonic() - start_time) >= 2.5:
+            raise OpenBugError(f"no frame was presented for {freeze_s:.1f} s")
 
 
 def test_decoder_starts_at_each_independent_part_of_the_packager(start_cluster, tmp_path):
