@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -207,6 +208,22 @@ TEST_P(InputHistoryTest, RenditionThatResumesJustBeforeAFailoverCostsTheOthersNo
   for (const RecordedChunk* chunk : cluster_.get_published_chunks()) {
     EXPECT_FALSE(chunk->header.is_discontinuity && chunk->header.predecessor.is_set());
   }
+}
+
+// See journal/bugs/differing-rendition-cancels-delay.md.
+TEST_P(InputHistoryTest, OpenBugRenditionWithDifferentBytesCostsTheOthersNoInput) {
+  // Only the frames of track 1 are that small.
+  leader_.modify_frame = [](Bytes& frame) {
+    if (frame.size() <= 2000) ++frame.back();
+  };
+  start_skewed_stream(1600ms);
+  shut_down_leader();
+  cluster_.run_for(3s);
+  const auto discontinuity_count =
+      std::ranges::count_if(cluster_.get_published_chunks(), [](const RecordedChunk* chunk) {
+        return chunk->header.is_discontinuity && chunk->header.predecessor.is_set();
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0), "discontinuity_count");
 }
 
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {
