@@ -177,6 +177,7 @@ model testers and a code review made at that commit.
 - [catch-up-delays-commits](bugs/catch-up-delays-commits.md): A replaced origin's catch-up stopped the stream if the third origin failed meanwhile.
 - [default-fetch-fails-without-track-0](bugs/default-fetch-fails-without-track-0.md): Without `--track-id`, `fetch` failed on an origin that had no log of a removed track 0.
 - [deposed-leader-commits-with-replaced-origin](bugs/deposed-leader-commits-with-replaced-origin.md): A deposed leader committed chunks with a replaced origin, and the stream forked.
+- [differing-rendition-cancels-delay](bugs/differing-rendition-cancels-delay.md): If one rendition's bytes differ between origins at a failover, the other renditions lose their input's skew too. *Open.*
 - [distant-origins-form-no-quorum](bugs/distant-origins-form-no-quorum.md): Origins with a round trip of 800 ms never formed a quorum.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
@@ -187,22 +188,26 @@ model testers and a code review made at that commit.
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
 - [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
+- [hls-timestamps-decrease-at-skewed-failover](bugs/hls-timestamps-decrease-at-skewed-failover.md): HLS timestamps decrease at a failover to a standby whose input is earlier than the leader's. *Open.*
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
+- [late-rendition-loses-skew-at-failover](bugs/late-rendition-loses-skew-at-failover.md): A failover loses input of a rendition that reached the leader over 1 s later than another. *Open.*
 - [late-standby-repeats-input](bugs/late-standby-repeats-input.md): A new leader repeated video if it received the input over 2 s after its predecessor.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
 - [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
+- [one-second-bursts-count-as-stalls](bugs/one-second-bursts-count-as-stalls.md): Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall. *Open.*
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
 - [pause-counts-as-stream-time](bugs/pause-counts-as-stream-time.md): With bursts far above the declared rate, pauses of the encoder expire stored chunks. *Open.*
 - [player-waits-for-expired-predecessor](bugs/player-waits-for-expired-predecessor.md): Players waited for an epoch's long-expired predecessor, and then skipped a delivered chunk.
 - [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
 - [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
 - [restart-publishes-abandoned-chunks](bugs/restart-publishes-abandoned-chunks.md): After a restart of all servers, chunks that were never published joined the stream as skips.
+- [resumed-rendition-cancels-delay](bugs/resumed-rendition-cancels-delay.md): A rendition that resumed just before a failover made the other renditions lose their input's skew.
 - [rollback-wins-reserved-epoch](bugs/rollback-wins-reserved-epoch.md): After a rollback within 7 s of an election, two leaders could use one epoch.
 - [slow-failover-abandons-played-chunks](bugs/slow-failover-abandons-played-chunks.md): A failover that waited for etcd left played chunks out of the stream.
 - [slow-fetch-succeeds-with-seconds](bugs/slow-fetch-succeeds-with-seconds.md): On a slow link, `fetch` exited with 0 and wrote 4 s instead of a minute.
@@ -238,6 +243,8 @@ model testers and a code review made at that commit.
 - [edge-only-restart-blocks-other-restarts](bugs/edge-only-restart-blocks-other-restarts.md): A restart that had turned on `edge_only` and lacked room blocked all other restarts at its edge.
 - [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lose their order among themselves. *Open.*
 - [edge-restart-shuffles-queue](bugs/edge-restart-shuffles-queue.md): A restart of the edges shuffled the waiting viewers.
+- [edge-restart-shuffles-released-players](bugs/edge-restart-shuffles-released-players.md): A restart of the edges shuffles the queue order of players up to 0.2.0. *Open.*
+- [edges-isolated-for-whole-break-omit-skips](bugs/edges-isolated-for-whole-break-omit-skips.md): If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks. *Open.*
 - [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
@@ -272,7 +279,7 @@ model testers and a code review made at that commit.
 - [refused-feeds-flood-edges](bugs/refused-feeds-flood-edges.md): Fog nodes flooded a full edge with feed requests, so a drain on a full cluster caused skips.
 - [regranted-stripes-count-as-loss](bugs/regranted-stripes-count-as-loss.md): A viewer of lossy fog nodes was lowered for a slow line.
 - [rejoin-takes-bandwidth-of-restart](bugs/rejoin-takes-bandwidth-of-restart.md): A device that had lost its admission rejoined with the bandwidth of another account's restart.
-- [released-player-ignores-new-track-id](bugs/released-player-ignores-new-track-id.md): Released players stopped for good when the origin gave their only rendition a new track id.
+- [released-player-ignores-new-track-id](bugs/released-player-ignores-new-track-id.md): Released players need a restart if their only rendition gets a new track id. *Open.*
 - [rename-leaves-break-open](bugs/rename-leaves-break-open.md): After a stream got a new name between matches, each later `end-match` left missed chunks unlogged.
 - [rename-without-end-match-omits-skips](bugs/rename-without-end-match-omits-skips.md): After a rename without `end-match`, a player that had been offline logged none of its missed chunks.
 - [repairs-delay-direct-stripes](bugs/repairs-delay-direct-stripes.md): A repair storm outlasted its fault.
@@ -484,6 +491,7 @@ model testers and a code review made at that commit.
 - [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
+- [failover-pause-logs-false-gap](bugs/failover-pause-logs-false-gap.md): After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing. *Open.*
 - [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
 - [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.
@@ -643,5 +651,6 @@ model testers and a code review made at that commit.
 - [credit-check](reports/credit-check.md): Fog nodes' credit beside the kernel's counters, under random faults.
 - [origin-and-access-under-faults](reports/origin-and-access-under-faults.md): A record of origins and viewers under random faults, checked against the promises.
 - [last-test-review](reports/last-test-review.md): The third review of changed tests.
+- [final-test-review](reports/final-test-review.md): The fourth review of changed tests and checker rules.
 - [local-hosts](reports/local-hosts.md): The faults of separate machines, on one machine.
 - [independent-check](reports/independent-check.md): The method and results of the independent check.
