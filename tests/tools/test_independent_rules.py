@@ -9,8 +9,9 @@ import promise_rules
 import pytest
 import withdrawal_rules
 from boundary_record import Chunk, Fault, Record, Release, Renewals, Session, Source
+from browser_player import make_packet
 from simulator_trace import sort_replies
-from wire_decoder import WireDecoder
+from wire_decoder import ACCEPTED_STATE, SUBSCRIPTION_STATUS, SUBSCRIPTION_UPDATE, WireDecoder
 
 CHUNK_TIMES = [index / 20 for index in range(800)]
 NOTICE_TIME = CHUNK_TIMES[60] + 0.1
@@ -178,4 +179,75 @@ def test_only_a_killed_process_may_ignore_renewals(
     packet += (20_000).to_bytes(2) + (40_000).to_bytes(2) + bytes(4)
     packet += b"\x57" + bytes(12) + b"\x0a\x00" + bytes(8)
     decoder.decode_packets([(time, packet) for time in range(3, 10)], port_start_times)
+    assert any(withdrawal_rules.check_fog_pushes(record)) == is_breach
+
+
+def decode_subscription_with_silence(
+    record, key_log_path, *, was_revocable, silence_s, resumes_as_revocable=False, replies=()
+):
+    """player-0 sends fog-1 no update for `silence_s` until 10 s, and then renews a needed stripe.
+    `replies` has the time and kind ("accepted" or "stripe") of fog-1's packets after that."""
+
+    def encode_subscription(packet_type, body):
+        return bytes([packet_type, *bytes(12), 0x0A, len(body), *body, *bytes(8)])
+
+    def make_update(is_revocable, ticket_field=()):
+        body = [1 << 3, 6, *ticket_field, 5 << 3, is_revocable]
+        return make_packet(player, fog, encode_subscription(SUBSCRIPTION_UPDATE, body))
+
+    player, fog = "127.0.0.1:20000", "127.0.0.1:40000"
+    status = encode_subscription(SUBSCRIPTION_STATUS, [1 << 3, ACCEPTED_STATE, 4 << 3, 6])
+    reply_packets = {
+        "accepted": make_packet(fog, player, status),
+        "stripe": make_packet(fog, player, bytes([0xC0, 6, 0, 0, 0])),
+    }
+    packets = [
+        (1, make_update(not was_revocable, ticket_field=[2 << 3 | 2, 0])),
+        (1.01, reply_packets["accepted"]),
+        (10 - silence_s, make_update(was_revocable)),
+        (10, make_update(resumes_as_revocable)),
+        *((10.06 + index / 2, make_update(False)) for index in range(10)),
+        *((time, reply_packets[kind]) for time, kind in replies),
+    ]
+    record.feed_times["fog-1", 0, 0] = CHUNK_TIMES
+    key_log_path.touch()
+    decoder = WireDecoder(record, key_log_path, {20_000: "player-0", 40_000: "fog-1"})
+    decoder.decode_packets(packets, {})
+
+
+@pytest.mark.parametrize("resumes_as_revocable", [False, True])
+@pytest.mark.parametrize(
+    ("was_revocable", "silence_s", "is_breach"),
+    [
+        (True, 5, False),
+        (True, 6.5, False),
+        (True, 4.99, True),
+        (False, 5, True),
+        (False, 6.5, True),
+    ],
+)
+def test_only_a_revocable_subscription_expires_after_5_s_of_silence(
+    record, tmp_path, was_revocable, silence_s, is_breach, resumes_as_revocable
+):
+    decode_subscription_with_silence(
+        record,
+        tmp_path / "keys",
+        was_revocable=was_revocable,
+        silence_s=silence_s,
+        resumes_as_revocable=resumes_as_revocable,
+    )
+    assert any(withdrawal_rules.check_fog_pushes(record)) == is_breach
+
+
+@pytest.mark.parametrize(
+    ("reply", "is_breach"),
+    [((10.11, "stripe"), False), ((11.01, "stripe"), True), ((10.11, "accepted"), True)],
+    ids=["queued_stripe", "new_stripe", "accepted"],
+)
+def test_renewals_count_again_if_the_node_has_kept_a_revocable_subscription(
+    record, tmp_path, reply, is_breach
+):
+    decode_subscription_with_silence(
+        record, tmp_path / "keys", was_revocable=True, silence_s=5, replies=[reply]
+    )
     assert any(withdrawal_rules.check_fog_pushes(record)) == is_breach

@@ -8,6 +8,7 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
+from admission_rules import SILENCE_TIMEOUT_S
 from boundary_record import (
     Incident,
     Record,
@@ -31,6 +32,8 @@ REPAIR_FLAG, LONG_HEADER_FLAG = 0x08, 0x10
 RTCP_PACKET_TYPES = range(200, 208)
 STUN_COOKIE = bytes.fromhex("2112a442")
 CONTROL_PACKET_TYPES = range(0x50, 0x65)
+# For this long after a pause, a browser may report stripes that were queued during the pause.
+RECEIVE_QUEUE_DRAIN_S = 1.0
 
 
 def read_varint(data: bytes, offset: int) -> tuple[int, int]:
@@ -83,6 +86,10 @@ class WireDecoder:
         self.decryptor = ChannelDecryptor(key_log_path)
         self.unopened_count = 0
         self.is_revocable: dict[bytes, bool] = {}  # By subscription id, as last declared.
+        self.update_times: dict[bytes, float] = {}  # By subscription id: its last update.
+        # By player and source: when a revocable subscription was updated after SILENCE_TIMEOUT_S
+        # or more. The entry is removed if the node shows that the subscription has not expired.
+        self.late_update_times: dict[tuple[str, Source], float] = {}
         self.leased_send_times: dict[str, int] = {}  # The player's first update with a lease.
         # By (player, edge): how many direct stripes the last update requested as needed.
         self.needed_counts: dict[tuple[str, str], int] = defaultdict(int)
@@ -167,6 +174,9 @@ class WireDecoder:
         if not flags & REPAIR_FLAG:
             if receiver in self.sessions:
                 self.record.push_times[receiver][source].append(time)
+                late_update_time = self.late_update_times.get((receiver, source), math.inf)
+                if time > late_update_time + RECEIVE_QUEUE_DRAIN_S:
+                    del self.late_update_times[receiver, source]
             elif receiver.startswith("fog"):
                 self.record.feed_times.setdefault((receiver, track, index), []).append(time)
         low_sequence = int.from_bytes(header[9:11] if flags & LONG_HEADER_FLAG else header[3:5])
@@ -208,6 +218,9 @@ class WireDecoder:
                 self.sources[identifier], self.tracks[sender, source] = source, ticket[4]
             if identifier not in self.is_revocable:
                 self.record.subscriptions.append(Incident(time, sender, receiver))
+            elif self.may_have_expired(time, identifier):
+                self.late_update_times[sender, self.renewals[identifier].source] = time
+            self.update_times[identifier] = time
             self.is_revocable[identifier] = bool(fields[5] or fields[6])
             if fields[6] and sender in self.sessions:
                 self.sessions[sender].unsubscriptions.append((time, receiver, fields[1]))
@@ -219,13 +232,23 @@ class WireDecoder:
             source = self.sources[identifier]
             renewals = Renewals(receiver, source, [], self.tracks[receiver, source])
             self.renewals.setdefault(identifier, renewals)
+            self.late_update_times.pop((receiver, source), None)
         if fields[1] in (ENDING_STATE, REVOKED_STATE) and not self.is_revocable[identifier]:
             self.record.subscription_ends.append(SubscriptionEnd(time, sender, receiver, fields[4]))
+
+    def may_have_expired(self, time: float, identifier: bytes) -> bool:
+        """After SILENCE_TIMEOUT_S without an update, a node holds only a needed subscription."""
+        return (
+            identifier in self.renewals
+            and self.is_revocable[identifier]
+            and time - self.update_times[identifier] >= SILENCE_TIMEOUT_S
+        )
 
     def add_renewal(self, time: float, identifier: bytes) -> None:
         if (renewals := self.renewals.get(identifier)) is None:
             return
-        if self.is_revocable[identifier]:
+        is_expired = (renewals.player, renewals.source) in self.late_update_times
+        if self.is_revocable[identifier] or is_expired:
             self.renewals[identifier] = renewals._replace(times=[])
             return
         if not renewals.times:
