@@ -70,14 +70,14 @@ void OriginHarness::apply_fault(const Action& action, const FaultState& faults) 
 void OriginHarness::handle_frame(std::size_t tick, NodeHost& host) {
   const TimePoint time{static_cast<std::int64_t>(tick) * frame_interval};
   frame_time_ = plan_.to_run_time(time);
-  host.call_role(time, [this, tick, time, &host](Node& role, TimePoint now) {
+  // Not within call_role, which a cpu_limit can postpone beyond the end of the run.
+  if (host.is_responsive() && std::ranges::count(audit_frame_indices_, tick) != 0) {
+    audit_log(frame_time_, dynamic_cast<const origin::Origin&>(*host.get_role()));
+  }
+  host.call_role(time, [this, tick, &host](Node& role, TimePoint now) {
     auto& origin = dynamic_cast<origin::Origin&>(role);
     record_inherited_chunks(origin);
     if (origin.is_active()) ledger_.active_origin = host.get_node();
-    // All origins' answers belong to one audit, also if a cpu_limit has postponed this call.
-    if (std::ranges::count(audit_frame_indices_, tick) != 0) {
-      audit_log(plan_.to_run_time(time), origin);
-    }
     for (const std::size_t frame_index : plan_.frames.find_input_frames(tick)) {
       feed_frame(origin, host, now, frame_index);
     }

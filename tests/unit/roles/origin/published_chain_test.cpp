@@ -215,6 +215,25 @@ TEST_F(PublishedChainTest, CopyOmitsChunksThatTheSurvivorNeverPublished) {
   EXPECT_EQ(cluster_.read_log(standby_).sealed_chunks.size(), published_count);
 }
 
+// Each origin runs for 26 ms per period. The periods differ, so the relative phases vary.
+TEST_F(PublishedChainTest, CopyFromCpuLimitedOriginsHasEveryReceivedChunk) {
+  for (const int index : {0, 1, 2}) {
+    for (Duration start = 0ms; start < 60s; start += 100ms + index * 3ms) {
+      cluster_.schedule_event(start, [this, index] { cluster_.set_paused(index, false); });
+      cluster_.schedule_event(start + 26ms, [this, index] { cluster_.set_paused(index, true); });
+    }
+  }
+  std::size_t lagging_origin_count = 0;
+  for (std::size_t index = 0; cluster_.now < TimePoint{50s}; index = (index + 1) % origin_count) {
+    run_until_next_seal(cluster_);
+    const auto& [sequence, chunk] = *cluster_.sealed_chunks.rbegin();
+    while (!chunk.is_received && cluster_.now < TimePoint{60s}) cluster_.run_for(1ms);
+    if (!cluster_.get_host(index).origin->find_stored_chunk({}, sequence)) ++lagging_origin_count;
+    expect_copy_has_received_chunks(cluster_, index);
+  }
+  EXPECT_GT(lagging_origin_count, 0U);
+}
+
 TEST_F(PublishedChainTest, CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandons) {
   cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
   cluster_.run_for(600ms);
