@@ -131,7 +131,8 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
   const Duration max_skew = scale_duration(context_.settings.playout_deadline, max_start_age_ratio);
   auto position = track.switch_points.find_common_point(
       target.switch_points, session.playback_sequence, min_origin_time, max_skew);
-  const bool has_gap = !position && !track.is_live;
+  // A listed track that is not live has chunks that a restarted edge has yet to receive.
+  const bool has_gap = !position && track.is_stopped;
   if (has_gap) {
     position = track.switch_points.find_successor(target.switch_points, min_origin_time,
                                                   successor_skew_ratio * max_skew);

@@ -113,6 +113,12 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
         return reception;
       }
       timeline_.select_track(now, status->track_id);
+      // handle_status may log a skip, which the output attributes to the last reported rendition.
+      if (const CatalogStream* stream = find_stream_of_track(get_catalog(), status->track_id)) {
+        const bool has_ladder = stream->renditions.size() + stream->stopped_renditions.size() > 1;
+        const Bitrate rate = find_track(get_catalog(), status->track_id)->mean_rate;
+        timeline_.set_rendition({status->track_id, rate, SwitchReason::admission, has_ladder});
+      }
     }
     if (is_first_join || is_own_track) handle_status(now, edge, *status, rtt_estimate);
   } else if (const auto* page = reception.find_message<SiteListPage>()) {

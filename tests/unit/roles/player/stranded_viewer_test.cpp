@@ -161,6 +161,26 @@ TEST(StrandedViewerTest, LogsTheLastChunksOfARenditionThatStoppedWhileItsEdgeWas
   EXPECT_NEAR(player.skipped_count, 12, 1);  // One second of 2,400 kbit/s.
 }
 
+TEST(StrandedViewerTest, RestartedEdgeWaitsForTheFirstChunkOfAListedRendition) {
+  SmallCluster cluster = make_two_rendition_cluster();
+  const TestNode& player = cluster.add_player();
+  TestNode& edge = *cluster.get_edges()[0];
+  cluster.run_for(3s);
+  edge.node.reset();
+  cluster.run_for(4s);
+  cluster.restart_edges();
+  edge.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    const std::optional<StripePacket> packet = parse_stripe_packet(datagram);
+    return !packet || packet->header.session_id != get_session_id(high_id);
+  };
+  cluster.run_for(3s);
+  edge.filter_datagram = nullptr;
+  cluster.run_for(4s);
+  EXPECT_THAT(player.renditions, ElementsAre(Pair(1000, admission)));
+  EXPECT_GE(player.skipped_count, 20);  // 5 s have expired, at 4 or more chunks per second.
+  expect_playback(cluster, player, high_id);
+}
+
 TEST(StrandedViewerTest, DistantViewerLeavesAStoppedRenditionAndReturns) {
   SmallCluster cluster = make_two_rendition_cluster();
   TestNode& player = cluster.add_player();
