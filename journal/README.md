@@ -295,6 +295,7 @@ model testers and a code review made at that commit.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
 - [restarted-edge-forgets-default-stream](bugs/restarted-edge-forgets-default-stream.md): After `end-match`, an edge that restarted without an origin told viewers to wait.
 - [restarted-edge-forgets-entitlements](bugs/restarted-edge-forgets-entitlements.md): An edge that restarted while the highest rendition was stopped forgot the entitlements to it.
+- [restarted-edge-treats-late-rendition-as-stopped](bugs/restarted-edge-treats-late-rendition-as-stopped.md): A restarted edge moved viewers off a running rendition, and they logged no skips for the outage.
 - [restarts-overcommit-full-cluster](bugs/restarts-overcommit-full-cluster.md): Restarts of players overcommitted a full cluster of small edges.
 - [restoration-is-serialized](bugs/restoration-is-serialized.md): Small edges restore the last lowered viewers of a full cluster one or two per keyframe. *Open.*
 - [returned-edges-stay-empty](bugs/returned-edges-stay-empty.md): Edges that returned after an outage stayed nearly empty while viewers waited.
@@ -312,6 +313,7 @@ model testers and a code review made at that commit.
 - [small-stripes-keep-unusable-fog-nodes](bugs/small-stripes-keep-unusable-fog-nodes.md): A player behind a small path MTU keeps skipping on TCP, because it still relies on its fog nodes.
 - [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
 - [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
+- [switch-after-outage-omits-skips](bugs/switch-after-outage-omits-skips.md): A player that switches renditions just after an outage of all edges may log only a gap. *Open.*
 - [too-few-stripes-to-locate-errors](bugs/too-few-stripes-to-locate-errors.md): Without an audit, a player can skip a chunk that has exactly 20 intact stripes among corrupt ones. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
 - [untraced-schedule-failures](bugs/untraced-schedule-failures.md): Some random schedules break rules of admission and timeliness for unknown causes. *Open.*
@@ -542,6 +544,7 @@ model testers and a code review made at that commit.
 - [second-admission-omits-first-keyframe](bugs/second-admission-omits-first-keyframe.md): A queued player that a second edge admitted later omitted its first keyframe interval without a log entry.
 - [sequence-numbers-rounded-in-json](bugs/sequence-numbers-rounded-in-json.md): JavaScript and jq rounded the sequence numbers of events and manifests.
 - [single-fog-node-causes-false-gaps](bugs/single-fog-node-causes-false-gaps.md): A player with one fog node logged gaps during a drain, although it played every chunk.
+- [skip-at-admission-names-wrong-track](bugs/skip-at-admission-names-wrong-track.md): A skip at the moment of admission was logged for the wrong track.
 - [slow-tables-select-other-program](bugs/slow-tables-select-other-program.md): With tables at a permitted interval, the origin relayed the wrong program.
 - [srt-buffer-overflows](bugs/srt-buffer-overflows.md): SRT lost most of its input at a long latency.
 - [switch-loses-second-language](bugs/switch-loses-second-language.md): A rendition switch could omit 0.3 s of a further language.
@@ -629,9 +632,11 @@ model testers and a code review made at that commit.
 
 ### Tests
 
+- [check-counts-renewals-of-expired-subscription](bugs/check-counts-renewals-of-expired-subscription.md): The independent check counted updates of an expired revocable subscription as renewals.
 - [checker-false-reports](bugs/checker-false-reports.md): The checker reported violations in runs that kept the contract.
 - [checker-ignores-replacement-of-silent-source](bugs/checker-ignores-replacement-of-silent-source.md): The checker counted a shed stripe as lacking for as long as its player probed the fog node.
 - [checker-misattributes-delayed-subscription](bugs/checker-misattributes-delayed-subscription.md): The checker attributed a departed viewer's delayed subscription to the next viewer on that node.
+- [durability-audit-omits-cpu-limited-origins](bugs/durability-audit-omits-cpu-limited-origins.md): The simulator's final durability audit omitted origins that a CPU limit had suspended.
 - [exit-behind-tcp-queue-omits-skips](bugs/exit-behind-tcp-queue-omits-skips.md): The checker reported unlogged skips for a player that exits behind a TCP queue of several seconds.
 - [fuzz-runs-ignore-their-seed](bugs/fuzz-runs-ignore-their-seed.md): The fuzzers' runs differed despite their fixed seed.
 - [session-ends-within-its-grace-period](bugs/session-ends-within-its-grace-period.md): The checker reported that a browser's session ended within its grace period, after an absence of 26 s.

@@ -39,3 +39,5 @@ player was on track 2, and had changed to track 0. The key depends on the ticket
 **Test.** In tests/tools/test_independent_rules.py, `test_only_a_revocable_subscription_expires_after_5_s_of_silence`
 (a silence of 4.99 s, and a needed subscription after 5 or 6.5 s, remain breaches) and
 `test_renewals_count_again_if_the_node_has_kept_a_revocable_subscription`.
+
+With the correction, all four parts of the check passed with seed 84001 at `70b4fb0`. The expiry depends on timing, so that run may not have had the case.

@@ -11,7 +11,8 @@ Since 460a7850 it ends at their position, so they took it and omitted the chunks
 
 **Fix.** An offer has a gap only if the catalog has ceased to list the track.
 
-**Cost.** These viewers wait for their own rendition's first chunk, as they did in 93ab6606.
+**Cost.** These viewers wait for their own rendition's first chunk, as they did in 93ab6606. After an outage of 4 s, a model tester
+delayed that chunk by 1, 3 and 8 s. The viewers stalled for 5.7, 7.1 and 12.3 s, instead of 4.5 to 5.0 s.
 
 **Wrong guess.** Five schedules with the same message suggested one recent regression. They have five causes.
 

@@ -10,6 +10,8 @@ Status: open. Area: Delivery.
   their offer. `SwitchPoints::find_successor` ends the track after the last chunk that the edge has received.
 - 14000641: all edges and the origin restart, and the new epoch's first chunk expires during a partition. The player crosses to that
   epoch, and switches 0.2 s later, before it has learned where the old one ended. `is_offer_usable` does not test for an open epoch.
+- A model tester showed a third case on real processes, with a packet filter for one track. A rendition stops before a restarted edge
+  has received any of its chunks, and 4 of 4 viewers log only gaps for 26 chunks. `offer_live_track` ends the track at the player's position.
 
 **Fix.** Not attempted: it was found too late to bound the side effects. The offer could end at the origin's last published chunk. A
 player could decline offers while an epoch is open, but that may block a necessary switch for 30 s.

@@ -27,7 +27,8 @@ The revoked and stopped stripes and `player_not_playing` are not traced. In one 
 [`join_took_withdrawn_room`](checker-misattributes-delayed-subscription.md) (13000001).
 Schedule 13500195 breaks `skip_not_logged` with 4 of the seeds 1 to 20 before those fixes and 1 after. That is not traced.
 
-**Test.** The schedules `*-1200*.toml` in `scenarios/known-bugs/` are expected to fail, one for each rule.
+**Test.** The schedules `*-1200*.toml` and `*-1500*.toml` in `scenarios/known-bugs/` are expected to fail, one for each rule.
 
 `random-810133` passed until other fixes changed its course, and now shows [a request 59 ms late](late-requests-to-edges.md).
 It moved to `scenarios/known-bugs/` unchanged. Two expected failures stopped failing without a fix, and got other seeds.
+`random-12000533` also stopped failing without a fix. It moved to `scenarios/random/`, and a new schedule shows its rule.

@@ -1,5 +1,37 @@
 # Failing random schedules
 
+## At 70b4fb0
+
+105 of the 4,200 seeds from 15,000,000 fail. An earlier run from seed 14,000,000, at `2e0776c`, was stopped after about 3,500
+schedules, because it led to two fixes of the roles and one of the audit.
+
+| Class | Rule | Rate | Seeds |
+|---|---|---|---|
+| mild | `window_p99_over_3_s` | 8 of 840 | 15000500, 15000520, 15001548, 15001728, 15001768, 15001880, 15003228, 15003668 |
+| mild | `run_p99_over_3_s` | 4 of 840 | 15000500, 15000520, 15001880, 15003228 |
+| transient | `window_p99_over_3_s` | 6 of 840 | 15000744, 15000809, 15001189, 15001319, 15003699, 15003959 |
+| transient | `below_entitlement` | 6 of 840 | 15002004, 15002049, 15002224, 15003004, 15003259, 15004089 |
+| transient | `run_p99_over_3_s` | 2 of 840 | 15001319, 15003959 |
+| transient | `rendition_lowered` | 1 of 840 | 15002049 |
+| transient | `player_not_playing` | 1 of 840 | 15002414 |
+| severe | `below_entitlement` | 13 of 2,520 | 15000055, 15000582, 15000667, 15000783, 15000935, 15001538, 15002225, 15002273, 15002711, 15003413, 15003763, 15003867, 15004113 |
+| severe | `decodable_chunk_skipped` | 12 of 2,520 | 15000041, 15000063, 15000697, 15001701, 15001943, 15002061, 15002237, 15002387, 15002845, 15003522, 15003738, 15004050 |
+| severe | `join_unanswered` | 12 of 2,520 | 15000415, 15000425, 15000455, 15000737, 15001207, 15001407, 15001675, 15001711, 15002351, 15002421, 15002451, 15003441 |
+| severe | `no_second_edge_asked` | 10 of 2,520 | 15000621, 15000667, 15001557, 15001781, 15001785, 15002185, 15002525, 15002773, 15003371, 15003977 |
+| severe | `player_not_playing` | 9 of 2,520 | 15000271, 15000437, 15000797, 15000935, 15001686, 15001785, 15002273, 15003121, 15003807 |
+| severe | `no_edge_asked` | 8 of 2,520 | 15000381, 15000485, 15001333, 15001437, 15001785, 15002211, 15002223, 15002278 |
+| severe | `fog_stripe_revoked` | 7 of 2,520 | 15001135, 15001537, 15001607, 15002711, 15003471, 15004065, 15004131 |
+| severe | `skip_not_logged` | 6 of 2,520 | 15000823, 15001762, 15002351, 15002382, 15003146, 15004050 |
+| severe | `direct_stripe_stopped` | 4 of 2,520 | 15000326, 15000815, 15003126, 15003482 |
+| severe | `join_overtook_lowered_player` | 4 of 2,520 | 15001630, 15002513, 15002711, 15003957 |
+| severe | `fog_stripe_stopped` | 3 of 2,520 | 15003006, 15003471, 15004051 |
+| severe | `admitted_during_overload` | 2 of 2,520 | 15000370, 15003123 |
+| severe | `rendition_not_restored` | 2 of 2,520 | 15001817, 15002273 |
+| severe | `skip_before_deadline` | 1 of 2,520 | 15000758 |
+| severe | `direct_stripe_revoked` | 1 of 2,520 | 15001033 |
+| severe | `delivered_chunk_skipped` | 1 of 2,520 | 15003853 |
+| severe | `rendition_lowered` | 1 of 2,520 | 15004113 |
+
 ## At 4da6c56
 
 43 of the seeds 12,000,000 to 12,001,499 fail: 300 are mild, 300 transient and 900 severe. At `35814f7`, 50 of 1,000 from seed
