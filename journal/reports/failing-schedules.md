@@ -2,35 +2,40 @@
 
 ## At 70b4fb0
 
-105 of the 4,200 seeds from 15,000,000 fail. An earlier run from seed 14,000,000, at `2e0776c`, was stopped after about 3,500
+244 of the 10,000 seeds from 15,000,000 fail. An earlier run from seed 14,000,000, at `2e0776c`, was stopped after about 3,500
 schedules, because it led to two fixes of the roles and one of the audit.
 
 | Class | Rule | Rate | Seeds |
 |---|---|---|---|
-| mild | `window_p99_over_3_s` | 8 of 840 | 15000500, 15000520, 15001548, 15001728, 15001768, 15001880, 15003228, 15003668 |
-| mild | `run_p99_over_3_s` | 4 of 840 | 15000500, 15000520, 15001880, 15003228 |
-| transient | `window_p99_over_3_s` | 6 of 840 | 15000744, 15000809, 15001189, 15001319, 15003699, 15003959 |
-| transient | `below_entitlement` | 6 of 840 | 15002004, 15002049, 15002224, 15003004, 15003259, 15004089 |
-| transient | `run_p99_over_3_s` | 2 of 840 | 15001319, 15003959 |
-| transient | `rendition_lowered` | 1 of 840 | 15002049 |
-| transient | `player_not_playing` | 1 of 840 | 15002414 |
-| severe | `below_entitlement` | 13 of 2,520 | 15000055, 15000582, 15000667, 15000783, 15000935, 15001538, 15002225, 15002273, 15002711, 15003413, 15003763, 15003867, 15004113 |
-| severe | `decodable_chunk_skipped` | 12 of 2,520 | 15000041, 15000063, 15000697, 15001701, 15001943, 15002061, 15002237, 15002387, 15002845, 15003522, 15003738, 15004050 |
-| severe | `join_unanswered` | 12 of 2,520 | 15000415, 15000425, 15000455, 15000737, 15001207, 15001407, 15001675, 15001711, 15002351, 15002421, 15002451, 15003441 |
-| severe | `no_second_edge_asked` | 10 of 2,520 | 15000621, 15000667, 15001557, 15001781, 15001785, 15002185, 15002525, 15002773, 15003371, 15003977 |
-| severe | `player_not_playing` | 9 of 2,520 | 15000271, 15000437, 15000797, 15000935, 15001686, 15001785, 15002273, 15003121, 15003807 |
-| severe | `no_edge_asked` | 8 of 2,520 | 15000381, 15000485, 15001333, 15001437, 15001785, 15002211, 15002223, 15002278 |
-| severe | `fog_stripe_revoked` | 7 of 2,520 | 15001135, 15001537, 15001607, 15002711, 15003471, 15004065, 15004131 |
-| severe | `skip_not_logged` | 6 of 2,520 | 15000823, 15001762, 15002351, 15002382, 15003146, 15004050 |
-| severe | `direct_stripe_stopped` | 4 of 2,520 | 15000326, 15000815, 15003126, 15003482 |
-| severe | `join_overtook_lowered_player` | 4 of 2,520 | 15001630, 15002513, 15002711, 15003957 |
-| severe | `fog_stripe_stopped` | 3 of 2,520 | 15003006, 15003471, 15004051 |
-| severe | `admitted_during_overload` | 2 of 2,520 | 15000370, 15003123 |
-| severe | `rendition_not_restored` | 2 of 2,520 | 15001817, 15002273 |
-| severe | `skip_before_deadline` | 1 of 2,520 | 15000758 |
-| severe | `direct_stripe_revoked` | 1 of 2,520 | 15001033 |
-| severe | `delivered_chunk_skipped` | 1 of 2,520 | 15003853 |
-| severe | `rendition_lowered` | 1 of 2,520 | 15004113 |
+| mild | `window_p99_over_3_s` | 21 of 2,000 | 15000500, 15000520, 15001548, 15001728, 15001768, 15001880, 15003228, 15003668, 15004216, 15004872, 15005288, 15005912, 15006396, 15006688, 15006888, 15007080, 15008908, 15009260, 15009388, 15009572, 15009736 |
+| mild | `run_p99_over_3_s` | 9 of 2,000 | 15000500, 15000520, 15001880, 15003228, 15006396, 15006888, 15008908, 15009572, 15009736 |
+| transient | `window_p99_over_3_s` | 17 of 2,000 | 15000744, 15000809, 15001189, 15001319, 15003699, 15003959, 15004494, 15005604, 15006199, 15006389, 15006734, 15006824, 15008249, 15008824, 15009074, 15009124, 15009499 |
+| transient | `below_entitlement` | 8 of 2,000 | 15002004, 15002049, 15002224, 15003004, 15003259, 15004089, 15005934, 15008409 |
+| transient | `run_p99_over_3_s` | 2 of 2,000 | 15001319, 15003959 |
+| transient | `rendition_lowered` | 2 of 2,000 | 15002049, 15006789 |
+| transient | `player_not_playing` | 1 of 2,000 | 15002414 |
+| severe | `join_unanswered` | 35 of 6,000 | 15000415, 15000425, 15000455, 15000737, 15001207, 15001407, 15001675, 15001711, 15002351, 15002421, 15002451, 15003441, 15004335, 15004582, 15004657, 15004905, 15005247, 15005313, 15005487, 15005557, 15005983, 15006655, 15006837, 15007031, 15007543, 15007605, 15007901, 15008237, 15008261, 15008565, 15008627, 15008755, 15008891, 15009321, 15009645 |
+| severe | `below_entitlement` | 26 of 6,000 | 15000055, 15000582, 15000667, 15000783, 15000935, 15001538, 15002225, 15002273, 15002711, 15003413, 15003763, 15003867, 15004113, 15004341, 15004870, 15005047, 15005293, 15005661, 15005687, 15005833, 15006307, 15006635, 15008181, 15008883, 15009358, 15009986 |
+| severe | `no_second_edge_asked` | 23 of 6,000 | 15000621, 15000667, 15001557, 15001781, 15001785, 15002185, 15002525, 15002773, 15003371, 15003977, 15004341, 15004582, 15004697, 15005803, 15005837, 15006585, 15006667, 15006911, 15006923, 15008735, 15009203, 15009350, 15009701 |
+| severe | `player_not_playing` | 22 of 6,000 | 15000271, 15000437, 15000797, 15000935, 15001686, 15001785, 15002273, 15003121, 15003807, 15004297, 15004341, 15004430, 15006555, 15006607, 15006613, 15006635, 15006665, 15006838, 15008463, 15008475, 15008717, 15009986 |
+| severe | `no_edge_asked` | 19 of 6,000 | 15000381, 15000485, 15001333, 15001437, 15001785, 15002211, 15002223, 15002278, 15004341, 15005241, 15005522, 15005710, 15006433, 15006667, 15007597, 15008217, 15008481, 15008717, 15009941 |
+| severe | `decodable_chunk_skipped` | 18 of 6,000 | 15000041, 15000063, 15000697, 15001701, 15001943, 15002061, 15002237, 15002387, 15002845, 15003522, 15003738, 15004050, 15005001, 15006683, 15007071, 15007823, 15008573, 15009865 |
+| severe | `fog_stripe_revoked` | 17 of 6,000 | 15001135, 15001537, 15001607, 15002711, 15003471, 15004065, 15004131, 15004907, 15005106, 15005671, 15007007, 15007507, 15007633, 15007883, 15008233, 15008513, 15008527 |
+| severe | `skip_not_logged` | 16 of 6,000 | 15000823, 15001762, 15002351, 15002382, 15003146, 15004050, 15004526, 15004611, 15005501, 15005557, 15008282, 15008510, 15008638, 15008741, 15009477, 15009946 |
+| severe | `direct_stripe_stopped` | 8 of 6,000 | 15000326, 15000815, 15003126, 15003482, 15004218, 15004561, 15006443, 15008730 |
+| severe | `direct_stripe_revoked` | 6 of 6,000 | 15001033, 15006402, 15006610, 15007202, 15008153, 15009442 |
+| severe | `fog_stripe_stopped` | 6 of 6,000 | 15003006, 15003471, 15004051, 15005926, 15007507, 15009777 |
+| severe | `rendition_lowered` | 6 of 6,000 | 15004113, 15004341, 15005047, 15008387, 15009515, 15009986 |
+| severe | `join_overtook_lowered_player` | 4 of 6,000 | 15001630, 15002513, 15002711, 15003957 |
+| severe | `rendition_not_restored` | 3 of 6,000 | 15001817, 15002273, 15004870 |
+| severe | `bandwidth_not_kept` | 3 of 6,000 | 15004817, 15009618, 15009793 |
+| severe | `join_took_withdrawn_room` | 3 of 6,000 | 15007803, 15008447, 15009326 |
+| severe | `admitted_during_overload` | 2 of 6,000 | 15000370, 15003123 |
+| severe | `wait_not_reported` | 2 of 6,000 | 15004431, 15007875 |
+| severe | `too_few_stripes_asked` | 2 of 6,000 | 15005837, 15007071 |
+| severe | `skip_before_deadline` | 1 of 6,000 | 15000758 |
+| severe | `delivered_chunk_skipped` | 1 of 6,000 | 15003853 |
+| severe | `skip_logged_for_unpublished_chunk` | 1 of 6,000 | 15009503 |
 
 ## At 4da6c56
 
