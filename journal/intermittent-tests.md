@@ -72,3 +72,9 @@ rate only below 17% at 95% confidence, so these counts do not prove the target o
 - The build downloads Debian sources and npm packages, also in `test_installation.py`.
 - A fog node does not yield while its uplink is nearly full without a standing queue. Its bursts probably caused the
   36 ms above.
+
+## A break shorter than the buffer
+
+`test_statistics_outlive_the_match` once read 4 played chunks both before and after its break. The page's description showed that it
+was still at the end of the first match's buffer, which counts as `playing` for 1 s. The test now also waits for the count to change.
+Its assertions are the same.

@@ -215,8 +215,14 @@ def test_statistics_outlive_the_match(cluster, browser):
     try:
         wait_for_state(browser, "ended")
         stall_ms = call_player(browser, "getStatistics().stallMs")
+        played_count = call_player(browser, "getStatistics().playedCount")
     finally:
         send_control(cluster, "start-match", "--stream", "cup_final")
+    # After a break of under 1 s, the previous match's buffer can still give the state "playing".
+    wait_until(
+        lambda: call_player(browser, "getStatistics().playedCount") != played_count,
+        "a chunk of the next match",
+    )
     wait_for_state(browser, "playing")
     after = call_player(browser, "getStatistics()")
     assert after["playedCount"] > before["playedCount"] > 0
