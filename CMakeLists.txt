@@ -27,6 +27,10 @@ function(add_fogrelay_library name)
   target_link_libraries(fogrelay_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Boost.URL 1.81 has no binary library: one translation unit must compile it.
+file(CONFIGURE OUTPUT boost_url.cpp CONTENT "#include <boost/url/src.hpp>\n")
+add_library(boost_url STATIC ${PROJECT_BINARY_DIR}/boost_url.cpp)
+
 # A component is a directory src/<layer> or src/<layer>/<name> with a CMakeLists.txt.
 file(GLOB component_directories CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src
      src/*/CMakeLists.txt src/*/*/CMakeLists.txt)

@@ -26,16 +26,13 @@ TestOrigin::TestOrigin(origin::OriginConfig config, const std::filesystem::path&
         loop_.post([this](TimePoint now) { origin_->handle_timeout(now); });
       })) {
   config.origins = {get_address()};
-  server_config_ = static_cast<const ServerConfig&>(config);
+  const ReplicaConfig replica_config{.server = config, .name = {Role::origin, 0}};
   origin_ = origin::create_origin(
       std::move(config), {.network = loop_.get_network(), .storage = *storage_, .observer = this},
       frame_time_);
-  replica_.emplace(admin::ReplicaConfig{.server = server_config_,
-                                        .name = {Role::origin, 0},
-                                        .apply_controls = [](const admin::Controls&) {}},
-                   *origin_, loop_);
+  replica_.emplace(replica_config, std::filesystem::path{}, *origin_, loop_);
   loop_.add_periodic_task(1ms, [this](TimePoint now) { feed_frames(now); });
-  thread_ = std::jthread([this] { loop_.run_node(*replica_); });
+  thread_ = std::jthread([this] { loop_.run_node(replica_->get_replica()); });
 }
 
 TestOrigin::~TestOrigin() { loop_.request_stop(); }

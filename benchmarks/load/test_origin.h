@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "apps/admin/control_replica.h"
+#include "apps/admin/replica_host.h"
 #include "drivers/posix/event_loop.h"
 #include "load/measurement.h"
 #include "roles/origin/origin.h"
@@ -52,8 +52,7 @@ class TestOrigin final : origin::OriginObserver {
   posix::EventLoop loop_;
   std::unique_ptr<Storage> storage_;
   std::unique_ptr<origin::Origin> origin_;
-  ServerConfig server_config_;
-  std::optional<admin::ControlReplica> replica_;  // An edge is ready only once this has answered.
+  std::optional<admin::ReplicaHost> replica_;  // An edge is ready only once this has answered.
   std::jthread thread_;
 };
 

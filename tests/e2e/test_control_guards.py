@@ -1,9 +1,7 @@
 """The controls' guards and arguments hold for concurrent operators and at the documented limits."""
 
 import json
-import os
 import shutil
-import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -169,7 +167,7 @@ def test_last_edge_is_not_drained_after_a_restart_of_the_origin(start_cluster) -
     assert result.returncode == 1 and "no other edge is ready" in result.stderr
 
 
-def test_origin_takes_end_match_from_the_edges_again_after_a_rollback(start_cluster) -> None:
+def test_origin_that_restarts_alone_keeps_end_match(start_cluster) -> None:
     cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
     operator = Operator(cluster)
     origin, edge, scheduler = (cluster.get_members(r)[0] for r in ("origin", "edge", "scheduler"))
@@ -179,17 +177,8 @@ def test_origin_takes_end_match_from_the_edges_again_after_a_rollback(start_clus
         return track["metrics"]["origin_track_match_ended"] == 1
 
     operator.send_control("end-match")
-    state_directory = cluster.directory / "data" / origin.name
-    wait_until((state_directory / "controls-matches.json").exists, "end-match at the origin")
-    for server in (edge, scheduler):
+    for server in (edge, scheduler, origin):
         cluster.kill_member(server)
-    for is_rollback in (False, True):
-        cluster.kill_member(origin, signal.SIGTERM)
-        if is_rollback:
-            write_time = (state_directory / "stopped").stat().st_mtime + 1
-            os.utime(next((state_directory / "log").iterdir()), (write_time, write_time))
-        cluster.restart_member(origin)
-        operator.wait_until_ready(origin)
-        assert has_match_ended() != is_rollback
-    cluster.restart_member(edge)
-    wait_until(has_match_ended, "the edge's end-match at the origin")
+    cluster.restart_member(origin)
+    operator.wait_until_ready(origin)
+    assert has_match_ended()

@@ -7,7 +7,7 @@ from graphlib import CycleError, TopologicalSorter
 import pytest
 from processes import REPOSITORY
 
-SINGLE_COMPONENT_LAYERS = ["base", "wire", "transport", "policy"]
+SINGLE_COMPONENT_LAYERS = ["base", "wire", "transport", "policy", "control"]
 LAYERS = [*SINGLE_COMPONENT_LAYERS, "roles", "drivers", "media", "testing", "apps"]
 INCLUDE_PATTERN = re.compile(r'^\s*#\s*include\s*["<](.+?)[">]', re.MULTILINE)
 

@@ -1,1 +1,1 @@
-add_fogrelay_library(admin fogrelay_config fogrelay_http fogrelay_policy prometheus-cpp-core spdlog::spdlog)
+add_fogrelay_library(admin fogrelay_config fogrelay_control fogrelay_http prometheus-cpp-core spdlog::spdlog)

@@ -8,10 +8,10 @@
 
 #include "apps/admin/control_authentication.h"
 #include "apps/admin/http_call.h"
-#include "apps/admin/json_parser.h"
 #include "apps/config/cluster_config.h"
 #include "base/printable_text.h"
 #include "base/random.h"
+#include "control/json_parser.h"
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::admin {

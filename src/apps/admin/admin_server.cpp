@@ -9,9 +9,9 @@
 #include "apps/admin/admin_client.h"
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_authentication.h"
-#include "apps/admin/control_replica.h"
-#include "apps/admin/json_parser.h"
+#include "apps/admin/replica_host.h"
 #include "base/printable_text.h"
+#include "control/json_parser.h"
 #include "drivers/http/http_server.h"
 #include "transport/site_list.h"
 
@@ -73,7 +73,7 @@ AuditEntry describe_request(std::string_view body) {
   return entry;
 }
 
-// How long the command had run when it received the challenge. Earlier releases do not send it.
+// How long the command had run when it received the challenge.
 Duration read_command_age(const http::HttpRequest& request) {
   const std::string text = request.get_query_parameter("age_us").value_or("0");
   std::uint32_t count = 0;
@@ -119,7 +119,6 @@ class HttpAdminServer final : public AdminServer {
     });
     config_.queries["audit"] = [this](const nlohmann::json& query) {
       const AuditPage page = audit_log_.read_page(query.value("page", std::uint16_t{0}));
-      if (!query.contains("page")) return page.entries;  // For a command of an earlier release.
       return nlohmann::json{{"entries", page.entries}, {"has_older", page.has_older_entries}};
     };
     for (const bool is_release : {false, true}) {
@@ -152,9 +151,9 @@ class HttpAdminServer final : public AdminServer {
     if (config_.replica != nullptr) status.controls = get_controls()->role_controls;
     try {
       loop_.call(
-          [&](TimePoint) {
+          [&](TimePoint now) {
             collect_status(target_, loop_, status);
-            if (config_.replica != nullptr) config_.replica->extend_status(status);
+            if (config_.replica != nullptr) config_.replica->extend_status(now, status);
           },
           role_call_timeout);
       if (config_.replica != nullptr) add_request_metrics(status);
@@ -177,9 +176,7 @@ class HttpAdminServer final : public AdminServer {
                     !audit_log_.write_pending_entries());
   }
 
-  [[nodiscard]] std::shared_ptr<const PreparedControls> get_controls() const {
-    return config_.replica->get_store().get_controls();
-  }
+  [[nodiscard]] SharedControls get_controls() const { return config_.replica->get_controls(); }
 
   [[nodiscard]] bool wait_for_catch_up() const {
     const TimePoint deadline = posix::get_monotonic_time() + catch_up_timeout;
@@ -291,7 +288,7 @@ class HttpAdminServer final : public AdminServer {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }
-      config_.replica->get_store().execute_request(request, start_time);
+      config_.replica->execute_request(request, start_time);
       spdlog::info("applied the control {}", action_name);
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());

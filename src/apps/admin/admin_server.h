@@ -10,7 +10,7 @@
 
 namespace fogrelay::admin {
 
-class ControlReplica;
+class ReplicaHost;
 
 struct AdminConfig {
   Address listen_address;  // TCP.
@@ -18,7 +18,7 @@ struct AdminConfig {
   std::uint32_t server_id = 0;  // The site id, or the index of an origin.
   std::function<std::shared_ptr<const KeyRing>()> get_keys;  // Called on the HTTP thread.
   std::filesystem::path state_directory;                     // Stores the audit log.
-  ControlReplica* replica = nullptr;                         // It must outlive the server.
+  ReplicaHost* replica = nullptr;                            // It must outlive the server.
   std::filesystem::path operators_path;  // Lists the named operators. It may be absent.
   // The queries that need an operator's signature, by action. They run on the HTTP thread.
   std::map<std::string, std::function<nlohmann::json(const nlohmann::json& query)>> queries;

@@ -5,8 +5,8 @@
 #include <functional>
 #include <nlohmann/json.hpp>
 
-#include "apps/admin/server_name.h"
 #include "base/units.h"
+#include "control/server_name.h"
 
 namespace fogrelay::admin {
 

@@ -6,8 +6,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "apps/admin/control_state.h"
 #include "apps/admin/match_summary.h"
+#include "control/control_state.h"
 
 namespace fogrelay::admin {
 namespace {

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "apps/admin/operator_credential.h"
-#include "apps/admin/server_name.h"
 #include "base/units.h"
+#include "control/server_name.h"
 #include "wire/key_ring.h"
 
 namespace fogrelay::admin {

@@ -1,26 +1,27 @@
-// The stored controls of a server, in a form that earlier releases can read and rewrite.
+// The stored controls of a server: controls.json in its state directory.
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
-#include "apps/admin/control_state.h"
-#include "wire/key_ring.h"
+#include "control/control_storage.h"
 
 namespace fogrelay::admin {
 
-// This file exists from an origin's first start until it has received the cluster's controls.
-[[nodiscard]] std::filesystem::path get_new_origin_path(
-    const std::filesystem::path& state_directory);
-[[nodiscard]] std::filesystem::path get_controls_path(const std::filesystem::path& state_directory);
-// Returns the defaults if `path` does not exist. Throws std::runtime_error, naming the file, if it
-// is unreadable or damaged: starting without an operator's controls would silently undo them. If a
-// release without versions has written it, the versions come from the audit log in its directory;
-// those of accounts need `keys`.
-[[nodiscard]] ControlState read_controls(const std::filesystem::path& path,
-                                         const KeyRing* keys = nullptr);
-// True if release 0.1.0 cannot read the file. Release 0.2.0 writes such files.
-[[nodiscard]] bool exceeds_compatible_size(const std::filesystem::path& path);
+inline constexpr std::size_t max_control_file_size = 16 << 20;
+
+// Returns the defaults if there is no file. Throws std::runtime_error, naming the file, if it is
+// unreadable or damaged: starting without an operator's controls would silently undo them. `keys`
+// is for migrate_controls.
+[[nodiscard]] ControlState read_control_file(const std::filesystem::path& state_directory,
+                                             const KeyRing* keys = nullptr);
 // Replaces the file atomically and syncs it. Throws std::system_error.
-void write_controls(const std::filesystem::path& path, const ControlState& state, Role role);
+void write_control_file(const std::filesystem::path& state_directory, const ControlState& state);
+// Sets StoredControls::is_new_origin, unless there are controls or a log. Call it before the log is
+// opened. An error is only logged: an origin must start on a full disk.
+void mark_new_origin(const std::filesystem::path& state_directory);
+
+[[nodiscard]] std::unique_ptr<ControlStorage> open_control_storage(
+    std::filesystem::path state_directory, std::shared_ptr<const KeyRing> keys);
 
 }  // namespace fogrelay::admin

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "apps/admin/operator_credential.h"
-#include "apps/admin/server_name.h"
+#include "control/server_name.h"
 #include "drivers/config_file/config_table.h"
 
 namespace fogrelay::admin {

@@ -6,7 +6,6 @@
 #include <sstream>
 
 #include "base/key_text.h"
-#include "base/printable_text.h"
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
 #include "wire/coding/chunk.h"
@@ -14,8 +13,6 @@
 
 namespace fogrelay::admin {
 namespace {
-
-constexpr std::size_t max_name_size = 64;
 
 std::map<std::string, Key256> read_operators(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 1 << 20;
@@ -36,21 +33,6 @@ std::map<std::string, Key256> read_operators(const std::filesystem::path& path) 
 
 Key256 derive_control_secret(const Key256& cluster_secret) {
   return derive_key(cluster_secret, "control secret");
-}
-
-bool is_valid_operator_name(std::string_view name) {
-  return !name.empty() && name.size() <= max_name_size &&
-         std::ranges::all_of(name, [](char character) {
-           return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
-                  std::string_view{"._-@"}.find(character) != std::string_view::npos;
-         });
-}
-
-std::string validate_operator_name(const std::string& name) {
-  if (is_valid_operator_name(name)) return name;
-  throw std::invalid_argument(fmt::format(
-      "operator name \"{}\" is invalid: expected 1 to {} letters, digits, '.', '_', '-' or '@'",
-      make_printable(name), max_name_size));
 }
 
 std::optional<OperatorCredential> parse_operator_credential(std::string_view text) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "control/controls.h"
 
 namespace fogrelay::admin {
 
@@ -20,9 +21,6 @@ struct OperatorCredential {
 // Authorizes controls and nothing else, so an operator's machine needs no cluster secret.
 [[nodiscard]] Key256 derive_control_secret(const Key256& cluster_secret);
 
-[[nodiscard]] bool is_valid_operator_name(std::string_view name);
-// Returns `name`, or throws std::invalid_argument.
-std::string validate_operator_name(const std::string& name);
 // `text` is "NAME:SEED", or the control secret.
 [[nodiscard]] std::optional<OperatorCredential> parse_operator_credential(std::string_view text);
 

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "apps/admin/controls.h"
 #include "base/node.h"
 #include "base/stream/encoder_status.h"
+#include "control/controls.h"
 
 namespace fogrelay::admin {
 

@@ -35,7 +35,7 @@ int run_audit(const std::filesystem::path& config_path) {
       }
       Occurrence& occurrence = requests.try_emplace(entry, Occurrence{time}).first->second;
       occurrence.first_time = std::min(time, occurrence.first_time);
-      occurrence.server_names.insert(admin::format_server_name(endpoint.name));
+      occurrence.server_names.insert(format_server_name(endpoint.name));
     }
     if (page.is_object() && page.at("has_older").get<bool>()) endpoints.push_back(endpoint);
   };

@@ -51,7 +51,7 @@ void check_sites_exist(const admin::OperatorConfig& config,
 // A home that has a list without a working edge cannot receive a corrected one.
 void check_edge_is_ready(const admin::OperatorConfig& config, const ClusterInfo& cluster) {
   const auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
-  const auto is_ready = [&](admin::ServerName name) {
+  const auto is_ready = [&](ServerName name) {
     return std::ranges::any_of(replies, [&](const admin::ServerReply& reply) {
       return reply.endpoint.name == name && admin::get_health(reply) == admin::Health::ready;
     });
@@ -118,23 +118,23 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
-int send_request(const admin::OperatorConfig& config, const admin::ControlRequest& request,
+int send_request(const admin::OperatorConfig& config, const ControlRequest& request,
                  const std::vector<admin::AdminEndpoint>& secondary_endpoints = {}) {
-  const admin::ControlAction action = request.action;
+  const ControlAction action = request.action;
   std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
   std::erase_if(endpoints, [action](const admin::AdminEndpoint& endpoint) {
-    return !admin::is_action_for_role(action, endpoint.name.role);
+    return !is_action_for_role(action, endpoint.name.role);
   });
   if (endpoints.empty()) {
     throw std::invalid_argument(
-        fmt::format("the operator file lists no server for {}", admin::get_action_name(action)));
+        fmt::format("the operator file lists no server for {}", get_action_name(action)));
   }
   const auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
                                            admin_request_timeout, secondary_endpoints);
   const std::size_t failure_count = print_failures(replies);
   const Role role = endpoints.front().name.role;
   const bool has_one_role = role == endpoints.back().name.role;
-  fmt::print("{}: confirmed by {} of {} {}s\n", admin::get_action_name(action),
+  fmt::print("{}: confirmed by {} of {} {}s\n", get_action_name(action),
              replies.size() - failure_count, replies.size(),
              has_one_role ? get_role_name(role) : "server");
   const bool lacks_sites =
@@ -159,30 +159,26 @@ std::vector<std::set<std::string>> split_names(const std::set<std::string>& name
   return batches;
 }
 
-int run_control(const ControlOptions& options, admin::ControlAction action) {
+int run_control(const ControlOptions& options, ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
-  admin::ControlRequest request{.action = action,
-                                .fraction = options.fraction,
-                                .contract = action == admin::ControlAction::set_rate
-                                                ? get_contract(options)
-                                                : StreamContract{},
-                                .ids = admin::parse_id_ranges(options.id_ranges),
-                                .site_list = action == admin::ControlAction::set_sites
-                                                 ? read_signed_site_list(options, config)
-                                                 : Bytes{},
-                                .url = options.url,
-                                .viewer_count = options.viewer_count};
+  ControlRequest request{
+      .action = action,
+      .fraction = options.fraction,
+      .contract = action == ControlAction::set_rate ? get_contract(options) : StreamContract{},
+      .ids = parse_id_ranges(options.id_ranges),
+      .site_list =
+          action == ControlAction::set_sites ? read_signed_site_list(options, config) : Bytes{},
+      .url = options.url,
+      .viewer_count = options.viewer_count};
   request.track_id = options.track_id;
   request.names = options.names;
-  static_cast<void>(
-      admin::apply_request({}, request));  // Rejects a bad argument once, not per server.
-  if (action == admin::ControlAction::exclude_sites) check_sites_exist(config, request.ids);
-  if (action == admin::ControlAction::set_rate) check_track_rate(config, options);
-  if (action == admin::ControlAction::revoke_accounts &&
-      options.names.size() > admin::max_control_id_count) {
+  static_cast<void>(apply_request({}, request));  // Rejects a bad argument once, not per server.
+  if (action == ControlAction::exclude_sites) check_sites_exist(config, request.ids);
+  if (action == ControlAction::set_rate) check_track_rate(config, options);
+  if (action == ControlAction::revoke_accounts && options.names.size() > max_control_id_count) {
     throw std::invalid_argument(fmt::format("{} accounts exceed the limit of {}",
-                                            options.names.size(), admin::max_control_id_count));
+                                            options.names.size(), max_control_id_count));
   }
   int exit_code = 0;
   for (std::set<std::string>& names : split_names(options.names)) {
@@ -192,14 +188,14 @@ int run_control(const ControlOptions& options, admin::ControlAction action) {
   return exit_code;
 }
 
-int run_match_control(const ControlOptions& options, admin::ControlAction action) {
+int run_match_control(const ControlOptions& options, ControlAction action) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
-  using enum admin::ControlAction;
+  using enum ControlAction;
   int exit_code = 0;
   bool needs_fleet_check = false;
   const auto statuses = admin::fetch_statuses(config.endpoints, admin_request_timeout);
-  for (const admin::ControlRequest& request : admin::plan_match_control(
+  for (const ControlRequest& request : admin::plan_match_control(
            {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
            statuses)) {
     exit_code |= request.action == end_match
@@ -230,49 +226,45 @@ void add_control_command(CLI::App& app, int& exit_code) {
       "control", "Change a running cluster; exit with 1 unless every server confirms");
   add_operator_config_option(*command, options->config_path);
   command->require_subcommand(1);
-  const auto add_action = [&](admin::ControlAction action, const std::string& help) {
-    return command->add_subcommand(std::string{admin::get_action_name(action)}, help)
+  const auto add_action = [&](ControlAction action, const std::string& help) {
+    return command->add_subcommand(std::string{get_action_name(action)}, help)
         ->fallthrough()
         ->callback([options, action, &exit_code] {
           exit_code =
               (admin::is_match_action(action) ? run_match_control : run_control)(*options, action);
         });
   };
-  const auto add_id_action = [&](admin::ControlAction action, const std::string& help) {
+  const auto add_id_action = [&](ControlAction action, const std::string& help) {
     add_action(action, help)
         ->add_option("ids", options->id_ranges, "Ids or ranges of ids, such as 3 10-24")
         ->delimiter(',')
         ->required();
   };
 
-  const auto add_stream_action = [&](admin::ControlAction action, const std::string& help) {
+  const auto add_stream_action = [&](ControlAction action, const std::string& help) {
     CLI::App* subcommand = add_action(action, help);
     subcommand->add_option("--stream", options->stream_name, "Required if there are several")
         ->type_name("NAME");
     return subcommand;
   };
 
-  add_action(admin::ControlAction::wake_fleet, "Wake the boxes, a minute before a match starts");
-  add_action(admin::ControlAction::idle_fleet, "Let the boxes idle; every match must have ended");
-  add_stream_action(admin::ControlAction::start_match, "Admit viewers again, and wake the boxes");
-  add_stream_action(admin::ControlAction::end_match,
+  add_action(ControlAction::wake_fleet, "Wake the boxes, a minute before a match starts");
+  add_action(ControlAction::idle_fleet, "Let the boxes idle; every match must have ended");
+  add_stream_action(ControlAction::start_match, "Admit viewers again, and wake the boxes");
+  add_stream_action(ControlAction::end_match,
                     "Tell viewers that the match has ended; after the last one, boxes idle");
-  add_stream_action(admin::ControlAction::switch_encoder, "Make another encoder the primary")
+  add_stream_action(ControlAction::switch_encoder, "Make another encoder the primary")
       ->add_option("address", options->encoder,
                    "Its IP address, with or without the port; default: the preferred encoder if it "
                    "sends, or else the backup");
-  add_stream_action(admin::ControlAction::reset_encoder,
-                    "Prefer no encoder; the present one stays");
-  add_action(admin::ControlAction::freeze_joins,
-             "Make new viewers wait; admitted viewers keep playing");
-  add_action(admin::ControlAction::resume_joins, "Admit new viewers again");
-  add_action(admin::ControlAction::set_reserve,
-             "Change the share of fog stripes that edges can replace")
+  add_stream_action(ControlAction::reset_encoder, "Prefer no encoder; the present one stays");
+  add_action(ControlAction::freeze_joins, "Make new viewers wait; admitted viewers keep playing");
+  add_action(ControlAction::resume_joins, "Admit new viewers again");
+  add_action(ControlAction::set_reserve, "Change the share of fog stripes that edges can replace")
       ->add_option("fraction", options->fraction, "From 0 to 1, such as 0.05")
       ->required();
-  add_action(admin::ControlAction::reset_reserve, "Return to the configured reserve");
-  CLI::App* set_rate =
-      add_action(admin::ControlAction::set_rate, "Change the declared stream rate");
+  add_action(ControlAction::reset_reserve, "Return to the configured reserve");
+  CLI::App* set_rate = add_action(ControlAction::set_rate, "Change the declared stream rate");
   set_rate->add_option("--mean-kbps", options->mean_kbps, "Mean payload rate")->required();
   set_rate->add_option(
       "--peak-kbps", options->peak_kbps,
@@ -283,39 +275,37 @@ void add_control_command(CLI::App& app, int& exit_code) {
   set_rate->add_flag("--force", options->is_forced,
                      "Accept a rate that differs from the measured one by a factor above 5");
   CLI::App* reset_rate =
-      add_action(admin::ControlAction::reset_rate, "Return to the configured stream rate");
+      add_action(ControlAction::reset_rate, "Return to the configured stream rate");
   for (CLI::App* rate_command : {set_rate, reset_rate}) {
     rate_command
         ->add_option("--track-id", options->track_id, "The track, as `fogrelay status` lists it")
         ->capture_default_str();
   }
-  add_id_action(admin::ControlAction::exclude_sites,
-                "Stop using the fog nodes nearest to these sites");
-  add_id_action(admin::ControlAction::include_sites,
-                "Use the fog nodes nearest to these sites again");
-  add_id_action(admin::ControlAction::revoke_nodes, "Stop using these fog nodes");
-  add_id_action(admin::ControlAction::restore_nodes, "Use these fog nodes again");
-  const auto add_name_action = [&](admin::ControlAction action, const std::string& help) {
+  add_id_action(ControlAction::exclude_sites, "Stop using the fog nodes nearest to these sites");
+  add_id_action(ControlAction::include_sites, "Use the fog nodes nearest to these sites again");
+  add_id_action(ControlAction::revoke_nodes, "Stop using these fog nodes");
+  add_id_action(ControlAction::restore_nodes, "Use these fog nodes again");
+  const auto add_name_action = [&](ControlAction action, const std::string& help) {
     add_action(action, help)->add_option("names", options->names)->required();
   };
-  add_name_action(admin::ControlAction::revoke_accounts,
+  add_name_action(ControlAction::revoke_accounts,
                   "Stop and deny the players of these accounts, named by the claim \"sub\"");
-  add_name_action(admin::ControlAction::restore_accounts, "Admit these accounts again");
-  add_name_action(admin::ControlAction::revoke_operator, "Refuse the requests of these operators");
-  add_name_action(admin::ControlAction::restore_operator, "Accept these operators again");
-  add_action(admin::ControlAction::set_overflow_url,
+  add_name_action(ControlAction::restore_accounts, "Admit these accounts again");
+  add_name_action(ControlAction::revoke_operator, "Refuse the requests of these operators");
+  add_name_action(ControlAction::restore_operator, "Accept these operators again");
+  add_action(ControlAction::set_overflow_url,
              "Send waiting viewers to an HLS playlist, such as a CDN's")
       ->add_option("url", options->url, "An http:// or https:// URL, or an empty text for none")
       ->type_name(config::optional_text_type)
       ->required();
-  add_action(admin::ControlAction::reset_overflow_url, "Return to the configured overflow URL");
-  add_action(admin::ControlAction::set_expected_viewers,
+  add_action(ControlAction::reset_overflow_url, "Return to the configured overflow URL");
+  add_action(ControlAction::set_expected_viewers,
              "Change the audience forecast, which sets the renditions of joins")
       ->add_option("count", options->viewer_count, "Viewers of all streams, or 0 for no forecast")
       ->check(CLI::NonNegativeNumber)
       ->required();
-  add_action(admin::ControlAction::reset_expected_viewers, "Return to the configured forecast");
-  CLI::App* set_sites = add_action(admin::ControlAction::set_sites, "Add or remove sites");
+  add_action(ControlAction::reset_expected_viewers, "Return to the configured forecast");
+  CLI::App* set_sites = add_action(ControlAction::set_sites, "Add or remove sites");
   set_sites
       ->add_option("--cluster-file", options->cluster_path,
                    "The new sites, with an increased site_list_version")

@@ -29,8 +29,7 @@ std::vector<admin::AdminEndpoint> select_targets(const admin::OperatorConfig& co
   std::vector<admin::AdminEndpoint> targets;
   std::ranges::copy_if(config.endpoints, std::back_inserter(targets), [&](const auto& endpoint) {
     const auto [role, id] = endpoint.name;
-    return id == options.site_id &&
-           admin::is_action_for_role(admin::ControlAction::start_drain, role) &&
+    return id == options.site_id && is_action_for_role(ControlAction::start_drain, role) &&
            (options.role_name.empty() || options.role_name == get_role_name(role));
   });
   if (targets.empty()) {
@@ -64,7 +63,7 @@ std::optional<std::string> find_missing_replacement(
     if (std::ranges::none_of(replies, is_replacement) &&
         std::ranges::none_of(replies, is_unready_target)) {
       return fmt::format("cannot drain {}: no other {} is ready to take its load",
-                         admin::format_server_name(target.name), get_role_name(target.name.role));
+                         format_server_name(target.name), get_role_name(target.name.role));
     }
   }
   return std::nullopt;
@@ -112,8 +111,8 @@ bool start_drain(const admin::OperatorConfig& config, const admin::OperatorCrede
     send_query("release-drain");
     throw std::runtime_error(*error);
   }
-  const auto replies = admin::send_control(
-      reserved_targets, secret, {admin::ControlAction::start_drain}, admin_request_timeout);
+  const auto replies = admin::send_control(reserved_targets, secret, {ControlAction::start_drain},
+                                           admin_request_timeout);
   return print_failures(failures) + print_failures(replies) == 0;
 }
 
@@ -157,7 +156,7 @@ int run_drain(const DrainOptions& options) {
   if (options.is_cancel) {
     // A server that has just been restarted may not listen yet.
     poll_statuses(targets, deadline, [](const auto& reply) { return reply.status.has_value(); });
-    const admin::ControlRequest request{admin::ControlAction::cancel_drain};
+    const ControlRequest request{ControlAction::cancel_drain};
     if (print_failures(admin::send_control(targets, secret, request, admin_request_timeout)) > 0)
       return 1;
   } else if (!start_drain(config, secret, targets)) {

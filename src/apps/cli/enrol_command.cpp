@@ -1,12 +1,12 @@
 // `fogrelay enrol`: issues enrolment codes, and runs the service at which boxes use them.
 #include <spdlog/spdlog.h>
 
-#include "apps/admin/controls.h"
 #include "apps/cli/commands.h"
 #include "apps/cli/csv_output.h"
 #include "apps/config/config_flags.h"
 #include "apps/fleet/enrolment_server.h"
 #include "apps/launcher/key_directory.h"
+#include "control/controls.h"
 #include "drivers/posix/service.h"
 
 namespace fogrelay::cli {
@@ -22,7 +22,7 @@ struct IssueOptions {
 };
 
 void issue_codes(const IssueOptions& options) {
-  const auto [first_id, last_id] = admin::parse_id_range(options.id_range);
+  const auto [first_id, last_id] = parse_id_range(options.id_range);
   if (first_id == 0 || last_id > INT64_MAX || last_id - first_id >= max_issue_count) {
     throw std::invalid_argument(
         fmt::format("--node-ids {} is invalid: expected at most {} ids from 1 to {}",

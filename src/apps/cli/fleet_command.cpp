@@ -110,7 +110,7 @@ int print_summary(const FleetOptions& options) {
 }
 
 int list_boxes(const FleetOptions& options) {
-  const auto [first_id, last_id] = admin::parse_id_range(options.id_range);
+  const auto [first_id, last_id] = parse_id_range(options.id_range);
   std::map<std::uint64_t, Box> boxes;
   const std::size_t failure_count = read_boxes(options, boxes);
   fleet::CsvWriter writer;
@@ -136,7 +136,7 @@ fleet::CsvWriter tabulate_deliveries(const FleetOptions& options,
   const auto format_isp = [](const std::string& name) { return name.empty() ? "(unknown)" : name; };
   fleet::CsvWriter writer;
   if (options.grouping == "box") {
-    const auto [first_id, last_id] = admin::parse_id_range(options.id_range);
+    const auto [first_id, last_id] = parse_id_range(options.id_range);
     writer.add_row({"node_id", "isp", "bytes"});
     for (const auto& [sender, byte_count] : fog_totals) {
       if (sender.first < first_id || sender.first > last_id) continue;

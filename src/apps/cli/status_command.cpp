@@ -121,7 +121,7 @@ void print_status(const std::vector<admin::ServerReply>& replies) {
   for (const std::string& note : summary.control_notes) fmt::print("Control   {}\n", note);
   fmt::print("\n");
   for (const admin::ServerReply& reply : replies) {
-    fmt::print("{:<14} {:<22} {:<12} {}\n", admin::format_server_name(reply.endpoint.name),
+    fmt::print("{:<14} {:<22} {:<12} {}\n", format_server_name(reply.endpoint.name),
                format_address(reply.endpoint.address),
                admin::get_health_name(admin::get_health(reply)),
                reply.status ? describe_load(reply) : reply.error);

@@ -6,10 +6,10 @@
 #include <condition_variable>
 #include <regex>
 
-#include "apps/admin/json_parser.h"
 #include "base/map_lookup.h"
 #include "base/printable_text.h"
 #include "base/random.h"
+#include "control/json_parser.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::fleet {
@@ -45,13 +45,13 @@ std::string format_day(Duration wall_time) {
   return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(wall_time / 1s)));
 }
 
-std::string name_match(const admin::Controls& controls, const std::string& stream_name) {
+std::string name_match(const Controls& controls, const std::string& stream_name) {
   const Duration* time = find_value(controls.match_start_times, stream_name);
   if (time == nullptr) return {};
   return fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{*time / 1s}));
 }
 
-std::string name_running_matches(const admin::Controls& controls) {
+std::string name_running_matches(const Controls& controls) {
   std::vector<std::string> names;
   for (const auto& [stream_name, time] : controls.match_start_times) {
     if (!controls.ended_streams.contains(stream_name))
@@ -113,7 +113,7 @@ void DeliveryStore::read_files(const std::string& period, const FileVisitor& vis
     const std::string key = path.stem().stem();
     try {
       visit_file(key.substr(std::min(key.size(), day_text_size + 1)),
-                 admin::parse_json(posix::read_text_file(path, max_file_size)));
+                 parse_json(posix::read_text_file(path, max_file_size)));
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format("{} is damaged: {}", path.string(), error.what()));
     }

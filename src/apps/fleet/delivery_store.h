@@ -10,7 +10,7 @@
 #include <optional>
 #include <thread>
 
-#include "apps/admin/controls.h"
+#include "control/controls.h"
 
 namespace fogrelay::fleet {
 
@@ -26,10 +26,9 @@ void add_totals(DeliveryTotals& totals, const nlohmann::json& rows);
 [[nodiscard]] std::string format_day(Duration wall_time);
 // The stream's running or last match, such as "main@2027-01-08T20:00:00Z". Empty if start-match has
 // started none.
-[[nodiscard]] std::string name_match(const admin::Controls& controls,
-                                     const std::string& stream_name);
+[[nodiscard]] std::string name_match(const Controls& controls, const std::string& stream_name);
 // The results of name_match for the matches that run, joined with commas.
-[[nodiscard]] std::string name_running_matches(const admin::Controls& controls);
+[[nodiscard]] std::string name_running_matches(const Controls& controls);
 // Throws std::invalid_argument unless `period` is a month or a day.
 void validate_period(const std::string& period);
 

@@ -5,7 +5,7 @@
 #include <regex>
 
 #include "apps/admin/control_authentication.h"
-#include "apps/admin/control_store.h"
+#include "apps/admin/control_file.h"
 #include "apps/admin/operator_config.h"
 #include "apps/config/cluster_config.h"
 #include "apps/launcher/key_directory.h"
@@ -41,15 +41,14 @@ std::string format_address_list(const std::vector<Item>& items, Address Item::*m
 
 // A drain and a site list concern the processes and ports of an earlier run. An ended match
 // or an idle fleet would keep the cluster from getting ready. Other controls stay.
-void remove_obsolete_controls(const std::filesystem::path& state_directory, Role role) {
-  const std::filesystem::path path = admin::get_controls_path(state_directory);
-  const admin::ControlState stored_state = admin::read_controls(path);
-  admin::ControlState state = stored_state;
-  admin::Controls& controls = state.controls;
+void remove_obsolete_controls(const std::filesystem::path& state_directory) {
+  const ControlState stored_state = admin::read_control_file(state_directory);
+  ControlState state = stored_state;
+  Controls& controls = state.controls;
   controls.is_draining = controls.is_fleet_idle = false;
   controls.site_list.clear();
   controls.ended_streams.clear();
-  if (state != stored_state) admin::write_controls(path, state, role);
+  if (state != stored_state) admin::write_control_file(state_directory, state);
 }
 
 class ClusterWriter {
@@ -104,7 +103,7 @@ class ClusterWriter {
   ProcessSpecification& add_node(const std::string& role, std::size_t index,
                                  const std::string& role_text) {
     const std::string name = fmt::format("{}-{}", role, index);
-    remove_obsolete_controls(options_.state_directory / "data" / name, parse_role(role).value());
+    remove_obsolete_controls(options_.state_directory / "data" / name);
     return add_process(
         role, name, role,
         fmt::format("cluster_file = \"cluster.toml\"\nstate_directory = \"data/{}\"\n{}", name,

@@ -294,7 +294,7 @@ class DeploymentWriter {
     return ConfigTable::read_file(path);
   }
 
-  ConfigTable add_server(const Machine& machine, admin::ServerName name, const std::string& text) {
+  ConfigTable add_server(const Machine& machine, ServerName name, const std::string& text) {
     const auto port = static_cast<std::uint16_t>(first_admin_port + static_cast<int>(name.role));
     const std::string_view role_name = get_role_name(name.role);
     admin_endpoints_.push_back({name, {.ip = machine.admin_ip.ip, .port = port}});

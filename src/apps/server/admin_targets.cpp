@@ -1,13 +1,15 @@
 #include "apps/server/admin_targets.h"
 
+#include "roles/edge/edge_controls.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/reputation.h"
+#include "roles/scheduler/scheduler_controls.h"
 
 namespace fogrelay::server {
 
 admin::AdminTarget create_admin_target(origin::Origin& origin,
                                        const std::vector<origin::TrackConfig>& tracks) {
-  const auto apply_controls = [&](const admin::Controls& controls) {
+  const auto apply_controls = [&](const Controls& controls) {
     for (const auto& [track_id, contract] : controls.contracts) origin::validate_contract(contract);
     for (const origin::TrackConfig& track : tracks) {
       const auto entry = controls.contracts.find(track.id.value);
@@ -27,16 +29,8 @@ admin::AdminTarget create_admin_target(origin::Origin& origin,
 }
 
 admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reserve) {
-  const auto apply_controls = [&edge, configured_reserve](const admin::Controls& controls) {
-    if (!controls.site_list.empty()) edge.set_site_list(controls.site_list);
-    edge.set_joins_frozen(controls.are_joins_frozen);
-    edge.set_fog_loss_reserve(controls.fog_loss_reserve.value_or(configured_reserve));
-    edge.set_revoked_nodes(controls.revoked_node_ids);
-    edge.set_overflow_url(controls.overflow_url);
-    edge.set_expected_viewers(controls.expected_viewers);
-    edge.set_ended_streams(controls.ended_streams);
-    edge.set_revoked_viewers(controls.revoked_viewer_ids);
-    edge.set_draining(controls.is_draining);
+  const auto apply_controls = [&edge, configured_reserve](const Controls& controls) {
+    edge::apply_controls(edge, controls, configured_reserve);
   };
   const auto collect_role_status = [&edge](admin::ServerStatus& status) {
     status.is_drained = edge.is_drained();
@@ -52,13 +46,8 @@ admin::AdminTarget create_admin_target(edge::Edge& edge, double configured_reser
 }
 
 admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
-  const auto apply_controls = [&scheduler](const admin::Controls& controls) {
-    if (!controls.site_list.empty()) scheduler.set_site_list(controls.site_list);
-    scheduler.set_excluded_sites(controls.excluded_site_ids);
-    scheduler.set_revoked_nodes(controls.revoked_node_ids);
-    scheduler.get_registry().set_fleet_idle(controls.is_fleet_idle);
-    scheduler.set_revoked_viewers(controls.revoked_viewer_ids);
-    scheduler.set_draining(controls.is_draining);
+  const auto apply_controls = [&scheduler](const Controls& controls) {
+    scheduler::apply_controls(scheduler, controls);
   };
   const auto collect_role_status = [&scheduler](admin::ServerStatus& status) {
     status.is_drained = scheduler.is_drained();
@@ -76,7 +65,7 @@ admin::AdminTarget create_admin_target(scheduler::Scheduler& scheduler) {
 void add_encoder_controls(admin::AdminTarget& target, const std::unique_ptr<ingest::Ingest>& ingest,
                           std::map<std::string, std::string>& preferred_encoders) {
   target.apply_controls = [&preferred_encoders,
-                           apply_others = target.apply_controls](const admin::Controls& controls) {
+                           apply_others = target.apply_controls](const Controls& controls) {
     apply_others(controls);
     preferred_encoders = controls.preferred_encoders;
   };

@@ -67,8 +67,7 @@ FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::
 
 void FleetRecords::extend_target(admin::AdminTarget& target) {
   target.documents = documents_;
-  target.apply_controls = [this,
-                           apply_others = target.apply_controls](const admin::Controls& controls) {
+  target.apply_controls = [this, apply_others = target.apply_controls](const Controls& controls) {
     apply_others(controls);
     collect_deliveries_();
     if (std::string names = fleet::name_running_matches(matches_); !names.empty()) {

@@ -33,8 +33,8 @@ class FleetRecords {
                                             std::optional<TimePoint> report_time = {}) const;
 
   fleet::DeliveryStore store_;
-  admin::Controls matches_;                               // Only the fields about matches.
-  std::map<TimePoint, admin::Controls> earlier_matches_;  // By the time of their replacement.
+  Controls matches_;                               // Only the fields about matches.
+  std::map<TimePoint, Controls> earlier_matches_;  // By the time of their replacement.
   bool has_controls_ = false;
   std::string last_match_names_;
   TimePoint match_end_time_ = infinite_past;

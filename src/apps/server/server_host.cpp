@@ -7,12 +7,11 @@
 #include <sstream>
 #include <thread>
 
-#include "apps/admin/control_replica.h"
+#include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/codec_header_file.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/match_break_file.h"
-#include "apps/server/origin_run_marker.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
@@ -27,7 +26,6 @@
 #include "drivers/webrtc/gcm/gcm_sender.h"
 #include "roles/origin/chunker.h"
 #include "wire/catalog.h"
-#include "wire/stream_access.h"
 
 namespace fogrelay::server {
 namespace {
@@ -40,23 +38,12 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-playback::MatchStates list_matches(const admin::Controls& controls) {
+playback::MatchStates list_matches(const Controls& controls) {
   playback::MatchStates matches;
   for (const auto& [name, serial] : controls.match_serials) matches[name].serial = serial;
   for (const auto& [name, time] : controls.match_start_times) matches[name].start_wall_time = time;
   for (const std::string& name : controls.ended_streams) matches[name].has_ended = true;
   return matches;
-}
-
-void apply_match_serials(const ServerConfig& config, const admin::Controls& controls) {
-  for (const auto& [stream_name, serial] : controls.match_serials) {
-    (*config.match_serials)[derive_stream_id(stream_name)] = serial;
-  }
-  config.match_start_times->clear();
-  for (const auto& [stream_name, time] : controls.match_start_times) {
-    if (!controls.ended_streams.contains(stream_name))
-      (*config.match_start_times)[derive_stream_id(stream_name)] = time;
-  }
 }
 
 void run_logged_service(posix::EventLoop& loop, Node& node) {
@@ -108,7 +95,7 @@ DatagramDeferrer create_deferrer(posix::EventLoop& loop, const std::unique_ptr<e
 // The parts that the three roles share.
 class ServerHost {
  public:
-  ServerHost(const ServerHostOptions& options, const KeySource& keys, admin::ServerName name)
+  ServerHost(const ServerHostOptions& options, const KeySource& keys, ServerName name)
       : options_(options),
         name_(name),
         directory_lock_(posix::lock_directory(options.state_directory)),
@@ -136,21 +123,16 @@ class ServerHost {
 
   void run_role(Node& role, const ServerConfig& config, std::vector<Address> other_origins,
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
-    spdlog::info("{} listens on UDP {}", admin::format_server_name(name_),
+    spdlog::info("{} listens on UDP {}", format_server_name(name_),
                  format_address(loop_.get_local_address()));
-    target.apply_controls = [&config, apply_others =
-                                          target.apply_controls](const admin::Controls& controls) {
-      apply_others(controls);
-      apply_match_serials(config, controls);
-    };
-    admin::ControlReplica replica{{.server = config,
-                                   .name = name_,
-                                   .origins = std::move(other_origins),
-                                   .state_directory = options_.state_directory,
-                                   .first_site_list_version = options_.first_site_list_version,
-                                   .apply_controls = target.apply_controls},
-                                  role,
-                                  loop_};
+    admin::ReplicaHost replica{{.server = config,
+                                .name = name_,
+                                .origins = std::move(other_origins),
+                                .first_site_list_version = options_.first_site_list_version,
+                                .apply_controls = target.apply_controls},
+                               options_.state_directory,
+                               role,
+                               loop_};
     admin_config.replica = &replica;
     std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {
@@ -161,12 +143,12 @@ class ServerHost {
       admin_config.state_directory = options_.state_directory;
       admin_server = admin::start_admin_server(std::move(admin_config), std::move(target), loop_);
     }
-    run_logged_service(loop_, replica);
+    run_logged_service(loop_, replica.get_replica());
   }
 
  private:
   ServerHostOptions options_;
-  admin::ServerName name_;
+  ServerName name_;
   posix::FileDescriptor directory_lock_;
   posix::EventLoop loop_;
   KeyWatcher key_watcher_;
@@ -264,7 +246,7 @@ void run_origin(OriginFile file) {
   ServerHost host{
       file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
   posix::EventLoop& loop = host.get_loop();
-  const OriginRunMarker run_marker{file.host.state_directory};
+  admin::mark_new_origin(file.host.state_directory);
   restore_track_ids(file);
   origin::Origin* running_origin = nullptr;
   const auto notify_completion = [&loop, &running_origin] {
@@ -371,15 +353,15 @@ void run_packager(const PackagerFile& file) {
   KeyWatcher key_watcher{file.keys, loop};
   const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
-  admin::ControlReplica replica{{.server = file.config,
-                                 .name = {Role::packager, file.index},
-                                 .origins = file.config.origins,
-                                 .apply_controls = [](const admin::Controls&) {}},
-                                *packager,
-                                loop};
+  admin::ReplicaHost replica_host{
+      {.server = file.config, .name = {Role::packager, file.index}, .origins = file.config.origins},
+      /*state_directory=*/{},
+      *packager,
+      loop};
+  ControlReplica& replica = replica_host.get_replica();
   loop.add_periodic_task(gossip_tick_interval, [&](TimePoint now) {
     if (replica.is_catching_up()) return;
-    packager->set_matches(now, list_matches(replica.get_controls()),
+    packager->set_matches(now, list_matches(replica.get_controls().state.controls),
                           replica.get_confirmation_time());
   });
   const std::unique_ptr<admin::AdminServer> admin_server =

@@ -10,8 +10,8 @@
 
 #include "apps/admin/cluster_summary.h"
 #include "apps/admin/control_authentication.h"
-#include "apps/admin/control_replica.h"
 #include "apps/admin/http_call.h"
+#include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
 #include "base/random.h"
 
@@ -61,9 +61,8 @@ struct RunningEdge {
   explicit RunningEdge(const fs::path& state_directory, std::uint32_t site_id = 3)
       : replica({.server = config,
                  .name = {Role::edge, site_id},
-                 .state_directory = state_directory,
                  .apply_controls = target.apply_controls},
-                edge, loop),
+                state_directory, edge, loop),
         server(start_admin_server({.listen_address = Address::from_ipv4(0x7f000001, 0),
                                    .server_id = site_id,
                                    .get_keys = [] { return make_key_ring(get_cluster_secret()); },
@@ -99,10 +98,10 @@ struct RunningEdge {
   FakeEdge edge;
   posix::EventLoop loop{{}};
   AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
-  ControlReplica replica;
+  ReplicaHost replica;
   std::unique_ptr<AdminServer> server;
   AdminEndpoint endpoint;
-  std::jthread thread{[this] { loop.run_node(replica); }};
+  std::jthread thread{[this] { loop.run_node(replica.get_replica()); }};
 };
 
 class AdminServerTest : public ::testing::Test {
@@ -153,16 +152,6 @@ TEST_F(AdminServerTest, ControlsOutlastARestartUntilTheyAreReset) {
   EXPECT_TRUE(restarted.edge.is_frozen);
 }
 
-TEST_F(AdminServerTest, StoresOtherRolesControlsWhereAnEarlierReleaseIgnoresThem) {
-  const ControlState state{{.are_joins_frozen = true, .excluded_site_ids = {4}},
-                           {{"joins_frozen", 5}, {"excluded_sites/4", 6}}};
-  const fs::path path = get_controls_path(directory);
-  write_controls(path, state, Role::edge);
-  EXPECT_EQ(read_controls(path), state);
-  EXPECT_EQ(nlohmann::json::parse(std::ifstream{path}).get<Controls>(),
-            Controls{.are_joins_frozen = true});
-}
-
 TEST_F(AdminServerTest, RefusesToStartWithDamagedControls) {
   fs::create_directories(directory);
   std::ofstream{directory / "controls.json"} << "{\"joins_fro";
@@ -176,11 +165,15 @@ TEST_F(AdminServerTest, AppliesAControlThatItCannotStoreAndSaysSo) {
   EXPECT_THAT(running.send_request({ControlAction::freeze_joins}),
               HasSubstr("applied, but not stored"));
   EXPECT_TRUE(running.edge.is_frozen);
-  EXPECT_TRUE(running.replica.get_store().has_write_failed());
+  const auto has_write_failed = [&] {
+    const auto replies = fetch_statuses({running.endpoint}, 9s);
+    return replies.at(0).status.value_or(ServerStatus{}).get_metric("controls_write_failed") == 1;
+  };
+  EXPECT_TRUE(has_write_failed());
 
   fs::remove(directory / "controls.json");
-  while (running.replica.get_store().has_write_failed()) std::this_thread::sleep_for(10ms);
-  EXPECT_TRUE(read_controls(get_controls_path(directory)).controls.are_joins_frozen);
+  while (has_write_failed()) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(read_control_file(directory).controls.are_joins_frozen);
 }
 
 TEST_F(AdminServerTest, DelayedRequestDoesNotUndoALaterOne) {

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "apps/admin/audit_log.h"
-#include "apps/admin/control_store.h"
 #include "base/random.h"
 #include "drivers/posix/clock.h"
 #include "transport/site_list.h"
@@ -24,6 +23,13 @@ class ControlFileTest : public testing::Test {
   void SetUp() override { fs::create_directories(directory); }
   void TearDown() override { fs::remove_all(directory); }
 
+  void write_as_release_030(const ControlState& state) const {
+    nlohmann::json json = state;
+    std::ofstream{path} << json;
+    if (state.controls.match_serials.empty()) return;
+    json["write_time_us"] = posix::get_wall_time().count();
+    std::ofstream{directory / "controls-matches.json"} << json;
+  }
   // What release 0.1.0 does for a control.
   void execute_without_versions(ControlRequest request, const nlohmann::json& arguments) const {
     add_account_ids(request, *keys);
@@ -53,7 +59,7 @@ class ControlFileTest : public testing::Test {
 
   const fs::path directory =
       fs::temp_directory_path() / ("fogrelay-control-file-test-" + std::to_string(getpid()));
-  const fs::path path = get_controls_path(directory);
+  const fs::path path = directory / "controls.json";
   const AuditLog audit_log{directory, {Role::edge, 0}};
   const std::shared_ptr<KeyRing> keys = make_key_ring(expand_test_seed(1));
 };
@@ -65,13 +71,13 @@ TEST_F(ControlFileTest, ControlsFromARollbackWinOverTheStoredOnesOfAnotherRole) 
   origin_state =
       record_request(origin_state, {.action = restore_accounts, .ids = {id}, .time = 2s});
   origin_state = record_request(origin_state, {.action = revoke_nodes, .ids = {7}, .time = 3s});
-  write_controls(path, origin_state, Role::edge);
+  write_as_release_030(origin_state);
   execute_without_versions({.action = start_match, .stream_name = "main"}, {{"stream", "main"}});
   execute_without_versions({.action = revoke_accounts, .names = {"unpaid"}},
                            {{"names", {"unpaid"}}});
   execute_without_versions({.action = restore_nodes, .ids = {7}}, {{"ids", {7}}});
 
-  const ControlState edge_state = read_controls(path, keys.get());
+  const ControlState edge_state = read_control_file(directory, keys.get());
   for (const ControlState& state :
        {merge_states(edge_state, origin_state), merge_states(origin_state, edge_state)}) {
     EXPECT_THAT(state.controls.ended_streams, IsEmpty());
@@ -81,10 +87,10 @@ TEST_F(ControlFileTest, ControlsFromARollbackWinOverTheStoredOnesOfAnotherRole) 
 }
 
 TEST_F(ControlFileTest, FileThatContradictsTheAuditLogUndoesNoRevocation) {
-  write_controls(path, {}, Role::edge);
+  write_as_release_030({});
   execute_without_versions({.action = revoke_nodes, .ids = {7}}, {{"ids", {7}}});
   std::ofstream{path} << nlohmann::json(Controls{});
-  EXPECT_THAT(read_controls(path, keys.get()).versions, IsEmpty());
+  EXPECT_THAT(read_control_file(directory, keys.get()).versions, IsEmpty());
 }
 
 TEST_F(ControlFileTest, LaterSignatureOfOneSiteListWinsAlsoAfterARestart) {
@@ -96,37 +102,39 @@ TEST_F(ControlFileTest, LaterSignatureOfOneSiteListWinsAlsoAfterARestart) {
   for (const std::uint64_t seed : {1, 2}) {
     const ControlState earlier = record_sites({}, seed, 1s);
     const ControlState later = record_sites(earlier, 3 - seed, 2s);
-    write_controls(path, later, Role::edge);
-    EXPECT_EQ(merge_states(earlier, read_controls(path)), later);
-    EXPECT_EQ(merge_states(read_controls(path), earlier), later);
+    write_control_file(directory, later);
+    EXPECT_EQ(merge_states(earlier, read_control_file(directory)), later);
+    EXPECT_EQ(merge_states(read_control_file(directory), earlier), later);
   }
 }
 
-TEST_F(ControlFileTest, EarlierReleaseCanReadAndChangeTheLargestState) {
+TEST_F(ControlFileTest, OverflowFileOfRelease030MigratesAlsoAfterARollback) {
   const ControlState state = make_large_state();
-  write_controls(path, state, Role::edge);
-  EXPECT_LE(fs::file_size(path), 1 << 20);
-  EXPECT_TRUE(nlohmann::json::parse(std::ifstream{path}).get<Controls>() == state.controls);
-  EXPECT_TRUE(read_controls(path) == state);
+  std::ofstream{directory / "controls-overflow.json"} << nlohmann::json(state);
+  nlohmann::json json = state.controls;
+  json["has_overflow_file"] = true;
+  std::ofstream{path} << json;
+  EXPECT_TRUE(read_control_file(directory) == state);
 
   execute_without_versions({.action = freeze_joins}, nlohmann::json::object());
-  const ControlState upgraded = read_controls(path, keys.get());
+  const ControlState upgraded = read_control_file(directory, keys.get());
   EXPECT_TRUE(upgraded.controls.are_joins_frozen);
   EXPECT_TRUE(std::ranges::includes(upgraded.versions, state.versions));
 
-  write_controls(path, {}, Role::edge);
-  EXPECT_EQ(read_controls(path), ControlState{});
+  write_control_file(directory, upgraded);
+  EXPECT_TRUE(read_control_file(directory) == upgraded);
+  EXPECT_FALSE(fs::exists(directory / "controls-overflow.json"));
 }
 
 TEST_F(ControlFileTest, SerialContinuesAfterAReleaseWithoutSerials) {
   // Pairs of the number of match controls during the rollback, and the expected serial.
   for (const auto& [count, expected_serial] : {std::pair{0, 4}, {1, 5}, {2, 6}, {3, 7}, {6, 6}}) {
-    write_controls(path, record_match_controls(4), Role::origin);
+    write_as_release_030(record_match_controls(4));
     ControlState released_state = record_match_controls(4 + count);
     released_state.controls.match_serials.clear();
     std::ofstream{path} << nlohmann::json(released_state);
     released_state.controls.match_serials["main"] = expected_serial;
-    EXPECT_EQ(read_controls(path), released_state) << count;
+    EXPECT_EQ(read_control_file(directory), released_state) << count;
   }
 }
 
@@ -137,28 +145,55 @@ TEST_F(ControlFileTest, MatchOfAReleaseWithoutVersionsGetsItsStartFromTheAuditLo
       execute_without_versions({.action = action, .stream_name = "main"}, {{"stream", "main"}});
     }
   };
-  write_controls(path, {}, Role::edge);
+  write_as_release_030({});
   change_match();
   const ControlState previous = record_match_controls(2);
-  write_controls(path, previous, Role::edge);
+  write_as_release_030(previous);
   std::ofstream{path} << nlohmann::json(Controls{});
-  EXPECT_EQ(read_controls(path).controls, previous.controls);
+  EXPECT_EQ(read_control_file(directory).controls, previous.controls);
 
   const Duration rollback_time = posix::get_wall_time();
   change_match();
   std::ofstream{path} << nlohmann::json(Controls{});
-  const Controls controls = merge_states(previous, read_controls(path)).controls;
+  const Controls controls = merge_states(previous, read_control_file(directory)).controls;
   EXPECT_GT(controls.match_start_times.at("main"), rollback_time);
   EXPECT_EQ(controls.match_serials.at("main"), 4);
 }
 
-TEST_F(ControlFileTest, StartRewritesAFileThatIsTooLargeForARollback) {
-  std::ofstream{path} << nlohmann::json(make_large_state());
-  ASSERT_GT(fs::file_size(path), 1 << 20);
-  posix::EventLoop loop{{.bind_address = Address::from_ipv4(0x7f000001, 0)}};
-  const ControlStore store{directory, Role::edge, *keys, loop, {}};
-  EXPECT_LE(fs::file_size(path), 1 << 20);
-  EXPECT_TRUE(read_controls(path) == make_large_state());
+TEST_F(ControlFileTest, FileWithoutVersionsStaysInForceAndSpreadsOnlyRevocations) {
+  const Controls controls{.revoked_node_ids = {7}, .ended_streams = {"main"}};
+  std::ofstream{path} << nlohmann::json(controls);
+  write_control_file(directory, read_control_file(directory));
+  const ControlState state = read_control_file(directory);
+  EXPECT_EQ(merge_states(state, {}).controls, controls);
+  EXPECT_EQ(merge_states({}, state).controls, Controls{.revoked_node_ids = {7}});
+  EXPECT_THAT(merge_states(state, record_match_controls(2)).controls.ended_streams, IsEmpty());
+}
+
+TEST_F(ControlFileTest, FilesOfRelease030MigrateToOneFile) {
+  fs::copy(FIXTURE_DIRECTORY "/release-0.3.0/edge-controls", directory);
+  const ControlState state = read_control_file(directory);
+  const Controls expected{.are_joins_frozen = true,
+                          .excluded_site_ids = {1},
+                          .revoked_node_ids = {7},
+                          .ended_streams = {"main"},
+                          .is_fleet_idle = true,
+                          .match_start_times = state.controls.match_start_times,
+                          .match_serials = {{"main", 3}}};
+  EXPECT_EQ(nlohmann::json(state.controls), nlohmann::json(expected));
+  EXPECT_TRUE(state.controls.match_start_times.contains("main"));
+  EXPECT_TRUE(state.versions.contains("revoked_nodes/8"));
+
+  write_control_file(directory, state);
+  EXPECT_EQ(read_control_file(directory), state);
+  EXPECT_FALSE(fs::exists(directory / "controls-matches.json"));
+}
+
+TEST_F(ControlFileTest, RejectsALaterFormat) {
+  std::ofstream{path} << R"({"format_version": 99})";
+  EXPECT_THAT(
+      [&] { return read_control_file(directory); },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("format_version is 99")));
 }
 
 }  // namespace

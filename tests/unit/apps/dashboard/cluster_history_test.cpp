@@ -7,7 +7,7 @@ namespace {
 
 admin::ServerReply make_edge_reply(double uptime_seconds, double sent_byte_count,
                                    double skipped_count) {
-  const admin::ServerName name{Role::edge, 0};
+  const ServerName name{Role::edge, 0};
   return {.endpoint = {name},
           .status = admin::ServerStatus{
               .name = name,
@@ -69,7 +69,7 @@ TEST(ClusterHistoryTest, SkipsOfAFewViewersAreOnlyAWarning) {
 
 TEST(ClusterHistoryTest, WeightsFogLossByStripesAndLeavesItUnknownWithoutReports) {
   const auto make_reply = [](std::uint32_t site_id, double expected_count, double lost_count) {
-    const admin::ServerName name{Role::scheduler, site_id};
+    const ServerName name{Role::scheduler, site_id};
     return admin::ServerReply{
         {name},
         admin::ServerStatus{.name = name,

@@ -28,8 +28,8 @@ TEST_F(DeliveryStoreTest, SumsTheDaysAndProcessesOfAPeriod) {
 }
 
 TEST_F(DeliveryStoreTest, SeparatesMatchesAlsoAcrossMidnight) {
-  admin::Controls controls{.ended_streams = {"derby"},
-                           .match_start_times = {{"derby", 0s}, {"v1.main", 23h}}};
+  Controls controls{.ended_streams = {"derby"},
+                    .match_start_times = {{"derby", 0s}, {"v1.main", 23h}}};
   const std::string match = name_running_matches(controls);
   EXPECT_EQ(match, "v1.main@1970-01-01T23:00:00Z");
   controls.ended_streams.clear();

@@ -1,4 +1,4 @@
-#include "apps/admin/control_state.h"
+#include "control/control_state.h"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "transport/site_list.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 namespace {
 
 using enum ControlAction;
@@ -46,19 +46,6 @@ std::string format_key(std::string_view name, const typename Value::value_type& 
   } else {
     return fmt::format("{}/{}", name, element);
   }
-}
-
-// The keys that have a value other than the default.
-std::set<std::string> list_set_keys(const Controls& controls) {
-  std::set<std::string> keys;
-  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
-    if constexpr (Collection<Value>) {
-      for (const auto& element : controls.*member) keys.insert(format_key<Value>(name, element));
-    } else if (controls.*member != Value{}) {
-      keys.emplace(name);
-    }
-  });
-  return keys;
 }
 
 // The elements of a collection that `request` sets or undoes.
@@ -159,51 +146,29 @@ ControlState record_request(const ControlState& state, const ControlRequest& req
   return result;
 }
 
-void restore_versions(ControlState& state, const std::vector<ControlRequest>& history) {
-  const std::set<std::string> set_keys = list_set_keys(state.controls);
-  const Versions initial_versions = state.versions;
-  for (const ControlRequest& request : history) {
-    visit_controls([&]<typename Value>(std::string_view name, Value Controls::*,
-                                       ControlAction set_action, ControlAction undo_action) {
-      if (set_action == undo_action) return;  // Its version does not derive from a request's time.
-      if (request.action != set_action && request.action != undo_action) return;
-      for (const std::string& key : list_keys<Value>(name, request, set_action)) {
-        const bool does_agree = set_keys.contains(key) == (request.action == set_action);
-        state.versions[key] = does_agree ? static_cast<std::uint64_t>(request.time.count())
-                                         : get_version(initial_versions, key);
-      }
-    });
-  }
-  std::erase_if(state.versions, [](const auto& entry) { return entry.second == 0; });
+std::set<std::string> list_set_keys(const Controls& controls) {
+  std::set<std::string> keys;
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member, auto, auto) {
+    if constexpr (Collection<Value>) {
+      for (const auto& element : controls.*member) keys.insert(format_key<Value>(name, element));
+    } else if (controls.*member != Value{}) {
+      keys.emplace(name);
+    }
+  });
+  return keys;
 }
 
-ControlState select_matches(const ControlState& state) {
-  ControlState matches{{.ended_streams = state.controls.ended_streams,
-                        .match_start_times = state.controls.match_start_times,
-                        .match_serials = state.controls.match_serials}};
-  for (const auto& [key, version] : state.versions) {
-    if (key.starts_with("ended_streams/") || key.starts_with("match_start_times/")) {
-      matches.versions[key] = version;
+std::map<std::string, bool> list_request_keys(const ControlRequest& request) {
+  std::map<std::string, bool> keys;
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*,
+                                     ControlAction set_action, ControlAction undo_action) {
+    if (set_action == undo_action) return;
+    if (request.action != set_action && request.action != undo_action) return;
+    for (const std::string& key : list_keys<Value>(name, request, set_action)) {
+      keys[key] = request.action == set_action;
     }
-  }
-  return matches;
-}
-
-void restore_matches(ControlState& state, ControlState matches,
-                     const std::vector<ControlRequest>& history) {
-  const ControlState previous = matches;
-  for (const ControlRequest& request : history) {
-    if (request.action == start_match || request.action == end_match) {
-      matches = record_request(matches, request);
-    }
-  }
-  state = merge_states(std::move(state), matches);
-  state.controls.match_serials = previous.controls.match_serials;
-  for (auto& [name, serial] : state.controls.match_serials) {
-    const std::string key = "match_start_times/" + name;
-    if (get_version(state.versions, key) > get_version(previous.versions, key)) ++(serial |= 1);
-    if (state.controls.ended_streams.contains(name)) serial |= 1;
-  }
+  });
+  return keys;
 }
 
 void forget_oldest_undone_ids(ControlState& state) {
@@ -299,14 +264,7 @@ void from_json(const nlohmann::json& json, ControlState& state) {
   state = {json.get<Controls>(), json.value("versions", Versions{}),
            json.value("forgotten_version", std::uint64_t{0}),
            json.value("site_list_time", std::uint64_t{0})};
-  // A release without versions has written the file, and this server may have missed an undo. Only
-  // revocations are safe to spread: a stale end-match would end the running match everywhere.
-  if (!json.contains("versions")) {
-    for (const std::string& key : list_set_keys(state.controls)) {
-      if (key.starts_with("revoked_")) state.versions[key] = 1;
-    }
-  }
   set_site_list_version(state);
 }
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

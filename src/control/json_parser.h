@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 
 // Throws std::invalid_argument or nlohmann::json::exception.
 inline nlohmann::json parse_json(std::string_view text) {
@@ -14,4 +14,4 @@ inline nlohmann::json parse_json(std::string_view text) {
   });
 }
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

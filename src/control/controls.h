@@ -9,11 +9,11 @@
 #include <string>
 #include <vector>
 
-#include "apps/admin/server_name.h"
 #include "base/bytes.h"
+#include "control/server_name.h"
 #include "policy/capacity.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 
 // Bounds the size of a request, of the stored state and of a status.
 inline constexpr std::size_t max_control_id_count = 10'000;
@@ -92,6 +92,10 @@ struct ControlRequest {
 [[nodiscard]] std::string_view get_action_name(ControlAction action);
 [[nodiscard]] bool is_action_for_role(ControlAction action, Role role);
 
+[[nodiscard]] bool is_valid_operator_name(std::string_view name);
+// Returns `name`, or throws std::invalid_argument.
+std::string validate_operator_name(const std::string& name);
+
 // Returns the first and the last id of "3" or "10-24". Throws like parse_id_ranges.
 [[nodiscard]] std::pair<std::uint64_t, std::uint64_t> parse_id_range(const std::string& text);
 // Expands texts such as "3" and "10-24". Throws std::invalid_argument, naming the text.
@@ -106,4 +110,4 @@ void from_json(const nlohmann::json& json, Controls& controls);
 void to_json(nlohmann::json& json, const ControlRequest& request);
 void from_json(const nlohmann::json& json, ControlRequest& request);
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

@@ -1,4 +1,4 @@
-#include "apps/admin/controls.h"
+#include "control/controls.h"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -12,13 +12,12 @@
 #include <nlohmann/json.hpp>
 #include <stdexcept>
 
-#include "apps/admin/operator_credential.h"
 #include "base/printable_text.h"
 #include "base/stream/overflow_url.h"
 #include "policy/prefix_table.h"
 #include "wire/catalog.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 namespace {
 
 using nlohmann::json;
@@ -53,6 +52,7 @@ constexpr std::array action_names{"freeze-joins",
                                   "restore-operator"};
 
 constexpr std::uint64_t max_expected_viewers = 4'000'000'000;  // As for the setting.
+constexpr std::size_t max_operator_name_size = 64;
 constexpr Bitrate min_declared_rate{50'000};
 constexpr Bitrate max_declared_rate{1'000'000'000};
 
@@ -233,6 +233,21 @@ bool is_action_for_role(ControlAction action, Role role) {
       return role != Role::packager;
   }
   return false;
+}
+
+bool is_valid_operator_name(std::string_view name) {
+  return !name.empty() && name.size() <= max_operator_name_size &&
+         std::ranges::all_of(name, [](char character) {
+           return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
+                  std::string_view{"._-@"}.find(character) != std::string_view::npos;
+         });
+}
+
+std::string validate_operator_name(const std::string& name) {
+  if (is_valid_operator_name(name)) return name;
+  throw std::invalid_argument(fmt::format(
+      "operator name \"{}\" is invalid: expected 1 to {} letters, digits, '.', '_', '-' or '@'",
+      make_printable(name), max_operator_name_size));
 }
 
 std::pair<std::uint64_t, std::uint64_t> parse_id_range(const std::string& text) {
@@ -470,4 +485,4 @@ void from_json(const json& json, ControlRequest& request) {
   if (json.contains("time_us")) request.time = read_time(json.at("time_us"));
 }
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

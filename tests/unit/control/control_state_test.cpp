@@ -1,4 +1,4 @@
-#include "apps/admin/control_state.h"
+#include "control/control_state.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include "base/random.h"
 #include "transport/site_list.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 namespace {
 
 using enum ControlAction;
@@ -77,15 +77,6 @@ TEST(ControlStateTest, DrainStaysOnItsServer) {
   EXPECT_TRUE(merge_states(draining, {}).controls.is_draining);
 }
 
-TEST(ControlStateTest, FileWithoutVersionsStaysInForceAndSpreadsOnlyRevocations) {
-  const Controls controls{.revoked_node_ids = {7}, .ended_streams = {"stream1"}};
-  const auto state = reload_state(nlohmann::json(controls).get<ControlState>());
-  EXPECT_EQ(merge_states(state, {}).controls, controls);
-  EXPECT_EQ(merge_states({}, state).controls, Controls{.revoked_node_ids = {7}});
-  EXPECT_THAT(merge_states(state, record_action({}, start_match, 1s)).controls.ended_streams,
-              IsEmpty());
-}
-
 TEST(ControlStateTest, HigherSiteListVersionWinsOverALaterRequest) {
   const auto record_sites = [](std::uint32_t version, Duration time) {
     const Bytes list = sign_site_list({.sites = {{}}, .site_list_version = version},
@@ -146,4 +137,4 @@ TEST(ControlStateTest, RequestDoesNotReplaceALaterOneThatOvertookIt) {
 }
 
 }  // namespace
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

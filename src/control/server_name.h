@@ -6,7 +6,7 @@
 
 #include "base/role.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 
 struct ServerName {
   Role role{};
@@ -18,4 +18,4 @@ inline std::string format_server_name(ServerName name) {
   return std::string{get_role_name(name.role)} + " " + std::to_string(name.id);
 }
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

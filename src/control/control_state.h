@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "apps/admin/controls.h"
+#include "control/controls.h"
 #include "wire/key_ring.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 
 // Beyond this number of versions, those of the oldest undone ids are forgotten.
 inline constexpr std::size_t max_version_count = 6 * max_control_id_count;
@@ -38,16 +38,10 @@ using ConcurrencyPredicate = std::function<bool(const std::string& key)>;
 [[nodiscard]] ControlState record_request(
     const ControlState& state, const ControlRequest& request,
     const ConcurrencyPredicate& is_concurrent = [](const std::string&) { return false; });
-// For a state from a release without versions. Each control gets the time of its last request in
-// `history`, which is in chronological order, if its value agrees with that request.
-void restore_versions(ControlState& state, const std::vector<ControlRequest>& history);
-// The part of `state` that end-match and start-match change.
-[[nodiscard]] ControlState select_matches(const ControlState& state);
-// For a state from a release without serials. `matches` is select_matches from before the rollback,
-// and `history` has the requests since then. Any number of matches in between count as one, so that
-// servers which have seen different ones derive the same serial.
-void restore_matches(ControlState& state, ControlState matches,
-                     const std::vector<ControlRequest>& history);
+// The keys that have a value other than the default.
+[[nodiscard]] std::set<std::string> list_set_keys(const Controls& controls);
+// The keys that `request` sets (true) or undoes (false), without the controls that have no undo.
+[[nodiscard]] std::map<std::string, bool> list_request_keys(const ControlRequest& request);
 // Enforces max_version_count. `state` must include the cluster's controls, because a merge then
 // removes each older id that it lacks.
 void forget_oldest_undone_ids(ControlState& state);
@@ -64,4 +58,4 @@ void forget_oldest_undone_ids(ControlState& state);
 void to_json(nlohmann::json& json, const ControlState& state);
 void from_json(const nlohmann::json& json, ControlState& state);
 
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

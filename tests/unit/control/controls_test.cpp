@@ -1,11 +1,11 @@
-#include "apps/admin/controls.h"
+#include "control/controls.h"
 
 #include <gmock/gmock.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 namespace {
 
 using ::testing::ElementsAre;
@@ -90,4 +90,4 @@ TEST(ControlsTest, ParsesIdsAndRanges) {
 }
 
 }  // namespace
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

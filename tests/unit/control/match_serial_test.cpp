@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "apps/admin/control_state.h"
+#include "control/control_state.h"
 
-namespace fogrelay::admin {
+namespace fogrelay::inline control {
 namespace {
 
 using enum ControlAction;
@@ -45,4 +45,4 @@ TEST(MatchSerialTest, ServerThatMissedMatchesTakesTheHighestSerialAndLowersNone)
 }
 
 }  // namespace
-}  // namespace fogrelay::admin
+}  // namespace fogrelay::inline control

@@ -1,0 +1,125 @@
+#include "apps/admin/control_migration.h"
+
+#include "apps/admin/audit_log.h"
+#include "apps/admin/control_file.h"
+#include "control/json_parser.h"
+#include "drivers/posix/text_file.h"
+
+namespace fogrelay::admin {
+namespace {
+
+using enum ControlAction;
+
+// Release 0.3.0 kept the whole state here while it exceeded the 1 MiB that 0.1.0 reads.
+constexpr const char* overflow_file_name = "controls-overflow.json";
+// It kept a copy of the match controls here, because 0.1.0 and 0.2.0 drop the serials.
+constexpr const char* matches_file_name = "controls-matches.json";
+
+nlohmann::json read_json(const std::filesystem::path& path) {
+  try {
+    return parse_json(posix::read_text_file(path, max_control_file_size));
+  } catch (const std::exception& error) {
+    throw std::runtime_error(path.filename().string() + ": " + error.what());
+  }
+}
+
+ControlState parse_state(nlohmann::json json) {
+  json.update(json.value("other_roles", nlohmann::json::object()));
+  return json.get<ControlState>();
+}
+
+std::uint64_t get_version(const std::map<std::string, std::uint64_t>& versions,
+                          const std::string& key) {
+  return versions.contains(key) ? versions.at(key) : 0;
+}
+
+std::vector<ControlRequest> read_history(const std::filesystem::path& state_directory,
+                                         const KeyRing* keys) {
+  std::vector<ControlRequest> history;
+  AuditLog{state_directory, {}}.visit_entries([&](Duration time, const nlohmann::json& entry) {
+    try {
+      if (entry.at("result") != "ok") return;
+      nlohmann::json json = ControlRequest{};
+      json.update(entry.at("arguments"));
+      json["action"] = entry.at("action");
+      ControlRequest& request = history.emplace_back(json.get<ControlRequest>());
+      request.time = time;
+      if (keys != nullptr) add_account_ids(request, *keys);
+    } catch (const std::exception&) {
+      return;  // The entry is a query or a rotation.
+    }
+  });
+  return history;
+}
+
+// Each control gets the time of its last request in `history`, if its value agrees with that
+// request. Otherwise this server may have missed an undo, and only a revocation is safe to spread:
+// a stale end-match would end the running match everywhere.
+void restore_versions(ControlState& state, const std::vector<ControlRequest>& history) {
+  const std::set<std::string> set_keys = list_set_keys(state.controls);
+  for (const ControlRequest& request : history) {
+    for (const auto& [key, is_set] : list_request_keys(request)) {
+      if (set_keys.contains(key) == is_set) {
+        state.versions[key] = static_cast<std::uint64_t>(request.time.count());
+      } else {
+        state.versions.erase(key);
+      }
+    }
+  }
+  for (const std::string& key : set_keys) {
+    if (key.starts_with("revoked_")) state.versions.emplace(key, 1);
+  }
+}
+
+// `matches` is from before a rollback, and `history` has the requests since then. Any number of
+// matches in between count as one, so that servers which have seen different ones derive the same
+// serial.
+void restore_matches(ControlState& state, ControlState matches,
+                     const std::vector<ControlRequest>& history) {
+  const ControlState previous = matches;
+  for (const ControlRequest& request : history) {
+    if (request.action == start_match || request.action == end_match) {
+      matches = record_request(matches, request);
+    }
+  }
+  state = merge_states(std::move(state), matches);
+  state.controls.match_serials = previous.controls.match_serials;
+  for (auto& [name, serial] : state.controls.match_serials) {
+    const std::string key = "match_start_times/" + name;
+    if (get_version(state.versions, key) > get_version(previous.versions, key)) ++(serial |= 1);
+    if (state.controls.ended_streams.contains(name)) serial |= 1;
+  }
+}
+
+}  // namespace
+
+ControlState migrate_controls(const nlohmann::json& json,
+                              const std::filesystem::path& state_directory, const KeyRing* keys) {
+  std::optional<ControlState> overflow_state;
+  if (exists(state_directory / overflow_file_name)) {
+    overflow_state = parse_state(read_json(state_directory / overflow_file_name));
+    if (json.contains("has_overflow_file")) return *overflow_state;
+  }
+  ControlState state = parse_state(json);
+  std::vector<ControlRequest> history;
+  if (!json.contains("versions")) {
+    history = read_history(state_directory, keys);
+    restore_versions(state, history);
+  }
+  if (state.controls.match_serials.empty() && exists(state_directory / matches_file_name)) {
+    const nlohmann::json matches = read_json(state_directory / matches_file_name);
+    const Duration write_time{matches.value("write_time_us", Duration::rep{0})};
+    std::erase_if(history, [&](const auto& request) { return request.time <= write_time; });
+    restore_matches(state, parse_state(matches), history);
+  }
+  return overflow_state ? merge_states(std::move(state), *overflow_state) : state;
+}
+
+void remove_migrated_files(const std::filesystem::path& state_directory) {
+  // With "stopped", an origin of 0.3.0 detected a rollback.
+  for (const char* name : {overflow_file_name, matches_file_name, "stopped"}) {
+    remove(state_directory / name);
+  }
+}
+
+}  // namespace fogrelay::admin

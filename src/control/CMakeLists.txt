@@ -1,0 +1,1 @@
+add_fogrelay_library(control boost_url fogrelay_policy)

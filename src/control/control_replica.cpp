@@ -1,0 +1,329 @@
+#include "control/control_replica.h"
+
+#include <fmt/format.h>
+
+#include "control/json_parser.h"
+#include "transport/site_list.h"
+#include "wire/stream_access.h"
+
+namespace fogrelay::inline control {
+namespace {
+
+constexpr Duration write_retry_interval = 1s;
+
+std::exception_ptr capture_exception(const auto& function) {
+  try {
+    function();
+    return nullptr;
+  } catch (const std::exception&) {
+    return std::current_exception();
+  }
+}
+
+std::string describe_exception(const std::exception_ptr& error) {
+  try {
+    std::rethrow_exception(error);
+  } catch (const std::exception& exception) {
+    return exception.what();
+  }
+}
+
+std::shared_ptr<PreparedControls> prepare_controls(ControlState state, Role role) {
+  const auto result = std::make_shared<PreparedControls>();
+  result->role_controls = select_role_controls(state.controls, role);
+  result->role_digest = hash_shared_controls(result->role_controls);
+  result->snapshot = nlohmann::json(merge_states({}, state)).dump();
+  result->state = std::move(state);
+  return result;
+}
+
+// Returns `previous` if it has `state` already.
+SharedControls prepare_successor(const SharedControls& previous, ControlState state, Role role,
+                                 TimePoint now) {
+  if (state == previous->state) return previous;
+  const std::shared_ptr<PreparedControls> controls = prepare_controls(std::move(state), role);
+  controls->change_times = previous->change_times;
+  for (const std::string& name :
+       list_different_controls(previous->state.controls, controls->state.controls)) {
+    controls->change_times[name] = now;
+  }
+  const auto& versions = controls->state.versions;
+  controls->version_times = previous->version_times;
+  std::erase_if(controls->version_times,
+                [&](const auto& entry) { return !versions.contains(entry.first); });
+  std::vector<std::pair<std::string, std::uint64_t>> new_versions;
+  std::ranges::set_difference(versions, previous->state.versions, std::back_inserter(new_versions));
+  for (const auto& [key, version] : new_versions) controls->version_times[key] = now;
+  return controls;
+}
+
+void apply_match_serials(const ServerConfig& config, const Controls& controls) {
+  for (const auto& [stream_name, serial] : controls.match_serials) {
+    (*config.match_serials)[derive_stream_id(stream_name)] = serial;
+  }
+  config.match_start_times->clear();
+  for (const auto& [stream_name, time] : controls.match_start_times) {
+    if (!controls.ended_streams.contains(stream_name))
+      (*config.match_start_times)[derive_stream_id(stream_name)] = time;
+  }
+}
+
+}  // namespace
+
+ControlReplica::ControlReplica(ReplicaConfig config, Node& role, Network& network,
+                               ControlStorage& storage, ReplicaDriver& driver, TimePoint now)
+    : NodeProxy(network),
+      config_(std::move(config)),
+      storage_(storage),
+      driver_(driver),
+      now_(now),
+      gossip_(*config_.server.keys, derive_key(config_.server.random_seed, "gossip"),
+              {.send_packet = std::bind_front(&ControlReplica::send_packet, this),
+               .start_merge = std::bind_front(&ControlReplica::merge_snapshot, this)},
+              now) {
+  set_role(role);
+  StoredControls stored = storage.read_controls();
+  is_new_origin_ = stored.is_new_origin;
+  controls_ = prepare_controls(std::move(stored.state), config_.name.role);
+  if (controls_->role_controls != Controls{}) {
+    driver_.write_log(ReplicaLogLevel::warning, "stored operator controls are in force");
+  }
+  adopt_controls(controls_, /*is_request=*/false);
+  update_peers();
+  update_gate();
+}
+
+void ControlReplica::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
+  if (has_packet_type(datagram, PacketType::gossip)) {
+    now_ = now;
+    gossip_.handle_packet(now, source, datagram);
+    update_gate();
+  } else if (!gossip_.is_catching_up() || !channel_packet::is_viewer_connect(datagram)) {
+    NodeProxy::handle_datagram(now, source, datagram);
+  }
+}
+
+void ControlReplica::handle_resume(TimePoint now, Duration pause_duration) {
+  NodeProxy::handle_resume(now, pause_duration);
+  now_ = now;
+  gossip_.handle_resume(now, pause_duration);
+  update_gate();
+}
+
+void ControlReplica::handle_timeout(TimePoint now) {
+  NodeProxy::handle_timeout(now);
+  if (now < tick_time_) return;
+  now_ = now;
+  tick_time_ = now + gossip_tick_interval;
+  gossip_.run_tick(now);
+  update_gate();
+  start_due_write();
+}
+
+void ControlReplica::execute_request(TimePoint now, ControlRequest request, TimePoint start_time,
+                                     TimePoint deadline, RequestHandler handle_result) {
+  now_ = now;
+  const bool starts_drain = request.action == ControlAction::start_drain;
+  const bool is_overtaken = (starts_drain || request.action == ControlAction::cancel_drain) &&
+                            !try_record_drain_request(request, start_time);
+  auto compute_state = [=, request = std::move(request)](const PreparedControls& previous) {
+    if (is_overtaken && starts_drain != previous.state.controls.is_draining) {
+      reject_superseded_request(request);
+    }
+    return record_request(previous.state, request, [&](const std::string& key) {
+      const auto entry = previous.version_times.find(key);
+      return entry != previous.version_times.end() && entry->second > start_time;
+    });
+  };
+  enqueue_update({std::move(compute_state), std::move(handle_result), deadline});
+}
+
+bool ControlReplica::try_record_drain_request(const ControlRequest& request, TimePoint start_time) {
+  if (drain_arrival_time_ > start_time && drain_request_time_ > request.time) return false;
+  drain_arrival_time_ = now_;
+  drain_request_time_ = request.time;
+  return true;
+}
+
+void ControlReplica::merge_snapshot(std::string snapshot) {
+  auto compute_state = [snapshot = std::move(snapshot)](const PreparedControls& previous) {
+    return merge_states(previous.state, parse_json(snapshot).get<ControlState>());
+  };
+  const auto handle_result = [this](TimePoint now, const std::exception_ptr& error) {
+    if (error) {
+      driver_.write_log(ReplicaLogLevel::error,
+                        "another server's controls are invalid: " + describe_exception(error));
+    }
+    gossip_.finish_merge(now, /*is_merged=*/true);
+  };
+  enqueue_update({std::move(compute_state), handle_result});
+}
+
+void ControlReplica::enqueue_update(Update update) {
+  updates_.push_back(std::move(update));
+  if (updates_.size() == 1) start_update();
+}
+
+void ControlReplica::start_update() {
+  driver_.start_task([this, compute_state = std::move(updates_.front().compute_state),
+                      previous = controls_, role = config_.name.role,
+                      is_caught_up = !is_catching_up_, start_time = now_]() -> TaskCompletion {
+    SharedControls controls;
+    const std::exception_ptr error = capture_exception([&] {
+      ControlState state = compute_state(*previous);
+      if (is_caught_up) forget_oldest_undone_ids(state);
+      controls = prepare_successor(previous, std::move(state), role, start_time);
+    });
+    return [this, controls, error](TimePoint now) {
+      now_ = now;
+      finish_update(controls, error);
+    };
+  });
+}
+
+// The role gets the controls before the disk does: a full disk must not prevent a freeze of joins.
+void ControlReplica::finish_update(const SharedControls& controls, std::exception_ptr error) {
+  Update update = std::move(updates_.front());
+  updates_.pop_front();
+  const bool is_request = update.request_deadline.has_value();
+  if (now_ > update.request_deadline.value_or(infinite_future)) {
+    error = std::make_exception_ptr(std::runtime_error("the request's deadline has passed"));
+  }
+  if (!error && controls != controls_) {
+    error = capture_exception([&] {
+      adopt_controls(controls, is_request);
+      write_due_time_ = now_;
+      if (is_request) return;
+      driver_.write_log(ReplicaLogLevel::info, "received newer controls from another server");
+    });
+  }
+  if (is_request && !error) {
+    unstored_requests_.push_back(std::move(update.handle_result));
+    write_due_time_ = now_;
+  } else {
+    update.handle_result(now_, error);
+  }
+  update_gate();
+  start_due_write();
+  if (!updates_.empty()) start_update();
+}
+
+void ControlReplica::adopt_controls(const SharedControls& controls, bool is_request) {
+  const bool has_new_sites =
+      controls->state.controls.site_list != controls_->state.controls.site_list;
+  apply_controls(*controls, is_request);
+  if (controls->snapshot != controls_->snapshot) change_time_ = now_;
+  controls_ = controls;
+  gossip_.set_snapshot(controls_->snapshot);
+  if (has_new_sites) update_peers();
+  driver_.publish_controls(controls_, is_catching_up_);
+}
+
+void ControlReplica::apply_controls(const PreparedControls& controls, bool is_request) {
+  Controls effective = controls.state.controls;
+  effective.are_joins_frozen |= is_catching_up_;  // For viewers whose channel is open already.
+  try {
+    config_.apply_controls(effective);
+  } catch (const std::invalid_argument& error) {
+    if (is_request && effective.site_list != controls_->state.controls.site_list) throw;
+    effective.site_list.clear();
+    config_.apply_controls(effective);
+    driver_.write_log(ReplicaLogLevel::warning,
+                      fmt::format("the site list of the controls is not in use: {}", error.what()));
+  }
+  apply_match_serials(config_.server, effective);
+}
+
+void ControlReplica::start_due_write() {
+  if (is_writing_ || now_ < write_due_time_) return;
+  is_writing_ = true;
+  write_due_time_ = infinite_future;
+  driver_.start_task([this, &storage = storage_, controls = controls_, is_new = is_new_origin_,
+                      handlers = std::exchange(unstored_requests_, {})]() -> TaskCompletion {
+    const std::exception_ptr error = capture_exception([&] {
+      storage.write_controls({controls->state, is_new});
+    });
+    return [this, error, handlers](TimePoint now) {
+      now_ = now;
+      finish_write(error, handlers);
+    };
+  });
+}
+
+void ControlReplica::finish_write(const std::exception_ptr& error,
+                                  const std::vector<RequestHandler>& handlers) {
+  if (error && !has_write_failed_) {
+    driver_.write_log(ReplicaLogLevel::error,
+                      "the controls are in force, but not stored: " + describe_exception(error));
+  } else if (!error && has_write_failed_) {
+    driver_.write_log(ReplicaLogLevel::info, "the controls are stored again");
+  }
+  is_writing_ = false;
+  has_write_failed_ = error != nullptr;
+  if (error) write_due_time_ = std::min(write_due_time_, now_ + write_retry_interval);
+  for (const RequestHandler& handle_result : handlers) handle_result(now_, error);
+  start_due_write();
+}
+
+void ControlReplica::update_peers() {
+  const ServerConfig& server = config_.server;
+  const std::optional<ClusterInfo> update = open_site_list(
+      *server.cluster, controls_->state.controls.site_list, server.keys->list_origin_keys());
+  const bool is_newer = update && update->site_list_version > server.cluster->site_list_version;
+  std::vector<GossipPeer> peers;
+  for (const Address& origin : config_.origins) {
+    peers.push_back({[origin] { return std::vector{origin}; }, /*is_origin=*/true});
+  }
+  const ClusterInfo& cluster = is_newer ? *update : *server.cluster;
+  site_list_version_ = cluster.site_list_version;
+  site_ids_.clear();
+  for (const Site& site : cluster.sites) {
+    site_ids_.insert(site.id);
+    for (const Role role : {Role::edge, Role::scheduler}) {
+      if (config_.name == ServerName{role, site.id}) continue;
+      const SiteService service = role == Role::edge ? SiteService::edge : SiteService::scheduler;
+      peers.push_back({[site, service, &server] {
+        return resolve_site(site, service, server.resolve_address);
+      }});
+    }
+  }
+  gossip_.set_peers(std::move(peers), config_.name.role == Role::origin);
+}
+
+void ControlReplica::update_gate() {
+  if (is_new_origin_ && !gossip_.is_catching_up()) {
+    is_new_origin_ = false;
+    write_due_time_ = now_;
+  }
+  // A site list from after the first deployment, or any control, shows that the cluster is older
+  // than a new origin. At a first deployment, no server has controls, so sites that are off must
+  // not block the others.
+  gossip_.set_replacement(is_new_origin_ && (site_list_version_ > config_.first_site_list_version ||
+                                             !controls_->state.versions.empty()));
+  if (std::exchange(is_catching_up_, gossip_.is_catching_up()) != gossip_.is_catching_up()) {
+    apply_controls(*controls_, /*is_request=*/false);
+    driver_.publish_controls(controls_, is_catching_up_);
+  }
+}
+
+void ControlReplica::send_packet(const Address& destination, ByteView packet) {
+  if (reserve_upload(now_, packet.size() + destination.get_wire_overhead(),
+                     TrafficClass::control)) {
+    send(destination, packet, {});
+  }
+}
+
+void ControlReplica::collect_replica_metrics(MetricSink& sink) const {
+  sink.add_count("controls_digest", "A hash of the controls that all servers of this role share.",
+                 controls_->role_digest);
+  sink.add_metric("controls_age_seconds", "Time since those controls changed, or since the start.",
+                  to_seconds(now_ - change_time_));
+  sink.add_count("controls_isolated", "1 while no other server answers with its controls.",
+                 gossip_.is_isolated(now_));
+  sink.add_count("controls_catching_up", "1 while this server may lack the cluster's controls.",
+                 gossip_.is_catching_up());
+  sink.add_count("controls_write_failed", "1 while the controls in force are not stored.",
+                 has_write_failed_);
+}
+
+}  // namespace fogrelay::inline control
