@@ -29,7 +29,8 @@ struct CatalogStream {
   std::string name;
   // Highest mean_rate first, and never empty. A rendition is absent while only others have input.
   std::vector<CatalogTrack> renditions;
-  std::vector<CatalogTrack> stopped_renditions;  // Those that are absent.
+  std::vector<CatalogTrack> stopped_renditions;        // Those that are absent.
+  TrackFormat format = TrackFormat::transport_stream;  // Of all renditions.
 
   bool operator==(const CatalogStream&) const = default;
 };

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/stream/track_format.h"
 #include "base/stripes.h"
 #include "base/units.h"
 
@@ -25,6 +26,7 @@ struct PlayedChunk {
   bool can_switch = false;  // The stream has several renditions.
   // Set by a RenditionSplicer after a gap: its previous output ended with a whole video frame.
   bool follows_whole_frame = false;
+  TrackFormat format = TrackFormat::transport_stream;
 };
 
 enum class SwitchReason : std::uint8_t {

@@ -35,6 +35,7 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
     last_match_key_id_ = header.key_id;
     last_match_seal_time_ = now;
   }
+  header.format = draft.format;
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
   header.is_discontinuity = draft.is_discontinuity;

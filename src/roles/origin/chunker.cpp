@@ -4,9 +4,17 @@
 
 #include "base/stripes.h"
 #include "roles/origin/packing_monitor.h"
+#include "wire/coding/object_record.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::origin {
+namespace {
+
+// A player requests a part only after its playlist, so a playlist does not wait for a full chunk.
+// The delay lets the playlists of one moment share a chunk.
+constexpr Duration document_flush_delay = 40ms;
+
+}  // namespace
 
 std::size_t get_max_unpacked_preamble_size(const Settings& settings) {
   return (data_stripe_count * get_max_stripe_size(settings, {})) - chunk_overhead -
@@ -14,12 +22,14 @@ std::size_t get_max_unpacked_preamble_size(const Settings& settings) {
 }
 
 Chunker::Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
-                 Duration max_duration)
+                 Duration max_duration, TrackFormat format)
     : settings_{settings},
-      payload_alignment_{payload_alignment},
+      payload_alignment_{format == TrackFormat::cmaf ? 1 : payload_alignment},
       max_duration_{max_duration},
-      is_packing_{uses_packing(settings, payload_alignment)},
-      draft_{.sequence = SequenceNumber::from_parts(epoch, 0), .is_discontinuity = true} {}
+      is_packing_{uses_packing(settings, payload_alignment_)},
+      draft_{.sequence = SequenceNumber::from_parts(epoch, 0),
+             .is_discontinuity = true,
+             .format = format} {}
 
 void Chunker::add_input(TimePoint arrival_time, const InputData& input,
                         const DraftHandler& handle_draft) {
@@ -32,6 +42,7 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
     emit_draft(arrival_time, handle_draft);
     draft_.switch_point = input.switch_point;
   }
+  if (draft_.format == TrackFormat::cmaf) return add_record(arrival_time, input, handle_draft);
   if (input.is_random_access && !draft_.random_access_offset) {
     mark_random_access(arrival_time, input.preamble, handle_draft);
   }
@@ -48,6 +59,31 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
     if (is_packing_) packer_.pack_last_packet(draft_.payload);
     position += part.size();
     if (get_free_size(stored_preamble_.size()) == 0) emit_draft(arrival_time, handle_draft);
+  }
+}
+
+// Divides the record, so that each chunk is full and starts with a record header.
+void Chunker::add_record(TimePoint arrival_time, const InputData& input,
+                         const DraftHandler& handle_draft) {
+  ByteView bytes = input.bytes;
+  ObjectRecord record = read_object_record(bytes).value();
+  const std::size_t min_body_size = record.is_divisible() ? 1 : record.body.size();
+  if (get_free_size(0) < max_record_header_size + min_body_size)
+    emit_draft(arrival_time, handle_draft);
+  if (input.is_random_access && !draft_.random_access_offset) {
+    draft_.random_access_offset = static_cast<std::uint32_t>(draft_.payload.size());
+  }
+  while (true) {
+    if (draft_.payload.empty()) draft_.first_byte_time = arrival_time;
+    const std::size_t max_size = get_free_size(0) - max_record_header_size;
+    if (record.body.size() <= max_size) break;
+    append_object_record(draft_.payload, record.get_prefix(max_size));
+    record = record.remove_prefix(max_size);
+    emit_draft(arrival_time, handle_draft);
+  }
+  append_object_record(draft_.payload, record);
+  if (record.kind == RecordKind::document && record.is_last) {
+    flush_time_ = std::min(flush_time_, arrival_time + document_flush_delay);
   }
 }
 
@@ -71,7 +107,8 @@ void Chunker::handle_timeout(TimePoint now, const DraftHandler& handle_draft) {
 }
 
 TimePoint Chunker::get_next_timeout() const {
-  return draft_.payload.empty() ? infinite_future : draft_.first_byte_time + max_duration_;
+  return draft_.payload.empty() ? infinite_future
+                                : std::min(flush_time_, draft_.first_byte_time + max_duration_);
 }
 
 std::size_t Chunker::get_free_size(std::size_t preamble_size) const {
@@ -94,6 +131,7 @@ void Chunker::emit_draft(TimePoint end_time, const DraftHandler& handle_draft) {
   if (is_packing_) draft_.packed = {.preamble = stored_preamble_, .payload = packer_.get_output()};
   handle_draft(draft_);
   is_packing_ = uses_packing(settings_, payload_alignment_);
+  flush_time_ = infinite_future;
   stored_preamble_.clear();
   packer_.start_run();
   draft_.sequence = draft_.sequence.get_next();

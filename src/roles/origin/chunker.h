@@ -22,6 +22,7 @@ struct ChunkDraft {
   // The input time that the chunk covers: since the previous chunk ended, or since its own first
   // byte after a discontinuity.
   Duration duration{};
+  TrackFormat format = TrackFormat::transport_stream;
 };
 
 // The longest preamble that fits into any chunk with one packet. It exceeds max_preamble_size.
@@ -33,7 +34,7 @@ class Chunker {
 
   // `settings` must outlive *this.
   Chunker(const Settings& settings, std::size_t payload_alignment, std::uint32_t epoch,
-          Duration max_duration);
+          Duration max_duration, TrackFormat format = TrackFormat::transport_stream);
 
   // Whether the next chunk continues its predecessor. By default, an epoch's first one does not.
   void set_contiguous(bool is_contiguous) { draft_.is_discontinuity = !is_contiguous; }
@@ -43,6 +44,7 @@ class Chunker {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  void add_record(TimePoint arrival_time, const InputData& input, const DraftHandler& handle_draft);
   void mark_random_access(TimePoint arrival_time, ByteView preamble,
                           const DraftHandler& handle_draft);
   // How many more input bytes are certain to fit beside a preamble of this size in the chunk.
@@ -57,6 +59,7 @@ class Chunker {
   Bytes stored_preamble_;  // Packed, if the payload is.
   TsPacker packer_;
   TimePoint previous_end_time_;
+  TimePoint flush_time_ = infinite_future;  // Set while draft_ holds the end of a manifest.
 };
 
 }  // namespace fogrelay::origin

@@ -135,6 +135,7 @@ void LadderMonitor::update_alignment(Rendition& rendition, const Rendition& refe
 
 CatalogStream LadderMonitor::get_catalog_entry() const {
   CatalogStream stream{renditions_.front().input->get_track().stream_name};
+  stream.format = config_.get_format(renditions_.front().input->get_track());
   for (const Rendition& rendition : renditions_) {
     (rendition.is_listed ? stream.renditions : stream.stopped_renditions)
         .push_back(rendition.input->get_catalog_entry());

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/election.h"
@@ -36,6 +37,13 @@ struct OriginConfig : ServerConfig {
   std::size_t payload_alignment = 1;  // 188 for MPEG-TS: chunks end on packet boundaries.
   // Receives role changes, alarms and storage errors. May be empty.
   std::function<void(OriginLogLevel level, std::string_view message)> write_log;
+  // Each input of these streams' tracks is one object record, and payload_alignment does not apply.
+  std::set<std::string> cmaf_stream_names;
+
+  [[nodiscard]] TrackFormat get_format(const TrackConfig& track) const {
+    return cmaf_stream_names.contains(track.stream_name) ? TrackFormat::cmaf
+                                                         : TrackFormat::transport_stream;
+  }
 };
 
 // The views are valid only during the call.

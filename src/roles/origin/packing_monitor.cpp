@@ -25,6 +25,10 @@ PackingMonitor::PackingMonitor(const OriginConfig& config)
 void PackingMonitor::add_chunk(const ChunkDraft& draft, const ChunkContent& content,
                                Bitrate mean_rate) {
   if (!uses_packing(config_.cluster->settings, config_.payload_alignment)) return;
+  if (draft.format == TrackFormat::cmaf) {
+    expected_ratio_ = declared_ratio_ = 1;
+    return;
+  }
   window_.duration += draft.duration;
   window_.payload_size += draft.payload.size();
   window_.sealed_payload_size += content.payload.size();

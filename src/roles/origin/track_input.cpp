@@ -12,8 +12,10 @@ TrackInput::TrackInput(const OriginConfig& config, TrackConfig track,
     : config_{config},
       track_{std::move(track)},
       monitor_{config, track_, now},
-      shaper_{config.cluster->settings, track_.contract, config.payload_alignment,
-              std::move(handle_release)} {}
+      shaper_{config.cluster->settings, track_.contract, config.payload_alignment, handle_release} {
+  if (config.get_format(track_) == TrackFormat::cmaf)
+    objects_.emplace(config, std::move(handle_release));
+}
 
 void TrackInput::set_contract(const StreamContract& contract) {
   if (std::exchange(track_.contract, contract) == contract) return;
@@ -31,6 +33,7 @@ void TrackInput::add_input(TimePoint now, InputData input) {
     input.preamble = {};
   }
   monitor_.add_input(now, input);
+  if (objects_) return objects_->add_input(now, input);
   history_.add_input(now, input);
   const InputData unpublished_input = history_.remove_published_bytes(input);
   if (unpublished_input.bytes.empty() && !input.bytes.empty()) return;
@@ -38,7 +41,15 @@ void TrackInput::add_input(TimePoint now, InputData input) {
   delay_line_.add_input({now, OwnedInputData{unpublished_input}});
 }
 
+UnpublishedInput TrackInput::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
+                                            std::optional<TimePoint> origin_time,
+                                            bool allows_delay) {
+  if (objects_) return {.is_contiguous = objects_->continue_chain(now, chain)};
+  return history_.continue_chain(now, chain, origin_time, is_continuous(now), allows_delay);
+}
+
 void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {
+  if (objects_) return objects_->replay_input(now);
   if (!input.is_contiguous) shaper_.clear_backlog();
   delay_line_ = {now, input.delay};
   for (TimedInput& run : input.runs) delay_line_.add_input(std::move(run));

@@ -5,6 +5,7 @@
 #include "roles/origin/input_history.h"
 #include "roles/origin/input_monitor.h"
 #include "roles/origin/input_shaper.h"
+#include "roles/origin/object_history.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::origin {
@@ -24,6 +25,10 @@ class TrackInput {
   // The same for input that is of no use to viewers, which does not count as discarded.
   void omit_input(TimePoint now, const InputData& input);
   void handle_pause(TimePoint now, Duration pause_duration);
+  // See InputHistory. A CMAF track keeps its runs for replay_input.
+  [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
+                                                std::optional<TimePoint> origin_time,
+                                                bool allows_delay);
   // Replaces the input that is not yet released.
   void replay_input(TimePoint now, UnpublishedInput input);
   void clear_delay() { delay_line_ = {}; }
@@ -35,7 +40,6 @@ class TrackInput {
   void update_rates(TimePoint now) { monitor_.update_rates(now); }
 
   [[nodiscard]] const TrackConfig& get_track() const { return track_; }
-  [[nodiscard]] InputHistory& get_history() { return history_; }
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }
@@ -55,6 +59,8 @@ class TrackInput {
   const OriginConfig& config_;
   TrackConfig track_;
   InputMonitor monitor_;
+  std::optional<ObjectHistory>
+      objects_;  // Replaces the next three for a CMAF track, whose ingest paces it.
   InputDelayLine delay_line_;
   InputShaper shaper_;
   InputHistory history_{config_};

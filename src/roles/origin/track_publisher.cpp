@@ -77,7 +77,8 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                      .clock_zero_time = clock_zero_time,
                      .predecessor = log.find_chain_end(settings_),
                      .chunker = {settings_, services_.config.payload_alignment, epoch,
-                                 get_chunk_duration_limit(services_.config, input_.get_track())}});
+                                 get_chunk_duration_limit(services_.config, input_.get_track()),
+                                 services_.config.get_format(input_.get_track())}});
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
@@ -126,8 +127,7 @@ UnpublishedInput TrackPublisher::find_unpublished_input(bool allows_delay) {
   if (!chain.empty() && chain.front().chunk != nullptr) {
     origin_time = services_.peers.get_clocks().find_origin_time(chain.front().chunk->header);
   }
-  return input_.get_history().continue_chain(now_, chain, origin_time, input_.is_continuous(now_),
-                                             allows_delay);
+  return input_.continue_chain(now_, chain, origin_time, allows_delay);
 }
 
 void TrackPublisher::end_term() {

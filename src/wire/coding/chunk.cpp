@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint8_t format_version = 2;
 constexpr std::uint8_t zstd_format_version = 1;  // Differs only in the meaning of packed_flag.
+constexpr std::uint8_t cmaf_format_version = 3;  // Differs only in the meaning of the payload.
 constexpr std::uint32_t switch_point_flag = 0x8000'0000;
 constexpr std::uint8_t random_access_flag = 1;
 constexpr std::uint8_t discontinuity_flag = 2;
@@ -83,6 +84,7 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
       (chunk_overhead + body_size + data_stripe_count - 1) / data_stripe_count;
   Bytes chunk(stripe_size * data_stripe_count);
   chunk[0] = header.packing == Packing::zstd ? zstd_format_version : format_version;
+  if (header.format == TrackFormat::cmaf) chunk[0] = cmaf_format_version;
   const auto age_unit_count = static_cast<std::uint8_t>(
       std::clamp<std::int64_t>(header.predecessor_age / age_unit, 0, max_age_unit_count));
   chunk[offsets::flags] = (age_unit_count << flag_bit_count) |
@@ -114,7 +116,7 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
 
 std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
   if (sealed_chunk.size() < chunk_overhead || sealed_chunk.size() % data_stripe_count != 0 ||
-      (sealed_chunk[0] != format_version && sealed_chunk[0] != zstd_format_version)) {
+      sealed_chunk[0] < zstd_format_version || sealed_chunk[0] > cmaf_format_version) {
     return std::nullopt;
   }
   const auto read_32 = [&](std::size_t offset) {
@@ -147,6 +149,7 @@ std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
     header.switch_point = *header.random_access_offset - switch_point_flag;
     header.random_access_offset = 0;
   }
+  if (sealed_chunk[0] == cmaf_format_version) header.format = TrackFormat::cmaf;
   return header;
 }
 

@@ -13,6 +13,7 @@
 
 #include <optional>
 
+#include "base/stream/track_format.h"
 #include "wire/coding/ts_packing.h"
 #include "wire/credentials.h"
 
@@ -46,6 +47,7 @@ struct ChunkHeader {
   // 31 bits. Set if the chunk starts with a keyframe of a stream with several renditions. Chunks
   // with equal values in two renditions start at the same moment.
   std::optional<std::uint32_t> switch_point;
+  TrackFormat format = TrackFormat::transport_stream;  // A CMAF chunk has the version 3.
 };
 
 struct ChunkContent {

@@ -7,6 +7,10 @@
 #include "wire/origin_messages.h"
 #include "wire/trusted_keys.h"
 
+namespace fogrelay::inline base {
+BOOST_DESCRIBE_ENUM(TrackFormat, transport_stream, cmaf)
+}  // namespace fogrelay::inline base
+
 namespace fogrelay::inline wire {
 
 BOOST_DESCRIBE_STRUCT(ContentKey, (), (id, key, track_id))
@@ -129,7 +133,7 @@ BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
-BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions))
+BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions, format))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
 BOOST_DESCRIBE_STRUCT(StreamClaim, (),
                       (viewer_id, player_id, start_age_ms, update_age_ms, may_be_older))

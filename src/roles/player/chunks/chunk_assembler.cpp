@@ -400,7 +400,8 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
                   .is_discontinuity = header.is_discontinuity,
                   .delay = delay,
                   .fog_bytes = fog_size,
-                  .edge_bytes = size - fog_size});
+                  .edge_bytes = size - fog_size,
+                  .format = header.format});
   played_origin_time_ = now - delay;
   is_near_deadline_ =
       delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
