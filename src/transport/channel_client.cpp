@@ -143,7 +143,7 @@ bool ChannelClient::exchange_keys() {
   copy_bytes(response, copy_bytes(transcript.payload.first(cookie_size), &connect_prefix_[1]));
   copy_bytes(lease_key ? lease_key->id : make_server_key_id(transcript.static_public_key),
              &connect_prefix_[lease_key_id_offset]);
-  connect_prefix_[role_offset] = static_cast<std::uint8_t>(identity_->role);
+  connect_prefix_[role_offset] = encode_role_byte(identity_->role);
   keys_ = derive_channel_keys(*transport_keys);
   select_credential(1, lease_key ? CredentialKind::lease : CredentialKind::token);
   return true;
@@ -160,7 +160,9 @@ std::optional<LeaseKey> ChannelClient::find_lease_key() const {
 
 // Anyone on the path can forge a denial without a MAC, so that one must not end a session.
 void ChannelClient::handle_denial_packet(TimePoint now, ByteView body) {
-  const auto cause = static_cast<DenialCause>(body[0]);
+  auto cause = static_cast<DenialCause>(body[0]);
+  // The key exchange fails at a server of version 2, whose denial has no version.
+  if (cause == DenialCause::wrong_server_key && body.size() == 1) cause = DenialCause::old_protocol;
   if (!ends_session(cause)) {
     if (state_ == State::connecting) handle_denial(now, cause);
   } else if (are_secrets_equal(body.subspan(1), compute_denial_mac(keys_, body[0]))) {

@@ -231,18 +231,22 @@ std::optional<PeerIndex> ChannelServer::accept_handshake(TimePoint now, const Ad
     send_stateless_reject(source, id);
     return std::nullopt;
   }
+  const auto deny_handshake = [&](DenialCause cause) {
+    record_denial(now, source, {cause});
+    send_stateless_reject(source, id,
+                          std::array{static_cast<std::uint8_t>(cause), protocol_version});
+    return std::nullopt;
+  };
+  if (!has_current_version(datagram)) return deny_handshake(DenialCause::old_protocol);
   const std::shared_ptr<Exchange> exchange =
       pending_exchanges_.contains(id) ? resume_exchange(source, datagram)
                                       : start_exchange(now, source, datagram, *cookie_time);
   if (!exchange) return std::nullopt;
-  const auto role = static_cast<PeerRole>(datagram[role_offset]);
+  const auto role = read_peer_role(datagram);
   if (!exchange->result) {
-    const auto cause = is_lease_key_id(datagram.subspan(lease_key_id_offset))
-                           ? DenialCause::invalid_lease
-                           : DenialCause::wrong_server_key;
-    record_denial(now, source, {cause});
-    send_stateless_reject(source, id, to_big_endian(static_cast<std::uint8_t>(cause)));
-    return std::nullopt;
+    return deny_handshake(is_lease_key_id(datagram.subspan(lease_key_id_offset))
+                              ? DenialCause::invalid_lease
+                              : DenialCause::wrong_server_key);
   }
   const auto& [keys, generation] = *exchange->result;
   // Only the packet's own MAC authenticates the role.

@@ -29,6 +29,7 @@ struct CheckIn {
   BoxState state{};
   std::string version;
   std::uint32_t site_list_version = 0;
+  std::uint32_t protocol_version = 0;  // write_check_in sets it.
 };
 
 struct CheckInReply {
@@ -38,8 +39,8 @@ struct CheckInReply {
   bool needs_update = false;  // The box's token or site list is outdated.
 };
 
-[[nodiscard]] Bytes write_check_in(const CheckIn& check_in, std::string_view token);
-// Returns nullopt if `packet` is malformed. Does not verify it.
+[[nodiscard]] Bytes write_check_in(CheckIn check_in, std::string_view token);
+// Returns nullopt if `packet` is malformed or of another protocol version. Does not verify it.
 [[nodiscard]] std::optional<CheckIn> parse_check_in(ByteView packet);
 [[nodiscard]] bool verify_check_in(ByteView packet, std::string_view token);
 

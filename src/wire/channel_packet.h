@@ -3,13 +3,14 @@
 //   hello           type, nonce (8), padding
 //   cookie          type, nonce (8), ephemeral key (32), cookie (24), observed address (18)
 //   probe           type, nonce (8)
-//   connect         type, cookie (24), Noise response (48), lease key id (16), role (1), counter
-//   (8),
+//   connect         type, cookie (24), Noise response (48), lease key id (16),
+//                   protocol version and role (1), counter (8),
 //                   sealed: credential fragment, message
 //   sealed          type, connection id (8), counter (8), sealed: message, or nothing to close
 //   sealed_reply    type, acknowledged credential serial (1), counter (8), sealed: message
 //   reset           type, connection id (8)
-//   denial          type, connection id (8), cause (1), MAC (16; absent before the key exchange)
+//   denial          type, connection id (8), cause (1), then a MAC (16), or before the key exchange
+//                   the protocol version (1)
 //   path_challenge  type, connection id (8), challenge (8), observed address (18)
 //   path_response   type, connection id (8), counter (8), sealed: challenge (8)
 //
@@ -23,6 +24,8 @@
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::inline wire {
+
+inline constexpr std::uint8_t protocol_version = 3;
 
 // The largest message that keeps a server's IPv6 packet within 1,280 bytes.
 inline constexpr std::size_t max_message_size = 1200;
@@ -54,7 +57,7 @@ struct ChannelKeys {
 namespace channel_packet {
 
 inline constexpr Duration cookie_lifetime = 10s;
-inline constexpr std::string_view noise_prologue = "fogrelay channel 2";
+inline constexpr std::string_view noise_prologue = "fogrelay channel 3";
 
 // Every packet but sealed_reply starts with its type, and a nonce or the connection id.
 inline constexpr std::size_t prefix_size = 9;
@@ -78,9 +81,21 @@ inline constexpr std::size_t path_challenge_size = prefix_size + challenge_size 
 inline constexpr std::size_t max_connect_plaintext_size =
     reply_header_size + max_message_size - connect_header_size;
 
+// The byte at role_offset has the protocol version in its high 4 bits. Version 2 has zeros there.
+[[nodiscard]] constexpr std::uint8_t encode_role_byte(PeerRole role) {
+  return protocol_version << 4 | static_cast<std::uint8_t>(role);
+}
+// In both, `connect_packet` must be longer than role_offset.
+[[nodiscard]] inline PeerRole read_peer_role(ByteView connect_packet) {
+  return static_cast<PeerRole>(connect_packet[role_offset] & 0x0f);
+}
+[[nodiscard]] inline bool has_current_version(ByteView connect_packet) {
+  return connect_packet[role_offset] >> 4 == protocol_version;
+}
+
 [[nodiscard]] inline bool is_viewer_connect(ByteView datagram) {
   return has_packet_type(datagram, PacketType::connect) && datagram.size() > role_offset &&
-         static_cast<PeerRole>(datagram[role_offset]) == PeerRole::viewer;
+         read_peer_role(datagram) == PeerRole::viewer;
 }
 
 // Eight zeros, with which no lease's key id starts in practice, then the start of the key.

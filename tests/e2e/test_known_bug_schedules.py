@@ -42,7 +42,7 @@ def check_schedule(path, binary=FOGRELAY):
 
 
 @pytest.mark.parametrize("path", SCHEDULE_PATHS, ids=format_test_id)
-@pytest.mark.xfail(strict=True, raises=ExpectedViolationError, reason="README.md, Known issues")
+@pytest.mark.xfail(strict=True, raises=ExpectedViolationError, reason="docs/known-issues.md")
 def test_schedule_keeps_its_rule(path):
     check_schedule(path)
 

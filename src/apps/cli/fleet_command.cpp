@@ -97,8 +97,7 @@ int print_summary(const FleetOptions& options) {
     fmt::print(row_format, group.first, group.second, count);
   fmt::print(row_format, "all", "all", boxes.size());
   if (const double count = failure_count == 0 ? count_incompatible_peers(options) : 0; count > 0) {
-    fmt::print("\nIncompatible peers (protocol version 1), which are not listed: {} or more\n",
-               count);
+    fmt::print("\nIncompatible peers (old protocol), which are not listed: {} or more\n", count);
   }
   if (const std::size_t count = duplicate_ids.size(); count > 0) {
     duplicate_ids.resize(std::min(count, max_listed_duplicate_count));

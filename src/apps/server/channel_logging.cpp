@@ -37,9 +37,9 @@ void enable_channel_logging(ServerConfig& config) {
     const DenialCause cause = denial.cause;
     if (now < next_log_times[cause]) return;
     next_log_times[cause] = now + denial_log_interval;
-    spdlog::warn(
-        "refused a connection from {}: {}{}", format_address(source), get_denial_cause_name(cause),
-        cause == DenialCause::old_protocol ? " (version 1); upgrade this incompatible peer" : "");
+    spdlog::warn("refused a connection from {}: {}{}", format_address(source),
+                 get_denial_cause_name(cause),
+                 cause == DenialCause::old_protocol ? "; upgrade this incompatible peer" : "");
   };
   if (const char* path = std::getenv("FOGRELAY_KEY_LOG_FILE")) enable_key_log(config, path);
 }

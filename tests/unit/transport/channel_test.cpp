@@ -650,6 +650,27 @@ TEST_F(ChannelTest, DeniesTheConnectOfProtocolVersionOneInItsOwnFormat) {
   EXPECT_EQ(metrics.at("edge_clients_incompatible"), 1);
 }
 
+TEST_F(ChannelTest, DeniesTheConnectOfProtocolVersionTwo) {
+  client->send_message(now, to_byte_view("first"));
+  run_round_trip();
+  client_network.datagrams.at(0).bytes[channel_packet::role_offset] &= 0x0f;
+  run_round_trip();
+  EXPECT_THAT(requests, IsEmpty());
+  EXPECT_EQ(client->get_denial_cause(), DenialCause::old_protocol);
+  EXPECT_EQ(get_counter("denied_old_protocol"), 1);
+}
+
+TEST_F(ChannelTest, ReportsAServerOfProtocolVersionTwo) {
+  client->send_message(now, to_byte_view("first"));
+  run_round_trip();
+  Bytes denial = client_network.datagrams.at(0).bytes;
+  denial.resize(channel_packet::prefix_size);
+  denial[0] = static_cast<std::uint8_t>(PacketType::denial);
+  denial.push_back(static_cast<std::uint8_t>(DenialCause::wrong_server_key));
+  EXPECT_FALSE(client->handle_datagram(now, denial));
+  EXPECT_EQ(client->get_denial_cause(), DenialCause::old_protocol);
+}
+
 TEST_F(ChannelTest, ClosesAnIdleChannelButNotBecauseOfItsOwnPause) {
   exchange_message("first");
   server->close_idle_channels(now);
