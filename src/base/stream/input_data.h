@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/stream/media_time.h"
 
 namespace fogrelay::inline base {
 
@@ -22,6 +23,9 @@ struct InputData {
   // The origin sets it to switch_point, which it then clears where players cannot switch.
   std::optional<std::uint32_t> keyframe_pts;
   bool is_audio_only = false;  // The program has no video stream.
+  // Of the newest frame that starts in this run or before it. Not set before the first frame.
+  std::optional<MediaTime> media_time;
+  bool is_damaged = false;  // Packets were lost on the path from the encoder.
 
   // The run without its first `size` bytes, and without the marks of its first byte if that is
   // gone.
@@ -30,7 +34,8 @@ struct InputData {
     return {.bytes = bytes.subspan(size),
             .has_video = has_video,
             .offset = offset + size,
-            .is_audio_only = is_audio_only};
+            .is_audio_only = is_audio_only,
+            .media_time = media_time};
   }
 };
 

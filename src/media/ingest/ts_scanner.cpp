@@ -28,6 +28,7 @@ void TsScanner::mark_discontinuity() {
   preamble_.reset();
   pes_reader_ = {};
   last_dts_.reset();
+  media_time_.reset();
   first_audio_dts_.reset();
   last_random_access_dts_.reset();
   timestamp_jump_sum_ = 0;
@@ -93,6 +94,7 @@ void TsScanner::scan_primary_packet(const containers::TsPacket& packet) {
   continuity_counter_ = packet.continuity_counter;
   if (fragment.follows_loss) {
     ++continuity_error_count_;
+    is_damaged_ = true;
     discard_pending_frame();  // A truncated parameter set must not be stored.
   }
   const std::optional<std::int64_t> dts = fragment.header.value_or(containers::PesHeader{}).dts;
@@ -170,6 +172,8 @@ void TsScanner::check_timestamp(std::int64_t dts) {
     timestamp_jump_sum_ = containers::subtract_timestamps(timestamp_jump_sum_ + step, 0);
   }
   last_dts_ = dts;
+  timestamps_.push_back(
+      {packets_.size() - containers::ts_packet_size, {static_cast<std::uint32_t>(dts)}});
 }
 
 // The timestamps of a PES header belong to the first frame that starts in its packet.
@@ -236,11 +240,17 @@ void TsScanner::deliver_packets(std::size_t size) {
   if (size == 0) {
     return;
   }
+  for (; !timestamps_.empty() && timestamps_.front().offset < size; timestamps_.pop_front()) {
+    media_time_ = timestamps_.front().media_time;
+  }
+  for (Timestamp& timestamp : timestamps_) timestamp.offset -= size;
   handle_input_({.bytes = ByteView(packets_).first(size),
                  .is_random_access = preamble_.has_value(),
                  .preamble = preamble_ ? *preamble_ : ByteView{},
                  .is_discontinuity = std::exchange(is_discontinuity_, false),
-                 .switch_point = std::exchange(switch_point_, std::nullopt)});
+                 .switch_point = std::exchange(switch_point_, std::nullopt),
+                 .media_time = media_time_,
+                 .is_damaged = std::exchange(is_damaged_, false)});
   has_delivered_ = true;
   preamble_.reset();
   containers::erase_prefix(packets_, size);

@@ -2,6 +2,7 @@
 // access points and discontinuities. See journal/random-access-points.md.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -55,6 +56,11 @@ class TsScanner {
     Bytes frame_prefix;                            // The frame's bytes before `offset`.
   };
 
+  struct Timestamp {
+    std::size_t offset = 0;  // Of its packet in `packets_`.
+    MediaTime media_time;
+  };
+
   void scan_packet(ByteView bytes);
   void track_program(const containers::TsPacket& packet);
   void scan_primary_packet(const containers::TsPacket& packet);
@@ -92,6 +98,9 @@ class TsScanner {
   std::optional<Bytes> preamble_;  // Set at a random access point.
   std::optional<std::uint32_t> switch_point_;
   bool is_discontinuity_ = false;
+  bool is_damaged_ = false;
+  std::deque<Timestamp> timestamps_;     // Of the primary stream in `packets_`.
+  std::optional<MediaTime> media_time_;  // The last one that was delivered.
 };
 
 }  // namespace fogrelay::ingest

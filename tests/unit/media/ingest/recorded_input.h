@@ -1,6 +1,8 @@
 // Records the InputData that a scanner or a pipeline delivers.
 #pragma once
 
+#include <map>
+
 #include "media/ingest/ingest.h"
 
 namespace fogrelay::ingest {
@@ -10,6 +12,8 @@ struct RecordedInput {
   std::vector<std::size_t> random_access_offsets;
   std::vector<std::size_t> discontinuity_offsets;
   std::vector<Bytes> preambles;
+  std::map<std::size_t, std::optional<MediaTime>> media_times;  // By the offset of each run.
+  std::vector<std::size_t> damage_offsets;
   bool has_video = false;  // In any input.
 
   std::function<void(const InputData&)> get_handler() {
@@ -19,6 +23,8 @@ struct RecordedInput {
         preambles.emplace_back(input.preamble.begin(), input.preamble.end());
       }
       if (input.is_discontinuity) discontinuity_offsets.push_back(bytes.size());
+      if (input.is_damaged) damage_offsets.push_back(bytes.size());
+      media_times[bytes.size()] = input.media_time;
       has_video |= input.has_video;
       containers::append_bytes(bytes, input.bytes);
     };

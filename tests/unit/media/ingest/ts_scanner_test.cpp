@@ -68,6 +68,27 @@ TEST_F(TsScannerTest, MarksKeyframesAndSuppliesTheLatestTables) {
   EXPECT_THAT(output.discontinuity_offsets, IsEmpty());
 }
 
+TEST_F(TsScannerTest, EachRunHasTheTimestampOfItsNewestFrame) {
+  scan_packets(builder.build_tables());
+  const Bytes frame = builder.build_video(0xffff'ffff, containers::h264_predicted_slice);
+  scanner.scan_packets(containers::join_bytes(
+      {frame, builder.build_video(0xffff'ffffLL + 3600, containers::h264_keyframe)}));
+
+  EXPECT_EQ(output.media_times.at(0), std::nullopt);
+  const MediaTime frame_time = output.media_times.at(input.size()).value();
+  EXPECT_EQ(frame_time, MediaTime{0xffff'ffff});
+  EXPECT_EQ(output.media_times.at(input.size() + frame.size()).value() - frame_time, 40ms);
+}
+
+TEST_F(TsScannerTest, MarksTheRunAfterALostPacketAsDamaged) {
+  scan_packets(builder.build_tables());
+  scan_video(containers::h264_keyframe);
+  std::ignore = builder.build_video(pts += 3000, containers::h264_predicted_slice);
+  const std::size_t offset = scan_video(containers::h264_predicted_slice);
+  scan_video(containers::h264_predicted_slice);
+  EXPECT_THAT(output.damage_offsets, ElementsAre(offset));
+}
+
 TEST_F(TsScannerTest, RetainsAFrameOnlyUntilItsSliceHeader) {
   const std::size_t tables_size = builder.build_tables().size();
   scan_packets(builder.build_tables());

@@ -244,9 +244,11 @@ void TestCluster::produce_frame(TestTrack& track) {
   frame->resize(frame->size() - frame->size() % options.payload_alignment);
   random.fill_bytes(*frame);
   const std::size_t frame_index = track.frame_times.size();
-  InputData input{.bytes = *frame,
-                  .is_random_access = frame_index % frames_per_keyframe == track.keyframe_phase,
-                  .offset = track.input_offset};
+  InputData input{
+      .bytes = *frame,
+      .is_random_access = frame_index % frames_per_keyframe == track.keyframe_phase,
+      .offset = track.input_offset,
+      .media_time = MediaTime{static_cast<std::uint32_t>(frame_index * ticks_per_frame)}};
   if (input.is_random_access) input.switch_point = frame_index * ticks_per_frame;
   track.frame_times[track.input_offset] = now;
   track.input_offset += frame->size();
