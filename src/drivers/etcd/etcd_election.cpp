@@ -98,6 +98,13 @@ bool replace_register(const EtcdMember& member, const std::vector<std::string>& 
   return post_json(member, "/v3/kv/txn", transaction).value("succeeded", false);
 }
 
+// Without comparisons, the failure branch never runs, so the probe adds no revision. etcd checks
+// both branches against its alarms, its quota and the client's permissions.
+void probe_write(const EtcdMember& member, const std::string& key) {
+  const Json put{{"request_put", {{"key", encode_base64(key)}}}};
+  post_json(member, "/v3/kv/txn", {{"failure", Json::array({put})}});
+}
+
 class EtcdElection final : public Election {
  public:
   EtcdElection(EtcdOptions options, std::function<void()> notify_completion)
@@ -132,6 +139,7 @@ class EtcdElection final : public Election {
       try {
         const EpochRegister stored = read_register(member, keys);
         if (!campaign.can_replace(stored.epoch)) {
+          if (options_.probes_writes) probe_write(member, options_.key);
           return {.is_elected = stored.value == value, .epoch = stored.epoch};
         }
         if (replace_register(member, keys, stored, value)) {

@@ -8,10 +8,12 @@
 
 namespace fogrelay::etcd {
 
-// Reads from each member. One that has not joined the others has no quorum, so its read fails.
+// Reads from each member, and checks that it accepts writes. One that has not joined the others has
+// no quorum, so its read fails.
 class EtcdMonitor {
  public:
   explicit EtcdMonitor(EtcdOptions options) {
+    options.probes_writes = true;
     for (const Address& endpoint : std::exchange(options.endpoints, {})) {
       options.endpoints = {endpoint};
       members_.push_back({create_etcd_election(options, [] {})});

@@ -11,7 +11,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <semaphore>
+#include <thread>
 
+#include "drivers/etcd/etcd_monitor.h"
 #include "drivers/posix/file_descriptor.h"
 #include "drivers/posix/socket_address.h"
 #include "support/oversized_http_server.h"
@@ -93,6 +95,33 @@ class EtcdElectionTest : public testing::Test {
   std::shared_ptr<TlsContext> tls_context_;
   pid_t pid_ = 0;
 };
+
+TEST_F(EtcdElectionTest, MonitorReportsAMemberThatAnswersReadsButRefusesWrites) {
+  const auto read_header = [&] {
+    return post_json({address_}, "/v3/maintenance/status", nlohmann::json::object()).at("header");
+  };
+  const nlohmann::json header = read_header();
+  const auto set_alarm = [&](const std::string& action) {
+    post_json({address_}, "/v3/maintenance/alarm",
+              {{"action", action}, {"memberID", header.at("member_id")}, {"alarm", "NOSPACE"}});
+  };
+  EtcdMonitor monitor{{.endpoints = {address_}, .request_timeout = 200ms}};
+  const auto wait_for_change = [&] {
+    for (int index = 0; index < 3000 && !monitor.update_state({}); ++index) {
+      std::this_thread::sleep_for(10ms);
+    }
+  };
+  set_alarm("ACTIVATE");
+  ASSERT_EQ(Candidate{get_options()}.run_campaign({}).error, "");
+  wait_for_change();
+  EXPECT_TRUE(monitor.is_failing());
+  EXPECT_THAT(monitor.get_error(), HasSubstr("database space exceeded"));
+
+  set_alarm("DEACTIVATE");
+  wait_for_change();
+  EXPECT_FALSE(monitor.is_failing());
+  EXPECT_EQ(read_header().at("revision"), header.at("revision"));
+}
 
 TEST_F(EtcdElectionTest, GrantsEachEpochToExactlyOneOfThreeSimultaneousCandidates) {
   std::array<Candidate, 3> candidates{Candidate{get_options()}, Candidate{get_options()},
