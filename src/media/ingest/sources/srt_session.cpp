@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::ingest {
@@ -13,6 +15,9 @@ constexpr int max_event_count = 16;
 // libsrt allocates only the packets in use.
 constexpr int receive_buffer_packet_count = 1 << 18;
 constexpr int buffered_packet_size = 1472;  // SRTO_RCVBUF's unit: SRTO_MSS without IP and UDP.
+
+// wait_for_events does not block while a closed connection is being drained.
+constexpr Duration drain_interval = 1ms;
 
 // libsrt's log is the only report of a caller that it rejects, for example for its passphrase.
 void forward_log_message(void* /*context*/, int /*level*/, const char* /*file*/, int /*line*/,
@@ -76,7 +81,16 @@ bool SrtSession::receive_messages(SRTSOCKET connection, const std::string& sende
     splitter.add_datagram(posix::get_monotonic_time(), sender_name,
                           to_byte_view({buffer.data(), static_cast<std::size_t>(size)}));
   }
-  return size < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV;
+  if (size < 0 && srt_getlasterror(nullptr) == SRT_EASYNCRCV) return true;
+  // After the peer's close, srt_recvmsg fails whenever no packet is due, but later ones become due.
+  int packet_count = 0;
+  int option_size = sizeof(packet_count);
+  if (srt_getsockflag(connection, SRTO_RCVDATA, &packet_count, &option_size) == SRT_ERROR ||
+      packet_count == 0) {
+    return false;
+  }
+  std::this_thread::sleep_for(drain_interval);
+  return true;
 }
 
 void SrtSession::check_result(int result) const {

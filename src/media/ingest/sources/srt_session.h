@@ -25,6 +25,7 @@ struct SrtApi {
   FOGRELAY_IMPORT(srt_getlasterror);
   FOGRELAY_IMPORT(srt_getlasterror_str);
   FOGRELAY_IMPORT(srt_getrejectreason);
+  FOGRELAY_IMPORT(srt_getsockflag);
   FOGRELAY_IMPORT(srt_listen);
   FOGRELAY_IMPORT(srt_listen_callback);
   FOGRELAY_IMPORT(srt_recvmsg);
@@ -51,7 +52,8 @@ class SrtSession : public SrtApi {
   void watch_socket(SRTSOCKET socket) const;
   // Returns the sockets that are readable or have failed, within source_poll_interval.
   [[nodiscard]] std::vector<SRT_EPOLL_EVENT> wait_for_events() const;
-  // Passes the received messages to `splitter`. Returns false if the connection has ended.
+  // Passes the received messages to `splitter`. Returns false if the connection has ended, and its
+  // receive buffer is empty.
   [[nodiscard]] bool receive_messages(SRTSOCKET connection, const std::string& sender_name,
                                       ProgramSplitter& splitter) const;
   void check_result(int result) const;
