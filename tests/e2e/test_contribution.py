@@ -9,6 +9,7 @@ import time
 import pytest
 from media_streams import (
     FFMPEG,
+    H264,
     KEYFRAME_INTERVAL,
     ConnectedEncoder,
     UdpEncoder,
@@ -17,6 +18,7 @@ from media_streams import (
     get_publish_command,
     hash_frames,
     read_frames,
+    remove_repeated_headers,
 )
 from operator_commands import find_free_port
 from processes import run_command, run_fogrelay, stop_process, wait_until
@@ -108,6 +110,38 @@ def test_srt_caller_receives_rtp_and_reconnects(pool, start_relay, source_paths)
     assert get_origin_metric(cluster, "ingest_invalid_bytes_total") == 0
 
 
+def test_input_in_the_srt_receive_buffer_outlasts_the_connection(
+    start_relay, source_paths, tmp_path
+):
+    url, path = f"srt://127.0.0.1:{find_free_port()}", tmp_path / "clip.ts"
+    cluster = start_relay(url)
+    size = path.write_bytes(b"".join(read_frames(source_paths[0])[:KEYFRAME_INTERVAL]))
+    run_command(
+        *FFMPEG, *"-nofind_stream_info -f data -raw_packet_size 1316 -i".split(), path,
+        *"-map 0 -c copy -flush_packets 1 -f data".split(), url + "?latency=3000000&linger=5",
+    )  # fmt: skip
+    wait_until(lambda: get_origin_metric(cluster, "origin_input_bytes_total") == size, "all input")
+
+
+def test_origin_that_starts_after_the_only_codec_headers_starts_no_viewer(
+    start_relay, source_paths
+):
+    port = find_free_port()
+    cluster = start_relay(f"udp://127.0.0.1:{port}")
+    player = cluster.start_player()
+    frames = read_frames(source_paths[0])
+    encoder = UdpEncoder(port)
+    encoder.start_sending(remove_repeated_headers(frames, H264)[KEYFRAME_INTERVAL:] * 5)
+    try:
+        wait_until(lambda: "no codec headers" in read_origin_log(cluster), "the origin's error")
+    finally:
+        encoder.stop_sending()
+    assert player.get_played_size() == 0
+
+    encoder.send_frames(frames[: 3 * KEYFRAME_INTERVAL])
+    wait_until(lambda: player.get_played_size() > 0, "playback after the encoder's restart")
+
+
 def test_dual_stack_srt_listener_replaces_an_idle_connection(
     pool, internet, start_relay, source_paths
 ):
@@ -169,7 +203,7 @@ def get_family(address):
             "fd00::",
             "feed",
         ),
-        ("udp://[ff12::5]:9000?interface=feed", "ff12::5", "fd00::", "office"),
+        ("udp://[ff12::5]:9000?interface=feed&sources=any", "ff12::5", "fd00::", "office"),
     ],
     ids=["ipv4-source", "ipv6-source", "ipv6-interface"],
 )

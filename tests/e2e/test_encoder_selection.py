@@ -1,11 +1,13 @@
 """Which of two encoders each track of an origin relays."""
 
 import re
+import socket
 
 import pytest
-from media_streams import UdpEncoder, encode_stream, read_frames
+from media_streams import UdpEncoder, encode_stream, get_publish_command, read_frames
 from operator_commands import Operator, find_free_port
-from processes import wait_until
+from processes import run_fogrelay, wait_until
+from test_contribution import get_origin_metric
 from test_ladder_ingest import ORIGIN_ONLY, read_origin_log
 
 
@@ -29,6 +31,10 @@ def start_encoder(tmp_path):
         encoder.stop_sending()
 
 
+def get_input_url(port):
+    return f"udp://127.0.0.1:{port}?sources=127.0.0.2,127.0.0.3"
+
+
 def wait_for_takeover(cluster, address):
     pattern = f"receiving input from .*{address}"
     wait_until(lambda: re.search(pattern, read_origin_log(cluster)), f"the takeover of {address}")
@@ -36,7 +42,7 @@ def wait_for_takeover(cluster, address):
 
 def test_renditions_that_start_with_different_encoders_converge(start_cluster, start_encoder):
     port = find_free_port(2)
-    inputs = ["--input", f"udp://127.0.0.1:{port}", "--input", f"udp://127.0.0.1:{port + 1}"]
+    inputs = ["--input", get_input_url(port), "--input", get_input_url(port + 1)]
     cluster = start_cluster(*ORIGIN_ONLY, *inputs, "--lower-renditions-kbps", 500)
     start_encoder(cluster, "127.0.0.2", port)
     start_encoder(cluster, "127.0.0.3", port + 1)
@@ -47,7 +53,7 @@ def test_restarted_origin_with_a_file_input_keeps_its_preferred_encoder(
     start_cluster, start_encoder, tmp_path
 ):
     port = find_free_port()
-    inputs = ["--input", f"udp://127.0.0.1:{port}", "--input", tmp_path / "source.ts"]
+    inputs = ["--input", get_input_url(port), "--input", tmp_path / "source.ts"]
     cluster = start_cluster(*ORIGIN_ONLY, *inputs, "--lower-renditions-kbps", 500)
     operator = Operator(cluster)
     start_encoder(cluster, "127.0.0.2", port)
@@ -70,3 +76,40 @@ def test_restarted_origin_with_a_file_input_keeps_its_preferred_encoder(
         )
     finally:
         backup.stop_sending()
+
+
+@pytest.mark.parametrize("query", ["", "?sources=127.0.0.1,127.0.0.3"])
+def test_stray_udp_sender_does_not_replace_a_paused_encoder(start_cluster, tmp_path, query):
+    frames = read_frames(encode_stream(tmp_path / "source.ts"))[:25]
+    port = find_free_port()
+    cluster = start_cluster(*ORIGIN_ONLY, "--input", f"udp://127.0.0.1:{port}{query}")
+    UdpEncoder(port).send_frames(frames)
+    stray_encoder = UdpEncoder(port)
+    stray_encoder.sockets[0].bind(("127.0.0.2", 0))
+    stray_encoder.send_frames(frames)
+    assert get_origin_metric(cluster, "ingest_sender_changes_total") == 1
+    assert re.search(r"127\.0\.0\.2:\d+ is rejected.*sources=", read_origin_log(cluster))
+
+
+def test_rtmp_input_accepts_only_its_sources(pool, start_cluster, tmp_path):
+    port = find_free_port()
+    cluster = start_cluster(*ORIGIN_ONLY, "--input", f"rtmp://127.0.0.1:{port}?sources=127.0.0.1")
+    with socket.create_connection(("127.0.0.1", port), 20, ("127.0.0.2", 0)) as connection:
+        assert connection.recv(1) == b""
+    assert re.search(r"127\.0\.0\.2:\d+ is rejected", read_origin_log(cluster))
+    path = encode_stream(tmp_path / "source.ts")
+    pool.start_process("encoder", get_publish_command(path, f"rtmp://127.0.0.1:{port}/live/key"))
+    wait_until(lambda: get_origin_metric(cluster, "ingest_bytes_total") > 0, "input")
+
+
+@pytest.mark.parametrize("url", ["udp://:9000", "udp://239.1.2.3:9000", "rtmp://[::]:1935"])
+def test_input_that_is_open_to_all_hosts_is_refused(internet, start_cluster, tmp_path, url):
+    with internet.enter():
+        config_path = start_cluster(*ORIGIN_ONLY).directory / "origin-0.toml"
+        for arguments in [
+            ["origin", "--config", config_path, "--check"],
+            ["origin", "--config", config_path],
+            ["up", "--state-dir", tmp_path / "refused"],
+        ]:
+            result = run_fogrelay(*arguments, "--input", url, check=False)
+            assert result.returncode != 0 and "?sources=PRIMARY,BACKUP" in result.stderr

@@ -12,8 +12,8 @@ from stream_checks import assert_no_skips_or_gaps
 
 BOX_PORTS = {node_id: 6000 + node_id for node_id in range(1, 17)}
 VIEWER_COUNT = 16  # With 64 Mbps, they need more than the edges' egress.
-INPUT_URL = "udp://127.0.0.1:5000"
 ENCODER_HOSTS = ["127.0.0.2", "127.0.0.3"]
+INPUT_URL = "udp://127.0.0.1:5000"
 IPV4_UDP_OVERHEAD = 28
 STRIPE_HEADER_SIZES = {0xC: 9, 0xD: 15}  # By the first 4 bits.
 
@@ -106,7 +106,7 @@ def namespace(internet):
 def test_match_day(namespace, start_cluster, pool, stream_path):
     counters = count_stripe_packets(namespace)
     supply = ["--site-count", 2, "--edge-mbps", 30, "--fog-count", 0]
-    cluster = start_cluster("--input", INPUT_URL, *supply)
+    cluster = start_cluster("--input", INPUT_URL + "?sources=" + ",".join(ENCODER_HOSTS), *supply)
     cluster.kill_member(*cluster.get_members("player"))
     operator = Operator(cluster)
     operator.send_control("end-match")  # The previous one.

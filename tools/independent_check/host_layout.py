@@ -79,7 +79,7 @@ class Layout:
             tables.append(("[[sites]]", keys))
         for track, rate_kbps in enumerate(self.rates_kbps):
             keys = {"mean_rate_kbps": rate_kbps, "buffer_kbit": int(rate_kbps * BUFFER_DURATION_S)}
-            keys["input"] = f"udp://:{FIRST_INPUT_PORT + track}"
+            keys["input"] = f"udp://:{FIRST_INPUT_PORT + track}?sources={self.encoder_host}"
             tables.append(("[[origin.tracks]]", keys))
         tables.append(("[settings]", {"expected_viewers": self.expected_viewers}))
         return "".join(f"{title}\n{format_toml(keys)}" for title, keys in tables)

@@ -61,7 +61,7 @@ void print_input_instructions(const LocalClusterOptions& options, const ingest::
   if (uses_generated_passphrase(options)) {
     fmt::print("An encoder on another machine needs the SRT passphrase in {}.\n",
                (options.state_directory / "keys" / input_passphrase_file_name).string());
-  } else if (url.protocol != ingest::SourceProtocol::srt) {
+  } else if (url.allows_any_source && url.rtmp_stream_key.empty()) {
     fmt::print("Anyone who reaches that address can publish; srt:// prevents this.\n");
   }
 }

@@ -47,7 +47,7 @@ std::string parse_stream_key(std::string_view path, std::string_view query) {
     }
     if (query.size() <= 1) {
       throw std::invalid_argument(
-          "the path must be /APP/KEY, without a final slash; to accept any key, omit the path");
+          "the path must be /APP/KEY, without a final slash; without a key, omit the path");
     }
   }
   if (query.size() > 1) {
@@ -57,14 +57,17 @@ std::string parse_stream_key(std::string_view path, std::string_view query) {
   return {};
 }
 
-void add_multicast_sources(std::string_view list, SourceUrl& url) {
+void add_sources(std::string_view list, SourceUrl& url) {
+  if (list == "any") {
+    url.allows_any_source = true;
+    return;
+  }
   while (!list.empty()) {
     const auto address = parse_ip_address(take_prefix(list, ","));
     if (!address) {
-      throw std::invalid_argument(
-          "each multicast source, before \"@\" or in sources, must be an IP address");
+      throw std::invalid_argument("each source, before \"@\" or in sources, must be an IP address");
     }
-    url.multicast_sources.insert(*address);
+    url.sources.insert(*address);
     list.remove_prefix(list.empty() ? 0 : 1);
   }
 }
@@ -73,7 +76,7 @@ void set_udp_parameter(const std::string& name, std::string_view value, SourceUr
   if (name == "interface" || name == "localaddr") {
     url.multicast_interface = value;
   } else if (name == "sources") {
-    add_multicast_sources(value, url);
+    add_sources(value, url);
   } else {
     throw std::invalid_argument(fmt::format(
         "parameter \"{}\" is unsupported; udp accepts interface, localaddr and sources", name));
@@ -116,8 +119,8 @@ void parse_query(std::string_view query, SourceUrl& url) {
 }
 
 void parse_authority(std::string_view authority, SourceUrl& url) {
-  if (url.protocol == SourceProtocol::udp && authority.find('@') != std::string_view::npos) {
-    add_multicast_sources(take_prefix(authority, "@"), url);
+  if (url.protocol != SourceProtocol::srt && authority.find('@') != std::string_view::npos) {
+    add_sources(take_prefix(authority, "@"), url);
   }
   auto address = parse_listen_address(authority);
   if (const auto name = parse_host_port(authority); name && !address && url.is_srt_caller) {
@@ -135,14 +138,34 @@ void parse_authority(std::string_view authority, SourceUrl& url) {
 }
 
 void validate_multicast_options(const SourceUrl& url) {
-  if (!is_multicast_address(url.address) &&
-      (!url.multicast_interface.empty() || !url.multicast_sources.empty())) {
-    throw std::invalid_argument("an interface or a source needs a multicast group as the host");
+  if (!is_multicast_address(url.address)) {
+    if (url.multicast_interface.empty()) return;
+    throw std::invalid_argument("an interface needs a multicast group as the host");
   }
-  for (const Address& source : url.multicast_sources) {
+  for (const Address& source : url.sources) {
     if (source.is_ipv4() != url.address.is_ipv4()) {
       throw std::invalid_argument("a multicast source must have the IP version of its group");
     }
+  }
+}
+
+// UDP has no handshake, so even on loopback a misdirected stream would become the backup encoder.
+void restrict_sources(SourceUrl& url) {
+  if (url.allows_any_source && !url.sources.empty()) {
+    throw std::invalid_argument("sources=any cannot be combined with addresses");
+  }
+  if (std::ranges::any_of(url.sources, is_wildcard_address)) {
+    throw std::invalid_argument("a source must be an encoder's own IP address");
+  }
+  if (url.allows_any_source || !url.sources.empty() || !url.rtmp_stream_key.empty()) return;
+  if (!is_loopback_address(url.address)) {
+    throw std::invalid_argument(fmt::format(
+        "anyone who reaches it could publish; add {}?sources=PRIMARY,BACKUP with the encoders' IP "
+        "addresses, or ?sources=any to accept every sender",
+        url.protocol == SourceProtocol::rtmp ? "/live/KEY with a random KEY, or " : ""));
+  }
+  if (url.protocol == SourceProtocol::udp) {
+    url.sources = {Address{url.address.ip}, Address::from_ipv4(0x7f000001, 0)};
   }
 }
 
@@ -174,7 +197,11 @@ std::optional<SourceUrl> parse_source_url(std::string_view source) {
   const std::string_view path = take_prefix(remaining, "?");
   try {
     SourceUrl url{.protocol = parse_scheme(scheme)};
-    if (url.protocol == SourceProtocol::rtmp) {
+    if (constexpr std::string_view prefix = "?sources=";
+        url.protocol == SourceProtocol::rtmp && remaining.starts_with(prefix)) {
+      add_sources(remaining.substr(prefix.size()), url);
+      url.rtmp_stream_key = parse_stream_key(path, {});
+    } else if (url.protocol == SourceProtocol::rtmp) {
       url.rtmp_stream_key = parse_stream_key(path, remaining);
     } else if (path.size() > 1) {
       throw std::invalid_argument("only an rtmp URL can have a path");
@@ -183,6 +210,7 @@ std::optional<SourceUrl> parse_source_url(std::string_view source) {
     }
     parse_authority(authority, url);
     validate_multicast_options(url);
+    if (url.protocol != SourceProtocol::srt) restrict_sources(url);
     return url;
   } catch (const std::invalid_argument& error) {
     throw std::runtime_error(fmt::format("input {}://{} is invalid: {}", scheme,

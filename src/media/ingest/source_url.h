@@ -16,12 +16,17 @@ struct SourceUrl {
   Address address;
   std::string host_name;            // Only for an SRT caller. If set, `address` has only the port.
   std::string multicast_interface;  // A name or an IP address. Empty: that of the route.
-  std::set<Address> multicast_sources;  // Empty: any source.
+  // The IP addresses that may send UDP or RTMP, with the port 0. Empty: any address.
+  std::set<Address> sources;
+  bool allows_any_source = false;  // The URL says so explicitly.
   bool is_srt_caller = false;
   std::string srt_passphrase;
   std::string srt_stream_id;
   std::string rtmp_stream_key;  // With its query string. Empty: any key.
 
+  [[nodiscard]] bool allows_sender(const Address& sender) const {
+    return sources.empty() || sources.contains({sender.ip});
+  }
   // True if origins on one machine need a port each.
   [[nodiscard]] bool needs_own_port() const {
     return !is_srt_caller && !is_multicast_address(address);
@@ -35,8 +40,9 @@ struct SourceUrl {
 // "@HOST:PORT", and ":PORT" for all interfaces.
 [[nodiscard]] std::optional<Address> parse_listen_address(std::string_view authority);
 
-// Returns nullopt if `source` has no scheme. Throws std::runtime_error if the URL is invalid; the
-// message omits the path and the query, which can hold secrets.
+// Returns nullopt if `source` has no scheme. Throws std::runtime_error if the URL is invalid, or
+// lets any host publish by UDP or RTMP without `sources=any`. The message omits the path and the
+// query, which can hold secrets.
 [[nodiscard]] std::optional<SourceUrl> parse_source_url(std::string_view source);
 
 }  // namespace fogrelay::ingest

@@ -63,10 +63,10 @@ posix::UdpSocket open_multicast_socket(const SourceUrl& url) {
                     interface_index == 0 ? " without ?interface=NAME" : ""));
   };
   const sockaddr_storage group = to_socket_storage(url.address);
-  if (url.multicast_sources.empty()) {
+  if (url.sources.empty()) {
     join_group(MCAST_JOIN_GROUP, group_req{interface_index, group});
   }
-  for (const Address& source : url.multicast_sources) {
+  for (const Address& source : url.sources) {
     join_group(MCAST_JOIN_SOURCE_GROUP,
                group_source_req{interface_index, group, to_socket_storage(source)});
   }

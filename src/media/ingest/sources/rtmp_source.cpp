@@ -12,6 +12,7 @@
 #include "drivers/posix/socket_address.h"
 #include "media/containers/flv/flv_remuxer.h"
 #include "media/ingest/rtmp/rtmp_session.h"
+#include "media/ingest/sources/sender_filter.h"
 #include "media/ingest/sources/source.h"
 
 namespace fogrelay::ingest {
@@ -39,7 +40,8 @@ class RtmpSource final : public Source {
       : listener_(posix::check_system_call(socket(posix::get_address_family(url.address),
                                                   SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                            "cannot create a TCP socket for RTMP")),
-        stream_key_(url.rtmp_stream_key) {
+        stream_key_(url.rtmp_stream_key),
+        filter_(url) {
     std::ignore = containers::get_ffmpeg();  // A missing library is an error at the start.
     posix::set_socket_option(listener_.get_value(), SOL_SOCKET, SO_REUSEADDR, 1);
     posix::set_socket_option(listener_.get_value(), IPPROTO_TCP, TCP_NODELAY, 1);
@@ -86,12 +88,13 @@ class RtmpSource final : public Source {
       sleep_until(stop_token, now + 5ms);  // After EMFILE, the listener stays readable.
       return;
     }
-    connections_.push_back(
-        {.socket = std::move(socket),
-         .name = fmt::format("RTMP connection {} from {}", ++connection_count_,
-                             format_address(posix::from_socket_address(peer, Transport::tcp))),
-         .session = RtmpSession(stream_key_),
-         .accept_time = now});
+    const Address sender = posix::from_socket_address(peer, Transport::tcp);
+    if (!filter_.accept_sender(now, sender)) return;
+    connections_.push_back({.socket = std::move(socket),
+                            .name = fmt::format("RTMP connection {} from {}", ++connection_count_,
+                                                format_address(sender)),
+                            .session = RtmpSession(stream_key_),
+                            .accept_time = now});
   }
 
   void receive_input(TimePoint now, Connection& connection, ProgramSplitter& splitter) {
@@ -185,6 +188,7 @@ class RtmpSource final : public Source {
 
   posix::FileDescriptor listener_;
   std::string stream_key_;
+  SenderFilter filter_;
   std::list<Connection> connections_;  // Oldest first.
   Bytes buffer_ = Bytes(read_buffer_size);
   TokenBucket log_limit_{2, 20};  // Messages per second, and their burst.

@@ -7,6 +7,7 @@
 #include "drivers/posix/socket_address.h"
 #include "drivers/posix/udp_socket.h"
 #include "media/ingest/sources/multicast_socket.h"
+#include "media/ingest/sources/sender_filter.h"
 #include "media/ingest/sources/source.h"
 
 namespace fogrelay::ingest {
@@ -18,7 +19,8 @@ class UdpSource final : public Source {
  public:
   explicit UdpSource(const SourceUrl& url)
       : socket_(is_multicast_address(url.address) ? open_multicast_socket(url)
-                                                  : posix::UdpSocket(url.address)) {
+                                                  : posix::UdpSocket(url.address)),
+        filter_(url) {
     // Coalesced datagrams would hide their RTP headers.
     posix::set_socket_option(socket_.get_descriptor(), SOL_UDP, UDP_GRO, 0);
   }
@@ -36,15 +38,17 @@ class UdpSource final : public Source {
         poll(&request, 1, source_poll_interval.count());
         continue;
       }
-      splitter.add_datagram(
-          posix::get_monotonic_time(),
-          "UDP sender " + format_address(posix::from_socket_address(source, Transport::udp)),
-          ByteView(buffer).first(size));
+      const TimePoint now = posix::get_monotonic_time();
+      const Address sender = posix::from_socket_address(source, Transport::udp);
+      if (!filter_.accept_sender(now, sender)) continue;
+      splitter.add_datagram(now, "UDP sender " + format_address(sender),
+                            ByteView(buffer).first(size));
     }
   }
 
  private:
   posix::UdpSocket socket_;
+  SenderFilter filter_;
 };
 
 }  // namespace

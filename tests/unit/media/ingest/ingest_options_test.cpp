@@ -20,7 +20,7 @@ TEST(SourceUrlTest, AcceptsTheFormsThatEncodersUse) {
     return format_address(parse_source_url(source).value().address);
   };
   EXPECT_EQ(get_address("UDP://LocalHost:9000"), "127.0.0.1:9000");
-  EXPECT_EQ(get_address("udp://@239.1.2.3:9000/"), "239.1.2.3:9000");
+  EXPECT_EQ(get_address("udp://@239.1.2.3:9000/?sources=any"), "239.1.2.3:9000");
   EXPECT_EQ(get_address("srt://:9000?mode=listener"), "0.0.0.0:9000");
   EXPECT_EQ(get_address("srt://[::1]:9000"), "[::1]:9000");
   EXPECT_EQ(parse_source_url("srt://:1?passphrase=Ab=c&mode=listener")->srt_passphrase, "Ab=c");
@@ -36,6 +36,26 @@ TEST(SourceUrlTest, AcceptsAHostNameForAnSrtCaller) {
   EXPECT_EQ(url.address.port, 9000);
   EXPECT_EQ(url.srt_stream_id, "#!::r=a/b");
   EXPECT_FALSE(url.needs_own_port());
+}
+
+TEST(SourceUrlTest, AllowsOnlyTheListedSenders) {
+  const std::vector<std::tuple<std::string, std::string, bool>> cases = {
+      {"udp://127.0.0.1:1", "127.0.0.1:5", true},
+      {"udp://127.0.0.1:1", "127.0.0.2:5", false},
+      {"udp://127.0.0.9:1", "127.0.0.1:5", true},
+      {"udp://[::1]:1", "[::1]:5", true},
+      {"udp://[::]:1?sources=192.0.2.1,2001:db8::1", "192.0.2.1:5", true},
+      {"udp://[::]:1?sources=192.0.2.1,2001:db8::1", "[2001:db8::1]:5", true},
+      {"udp://[::]:1?sources=192.0.2.1,2001:db8::1", "127.0.0.1:5", false},
+      {"udp://:1?sources=any", "192.0.2.2:5", true},
+      {"rtmp://:1/live/key", "192.0.2.2:5", true},
+      {"rtmp://:1/live/key?sources=192.0.2.1", "192.0.2.2:5", false},
+      {"rtmp://:1?sources=192.0.2.1", "192.0.2.1:5", true}};
+  for (const auto& [source, sender, is_allowed] : cases) {
+    EXPECT_EQ(parse_source_url(source)->allows_sender(parse_address(sender).value()), is_allowed)
+        << source << " from " << sender;
+  }
+  EXPECT_EQ(parse_source_url("rtmp://:1/live/key?sources=192.0.2.1")->rtmp_stream_key, "key");
 }
 
 TEST(IngestOptionsTest, ErrorsNameTheCauseAndNoSecret) {
@@ -54,6 +74,13 @@ TEST(IngestOptionsTest, ErrorsNameTheCauseAndNoSecret) {
       {{.source = "udp://name@232.1.1.1:1"}, "must be an IP address"},
       {{.source = "udp://232.1.1.1:1?ttl=1"}, "parameter \"ttl\" is unsupported"},
       {{.source = "rtmp://:1/live/secret/"}, "the path must be /APP/KEY"},
+      {{.source = "udp://:1"}, "add ?sources="},
+      {{.source = "rtp://192.0.2.1:1"}, "add ?sources="},
+      {{.source = "udp://@239.1.1.1:1"}, "add ?sources="},
+      {{.source = "rtmp://[::]:1"}, "add /live/KEY"},
+      {{.source = "rtmp://:1?sources="}, "add /live/KEY"},
+      {{.source = "udp://:1?sources=0.0.0.0"}, "encoder's own IP address"},
+      {{.source = "udp://192.0.2.1@:1?sources=any"}, "cannot be combined"},
       {{.source = "rtmp://:1/secret"}, "the path must be /APP/KEY"},
       {{.source = "rtmp://:1/live?secret"}, "must follow a stream key"},
       {{.source = "srt://127.0.0.1:1?passphrase=secret"}, "has 6 characters"},
