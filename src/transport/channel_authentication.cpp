@@ -1,12 +1,13 @@
 #include "transport/channel_authentication.h"
 
-#include "wire/credentials.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::inline transport {
 namespace {
 
 // A lease that reaches further ahead comes from a wrong clock, and could give access for years.
 constexpr Duration max_clock_error = 24h;
+constexpr std::size_t max_fog_token_size = 256;  // Each open channel stores its token.
 
 // A verifier reports these causes only for a token whose signature is valid.
 bool is_token_authentic(DenialCause cause) {
@@ -57,14 +58,32 @@ Authentication authenticate_viewer(const ServerConfig& config, TimePoint now,
   return principal;
 }
 
-Authentication compare_token(const Credential& credential, const KeyRing& ring,
-                             Generation first_generation, std::uint64_t id,
-                             const auto& derive_token) {
-  for (Generation generation = first_generation; generation <= ring.get_newest_generation();
-       ++generation) {
-    const std::string token = derive_token(ring.get_generations()[generation].secret);
-    if (are_secrets_equal(credential.bytes, to_byte_view(token))) {
-      return Principal{.id = id, .token_generation = generation};
+Authentication authenticate_server(const KeyRing& ring, ByteView token) {
+  for (Generation generation = ring.get_phase().first_accepted;
+       generation <= ring.get_newest_generation(); ++generation) {
+    const KeyGeneration& keys = ring.get_generations()[generation];
+    const bool is_origin =
+        keys.signing_seed &&
+        are_secrets_equal(token, to_byte_view(derive_origin_token(*keys.signing_seed)));
+    if (is_origin || are_secrets_equal(token, to_byte_view(derive_server_token(keys.secret)))) {
+      return Principal{.token_generation = generation, .is_origin = is_origin};
+    }
+  }
+  return Denial{DenialCause::wrong_key};
+}
+
+Authentication authenticate_fog_node(const KeyRing& ring, std::string_view token) {
+  const std::optional<std::uint64_t> node_id = parse_fog_token(token);
+  if (!node_id || token.size() > max_fog_token_size) return Denial{DenialCause::malformed};
+  for (Generation generation = ring.get_phase().first_fog;
+       generation <= ring.get_newest_generation(); ++generation) {
+    const std::string expected =
+        issue_fog_token(ring.get_generations()[generation].secret, *node_id);
+    if (are_secrets_equal(to_byte_view(get_fog_access_token(token)), to_byte_view(expected))) {
+      return Principal{
+          .id = *node_id,
+          .token_generation = generation,
+          .fog_renewal = std::make_shared<FogTokenRenewal>(FogTokenRenewal{std::string{token}})};
     }
   }
   return Denial{DenialCause::wrong_key};
@@ -96,14 +115,9 @@ Authentication authenticate_peer(const ServerConfig& config, TimePoint now, Peer
     case PeerRole::viewer:
       return authenticate_viewer(config, now, credential);
     case PeerRole::server:
-      return compare_token(credential, *config.keys, config.keys->get_phase().first_accepted, 0,
-                           derive_server_token);
+      return authenticate_server(*config.keys, credential.bytes);
     case PeerRole::fog:
-      if (const auto node_id = parse_fog_token(to_string_view(credential.bytes))) {
-        return compare_token(
-            credential, *config.keys, config.keys->get_phase().first_fog, *node_id,
-            [&](const Key256& secret) { return issue_fog_token(secret, *node_id); });
-      }
+      return authenticate_fog_node(*config.keys, to_string_view(credential.bytes));
   }
   return Denial{DenialCause::malformed};
 }

@@ -14,6 +14,13 @@ namespace fogrelay::inline transport {
 // longer than a match, so that a failed login service interrupts nobody who is watching.
 inline constexpr Duration lease_access_duration = 4h;
 
+// A fog node's presented token, and the result of seal_renewed_fog_token for it in `generation`.
+struct FogTokenRenewal {
+  std::string presented_token;
+  Generation generation = 0;
+  Bytes sealed_token;
+};
+
 struct Principal {
   std::uint64_t id = 0;     // The fog node id, or a hash of the viewer's subject.
   TimePoint access_expiry;  // Of a viewer: until when its leases open channels.
@@ -24,6 +31,8 @@ struct Principal {
   // The match that the viewer has joined, and may watch whatever becomes of its token.
   std::optional<MatchId> match;
   Generation token_generation = 0;  // Of a fog node or a server.
+  bool is_origin = false;           // A server that has proved that it has the signing seed.
+  std::shared_ptr<FogTokenRenewal> fog_renewal;
 };
 
 enum class MatchAccess : std::uint8_t {

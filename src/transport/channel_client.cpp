@@ -15,10 +15,11 @@ constexpr std::uint32_t max_denial_doubling_count = 3;
 }  // namespace
 
 ChannelClient::ChannelClient(const ClientIdentity& identity, Network& network,
-                             const Address& server_address)
+                             const Address& server_address, ServerKind server_kind)
     : identity_(&identity),
       network_(&network),
       path_{server_address, network.get_datagram_limit(server_address)},
+      server_kind_(server_kind),
       nonce_(compute_short_mac(identity.nonce_key, server_address.to_bytes())) {}
 
 void ChannelClient::send_message(TimePoint now, ByteView message) {
@@ -129,8 +130,11 @@ void ChannelClient::handle_cookie(TimePoint now, ByteView datagram) {
 bool ChannelClient::exchange_keys() {
   const ByteView message = first_message_;
   const std::optional<LeaseKey> lease_key = find_lease_key();
+  const Key256 server_key = server_kind_ == ServerKind::origin
+                                ? derive_origin_exchange_key(identity_->keys.get_origin_key())
+                                : identity_->keys.get_server_key();
   noise::Transcript transcript{.prologue = to_byte_view(noise_prologue),
-                               .static_public_key = identity_->keys.get_server_key(),
+                               .static_public_key = server_key,
                                .payload = message.subspan(noise::public_key_size)};
   copy_bytes(message.first(noise::public_key_size), transcript.ephemeral_public_key.data());
   if (lease_key) transcript.preshared_key = lease_key->key;
@@ -177,7 +181,8 @@ void ChannelClient::handle_denial_packet(TimePoint now, ByteView body) {
 // The lease and the token take turns, because a server whose clock was wrong may accept either
 // later.
 void ChannelClient::handle_denial(TimePoint now, DenialCause cause) {
-  const bool is_current_token = to_string_view(credential_.bytes) == identity_->token;
+  const bool is_current_token =
+      to_string_view(credential_.bytes) == identity_->get_presented_token();
   // The token precedes a queue lease, because servers do not defer the key exchanges of leases.
   // So does the lease of a returning viewer, which no edge renews while the viewer is queued.
   const bool is_lease = credential_.kind == CredentialKind::lease;
@@ -219,7 +224,7 @@ std::optional<ByteView> ChannelClient::handle_reply(ByteView datagram) {
     denial_count_ = 0;
   }
   if (packet->plaintext.empty()) return std::nullopt;
-  if (is_key_message(packet->plaintext)) {
+  if (identity_->role != PeerRole::server && is_key_message(packet->plaintext)) {
     handle_key_message(packet->plaintext);
     return std::nullopt;
   }
@@ -243,7 +248,7 @@ void ChannelClient::set_observed_address(ByteView bytes) {
 
 void ChannelClient::select_credential(std::uint8_t serial, CredentialKind kind) {
   const ByteView bytes =
-      kind == CredentialKind::lease ? get_lease() : to_byte_view(identity_->token);
+      kind == CredentialKind::lease ? get_lease() : to_byte_view(identity_->get_presented_token());
   token_version_ = identity_->token_version;
   credential_.serial = serial;
   credential_.kind = kind;

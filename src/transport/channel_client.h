@@ -18,8 +18,9 @@ inline constexpr Duration token_presentation_interval = 5min;
 
 class ChannelClient {
  public:
-  // `identity` and `network` must outlive *this.
-  ChannelClient(const ClientIdentity& identity, Network& network, const Address& server_address);
+  // `identity` and `network` must outlive *this. The server must prove `server_kind`.
+  ChannelClient(const ClientIdentity& identity, Network& network, const Address& server_address,
+                ServerKind server_kind = ServerKind::site);
 
   // Before the handshake completes, only the last few messages are kept. After a denial, messages
   // are discarded for 1 to 8 s, or until the token changes. So is one that exceeds the datagram
@@ -92,6 +93,7 @@ class ChannelClient {
   const ClientIdentity* identity_;
   Network* network_;
   Path path_;
+  ServerKind server_kind_;
   State state_ = State::idle;
   std::uint64_t nonce_ = 0;
   std::uint32_t generation_ = 0;

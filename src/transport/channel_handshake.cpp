@@ -87,14 +87,18 @@ ServerHandshake::KeyExchangeTask ServerHandshake::prepare_exchange(TimePoint coo
   for (Generation generation = has_lease ? ring.get_phase().first_accepted : 0;
        generation <= ring.get_newest_generation(); ++generation) {
     const KeyGeneration& keys = ring.get_generations()[generation];
-    if (!has_lease &&
-        !std::ranges::equal(key_id, make_server_key_id(keys.certificate.server_public_key))) {
-      continue;
+    if (has_lease ||
+        std::ranges::equal(key_id, make_server_key_id(keys.certificate.server_public_key))) {
+      exchange.candidates.push_back(
+          {generation,
+           {derive_server_secret_key(keys.secret), keys.certificate.server_public_key},
+           has_lease ? std::optional{derive_lease_key(keys.secret, key_id)} : std::nullopt});
+    } else if (keys.signing_seed) {
+      const Key256 public_key = derive_origin_exchange_key(keys.certificate.origin_public_key);
+      if (!std::ranges::equal(key_id, make_server_key_id(public_key))) continue;
+      exchange.candidates.push_back(
+          {generation, {derive_origin_exchange_secret(*keys.signing_seed), public_key}});
     }
-    exchange.candidates.push_back(
-        {generation,
-         {derive_server_secret_key(keys.secret), keys.certificate.server_public_key},
-         has_lease ? std::optional{derive_lease_key(keys.secret, key_id)} : std::nullopt});
   }
   return exchange;
 }

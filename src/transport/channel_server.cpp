@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/map_lookup.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::inline transport {
 namespace {
@@ -494,9 +495,13 @@ void ChannelServer::handle_key_message(TimePoint now, PeerIndex peer, ByteView b
 
 void ChannelServer::send_key_update(Channel& channel) {
   KeyUpdate update = channel.announcer.make_update(*config_.keys);
-  if (channel.peer.role == PeerRole::fog &&
-      channel.peer.token_generation < update.active_generation) {
-    update.fog_token = issue_fog_token(config_.keys->get_secret(), channel.peer.id);
+  if (FogTokenRenewal* renewal = channel.peer.fog_renewal.get();
+      renewal != nullptr && channel.peer.token_generation < update.active_generation) {
+    // A node that never confirms the update costs only one signature check.
+    if (std::exchange(renewal->generation, update.active_generation) != update.active_generation) {
+      renewal->sealed_token = seal_renewed_fog_token(*config_.keys, renewal->presented_token);
+    }
+    update.sealed_fog_token = renewal->sealed_token;
   }
   send_reply(channel, encode_key_message(update));
 }

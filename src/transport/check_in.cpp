@@ -3,7 +3,7 @@
 #include "wire/catalog.h"
 #include "wire/channel_packet.h"
 #include "wire/codec.h"
-#include "wire/credentials.h"
+#include "wire/fog_token.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::inline transport {
@@ -12,7 +12,8 @@ namespace {
 constexpr std::size_t mac_size = sizeof(Key128);
 
 Key128 compute_mac(std::string_view token, ByteView request, ByteView body) {
-  const Key256 token_key = derive_key({}, "check-in token", {to_byte_view(token)});
+  const Key256 token_key =
+      derive_key({}, "check-in token", {to_byte_view(get_fog_access_token(token))});
   return truncate_key(
       derive_key(derive_key(token_key, "check-in request", {request}), "check-in", {body}));
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "wire/channel_credential.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::inline transport {
 
@@ -25,11 +26,17 @@ ClientIdentity::ClientIdentity(PeerRole role, std::string token, const Key256& s
   }
 }
 
-ClientIdentity::ClientIdentity(std::shared_ptr<const KeyRing> ring, Random& random)
+ClientIdentity::ClientIdentity(std::shared_ptr<const KeyRing> ring, Random& random,
+                               ServerKind server_kind)
     : ClientIdentity(PeerRole::server, {}, ring->get_generations()[0].certificate.server_public_key,
                      random, ring->get_generations()[0].certificate.origin_public_key) {
   ring_ = std::move(ring);
+  server_kind_ = server_kind;
   follow_key_ring();
+}
+
+std::string_view ClientIdentity::get_presented_token() const {
+  return role == PeerRole::fog ? get_presented_fog_token(token) : token;
 }
 
 void ClientIdentity::follow_key_ring() const {
@@ -39,13 +46,14 @@ void ClientIdentity::follow_key_ring() const {
   // Servers take chunks only from authenticated origins, whose logs outlast a rotation.
   update.first_accepted_generation = 0;
   keys.apply_update(update);
-  replace_token(derive_server_token(ring_->get_secret()));
+  replace_token(is_origin() ? derive_origin_token(ring_->get_active().signing_seed.value())
+                            : derive_server_token(ring_->get_secret()));
 }
 
 KeyReport ClientIdentity::apply_key_update(const KeyUpdate& update) const {
-  const std::optional<std::uint64_t> node_id = parse_fog_token(update.fog_token);
-  if (keys.apply_update(update) && role == PeerRole::fog && node_id == parse_fog_token(token)) {
-    replace_token(update.fog_token);
+  if (keys.apply_update(update) && role == PeerRole::fog) {
+    replace_token(open_renewed_fog_token(token, keys.get_server_key(), update.sealed_fog_token)
+                      .value_or(token));
   }
   return {update.version, keys.get_origin_keys().back()};
 }

@@ -7,14 +7,21 @@
 
 namespace fogrelay::inline transport {
 
+// What a server proves: that it has the cluster secret, or the signing seed.
+enum class ServerKind : std::uint8_t { site, origin };
+
 // Channels have const access, and change the mutable members.
 struct ClientIdentity {
   // A client that verifies nothing from the origin needs no `origin_public_key`.
   ClientIdentity(PeerRole role, std::string token, const Key256& server_public_key, Random& random,
                  const Key256& origin_public_key = {});
-  // A server, whose token and keys follow `ring`.
-  ClientIdentity(std::shared_ptr<const KeyRing> ring, Random& random);
+  // A server, whose token and keys follow `ring`. An origin's `ring` has the signing seeds.
+  ClientIdentity(std::shared_ptr<const KeyRing> ring, Random& random,
+                 ServerKind server_kind = ServerKind::site);
 
+  [[nodiscard]] bool is_origin() const { return server_kind_ == ServerKind::origin; }
+  // `token`, without a fog node's renewal key.
+  [[nodiscard]] std::string_view get_presented_token() const;
   // Takes constant time unless the ring has changed.
   void follow_key_ring() const;
   // Open channels present `new_token` with their next message, if it differs.
@@ -36,6 +43,7 @@ struct ClientIdentity {
 
  private:
   std::shared_ptr<const KeyRing> ring_;
+  ServerKind server_kind_ = ServerKind::site;
   mutable std::optional<std::uint32_t> ring_version_;
 };
 

@@ -25,9 +25,9 @@ constexpr Duration announcement_uncertainty = 200ms;
 
 OriginClient::OriginClient(const std::vector<Address>& origins, const ClientIdentity& identity,
                            Network& network, OriginClientListener& listener)
-    : keys_{identity.keys}, listener_{listener} {
+    : keys_{identity.keys}, needs_content_keys_{!identity.is_origin()}, listener_{listener} {
   for (const Address& address : origins) {
-    links_.push_back({.channel = ChannelClient{identity, network, address}});
+    links_.push_back({.channel = ChannelClient{identity, network, address, ServerKind::origin}});
   }
 }
 
@@ -48,6 +48,12 @@ bool OriginClient::handle_datagram(TimePoint now, const Address& source, ByteVie
     return true;
   }
   const auto plaintext = link->channel.handle_datagram(now, datagram);
+  if (const auto key_message = plaintext ? decode_key_message(*plaintext) : std::nullopt) {
+    if (const auto* grant = std::get_if<ContentKeyGrant>(&*key_message)) {
+      for (const ContentKey& key : grant->keys) content_keys_.add_key(key);
+    }
+    return true;
+  }
   auto message = plaintext ? decode_origin_message(*plaintext) : std::nullopt;
   if (!message) return false;
   if (auto* status = std::get_if<OriginStatus>(&*message)) {
@@ -246,6 +252,10 @@ void OriginClient::handle_stripe(TimePoint now, std::size_t link_index, const St
     download.received_mask = 0;
     handle_refusal(now, link_index, download);
     return;
+  }
+  if (needs_content_keys_ && content_keys_.find_key(header->track_id, header->key_id) == nullptr) {
+    download.received_mask &= ~stripe_bit;  // The reply to a fetch repeats the ContentKeyGrant.
+    return schedule_request(download, now + reordering_timeout);
   }
   Bytes sealed_chunk = std::move(download.sealed_chunk);
   downloads_.erase(entry);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "transport/channel.h"
+#include "transport/content_key_cache.h"
 #include "transport/epoch_clocks.h"
 #include "wire/catalog.h"
 #include "wire/origin_messages.h"
@@ -94,6 +95,8 @@ class OriginClient {
   [[nodiscard]] const EpochClocks& get_clocks() const { return clocks_; }
   [[nodiscard]] CatalogStore& get_catalog_store() { return catalog_; }
   [[nodiscard]] const CatalogStore& get_catalog_store() const { return catalog_; }
+  // Unless the client is an origin, it has the key of each chunk that the listener gets.
+  [[nodiscard]] const ContentKeyCache& get_content_keys() const { return content_keys_; }
 
  private:
   struct Download {
@@ -118,6 +121,8 @@ class OriginClient {
   void handle_stripe(TimePoint now, std::size_t link_index, const Stripe& stripe);
 
   const TrustedKeys& keys_;
+  bool needs_content_keys_;
+  ContentKeyCache content_keys_;
   OriginClientListener& listener_;
   std::vector<OriginLink> links_;
   EpochClocks clocks_;

@@ -83,18 +83,35 @@ Key256 derive_server_public_key(const Key256& cluster_secret) {
   return public_key;
 }
 
-ContentKey derive_content_key(const Key256& cluster_secret, TrackId track_id,
+Key256 derive_origin_exchange_secret(const Key256& signing_seed) {
+  Key256 secret_key{};
+  crypto_sign_ed25519_sk_to_curve25519(secret_key.data(), derive_signing_key(signing_seed).data());
+  return secret_key;
+}
+
+Key256 derive_origin_exchange_key(const Key256& origin_public_key) {
+  Key256 key{};
+  const bool is_valid =
+      crypto_sign_ed25519_pk_to_curve25519(key.data(), origin_public_key.data()) == 0;
+  return is_valid ? key : Key256{};
+}
+
+ContentKey derive_content_key(const Key256& content_secret, TrackId track_id,
                               std::uint32_t key_id) {
   // Track 0 adds no bytes, so that its keys open the logs of release 0.1.0.
   const auto track_bytes = to_big_endian(track_id.value);
   const ByteView suffix = track_id == TrackId{} ? ByteView{} : track_bytes;
   return {.id = key_id,
-          .key = derive_key(cluster_secret, "content key", {to_big_endian(key_id), suffix}),
+          .key = derive_key(content_secret, "content key", {to_big_endian(key_id), suffix}),
           .track_id = track_id};
 }
 
 std::string derive_server_token(const Key256& cluster_secret) {
   return format_token_mac(derive_key(cluster_secret, "server token"));
+}
+
+std::string derive_origin_token(const Key256& signing_seed) {
+  return format_token_mac(derive_key(signing_seed, "origin token"));
 }
 
 std::string issue_fog_token(const Key256& cluster_secret, std::uint64_t node_id) {
@@ -107,7 +124,8 @@ std::optional<std::uint64_t> parse_fog_token(std::string_view token) {
   std::uint64_t node_id = 0;
   const char* token_end = token.data() + token.size();
   const auto [id_end, error] = std::from_chars(token.data(), token_end, node_id);
-  const bool is_valid = error == std::errc{} && token_end - id_end == 33 && *id_end == '.';
+  const bool is_valid = error == std::errc{} && id_end != token_end && *id_end == '.' &&
+                        std::find(id_end + 1, token_end, '.') - id_end == 33;
   return is_valid ? std::optional{node_id} : std::nullopt;
 }
 

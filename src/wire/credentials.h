@@ -28,12 +28,18 @@ using Signature = std::array<std::uint8_t, 64>;
 
 [[nodiscard]] Key256 derive_server_secret_key(const Key256& cluster_secret);
 [[nodiscard]] Key256 derive_server_public_key(const Key256& cluster_secret);
-[[nodiscard]] ContentKey derive_content_key(const Key256& cluster_secret, TrackId track_id,
+// The X25519 forms of the signing key, with which an origin proves its role in a handshake.
+[[nodiscard]] Key256 derive_origin_exchange_secret(const Key256& signing_seed);
+// Returns a key that fails every handshake if `origin_public_key` is invalid.
+[[nodiscard]] Key256 derive_origin_exchange_key(const Key256& origin_public_key);
+[[nodiscard]] ContentKey derive_content_key(const Key256& content_secret, TrackId track_id,
                                             std::uint32_t key_id);
-// The token with which origins, edges and schedulers authenticate to each other.
+// The token with which edges, schedulers and packagers authenticate to other servers.
 [[nodiscard]] std::string derive_server_token(const Key256& cluster_secret);
+// The token with which origins and `fogrelay fetch` authenticate to origins.
+[[nodiscard]] std::string derive_origin_token(const Key256& signing_seed);
 
-// An enrolment token for one fog node: "<node_id>.<32 hexadecimal digits>".
+// A fog token that no rotation renews: "<node_id>.<32 hexadecimal digits>". See fog_token.h.
 [[nodiscard]] std::string issue_fog_token(const Key256& cluster_secret, std::uint64_t node_id);
 // Returns the node id that `token` claims, without verifying it.
 [[nodiscard]] std::optional<std::uint64_t> parse_fog_token(std::string_view token);

@@ -7,10 +7,23 @@
 namespace fogrelay::inline wire {
 namespace {
 
-KeyGeneration make_generation(const Key256& secret, const Key256& signing_seed) {
+Key256 derive_seed_content_secret(const Key256& signing_seed) {
+  return derive_key(signing_seed, "content secret");
+}
+
+// Converts the previous content secret to KeyGeneration::content_link, or the reverse.
+Key256 apply_link_cipher(const Key256& content_secret, Key256 value) {
+  std::ranges::transform(value, derive_key(content_secret, "content link"), value.begin(),
+                         std::bit_xor<std::uint8_t>{});
+  return value;
+}
+
+KeyGeneration make_generation(const Key256& secret, const Key256& signing_seed,
+                              const Key256& previous_content_secret = {}) {
   return {secret,
           {derive_origin_public_key(signing_seed), derive_server_public_key(secret)},
-          signing_seed};
+          signing_seed,
+          apply_link_cipher(derive_seed_content_secret(signing_seed), previous_content_secret)};
 }
 
 }  // namespace
@@ -39,10 +52,13 @@ KeyRing::KeyRing(std::vector<KeyGeneration> generations, KeyPhase phase)
   }
 }
 
-KeyRing KeyRing::stage_generation(const Key256& secret, const Key256& signing_seed) const {
+KeyRing KeyRing::stage_generation(const Key256& secret, const Key256& signing_seed,
+                                  const std::optional<Key256>& enrolment_public_key) const {
   std::vector<KeyGeneration> generations = generations_;
-  KeyCertificate& certificate =
-      generations.emplace_back(make_generation(secret, signing_seed)).certificate;
+  generations.push_back(
+      make_generation(secret, signing_seed, derive_content_secret(get_newest_generation())));
+  generations.back().enrolment_public_key = enrolment_public_key;
+  KeyCertificate& certificate = generations.back().certificate;
   const Key256 digest = hash_certificate(get_newest_generation() + 1, certificate);
   certificate.signature =
       sign_message(digest, derive_signing_key(generations_.back().signing_seed.value()));
@@ -59,6 +75,12 @@ KeyRing KeyRing::retire_generations() const {
 
 KeyRing KeyRing::retire_fog_tokens() const {
   return KeyRing{generations_, {phase_.active, phase_.first_accepted, phase_.first_accepted}};
+}
+
+KeyRing KeyRing::remove_signing_seeds() const {
+  KeyRing ring = *this;
+  for (KeyGeneration& generation : ring.generations_) generation.signing_seed.reset();
+  return ring;
 }
 
 bool KeyRing::is_successor_of(const KeyRing& earlier) const {
@@ -83,8 +105,22 @@ std::vector<Key256> KeyRing::list_origin_keys() const {
   return keys;
 }
 
+Key256 KeyRing::derive_content_secret(Generation generation) const {
+  if (!generations_[generation].content_link) return generations_[generation].secret;
+  const std::span<const KeyGeneration> later = get_generations().subspan(generation);
+  auto holder = std::ranges::find_if(
+      later, [](const KeyGeneration& keys) { return keys.signing_seed.has_value(); });
+  if (holder == later.end()) throw std::logic_error("content keys require the signing seed");
+  Key256 secret = derive_seed_content_secret(holder->signing_seed.value());
+  for (; holder != later.begin(); --holder) {
+    secret = apply_link_cipher(secret, holder->content_link.value());
+  }
+  return secret;
+}
+
 ContentKey KeyRing::derive_content_key(TrackId track_id, std::uint32_t key_id) const {
-  return wire::derive_content_key(get_chunk_generation(key_id).secret, track_id, key_id);
+  const Generation generation = std::min(get_key_generation(key_id), get_newest_generation());
+  return wire::derive_content_key(derive_content_secret(generation), track_id, key_id);
 }
 
 std::uint64_t KeyRing::compute_digest() const {

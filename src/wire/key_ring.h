@@ -17,6 +17,10 @@ struct KeyGeneration {
   Key256 secret{};
   KeyCertificate certificate;          // Generation 0 has no signature.
   std::optional<Key256> signing_seed;  // Only origins have it, until the generation is retired.
+  // The previous generation's content secret, encrypted with this one's, which derives from
+  // signing_seed. Unset in generations from 0.3.0 or earlier, whose content secret is `secret`.
+  std::optional<Key256> content_link;
+  std::optional<Key256> enrolment_public_key;  // Unset: no fog token is renewed.
 };
 
 struct KeyPhase {
@@ -32,11 +36,15 @@ class KeyRing {
   explicit KeyRing(std::vector<KeyGeneration> generations, KeyPhase phase = {});
 
   // Requires the signing seed of the newest generation.
-  [[nodiscard]] KeyRing stage_generation(const Key256& secret, const Key256& signing_seed) const;
+  [[nodiscard]] KeyRing stage_generation(
+      const Key256& secret, const Key256& signing_seed,
+      const std::optional<Key256>& enrolment_public_key = {}) const;
   [[nodiscard]] KeyRing activate_generation() const;
   [[nodiscard]] KeyRing retire_generations() const;
   [[nodiscard]] KeyRing retire_fog_tokens() const;
-  // True if zero or more of those four steps lead from `earlier` to this ring.
+  // The ring of a server that is no origin.
+  [[nodiscard]] KeyRing remove_signing_seeds() const;
+  // True if zero or more steps of rotations lead from `earlier` to this ring.
   [[nodiscard]] bool is_successor_of(const KeyRing& earlier) const;
 
   // Each step increases it. It is 0 before the first rotation.
@@ -62,6 +70,8 @@ class KeyRing {
   [[nodiscard]] const KeyGeneration& get_chunk_generation(std::uint32_t key_id) const;
   [[nodiscard]] std::vector<Key256> list_origin_keys() const;
 
+  // Throws std::logic_error unless the ring has the signing seed of the generation of `key_id`, or
+  // of a later one.
   [[nodiscard]] ContentKey derive_content_key(TrackId track_id, std::uint32_t key_id) const;
   // It is the same in all generations.
   [[nodiscard]] std::uint64_t derive_viewer_id(std::string_view subject) const;
@@ -74,6 +84,8 @@ class KeyRing {
   [[nodiscard]] KeyUpdate make_update(Generation base_generation, std::size_t max_count) const;
 
  private:
+  [[nodiscard]] Key256 derive_content_secret(Generation generation) const;
+
   std::vector<KeyGeneration> generations_;
   KeyPhase phase_;
 };

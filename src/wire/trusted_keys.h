@@ -30,7 +30,7 @@ struct KeyUpdate {
   std::vector<KeyCertificate> certificates;  // Of the generations that follow it.
   Generation active_generation = 0;
   Generation first_accepted_generation = 0;
-  std::string fog_token;  // Of the active generation, if the node presented an earlier one.
+  Bytes sealed_fog_token;  // From seal_renewed_fog_token, if the node presented an earlier token.
 };
 
 // The answer to a KeyUpdate.
@@ -39,7 +39,13 @@ struct KeyReport {
   Key256 origin_public_key{};  // The newest that the client trusts.
 };
 
-using KeyMessage = std::variant<KeyUpdate, KeyReport>;
+// Origin to edge or packager, before a chunk: its key, the next one, and their counterparts in a
+// staged generation.
+struct ContentKeyGrant {
+  std::vector<ContentKey> keys;
+};
+
+using KeyMessage = std::variant<KeyUpdate, KeyReport, ContentKeyGrant>;
 
 // A key message starts with the byte 0, as no Protocol Buffers message does.
 [[nodiscard]] inline bool is_key_message(ByteView bytes) { return !bytes.empty() && bytes[0] == 0; }

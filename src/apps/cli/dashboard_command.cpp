@@ -30,7 +30,7 @@ dashboard::DemoConfig read_demo_config(const std::filesystem::path& path) {
   };
   dashboard::DemoConfig config{
       .cluster = config::read_cluster_info(table),
-      .cluster_secret = launcher::read_key_file(key_directory / launcher::cluster_secret_file_name),
+      .issue_fog_token = std::bind_front(launcher::issue_fog_token, key_directory),
       .issue_viewer_token =
           [policy = launcher::read_viewer_token_policy(key_directory)](const std::string& subject) {
             return tokens::issue_viewer_token(policy, subject, posix::get_wall_time() + 24h * 365);

@@ -105,7 +105,8 @@ int run_fetch(const FetchOptions& options) {
   const config_file::ConfigTable table = config_file::ConfigTable::read_file(options.config_path);
   origin::LogReaderConfig config;
   config.cluster = config::read_cluster_info(table);
-  config.keys = std::make_shared<KeyRing>(config::read_key_ring(table, *config.cluster));
+  config.keys =
+      std::make_shared<KeyRing>(config::read_key_ring(table, *config.cluster, /*is_origin=*/true));
   config.accepts_incomplete_log = options.accepts_incomplete_log;
   config.includes_abandoned_chunks = options.includes_abandoned_chunks;
   std::vector<Address> origins = config::read_server_addresses(table, "origins");
@@ -146,8 +147,7 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
   const auto options = std::make_shared<FetchOptions>();
   CLI::App* command = app.add_subcommand(
       "fetch", "Copy the stream that a running origin has stored, at least its last 60 s");
-  command
-      ->add_option("--config", options->config_path, "An origin's or an edge's configuration file")
+  command->add_option("--config", options->config_path, "An origin's configuration file")
       ->required();
   CLI::App* outputs = command->add_option_group("outputs")->require_option(1, 2);
   outputs->add_option("--output", options->output_path, "File for the stream, or - for stdout");

@@ -95,9 +95,7 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
       ->required()
       ->check(CLI::Range(std::uint64_t{1}, std::uint64_t{INT64_MAX}));
   fog->callback([options] {
-    const Key256 secret =
-        launcher::read_key_file(options->key_directory / launcher::cluster_secret_file_name);
-    write_token(*options, issue_fog_token(secret, options->node_id));
+    write_token(*options, launcher::issue_fog_token(options->key_directory, options->node_id));
   });
 
   CLI::App* operator_kind =

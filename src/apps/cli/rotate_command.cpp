@@ -13,6 +13,7 @@
 #include "drivers/posix/clock.h"
 #include "drivers/posix/service.h"
 #include "transport/check_in.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::cli {
 namespace {
@@ -38,7 +39,9 @@ class Rotation {
         config_(
             admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path))),
         directory_lock_(posix::lock_directory(options.key_directory)),
-        ring_(launcher::read_key_ring(options.key_directory)) {}
+        ring_(launcher::read_key_ring(options.key_directory)),
+        enrolment_public_key_(derive_enrolment_public_key(launcher::read_key_file(
+            options.key_directory / launcher::enrolment_secret_file_name))) {}
 
   // The files may be the leaked ones, whatever their phase, so every run stages new keys.
   void run_steps() {
@@ -54,7 +57,8 @@ class Rotation {
       fail_unless_empty(outdated);
     }
     run_step("staged the new keys",
-             ring_.stage_generation(generate_system_seed(), generate_system_seed()));
+             ring_.stage_generation(generate_system_seed(), generate_system_seed(),
+                                    enrolment_public_key_));
     complete_rotation();
     if (options_.retires_fog_tokens) {
       wait_for_overlap();
@@ -167,6 +171,7 @@ class Rotation {
   admin::OperatorConfig config_;
   posix::FileDescriptor directory_lock_;
   KeyRing ring_;
+  Key256 enrolment_public_key_;
   TimePoint activation_time_;
   bool has_outdated_reply_ = false;  // A server has answered without the files of ring_.
 };

@@ -5,20 +5,33 @@
 #include <sstream>
 
 #include "apps/config/cluster_config.h"
+#include "drivers/posix/text_file.h"
 #include "wire/coding/chunk.h"
 #include "wire/jwt_encoding.h"
 
 namespace fogrelay::config {
 namespace {
 
-KeyGeneration read_generation(const config_file::ConfigTable& table) {
-  KeyGeneration generation{read_key(table, "secret"), {read_key(table, "origin_public_key")}};
-  const Bytes signature = decode_base64url(table.get_string("signature"));
-  if (signature.size() != sizeof(Signature)) {
-    table.reject_value("signature", "expected 64 bytes in base64url");
+template <typename Array>
+Array read_base64url(const config_file::ConfigTable& table, std::string_view key) {
+  const Bytes bytes = decode_base64url(table.get_string(key));
+  Array result{};
+  if (bytes.size() != result.size()) {
+    table.reject_value(key, fmt::format("expected {} bytes in base64url", result.size()));
   }
-  copy_bytes(signature, generation.certificate.signature.data());
-  return generation;
+  copy_bytes(bytes, result.data());
+  return result;
+}
+
+KeyGeneration read_generation(const config_file::ConfigTable& table) {
+  const auto find_key = [&](std::string_view key) {
+    return table.has_key(key) ? std::optional{read_base64url<Key256>(table, key)} : std::nullopt;
+  };
+  return {.secret = read_key(table, "secret"),
+          .certificate = {.origin_public_key = read_key(table, "origin_public_key"),
+                          .signature = read_base64url<Signature>(table, "signature")},
+          .content_link = find_key("content_link"),
+          .enrolment_public_key = find_key("enrolment_public_key")};
 }
 
 [[noreturn]] void reject_secret(const config_file::ConfigTable& table, const std::string& key,
@@ -33,6 +46,15 @@ auto read_secret(const config_file::ConfigTable& table, const std::string& key, 
   } catch (const std::exception& error) {
     reject_secret(table, key, error.what());
   }
+}
+
+std::vector<Key256> read_signing_seeds(const config_file::ConfigTable& table) {
+  const std::optional<std::filesystem::path> secret_path = table.find_path("cluster_secret_file");
+  if (secret_path && !table.has_key("signing_seed") && !table.has_key("signing_seed_file")) {
+    const std::filesystem::path path = secret_path->parent_path() / "signing_seed";
+    if (std::filesystem::exists(path)) return parse_signing_seeds(posix::read_secret_file(path));
+  }
+  return read_secret(table, "signing_seed", parse_signing_seeds);
 }
 
 }  // namespace
@@ -87,6 +109,11 @@ std::string format_key_ring(const KeyRing& ring) {
         "[[generations]]\nsecret = \"{}\"\norigin_public_key = \"{}\"\nsignature = \"{}\"\n",
         format_key(generation.secret), format_key(generation.certificate.origin_public_key),
         encode_base64url(generation.certificate.signature));
+    for (const auto& [name, key] :
+         {std::pair{"content_link", generation.content_link},
+          std::pair{"enrolment_public_key", generation.enrolment_public_key}}) {
+      if (key) text += fmt::format("{} = \"{}\"\n", name, encode_base64url(*key));
+    }
   }
   return text;
 }
@@ -109,8 +136,7 @@ bool has_signing_seeds(const KeyRing& ring) {
 
 KeyRing read_key_ring(const config_file::ConfigTable& table, const ClusterInfo& cluster,
                       bool is_origin) {
-  const std::vector<Key256> seeds =
-      is_origin ? read_secret(table, "signing_seed", parse_signing_seeds) : std::vector<Key256>{};
+  const std::vector<Key256> seeds = is_origin ? read_signing_seeds(table) : std::vector<Key256>{};
   KeyRing ring = read_secret(table, "cluster_secret", [&](std::string_view text) {
     return parse_key_ring(text, cluster.origin_public_key, seeds);
   });
@@ -119,10 +145,12 @@ KeyRing read_key_ring(const config_file::ConfigTable& table, const ClusterInfo& 
       })) {
     reject_secret(table, "cluster_secret", "it does not belong to the cluster's server_public_key");
   }
-  if (is_origin && !has_signing_seeds(ring)) {
+  const bool has_origin_key =
+      std::ranges::count(ring.list_origin_keys(), cluster.origin_public_key) > 0;
+  if (is_origin && (!has_signing_seeds(ring) || !has_origin_key)) {
     reject_secret(
         table, "signing_seed",
-        ring.get_version() == 0
+        ring.get_version() == 0 || !has_origin_key
             ? "it does not belong to the cluster's origin_public_key"
             : "it lacks a seed that cluster_secret names; copy both files to each origin");
   }

@@ -1,8 +1,7 @@
 // The formats of the files `cluster_secret` and `signing_seed`.
 //
-// Before the first rotation, each holds one key of 64 hexadecimal digits. Afterwards
 // `cluster_secret` is TOML with all generations, and `signing_seed` has one seed per line, the
-// active one first.
+// active one first. Up to 0.3.0, `cluster_secret` was one key until the first rotation.
 #pragma once
 
 #include "drivers/config_file/config_table.h"
@@ -23,7 +22,8 @@ namespace fogrelay::config {
 [[nodiscard]] bool has_signing_seeds(const KeyRing& ring);
 
 // Reads `cluster_secret`, and for an origin `signing_seed`. The public keys of `cluster` may be
-// those of any generation. Throws ConfigError.
+// those of any generation. The default `signing_seed_file` is beside `cluster_secret_file`. Throws
+// ConfigError.
 [[nodiscard]] KeyRing read_key_ring(const config_file::ConfigTable& table,
                                     const ClusterInfo& cluster, bool is_origin = false);
 

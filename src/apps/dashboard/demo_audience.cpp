@@ -139,12 +139,11 @@ void DemoAudience::update_fog_nodes(TimePoint now, Shard& shard) {
     if (!home) {
       home = std::make_unique<DemoHome>(
           shard.sender, [&](Network& network, const Address& local_address) {
-            const fog::FogConfig fog_config{
-                {config_.cluster, generate_system_seed()},
-                issue_fog_token(config_.cluster_secret, first_fog_node_id + index),
-                get_location(index, config_.fog_node_count),
-                config_.fog_upload_cap,
-                local_address};
+            const fog::FogConfig fog_config{{config_.cluster, generate_system_seed()},
+                                            config_.issue_fog_token(first_fog_node_id + index),
+                                            get_location(index, config_.fog_node_count),
+                                            config_.fog_upload_cap,
+                                            local_address};
             return fog::create_fog_node(fog_config, network, now);
           });
     }

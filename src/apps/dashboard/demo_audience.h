@@ -17,7 +17,7 @@ namespace fogrelay::dashboard {
 
 struct DemoConfig {
   std::shared_ptr<const ClusterInfo> cluster;
-  Key256 cluster_secret{};
+  std::function<std::string(std::uint64_t node_id)> issue_fog_token;
   std::function<std::string(const std::string& subject)> issue_viewer_token;
   std::size_t fog_node_count = 0;
   Bitrate fog_upload_cap;

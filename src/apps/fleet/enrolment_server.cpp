@@ -4,7 +4,7 @@
 
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
-#include "wire/credentials.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::fleet {
 namespace {
@@ -62,7 +62,8 @@ http::HttpResponse EnrolmentServer::handle_request(const http::HttpRequest& requ
   return {.content_type = "application/octet-stream",
           .body = config::seal_enrolment(
               config::derive_enrolment_code(config_.enrolment_secret, node_id),
-              {issue_fog_token(config_.cluster_secret, node_id), config_.cluster_file, challenge})};
+              {issue_renewable_fog_token(config_.cluster_secret, config_.enrolment_secret, node_id),
+               config_.cluster_file, challenge})};
 }
 
 }  // namespace fogrelay::fleet

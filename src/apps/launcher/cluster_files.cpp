@@ -189,10 +189,9 @@ class ClusterWriter {
   }
 
   void add_fog_node(std::uint32_t index) {
-    const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
     add_node("fog", index,
              fmt::format("token = \"{}\"\nsite_id = {}\ndomain_id = {}\nupload_mbps = {}\n",
-                         issue_fog_token(secret, index + 1), index % options_.site_count,
+                         issue_fog_token(key_directory_, index + 1), index % options_.site_count,
                          index / options_.site_count, options_.fog_mbps));
   }
 

@@ -6,7 +6,7 @@
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
 #include "wire/coding/chunk.h"
-#include "wire/credentials.h"
+#include "wire/fog_token.h"
 
 namespace fogrelay::launcher {
 namespace {
@@ -26,14 +26,25 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
   if (std::filesystem::create_directories(directory)) {
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   }
-  std::vector<std::filesystem::path> created_paths;
-  for (const std::string_view name : generated_key_file_names) {
-    const std::filesystem::path path = directory / name;
-    if (std::filesystem::exists(path)) continue;
-    posix::write_text_file(path, config::format_key(generate_system_seed()) + '\n',
-                           posix::FileAccess::owner_only);
-    created_paths.push_back(path);
+  const std::filesystem::path secret_path = directory / cluster_secret_file_name;
+  const std::filesystem::path seed_path = directory / signing_seed_file_name;
+  if (std::filesystem::exists(secret_path) && !std::filesystem::exists(seed_path)) {
+    throw std::runtime_error(seed_path.string() +
+                             " is missing. Restore it from a backup, or delete cluster_secret too, "
+                             "to replace both");
   }
+  std::vector<std::filesystem::path> created_paths;
+  const auto add_missing_file = [&](const std::filesystem::path& path, const std::string& text) {
+    if (std::filesystem::exists(path)) return;
+    posix::write_text_file(path, text, posix::FileAccess::owner_only);
+    created_paths.push_back(path);
+  };
+  for (const std::string_view name : generated_key_file_names) {
+    if (name == cluster_secret_file_name) continue;
+    add_missing_file(directory / name, config::format_key(generate_system_seed()) + '\n');
+  }
+  add_missing_file(secret_path, config::format_key_ring(*make_key_ring(generate_system_seed(),
+                                                                       read_key_file(seed_path))));
   return created_paths;
 }
 
@@ -69,6 +80,11 @@ void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring)
     write_file(control_secret_file_name,
                config::format_key(admin::derive_control_secret(ring.get_secret())) + '\n');
   }
+}
+
+std::string issue_fog_token(const std::filesystem::path& directory, std::uint64_t node_id) {
+  return issue_renewable_fog_token(read_key_file(directory / cluster_secret_file_name),
+                                   read_key_file(directory / enrolment_secret_file_name), node_id);
 }
 
 ClusterInfo derive_public_keys(const std::filesystem::path& directory) {

@@ -28,6 +28,8 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
 [[nodiscard]] KeyRing read_key_ring(const std::filesystem::path& directory);
 // Also updates the shared control secret, if the directory has it.
 void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring);
+[[nodiscard]] std::string issue_fog_token(const std::filesystem::path& directory,
+                                          std::uint64_t node_id);
 // Returns a ClusterInfo that has only its public keys.
 [[nodiscard]] ClusterInfo derive_public_keys(const std::filesystem::path& directory);
 [[nodiscard]] tokens::ViewerTokenPolicy read_viewer_token_policy(

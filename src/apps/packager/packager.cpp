@@ -137,8 +137,9 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     sequencer.confirm_controls(control_time_);
     while (const std::optional<SequencedChunk> chunk = release_chunk(now, sequencer)) {
       const ChunkHeader& header = chunk->header;
-      const ContentKey key = config_.keys->derive_content_key(header.track_id, header.key_id);
-      const std::optional<ChunkContent> content = open_chunk(chunk->sealed_chunk, key, buffer_);
+      const ContentKey* key = follower_.get_content_keys().find_key(header.track_id, header.key_id);
+      const std::optional<ChunkContent> content =
+          key != nullptr ? open_chunk(chunk->sealed_chunk, *key, buffer_) : std::nullopt;
       if (!content) {
         spdlog::error("cannot unpack chunk {} of track {}", header.sequence.value,
                       header.track_id.value);

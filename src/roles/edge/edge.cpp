@@ -50,7 +50,9 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         egress_(context_.config.egress_cap, context_.paced_network, context_.server),
         now_(now),
         warm_time_(now + warm_up_duration),
-        sweep_time_(now) {}
+        sweep_time_(now) {
+    context_.content_keys = &follower_.get_content_keys();
+  }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);

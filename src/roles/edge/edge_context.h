@@ -5,6 +5,7 @@
 #include "roles/edge/edge.h"
 #include "roles/edge/egress/egress_queue.h"
 #include "roles/edge/stream/track_set.h"
+#include "transport/content_key_cache.h"
 #include "wire/messages.h"
 
 namespace fogrelay::edge {
@@ -74,6 +75,7 @@ struct EdgeContext {
   TrackSet tracks;
   EgressQueue queue;
   Ledger ledger;
+  const ContentKeyCache* content_keys = nullptr;  // Set before a track has a chunk.
   TimePoint start_time;
   TimePoint origin_answer_time;    // When an origin last confirmed the latest chunks.
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.

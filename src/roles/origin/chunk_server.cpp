@@ -8,6 +8,8 @@ namespace fogrelay::origin {
 namespace {
 
 constexpr Duration subscription_timeout = 3s;
+// A repeated grant replaces a lost one before the key changes, and adds a staged generation.
+constexpr Duration key_grant_interval = 1s;
 
 // The newest ranges acknowledge the live chunks, so every page starts with them.
 std::vector<SequenceRange> list_ranges_for_origin(const SequenceSet& set, SequenceNumber cursor) {
@@ -38,6 +40,15 @@ void ChunkServer::push_chunks(TimePoint now, Audience audience,
     const auto entry = clients_[peer].find(chunks.front()->header.track_id);
     if (entry != clients_[peer].end() && entry->second.is_in_audience(now, audience)) {
       peers.push_back(peer);
+      Subscription& subscription = entry->second;
+      for (const LoggedChunk* chunk : chunks) {
+        const std::uint32_t key_id = chunk->header.key_id;
+        if (std::exchange(subscription.granted_key_id, key_id) != key_id ||
+            now - subscription.grant_time >= key_grant_interval) {
+          subscription.grant_time = now;
+          send_content_keys(peer, chunk->header);
+        }
+      }
     }
   }
   network_.send_in_parallel(peers.size(), [&](std::size_t index, Network& network) {
@@ -85,11 +96,13 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
   const auto decoded = decode_origin_message(message);
   if (!decoded) return;
   if (const auto* poll = std::get_if<OriginPoll>(&*decoded)) {
+    if (poll->kind != OriginClientKind::edge && !channels_.get_peer(peer).is_origin) return;
     Client& client = clients_[peer];
     std::erase_if(client, [&](const auto& entry) {
       return now - entry.second.poll_time > subscription_timeout;
     });
-    client[poll->track_id] = {*poll, now};
+    client[poll->track_id].poll = *poll;
+    client[poll->track_id].poll_time = now;
     if (poll->kind == OriginClientKind::edge) owner_.handle_edge_poll(now, *poll);
     if (poll->committed_rate)
       commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
@@ -108,11 +121,25 @@ void ChunkServer::handle_fetch(TimePoint now, PeerIndex peer, const ChunkFetch& 
       owner_.get_status(now, fetch.track_id).role != OriginRole::recovering;
   const LoggedChunk* chunk = log_.get_track(fetch.track_id).find_chunk(fetch.sequence);
   if (is_served && chunk != nullptr) {
+    send_content_keys(peer, chunk->header);
     send_stripes(network_, peer, *chunk, fetch.mask, true);
   } else {
     channels_.send_message(peer,
                            encode_origin_message(FetchRefusal{fetch.sequence, fetch.track_id}));
   }
+}
+
+void ChunkServer::send_content_keys(PeerIndex peer, const ChunkHeader& header) {
+  if (channels_.get_peer(peer).is_origin) return;
+  const KeyRing& ring = *config_.keys;
+  ContentKeyGrant grant;
+  for (const std::uint32_t key_id : {header.key_id, header.key_id + 1}) {
+    grant.keys.push_back(ring.derive_content_key(header.track_id, key_id));
+    const std::uint32_t staged_id = move_key_id(key_id, ring.get_newest_generation());
+    if (staged_id != key_id)
+      grant.keys.push_back(ring.derive_content_key(header.track_id, staged_id));
+  }
+  channels_.send_message(peer, encode_key_message(grant));
 }
 
 void ChunkServer::send_catalog(PeerIndex peer, const OriginPoll& poll) {

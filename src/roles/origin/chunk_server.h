@@ -39,6 +39,8 @@ class ChunkServer final : private ChannelListener {
   struct Subscription {
     OriginPoll poll;
     TimePoint poll_time = infinite_past;
+    std::uint32_t granted_key_id = 0;  // These two are of the last pushed ContentKeyGrant.
+    TimePoint grant_time = infinite_past;
     [[nodiscard]] bool is_in_audience(TimePoint now, Audience audience) const;
   };
   struct Commitment {
@@ -51,6 +53,7 @@ class ChunkServer final : private ChannelListener {
   void handle_message(TimePoint now, PeerIndex peer, ByteView message) override;
   void handle_close(TimePoint now, PeerIndex peer) override;
   void handle_fetch(TimePoint now, PeerIndex peer, const ChunkFetch& fetch);
+  void send_content_keys(PeerIndex peer, const ChunkHeader& header);
   void send_catalog(PeerIndex peer, const OriginPoll& poll);
   void send_status(TimePoint now, PeerIndex peer, const OriginPoll& poll, bool is_reply);
   void send_stripes(Network& network, PeerIndex peer, const LoggedChunk& chunk, StripeMask mask,

@@ -28,7 +28,7 @@ class LogReader final : public Node, private OriginClientListener {
             TimePoint now)
       : config_{std::move(config)},
         random_{config_.random_seed},
-        identity_{config_.keys, random_},
+        identity_{config_.keys, random_, ServerKind::origin},
         client_{{config_.origin_address}, identity_, network, *this},
         handle_copy_{std::move(handle_copy)},
         start_time_{now},

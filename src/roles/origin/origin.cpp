@@ -42,7 +42,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   OriginNode(OriginConfig config, OriginServices services, TimePoint now)
       : config_{std::move(config)},
         random_{config_.random_seed},
-        identity_{config_.keys, random_},
+        identity_{config_.keys, random_, ServerKind::origin},
         log_{config_, services.storage, now},
         peers_{get_peer_addresses(config_), identity_, services.network, *this},
         server_{config_, services.network, random_, log_, peers_.get_catalog_store(), *this},

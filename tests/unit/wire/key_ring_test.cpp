@@ -26,12 +26,25 @@ TEST_F(KeyRingTest, RetirementEndsTheLeasesOfTheEarlierSecretButKeepsViewerIds) 
   EXPECT_EQ(retired.derive_viewer_id("alice"), initial.derive_viewer_id("alice"));
 }
 
-TEST_F(KeyRingTest, ContentKeysDeriveFromTheSecretThatTheirIdNames) {
+TEST_F(KeyRingTest, ContentKeysNeedTheSigningSeedOfTheirOrALaterGeneration) {
+  const Key256 key = initial.derive_content_key({}, 5).key;
+  EXPECT_NE(key, derive_content_key(initial.get_secret(), {}, 5).key);
+  EXPECT_THROW(std::ignore = retired.remove_signing_seeds().derive_content_key({}, 5),
+               std::logic_error);
+  std::vector generations(retired.get_generations().begin(), retired.get_generations().end());
+  generations[0].signing_seed.reset();
+  EXPECT_EQ(KeyRing{generations}.derive_content_key({}, 5).key, key);
+  generations[0].content_link.reset();  // As in a file of 0.3.0.
+  EXPECT_EQ(KeyRing{generations}.derive_content_key({}, 5).key,
+            derive_content_key(initial.get_secret(), {}, 5).key);
+}
+
+TEST_F(KeyRingTest, ContentKeysDeriveFromTheGenerationThatTheirIdNames) {
   const std::uint32_t moved_id = move_key_id(6'000'000, 1);
   EXPECT_EQ(retired.derive_content_key({}, 6'000'000).key,
-            derive_content_key(initial.get_secret(), {}, 6'000'000).key);
+            initial.derive_content_key({}, 6'000'000).key);
   EXPECT_EQ(staged.derive_content_key({}, moved_id).key,
-            derive_content_key(activated.get_secret(), {}, moved_id).key);
+            make_key_ring({}, expand_test_seed(4))->derive_content_key({}, moved_id).key);
   const std::uint32_t last_id = move_key_id(0, 2) - 2;
   EXPECT_EQ(increment_key_id(last_id - 1), last_id);
   EXPECT_EQ(increment_key_id(last_id), last_id);

@@ -132,6 +132,7 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
+BOOST_DESCRIBE_STRUCT(ContentKeyGrant, (), (keys))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
 BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions, format))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
@@ -141,7 +142,7 @@ BOOST_DESCRIBE_STRUCT(StreamReport, (), (max_stream_count, claims, scheduler_tim
 BOOST_DESCRIBE_STRUCT(KeyCertificate, (), (origin_public_key, server_public_key, signature))
 BOOST_DESCRIBE_STRUCT(KeyUpdate, (),
                       (version, base_generation, base_public_key, certificates, active_generation,
-                       first_accepted_generation, fog_token))
+                       first_accepted_generation, sealed_fog_token))
 BOOST_DESCRIBE_STRUCT(KeyReport, (), (version, origin_public_key))
 
 }  // namespace fogrelay::inline wire

@@ -63,6 +63,9 @@ class OriginFollower final : private OriginClientListener {
   void set_local_overload(const OverloadHistory& history) { local_overload_ = history; }
   [[nodiscard]] OverloadHistory get_cluster_overload() const { return cluster_overload_; }
   // The reference is valid as long as *this.
+  [[nodiscard]] const ContentKeyCache& get_content_keys() const {
+    return client_.get_content_keys();
+  }
   [[nodiscard]] const CatalogStore& get_catalog_store() const {
     return client_.get_catalog_store();
   }

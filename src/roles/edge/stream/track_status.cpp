@@ -37,7 +37,9 @@ void add_keys(const EdgeContext& context, const EdgeTrack& track, const PlayerUp
   const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
   const std::uint32_t current_id = track.store.get_latest_header().key_id;
   const auto add_key = [&](std::uint32_t id) {
-    status.keys.push_back(context.config.keys->derive_content_key(track.id, id));
+    if (const ContentKey* key = context.content_keys->find_key(track.id, id)) {
+      status.keys.push_back(*key);
+    }
   };
   // The ids of a staged generation. They wait for a status without a catalog, which has the room.
   const Generation generation =

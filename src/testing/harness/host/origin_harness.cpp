@@ -156,9 +156,9 @@ std::optional<ByteView> OriginHarness::read_payload(const origin::Origin& origin
   if (!sealed_chunk) return std::nullopt;
   const std::optional<ChunkHeader> header = parse_chunk_header(*sealed_chunk);
   if (!header || header->sequence != sequence) return std::nullopt;
-  const std::optional<ChunkContent> content = open_chunk(
-      *sealed_chunk, derive_content_key(plan_.cluster_secret, header->track_id, header->key_id),
-      buffer_);
+  const std::optional<ChunkContent> content =
+      open_chunk(*sealed_chunk,
+                 plan_.origin_keys->derive_content_key(header->track_id, header->key_id), buffer_);
   return content ? std::optional{content->payload} : std::nullopt;
 }
 

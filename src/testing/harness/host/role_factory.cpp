@@ -43,7 +43,9 @@ Config create_node_config(const RunPlan& plan, Incarnation incarnation) {
 template <typename Config>
 Config create_server_config(const RunPlan& plan, Incarnation incarnation) {
   auto config = create_node_config<Config>(plan, incarnation);
-  config.keys = make_key_ring(plan.cluster_secret, plan.signing_seed);
+  config.keys = std::is_same_v<Config, origin::OriginConfig>
+                    ? plan.origin_keys
+                    : std::make_shared<const KeyRing>(plan.origin_keys->remove_signing_seeds());
   const Duration offset = launch_wall_time - get_clock_origin(plan, incarnation);
   config.get_wall_clock_offset = [offset] { return offset; };
   config.verify_viewer_token = tokens::create_viewer_token_verifier(create_token_policy(plan));

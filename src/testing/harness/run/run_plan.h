@@ -57,6 +57,7 @@ class RunPlan {
   // Test keys: they derive from the scenario's seed.
   const Key256 cluster_secret;
   const Key256 signing_seed;
+  const std::shared_ptr<const KeyRing> origin_keys = make_key_ring(cluster_secret, signing_seed);
   const std::shared_ptr<const ClusterInfo> cluster;
   const std::shared_ptr<const PrefixTable> prefix_table;
   const checker::RunDescription description;

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
+#include "wire/fog_token.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -9,8 +9,9 @@ namespace {
 
 void rotate_keys(SmallCluster& cluster, Duration overlap = 4s) {
   const std::uint64_t seed = 2000 + 2 * cluster.get_keys().get_version();
-  const KeyRing staged =
-      cluster.get_keys().stage_generation(expand_test_seed(seed), expand_test_seed(seed + 1));
+  const KeyRing staged = cluster.get_keys().stage_generation(
+      expand_test_seed(seed), expand_test_seed(seed + 1),
+      derive_enrolment_public_key(cluster.get_enrolment_secret()));
   const KeyRing activated = staged.activate_generation();
   for (const KeyRing& keys : {staged, activated, activated.retire_generations()}) {
     cluster.distribute_keys(keys, overlap / 8);
@@ -62,17 +63,25 @@ TEST(KeyRotationTest, HomesWithTheFirstKeysJoinAfterManyRotationsOverALossyLink)
   EXPECT_FALSE(late_fog.node->is_ready());
 }
 
-// journal/bugs/rotation-keeps-forged-fog-tokens.md. add_fog_node derives the token from the first
-// cluster secret, as any holder of that secret can.
-TEST(KeyRotationTest, OpenBugForgedFogTokenDoesNotOutlastItsGeneration) {
+// The holder of a cluster secret can derive "ID.MAC", and has seen the certificates of real nodes.
+TEST(KeyRotationTest, ForgedFogTokenDoesNotOutlastItsGeneration) {
   SmallCluster cluster{{}, 30, 0};
-  const TestNode& forged_node = cluster.add_fog_node();
+  const Key256 secret = cluster.get_keys().get_secret();
+  const std::string real_token =
+      issue_renewable_fog_token(secret, cluster.get_enrolment_secret(), 13);
+  const std::string own_token = issue_renewable_fog_token(secret, expand_test_seed(7), 12);
+  const TestNode& real_node = cluster.add_fog_node();
+  const std::array forged_nodes{
+      &cluster.add_fog_node(issue_fog_token(secret, 11)), &cluster.add_fog_node(own_token),
+      &cluster.add_fog_node(std::string{get_presented_fog_token(real_token)} +
+                            own_token.substr(own_token.rfind('.')))};
   cluster.run_for(3s);
-  ASSERT_TRUE(forged_node.node->is_ready());
+  for (const TestNode* fog : forged_nodes) ASSERT_TRUE(fog->node->is_ready());
   rotate_keys(cluster);
   cluster.distribute_keys(cluster.get_keys().retire_fog_tokens(), 0s);
   cluster.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(forged_node.node->is_ready()), "is_ready");
+  for (const TestNode* fog : forged_nodes) EXPECT_FALSE(fog->node->is_ready());
+  EXPECT_TRUE(real_node.node->is_ready());
 }
 
 TEST(KeyRotationTest, OriginRestartsFromALogWithSeveralGenerations) {

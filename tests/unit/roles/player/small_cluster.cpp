@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "roles/fog/fog_node.h"
 #include "roles/scheduler/scheduler.h"
+#include "wire/fog_token.h"
 #include "wire/stream_access.h"
 
 namespace fogrelay::player {
@@ -166,11 +167,11 @@ void SmallCluster::set_initial_track(TrackId id) {
   info_->initial_track_id = id;
 }
 
-TestNode& SmallCluster::add_fog_node() {
+TestNode& SmallCluster::add_fog_node(const std::optional<std::string>& token) {
   const auto index = static_cast<std::uint32_t>(fog_nodes_.size());
   TestNode& fog = *fog_nodes_.emplace_back(&add_node());
   auto config = make_config<fog::FogConfig>();
-  config.token = issue_fog_token(secret_, index);
+  config.token = token.value_or(issue_renewable_fog_token(secret_, secret_, index));
   config.location.domain_id = index;
   config.upload_cap = Bitrate::from_mbps(4);
   fog.node = fog::create_fog_node(config, fog, now_);

@@ -134,7 +134,8 @@ class SmallCluster {
   // Gives `keys` to one server after each `interval`. Successive calls use the opposite order.
   void distribute_keys(const KeyRing& keys, Duration interval);
   [[nodiscard]] const KeyRing& get_keys() const { return keys_; }
-  TestNode& add_fog_node();
+  TestNode& add_fog_node(const std::optional<std::string>& token = {});
+  [[nodiscard]] const Key256& get_enrolment_secret() const { return secret_; }
   TestNode& add_player(bool is_edge_only = false, const PlayerHooks& hooks = {});
   // A `token` of the form SUBJECT:STREAM is valid only for that stream.
   TestNode& add_viewer(const std::string& stream_name, const std::string& token = "viewer",
