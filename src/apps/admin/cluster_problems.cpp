@@ -332,6 +332,11 @@ class ProblemFinder {
         problems_.push_back({warning, "stream", fmt::format("Track {} has no input", track.name),
                              "Its stream has stopped, or has not begun."});
       }
+      if (!track.input_error.empty()) {
+        problems_.push_back({warning, "stream",
+                             fmt::format("The source of track {} fails", track.name),
+                             track.input_error});
+      }
       for (const std::string& limit : track.browser_limits) {
         problems_.push_back({warning, "stream",
                              fmt::format("Track {} does not play in every browser", track.name),

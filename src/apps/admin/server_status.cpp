@@ -126,6 +126,7 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
                               {"rendition", track.rendition_name},
                               {"metrics", write_metrics(track.metrics)}});
     if (!track.encoders.empty()) json["tracks"].back()["encoders"] = write_encoders(track.encoders);
+    if (!track.input_error.empty()) json["tracks"].back()["input_error"] = track.input_error;
     if (!track.browser_limits.empty())
       json["tracks"].back()["browser_limits"] = track.browser_limits;
   }
@@ -159,6 +160,7 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
     status.tracks.push_back({track.at("id"), make_printable(track.at("stream").get<std::string>()),
                              make_printable(track.at("rendition").get<std::string>()),
                              read_metrics(track.at("metrics"))});
+    status.tracks.back().input_error = make_printable(track.value("input_error", ""));
     for (const std::string& text : track.value("browser_limits", std::vector<std::string>{})) {
       status.tracks.back().browser_limits.push_back(make_printable(text));
     }

@@ -51,7 +51,8 @@ struct TrackStatus {
   Metrics metrics;
   std::vector<EncoderStatus> encoders;
   std::vector<std::string>
-      browser_limits;  // What browsers cannot play of the input, and the remedy.
+      browser_limits;       // What browsers cannot play of the input, and the remedy.
+  std::string input_error;  // Of a source that the origin pulls.
 };
 [[nodiscard]] nlohmann::json write_encoders(const std::vector<EncoderStatus>& encoders);
 

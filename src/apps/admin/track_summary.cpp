@@ -26,7 +26,8 @@ std::vector<TrackSummary> summarize_tracks(const ServerStatus& origin_status) {
                          .exceeds_contract = get_metric("input_rate_alarm") > 0,
                          .is_stopped = get_metric("rendition_stopped") > 0,
                          .is_misaligned = get_metric("rendition_misaligned") > 0,
-                         .browser_limits = track.browser_limits});
+                         .browser_limits = track.browser_limits,
+                         .input_error = track.input_error});
   }
   return summaries;
 }

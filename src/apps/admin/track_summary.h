@@ -18,6 +18,7 @@ struct TrackSummary {
   bool is_stopped = false;
   bool is_misaligned = false;
   std::vector<std::string> browser_limits;
+  std::string input_error;
   std::optional<double> viewer_count;  // At the edges that answer, if any does.
 };
 

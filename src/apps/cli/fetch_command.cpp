@@ -6,6 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "apps/cli/object_writer.h"
 #include "apps/config/cluster_config.h"
 #include "apps/config/key_ring_file.h"
 #include "apps/config/server_addresses.h"
@@ -121,15 +122,31 @@ int run_fetch(const FetchOptions& options) {
   std::string stream;
   std::string manifest;
   Bytes buffer;
+  std::optional<ObjectWriter> object_writer;
+  std::size_t total_size = 0;
   for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
     const ChunkHeader header = parse_chunk_header(sealed_chunk).value_or(ChunkHeader{});
     const auto payload = origin::open_logged_payload(
         sealed_chunk, config.keys->derive_content_key(header.track_id, header.key_id), buffer);
     if (!payload) throw std::runtime_error{fmt::format("cannot unpack chunk {}", sequence.value)};
-    stream += to_string_view(*payload);
+    total_size += payload->size();
+    if (header.format != TrackFormat::cmaf) {
+      stream += to_string_view(*payload);
+    } else if (options.output_path == "-") {
+      throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
+    } else if (!options.output_path.empty()) {
+      if (!object_writer) object_writer.emplace(options.output_path);
+      object_writer->add_payload(sequence, *payload);
+    }
     manifest += format_manifest_line(header, *payload);
   }
-  write_output(options.output_path, stream);
+  if (object_writer) {
+    fmt::print(stderr, "{}\n", object_writer->write_objects());
+    // The track's input has changed within the log.
+    if (!stream.empty()) write_output(options.output_path / "stream.ts", stream);
+  } else {
+    write_output(options.output_path, stream);
+  }
   write_output(options.manifest_path, manifest);
   if (!copy.warning.empty())
     fmt::print(stderr, "the origin's log is incomplete: {}\n", copy.warning);
@@ -137,7 +154,7 @@ int run_fetch(const FetchOptions& options) {
     fmt::print(stderr, "no origin confirms the publication of the last {} chunks\n",
                copy.unconfirmed_count);
   }
-  fmt::print(stderr, "fetched {} chunks, {} bytes\n", copy.sealed_chunks.size(), stream.size());
+  fmt::print(stderr, "fetched {} chunks, {} bytes\n", copy.sealed_chunks.size(), total_size);
   return 0;
 }
 
@@ -150,7 +167,9 @@ void add_fetch_command(CLI::App& app, int& exit_code) {
   command->add_option("--config", options->config_path, "An origin's configuration file")
       ->required();
   CLI::App* outputs = command->add_option_group("outputs")->require_option(1, 2);
-  outputs->add_option("--output", options->output_path, "File for the stream, or - for stdout");
+  outputs->add_option(
+      "--output", options->output_path,
+      "File for the stream, or - for stdout; a directory for the objects of a CMAF track");
   outputs->add_option("--manifest", options->manifest_path,
                       "File for one JSON line per chunk: sequence, size, sha256 and more");
   command->add_option("--origin-index", options->origin_index,

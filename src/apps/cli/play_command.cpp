@@ -60,7 +60,8 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
   playback::PlayOutputOptions options{.stream_path = arguments.output_path,
                                       .events_path = arguments.events_path,
                                       .is_token_renewable = file.token_file.has_value(),
-                                      .max_rate = file.config.max_rate};
+                                      .max_rate = file.config.max_rate,
+                                      .cdn = {file.cdn_routes, file.cdn_ca_path}};
   for (const Site& site : file.config.cluster->sites) {
     options.edge_names.push_back(site.edge_hosts.empty() ? format_address(site.edge)
                                                          : site.edge_hosts.front());
@@ -75,15 +76,33 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
   return options;
 }
 
+// An HLS or DASH player selects its own rendition, so a higher one would be of no use.
+Bitrate select_max_rate(const Catalog& catalog, const std::vector<TrackId>& requested_ids,
+                        Bitrate configured_rate) {
+  Bitrate rate;
+  for (const TrackId id : requested_ids) {
+    if (const CatalogTrack* track = find_track(catalog, id))
+      rate = std::max(rate, track->mean_rate);
+  }
+  if (rate == Bitrate{}) return configured_rate;
+  return configured_rate == Bitrate{} ? rate : std::min(rate, configured_rate);
+}
+
 void run_play(const PlayArguments& arguments) {
   player_host::PlayerFile file =
       player_host::read_player_config(config_file::ConfigTable::read_file(arguments.config_path));
   if (arguments.stream_name) file.config.stream_name = *arguments.stream_name;
   if (arguments.max_bitrate_kbps) file.config.max_rate = {1000ULL * *arguments.max_bitrate_kbps};
   playback::PlayOutput output(get_output_options(arguments, file));
+  const Bitrate configured_rate = file.config.max_rate;
+  Bitrate max_rate = configured_rate;
   player_host::PlayerSession session(std::move(file), output);
   posix::EventLoop& loop = session.get_loop();
   loop.add_periodic_task(output_poll_interval, [&](TimePoint now) {
+    player::Player& player = session.get_player();
+    const Bitrate rate =
+        select_max_rate(player.get_catalog(), output.list_requested_tracks(), configured_rate);
+    if (std::exchange(max_rate, rate) != rate) player.set_max_rate(rate);
     if (is_stop_signalled) {
       output.request_end(now);
     }
@@ -117,10 +136,12 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
                    "Write MPEG-TS to this file, or with - to standard output")
       ->type_name("FILE");
   command
-      ->add_option("--listen", arguments->listen_address,
-                   fmt::format("Serve a page at /, MPEG-TS at /stream.ts and Low-Latency HLS at "
-                               "/stream.m3u8. Without any output option: {}",
-                               default_listen_address))
+      ->add_option(
+          "--listen", arguments->listen_address,
+          fmt::format(
+              "Serve a page at /, MPEG-TS at /stream.ts and Low-Latency HLS at "
+              "/stream.m3u8, or a CMAF stream at its own paths. Without any output option: {}",
+              default_listen_address))
       ->type_name("HOST:PORT");
   command
       ->add_option("--events", arguments->events_path,

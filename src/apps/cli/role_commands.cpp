@@ -3,6 +3,7 @@
 #include "apps/cli/commands.h"
 #include "apps/config/config_flags.h"
 #include "apps/fog_service/fog_command.h"
+#include "apps/server/mixed_ingest.h"
 #include "apps/server/server_host.h"
 
 namespace fogrelay::cli {
@@ -32,7 +33,7 @@ void add_origin_command(CLI::App& app, int& /*exit_code*/) {
     config_file::ConfigTable table = flags->read_config();
     if (!source->empty()) table.override_string("input", server::make_source_absolute(*source));
     server::OriginFile file = server::read_origin_config(table, flags->get_setting_assignments());
-    if (*check) return ingest::validate_ingest_options(file.inputs);
+    if (*check) return server::validate_inputs(file.inputs);
     server::run_origin(std::move(file));
   });
 }

@@ -21,7 +21,7 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
   command
       ->add_option("--input", options->inputs,
                    "An MPEG-TS file, or udp://, srt:// or rtmp://HOST:PORT to listen on; once, or "
-                   "once for each rendition")
+                   "once for each rendition. Or the HTTP URL of a .m3u8 or .mpd to pull")
       ->type_name("SOURCE")
       ->allow_extra_args(false)
       ->capture_default_str();
@@ -35,6 +35,11 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
                    "present, or 1,2,... for a ladder")
       ->delimiter(',')
       ->check(CLI::Range(1, 65'535));
+  command
+      ->add_option("--input-ca-file", options->input_ca_path,
+                   "Certificate authorities of an HTTPS input; default: the system's")
+      ->check(CLI::ExistingFile)
+      ->type_name("FILE");
   command->add_flag("--loop-input", options->loops_input, "Repeat an input file");
   command->add_flag("--add-aac-audio", options->adds_aac_audio,
                     "Add AAC for browsers to an input that has other audio");
@@ -65,6 +70,7 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
   command->add_flag("--demo", options->is_demo,
                     "A small supply, with viewers and failures that the operations page starts");
   command->callback([options, command] {
+    options->has_explicit_rate = command->count("--mean-rate-kbps") > 0;
     if (options->is_demo) {
       if (command->count("--site-count") == 0) options->site_count = 3;
       if (command->count("--fog-count") == 0) options->fog_count = 0;

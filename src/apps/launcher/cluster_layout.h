@@ -15,6 +15,8 @@ struct LocalClusterOptions {
   std::vector<std::string> inputs{"clock"};  // One, or one for each rendition.
   std::filesystem::path input_passphrase_path;
   std::vector<std::uint16_t> input_program_numbers;  // None, or one for each rendition.
+  std::optional<std::filesystem::path> input_ca_path;
+  bool has_explicit_rate = false;  // Otherwise an HLS or DASH input sets mean_rate_kbps.
   bool loops_input = false;
   bool adds_aac_audio = false;
   bool is_demo = false;  // The operations page runs fog nodes and viewers, and can make them fail.

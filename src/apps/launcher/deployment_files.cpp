@@ -9,6 +9,7 @@
 #include "apps/fleet/enrolment_server.h"
 #include "apps/launcher/etcd_certificates.h"
 #include "apps/launcher/key_directory.h"
+#include "apps/server/mixed_ingest.h"
 #include "apps/server/server_config.h"
 #include "apps/server/track_ids.h"
 #include "drivers/http/embedded_files.h"
@@ -337,7 +338,7 @@ class DeploymentWriter {
     link_key(machine, input_passphrase_file_name);
     if (has_etcd) add_etcd_member(machine);
     const server::OriginFile file = server::read_origin_config(table, {});
-    ingest::validate_ingest_options(file.inputs);
+    server::validate_inputs(file.inputs);
     add_track_ids(file, get_machine_directory(machine) / "origin.toml");
   }
 

@@ -7,7 +7,9 @@
 
 #include "apps/launcher/cluster_files.h"
 #include "apps/launcher/key_directory.h"
+#include "apps/launcher/pulled_input.h"
 #include "apps/launcher/track_options.h"
+#include "apps/server/mixed_ingest.h"
 #include "apps/server/server_config.h"
 #include "base/address_scope.h"
 #include "drivers/posix/service.h"
@@ -29,7 +31,7 @@ void validate_input(const LocalClusterOptions& options) {
     if (options.input_passphrase_path.empty()) break;
     input.srt_passphrase = posix::read_secret_file(options.input_passphrase_path);
   }
-  ingest::validate_ingest_options(inputs);
+  server::validate_inputs(inputs);
 }
 
 std::string format_cluster_json(const ServiceSupervisor& supervisor,
@@ -67,9 +69,14 @@ void print_input_instructions(const LocalClusterOptions& options, const ingest::
 }
 
 void print_summary(const LocalClusterOptions& options, const ClusterLayout& layout) {
-  fmt::print("The cluster is ready. Ctrl-C stops it.\n  Video:        {}\n",
-             get_web_player_url(options, layout));
-  fmt::print("  Native video: {}\n", format_url(layout.player_page_address));
+  fmt::print("The cluster is ready. Ctrl-C stops it.\n");
+  if (const auto url = find_manifest_url(options)) {
+    fmt::print("  Manifest:     http://{}{}\n", format_address(layout.player_page_address),
+               url->get_path());
+  } else {
+    fmt::print("  Video:        {}\n", get_web_player_url(options, layout));
+    fmt::print("  Native video: {}\n", format_url(layout.player_page_address));
+  }
   fmt::print("  Operations:   {}\n", format_url(layout.operations_page_address));
   // In a checkout, the program is not on the PATH.
   fmt::print("  Status:       {} status --config {}\n", program_invocation_name,
@@ -78,6 +85,7 @@ void print_summary(const LocalClusterOptions& options, const ClusterLayout& layo
              (options.state_directory / "player.toml").string());
   fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());
   for (const std::string& input : options.inputs) {
+    if (http_client::has_http_scheme(input)) continue;
     if (const auto url = ingest::parse_source_url(input)) print_input_instructions(options, *url);
   }
   std::fflush(stdout);
@@ -95,6 +103,7 @@ void run_local_cluster(LocalClusterOptions options) {
   for (const std::string& assignment : options.setting_assignments) {
     config_file::apply_setting_assignment(settings, assignment);
   }
+  adopt_source_ladder(options);
   validate_input(options);
 
   const posix::FileDescriptor lock = posix::lock_directory(options.state_directory);

@@ -63,6 +63,11 @@ std::vector<ingest::IngestOptions> list_track_inputs(const LocalClusterOptions& 
 std::string format_tracks(const LocalClusterOptions& options, std::size_t origin_index) {
   const std::vector<ingest::IngestOptions> inputs = list_track_inputs(options);
   std::string text = options.adds_aac_audio ? "add_aac_audio = true\n" : "";
+  if (options.input_ca_path) {
+    text += fmt::format(
+        "input_ca_file = {}\n",
+        config::quote_string(std::filesystem::absolute(*options.input_ca_path).string()));
+  }
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     const double rate_kbps = get_rate_kbps(options, index);
     text += fmt::format(

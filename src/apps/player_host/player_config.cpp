@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "apps/config/cluster_config.h"
+#include "apps/player_host/cdn_config.h"
 #include "base/random.h"
 #include "drivers/posix/address_resolver.h"
 #include "transport/channel.h"
@@ -42,6 +43,8 @@ PlayerFile read_player_config(const config_file::ConfigTable& table) {
                  table.find_integer("max_bitrate_kbps", 0, max_bitrate_limit_kbps).value_or(0))};
   file.bind_address = config::read_home_bind_address(table, *config.cluster);
   config.resolve_address = posix::create_address_resolver(file.bind_address);
+  file.cdn_routes = read_cdn_routes(table);
+  file.cdn_ca_path = table.find_path("cdn_ca_file");
   table.reject_unknown_keys();
   return file;
 }

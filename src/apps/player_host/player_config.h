@@ -2,6 +2,7 @@
 #pragma once
 
 #include "apps/player_host/token_file.h"
+#include "base/stream/cdn_route.h"
 #include "drivers/config_file/config_table.h"
 #include "roles/player/player.h"
 
@@ -16,6 +17,8 @@ struct PlayerFile {
   player::PlayerConfig config;  // Complete, with a fresh random_seed.
   Address bind_address;         // For EventLoopOptions::bind_address, with TcpMode::connect.
   std::optional<TokenFile> token_file;
+  std::vector<CdnRoute> cdn_routes;
+  std::optional<std::filesystem::path> cdn_ca_path;
 };
 
 // Throws ConfigError, also for an unknown key. Pass ConfigTable::read_file(path).

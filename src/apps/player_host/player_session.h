@@ -39,7 +39,7 @@ class PlayerSession {
   }
 
   [[nodiscard]] posix::EventLoop& get_loop() { return loop_; }
-  [[nodiscard]] Node& get_player() { return *player_; }
+  [[nodiscard]] player::Player& get_player() { return *player_; }
   // Returns after EventLoop::request_stop().
   void run_player() { loop_.run_node(*player_); }
 

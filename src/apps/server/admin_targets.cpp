@@ -75,6 +75,7 @@ void add_encoder_controls(admin::AdminTarget& target, const std::unique_ptr<inge
         for (std::size_t index = 0; ingest && index < status.tracks.size(); ++index) {
           status.tracks[index].encoders = ingest->list_encoders(index);
           status.tracks[index].browser_limits = ingest->describe_browser_limits(index);
+          status.tracks[index].input_error = ingest->describe_input_error(index);
         }
       };
 }

@@ -34,6 +34,7 @@ struct OriginFile {
   std::vector<ingest::IngestOptions> inputs;  // In the order of config.tracks.
   std::set<std::size_t> implicit_id_indices;  // Of the tracks without a track_id.
   etcd::EtcdOptions etcd;                     // Without endpoints for a lone origin.
+  std::optional<std::filesystem::path> input_ca_path;
 };
 
 struct EdgeFile {

@@ -12,6 +12,7 @@
 #include "apps/server/codec_header_file.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/match_break_file.h"
+#include "apps/server/mixed_ingest.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
 #include "apps/server/session_service.h"
@@ -162,10 +163,12 @@ void write_origin_log(origin::OriginLogLevel level, std::string_view message) {
 
 std::unique_ptr<ingest::Ingest> start_origin_ingest(const OriginFile& file, posix::EventLoop& loop,
                                                     origin::Origin& origin) {
-  const auto handle_input = [&](std::size_t track_index, const InputData& input) {
+  const auto is_active = std::make_shared<std::atomic<bool>>();
+  const auto handle_input = [&, is_active](std::size_t track_index, const InputData& input) {
     const TrackId track_id = file.config.tracks[track_index].id;
-    loop.post([&origin, track_id, data = OwnedInputData{input}](TimePoint now) {
+    loop.post([&origin, is_active, track_id, data = OwnedInputData{input}](TimePoint now) {
       origin.handle_input(now, track_id, data.get_view());
+      *is_active = origin.is_active();
     });
   };
   // After the end of a file, the origin keeps serving its log. A failed source ends the process,
@@ -173,12 +176,13 @@ std::unique_ptr<ingest::Ingest> start_origin_ingest(const OriginFile& file, posi
   const auto handle_end = [&loop](const std::string& error) {
     if (!error.empty()) loop.post([error](TimePoint) { throw std::runtime_error(error); });
   };
-  std::vector<ingest::IngestOptions> inputs = file.inputs;
-  for (ingest::IngestOptions& input : inputs) {
+  OriginFile limited_file = file;
+  for (ingest::IngestOptions& input : limited_file.inputs) {
     input.preamble_size_limit =
         origin::get_max_unpacked_preamble_size(file.config.cluster->settings);
   }
-  return ingest::start_ingest(inputs, {.handle_input = handle_input, .handle_end = handle_end});
+  return start_mixed_ingest(limited_file, {.handle_input = handle_input, .handle_end = handle_end},
+                            [is_active] { return is_active->load(); });
 }
 
 void log_planning_rates(const origin::OriginConfig& config) {
@@ -242,7 +246,7 @@ void report_browser_limits(const std::vector<origin::TrackConfig>& tracks,
 }  // namespace
 
 void run_origin(OriginFile file) {
-  ingest::validate_ingest_options(file.inputs);
+  validate_inputs(file.inputs);
   ServerHost host{
       file.host, file.keys, {Role::origin, static_cast<std::uint32_t>(file.config.origin_index)}};
   posix::EventLoop& loop = host.get_loop();

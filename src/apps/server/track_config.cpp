@@ -4,6 +4,7 @@
 
 #include "apps/server/track_ids.h"
 #include "base/address_scope.h"
+#include "drivers/http_client/http_url.h"
 #include "media/ingest/source_url.h"
 #include "wire/catalog.h"
 
@@ -46,7 +47,9 @@ ingest::IngestOptions read_input(const ConfigTable& root, const ConfigTable& tra
       options.source = is_file_source(*source) ? table->get_path("input").string() : *source;
   }
   const std::optional<std::string> passphrase = root.find_secret("input_passphrase");
-  if (const auto url = ingest::parse_source_url(options.source);
+  if (const auto url = http_client::has_http_scheme(options.source)
+                           ? std::nullopt
+                           : ingest::parse_source_url(options.source);
       url && url->protocol == ingest::SourceProtocol::srt && !url->is_srt_caller &&
       !is_loopback_address(url->address) && url->srt_passphrase.empty() && !passphrase) {
     root.reject_value(
@@ -113,7 +116,11 @@ void read_tracks(const ConfigTable& table, OriginFile& file) {
     file.inputs.back().match_clock_rate = contract.mean_rate;
     file.inputs.back().stream_name = file.config.tracks.back().stream_name;
     reject_drifting_loop(table, file);
+    if (http_client::has_http_scheme(file.inputs.back().source)) {
+      file.config.cmaf_stream_names.insert(file.inputs.back().stream_name);
+    }
   }
+  file.input_ca_path = table.find_path("input_ca_file");
 }
 
 }  // namespace fogrelay::server

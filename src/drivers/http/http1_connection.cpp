@@ -45,7 +45,7 @@ HttpRequest convert_request(beast_http::request<beast_http::string_body>& messag
   return request;
 }
 
-// Without `content_length`, the body ends when the connection closes.
+// Without `content_length`, the body is chunked, or ends when the connection closes.
 std::string format_head(const HttpResponse& response, std::optional<std::size_t> content_length,
                         bool keep_alive) {
   beast_http::response<beast_http::empty_body> head;
@@ -55,6 +55,8 @@ std::string format_head(const HttpResponse& response, std::optional<std::size_t>
   }
   if (content_length) {
     head.content_length(*content_length);
+  } else if (response.is_chunked) {
+    head.chunked(true);
   }
   head.set(beast_http::field::connection, keep_alive ? "keep-alive" : "close");
   std::ostringstream text;
@@ -101,16 +103,20 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
                 keep_alive_ ? &Connection::read_request : &Connection::shut_down);
   }
 
-  void start_stream(const HttpResponse& head, QueueLimits limits) {
+  void start_stream(HttpResponse head, QueueLimits limits) {
+    is_chunked_ = head.is_chunked &= accepts_chunks_;
+    // The response to HEAD ends at once, while the handler still uses the stream.
+    keep_alive_ &= is_chunked_ && !is_head_request_;
+    if (!keep_alive_) discard_input();
     queue_ = OutputQueue(limits);
     is_finishing_ = is_head_request_;
     is_sending_ = true;
-    send_blocks({copy_to_shared_bytes(to_byte_view(format_head(head, std::nullopt, false)))},
+    send_blocks({copy_to_shared_bytes(to_byte_view(format_head(head, std::nullopt, keep_alive_)))},
                 &Connection::send_queued_block);
   }
 
   bool write(SharedBytes block) override {
-    if (!is_open()) {
+    if (!is_open() || block->empty()) {
       return true;
     }
     const bool is_queued = queue_.push(OutputQueue::Clock::now(), std::move(block));
@@ -125,6 +131,8 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
       send_queued_block();
     }
   }
+
+  void abort_response() override { socket_->close(); }
 
   [[nodiscard]] bool is_open() const override { return socket_->is_open() && !is_finishing_; }
   [[nodiscard]] asio::any_io_executor get_executor() { return socket_->get_executor(); }
@@ -148,8 +156,17 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   void send_queued_block() {
     SharedBytes block = queue_.pop();
     is_sending_ = block != nullptr;
-    if (block) {
+    const auto share_text = [](std::string_view text) {
+      return copy_to_shared_bytes(to_byte_view(text));
+    };
+    if (block && is_chunked_) {
+      send_blocks({share_text(fmt::format("{:x}\r\n", block->size())), block, share_text("\r\n")},
+                  &Connection::send_queued_block);
+    } else if (block) {
       send_blocks({std::move(block)}, &Connection::send_queued_block);
+    } else if (is_finishing_ && is_chunked_ && !is_head_request_) {
+      send_blocks({share_text("0\r\n\r\n")},
+                  keep_alive_ ? &Connection::read_request : &Connection::shut_down);
     } else if (is_finishing_) {
       shut_down();
     } else {
@@ -189,6 +206,8 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   OutputQueue queue_{QueueLimits{}};
   bool is_head_request_ = false;
   bool keep_alive_ = false;
+  bool accepts_chunks_ = false;
+  bool is_chunked_ = false;
   bool is_sending_ = false;
   bool is_finishing_ = false;
   bool is_discarding_input_ = false;
@@ -211,8 +230,7 @@ class Responder final : public HttpResponder {
     if (is_answered_.exchange(true)) {
       throw std::logic_error("start_stream: the request is already answered");
     }
-    connection_->start_stream(head, limits);
-    connection_->discard_input();
+    connection_->start_stream(std::move(head), limits);
     return connection_;
   }
 
@@ -261,6 +279,7 @@ void Connection::handle_request(ErrorCode error) {
     send_response({.status = 400, .body = fmt::format("invalid request: {}\n", error.message())});
   } else {
     keep_alive_ = parser_->keep_alive();
+    accepts_chunks_ = message.version() >= 11;
     socket_->close_after(config.request_timeout, /*awaits_client=*/false);
     is_head_request_ = message.method() == beast_http::verb::head;
     context_.dispatch_request(convert_request(message), message.target(),

@@ -145,6 +145,10 @@ void HttpServer::add_async_route(std::string method, std::string path, AsyncHand
   state_->context.routes.push_back({std::move(method), std::move(path), std::move(handler)});
 }
 
+void HttpServer::set_interceptor(Interceptor interceptor) {
+  state_->context.interceptor = std::move(interceptor);
+}
+
 void HttpServer::start() {
   state_->accept_connection();
   state_->thread = std::thread([this] { state_->io_context.run(); });

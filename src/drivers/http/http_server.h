@@ -22,6 +22,7 @@ struct HttpRequest {
   std::map<std::string, std::string> query;    // Percent-decoded.
   std::map<std::string, std::string> headers;  // Names are in lower case.
   std::string body;
+  std::string target;  // The path and the query, as the client has encoded them.
 
   [[nodiscard]] std::optional<std::string> get_header(const std::string& lower_case_name) const;
   [[nodiscard]] std::optional<std::string> get_query_parameter(const std::string& name) const;
@@ -35,6 +36,8 @@ struct HttpResponse {
   std::string body;
   std::vector<SharedBytes> body_blocks;  // They follow `body`, and are not copied.
   std::vector<std::pair<std::string, std::string>> headers;  // Cache-Control defaults to no-store.
+  // For a stream that ends: its client can tell finish() from a failure, and reuse the connection.
+  bool is_chunked = false;
 };
 
 // The body of a streaming response. Use it only on the server thread (see HttpServer::post).
@@ -44,7 +47,9 @@ class HttpStream {
   // Never blocks. Returns false if the reader is too slow for the queue limits: `block` and all
   // queued blocks were then discarded, and the stream stays open. No block is sent in part.
   virtual bool write(SharedBytes block) = 0;
-  virtual void finish() = 0;  // Ends the response after the queued blocks.
+  // Ends the response after the queued blocks. Do not use a chunked stream afterwards.
+  virtual void finish() = 0;
+  virtual void abort_response() { finish(); }  // The client of a chunked stream sees an error.
   [[nodiscard]] virtual bool is_open() const = 0;
 };
 
@@ -79,6 +84,8 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
   using AsyncHandler = std::function<void(const HttpRequest&, std::shared_ptr<HttpResponder>)>;
+  using Interceptor =
+      std::function<bool(const HttpRequest&, const std::shared_ptr<HttpResponder>&)>;
 
   // Binds the address, or throws std::runtime_error with the address and the cause.
   explicit HttpServer(const HttpServerConfig& config);
@@ -89,6 +96,8 @@ class HttpServer {
   // Add all routes before start(). The first matching route answers.
   void add_route(std::string method, std::string path, Handler handler);
   void add_async_route(std::string method, std::string path, AsyncHandler handler);
+  // `interceptor` precedes all routes, and returns true if it answers the request.
+  void set_interceptor(Interceptor interceptor);
   void start();
   void stop();  // Joins the server thread. No handler or task runs afterwards.
 

@@ -25,6 +25,8 @@ void ServerContext::dispatch_request(HttpRequest request, std::string_view targe
   for (const auto& parameter : url->params()) {
     request.query.emplace(parameter.key, parameter.value);
   }
+  request.target = target;
+  if (interceptor && interceptor(request, responder)) return;
   std::vector<std::string_view> allowed_methods;
   for (const Route& route : routes) {
     if (!matches_path(route.path, request.path)) {

@@ -24,6 +24,7 @@ struct ServerContext {
   HttpServerConfig config;
   std::vector<Route> routes;
   std::size_t reserved_body_size = 0;
+  HttpServer::Interceptor interceptor;
 };
 
 // The headers of `response` with the defaults, except Content-Length.

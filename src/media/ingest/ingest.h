@@ -70,6 +70,10 @@ class Ingest {
   [[nodiscard]] virtual std::vector<EncoderStatus> list_encoders(std::size_t track_index) const = 0;
   [[nodiscard]] virtual std::vector<std::string> describe_browser_limits(
       std::size_t track_index) const = 0;
+  // Why a source that the origin pulls delivers nothing, or an empty text.
+  [[nodiscard]] virtual std::string describe_input_error(std::size_t /*track_index*/) const {
+    return "";
+  }
 };
 
 // Throws std::runtime_error, naming the source and the cause, if the options are invalid or the

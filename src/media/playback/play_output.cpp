@@ -27,7 +27,7 @@ PlayOutput::PlayOutput(const PlayOutputOptions& options)
       messages_(options.edge_names) {
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
-    server_.emplace(*options.listen_address, options.max_rate);
+    server_.emplace(*options.listen_address, options.max_rate, options.cdn);
     spdlog::info("watch at http://{0}/ or open http://{0}/stream.ts or http://{0}/stream.m3u8",
                  format_address(server_->get_address()));
   }
@@ -44,8 +44,10 @@ void PlayOutput::play_chunk(const PlayedChunk& chunk) {
     return;
   }
   messages_.handle_chunk(posix::get_monotonic_time(), chunk);
-  splicer_.add_chunk(chunk);
+  is_cmaf_ = chunk.format == TrackFormat::cmaf;
+  if (!is_cmaf_) splicer_.add_chunk(chunk);
   if (server_) {
+    if (is_cmaf_) server_->play_cmaf_chunk(chunk);
     server_->count_chunk(chunk);
   }
   write_event(fmt::format(R"({{"event": "play", {}, "size": {}, "delay_ms": {:.1f}, )"
@@ -72,6 +74,7 @@ void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(posix::get_monotonic_time(), notice, detail);
   if (notice == PlayerNotice::gap && !has_ended_) {
     splicer_.handle_gap();
+    if (server_) server_->report_gap();
     write_event(fmt::format(R"({{"event": "gap", {}}})",
                             format_sequence_fields({std::stoull(std::string(detail))})));
   } else if (notice == PlayerNotice::ended && !has_ended_) {
@@ -104,6 +107,9 @@ bool PlayOutput::poll_outputs(TimePoint now) {
   if (server_) {
     server_->set_messages(now, messages_);
     server_->expire_requests();
+  }
+  if (is_cmaf_ && stream_writer_) {
+    throw std::runtime_error("--output writes MPEG-TS, but this is a CMAF stream; use --listen");
   }
   if (exits_on_denial_ && messages_.is_access_denied(now)) {
     throw std::runtime_error(messages_.get_interruption());

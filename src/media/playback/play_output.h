@@ -20,6 +20,7 @@ struct PlayOutputOptions {
   std::vector<std::string> edge_names;  // For the message that no edge answers.
   bool is_token_renewable = false;      // The player rereads a token file.
   Bitrate max_rate;                     // The page applies it to the overflow.
+  cmaf_gateway::CdnOptions cdn;
 };
 
 // No method blocks, except finish_output().
@@ -40,6 +41,10 @@ class PlayOutput final : public PlayerOutput {
   [[nodiscard]] bool poll_outputs(TimePoint now);
   // Writes all queued data. Throws if an output has failed.
   void finish_output();
+  // The renditions of a CMAF stream that the HTTP clients have selected.
+  [[nodiscard]] std::vector<TrackId> list_requested_tracks() const {
+    return server_ ? server_->list_requested_tracks() : std::vector<TrackId>{};
+  }
 
  private:
   void output_chunk(const PlayedChunk& chunk);
@@ -56,6 +61,7 @@ class PlayOutput final : public PlayerOutput {
   containers::WholeFrameCursor cursor_;
   std::optional<TimePoint> end_deadline_;
   bool has_ended_ = false;
+  bool is_cmaf_ = false;
   bool exits_on_denial_;
   ViewerMessages messages_;
 };

@@ -1,5 +1,7 @@
 #include "media/playback/playback_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cstring>
 #include <nlohmann/json.hpp>
 
@@ -8,8 +10,13 @@
 
 namespace fogrelay::playback {
 
-PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate)
-    : server_({.address = address}), status_{.max_rate = max_rate} {
+PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
+                               const cmaf_gateway::CdnOptions& cdn)
+    : server_({.address = address}),
+      status_{.max_rate = max_rate},
+      gateway_{server_, cdn, posix::get_monotonic_time()},
+      is_gateway_active_{!cdn.routes.empty()} {
+  server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_request, this));
   frame_source_.add_sink(page_service_);
   http::add_asset_routes(server_, "player/index.html");
   server_.add_route("GET", "/status.json", [this](const auto&) { return get_status_response(); });
@@ -37,6 +44,21 @@ void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
   last_played_sequence_ = chunk.sequence;
 }
 
+void PlaybackServer::play_cmaf_chunk(const PlayedChunk& chunk) {
+  server_.post([this, owned_chunk = std::make_shared<const OwnedChunk>(chunk, false)] {
+    is_gateway_active_ = true;
+    const std::string previous_path = gateway_.get_manifest_path();
+    gateway_.add_chunk(posix::get_monotonic_time(), owned_chunk->get_view());
+    if (gateway_.get_manifest_path() == previous_path) return;
+    spdlog::info("this is a CMAF stream: open http://{}{} in an HLS or DASH player",
+                 format_address(get_address()), gateway_.get_manifest_path());
+  });
+}
+
+void PlaybackServer::report_gap() {
+  server_.post([this] { gateway_.handle_gap(); });
+}
+
 void PlaybackServer::count_chunk(const PlayedChunk& chunk) {
   server_.post(
       [this, fog_bytes = chunk.fog_bytes, edge_bytes = chunk.edge_bytes, delay = chunk.delay] {
@@ -51,6 +73,7 @@ void PlaybackServer::report_skip(SequenceNumber sequence) {
   // A chunk of an ended epoch can be reported after later chunks have played.
   follows_skip_ = follows_skip_ || sequence > last_played_sequence_;
   server_.post([this] { ++status_.skipped_count; });
+  report_gap();
 }
 
 void PlaybackServer::end_match() {
@@ -72,13 +95,31 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
 
 void PlaybackServer::expire_requests() {
   server_.post([this] {
+    gateway_.handle_timeout(posix::get_monotonic_time());
     broadcaster_.handle_timeout(posix::get_monotonic_time());
     frame_source_.handle_timeout(posix::get_monotonic_time());
     hls_service_.answer_blocked_requests(posix::get_monotonic_time());
   });
 }
 
+// The source's paths may equal those of the other routes.
+bool PlaybackServer::intercept_request(const http::HttpRequest& request,
+                                       const std::shared_ptr<http::HttpResponder>& responder) {
+  if (!is_gateway_active_ || request.path == "/status.json") return false;
+  if (request.target == "/" && request.method == "GET") {
+    const std::string& path = gateway_.get_manifest_path();
+    responder->send(
+        {.body = path.empty()
+                     ? status_.message + '\n'
+                     : fmt::format("Open {} on this host in an HLS or DASH player.\n", path)});
+  } else {
+    gateway_.handle_request(posix::get_monotonic_time(), request, responder);
+  }
+  return true;
+}
+
 void PlaybackServer::add_chunk(const std::shared_ptr<const OwnedChunk>& chunk) {
+  is_gateway_active_ = false;
   broadcaster_.add_chunk(posix::get_monotonic_time(), chunk);
   frame_source_.add_chunk(posix::get_monotonic_time(), posix::get_wall_time(), *chunk);
   hls_service_.answer_blocked_requests(posix::get_monotonic_time());
@@ -92,6 +133,13 @@ http::HttpResponse PlaybackServer::get_status_response() const {
       {"delay_ms", status_.delay / 1ms},      {"interruption", status_.interruption},
       {"overflow_url", status_.overflow_url}, {"time_ms", posix::get_wall_time() / 1ms}};
   document["max_bitrate_kbps"] = status_.max_rate.bits_per_second / 1000;
+  if (is_gateway_active_) {
+    const cmaf_gateway::GatewayCounters& counters = gateway_.get_counters();
+    document["gateway"] = {{"manifest_path", gateway_.get_manifest_path()},
+                           {"served_count", counters.served_count},
+                           {"forwarded_count", counters.forwarded_count},
+                           {"aborted_count", counters.aborted_count}};
+  }
   document.update(page_service_.describe_media());
   return {.content_type = "application/json", .body = document.dump()};
 }

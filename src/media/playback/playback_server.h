@@ -1,7 +1,9 @@
-// The HTTP output of a player: MPEG-TS, Low-Latency HLS, a status document and a page.
+// The HTTP output of a player: MPEG-TS, Low-Latency HLS, a status document and a page. For a CMAF
+// stream, it is the gateway and the status document.
 #pragma once
 
 #include "drivers/http/http_server.h"
+#include "media/cmaf_gateway/gateway.h"
 #include "media/playback/hls/hls_service.h"
 #include "media/playback/page/page_service.h"
 #include "media/playback/ts_broadcaster.h"
@@ -13,17 +15,23 @@ namespace fogrelay::playback {
 class PlaybackServer {
  public:
   // Throws std::runtime_error if `address` cannot be bound.
-  PlaybackServer(const Address& address, Bitrate max_rate);
+  PlaybackServer(const Address& address, Bitrate max_rate,
+                 const cmaf_gateway::CdnOptions& cdn = {});
   ~PlaybackServer() { server_.stop(); }
 
   void play_chunk(const PlayedChunk& chunk);   // From a RenditionSplicer.
   void count_chunk(const PlayedChunk& chunk);  // From the player.
+  void play_cmaf_chunk(const PlayedChunk& chunk);
+  void report_gap();
   void report_skip(SequenceNumber sequence);
   void end_match();
   void set_messages(TimePoint now, const ViewerMessages& messages);
   // Call it several times a second, so that blocked HLS requests time out.
   void expire_requests();
   [[nodiscard]] Address get_address() const { return server_.get_address(); }
+  [[nodiscard]] std::vector<TrackId> list_requested_tracks() const {
+    return gateway_.list_requested_tracks();
+  }
 
  private:
   struct Status {
@@ -38,6 +46,8 @@ class PlaybackServer {
     Duration delay{};
   };
 
+  [[nodiscard]] bool intercept_request(const http::HttpRequest& request,
+                                       const std::shared_ptr<http::HttpResponder>& responder);
   void add_chunk(const std::shared_ptr<const OwnedChunk>& chunk);
   [[nodiscard]] http::HttpResponse get_status_response() const;
 
@@ -50,6 +60,8 @@ class PlaybackServer {
   HlsService hls_service_{frame_source_};
   PageService page_service_{server_};
   Status status_;
+  cmaf_gateway::Gateway gateway_;
+  bool is_gateway_active_;  // Before the first chunk, if a CDN is configured.
 };
 
 }  // namespace fogrelay::playback

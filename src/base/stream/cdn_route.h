@@ -1,0 +1,13 @@
+// Where a client requests what fogrelay does not carry.
+#pragma once
+
+#include <string>
+
+namespace fogrelay::inline base {
+
+struct CdnRoute {
+  std::string path_prefix;  // The longest one that matches a request applies.
+  std::string origin;       // "SCHEME://HOST[:PORT]"
+};
+
+}  // namespace fogrelay::inline base

@@ -1,0 +1,1 @@
+add_fogrelay_library(http_client fogrelay_posix curl)

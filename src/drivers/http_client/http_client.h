@@ -1,0 +1,67 @@
+// Concurrent HTTP and HTTPS requests whose responses are delivered as they arrive, with libcurl.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace fogrelay::http_client {
+
+using Headers = std::map<std::string, std::string>;  // Names are in lower case.
+using RequestId = std::uint64_t;
+
+struct Request {
+  std::string url;
+  std::string method = "GET";
+  Headers headers;
+  std::string body;
+  Duration idle_timeout = 10s;  // For the connection, the response's head and each further byte.
+  // Optional. Returning false ends the request without an error.
+  std::function<bool(unsigned status, const Headers& headers)> handle_head;
+  std::function<bool(ByteView bytes)> handle_body;
+  // Called once, unless the request is cancelled. `error` is empty on success. Only this handler
+  // may call the Requester.
+  std::function<void(const std::string& error)> handle_end;
+};
+
+// No handler runs during these calls. Redirects are not followed.
+class Requester {
+ public:
+  virtual ~Requester() = default;
+  virtual RequestId start_request(Request request) = 0;
+  virtual void cancel_request(RequestId id) = 0;  // No effect if it has ended.
+};
+
+// Use it on one thread, on which the handlers run too.
+class HttpClient final : public Requester {
+ public:
+  // `ca_path` replaces the system's certificate authorities.
+  explicit HttpClient(std::optional<std::filesystem::path> ca_path);
+  ~HttpClient() override;
+  HttpClient(const HttpClient&) = delete;
+  HttpClient& operator=(const HttpClient&) = delete;
+
+  RequestId start_request(Request request) override;
+  void cancel_request(RequestId id) override;
+  // Waits for at most `timeout`, until process_events has work or interrupt_wait is called.
+  void wait_for_events(Duration timeout);
+  void process_events();
+  void interrupt_wait();  // Thread-safe.
+
+ private:
+  struct Transfer;
+  void end_request(RequestId id, const std::string& error);
+
+  std::optional<std::filesystem::path> ca_path_;
+  void* multi_handle_;
+  std::map<RequestId, std::unique_ptr<Transfer>> transfers_;
+  RequestId last_id_ = 0;
+};
+
+}  // namespace fogrelay::http_client

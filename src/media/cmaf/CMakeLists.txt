@@ -1,0 +1,1 @@
+add_fogrelay_library(cmaf fogrelay_wire)

@@ -1,0 +1,117 @@
+// Rebuilds the HTTP objects of a CMAF stream from a player's chunks. It does no I/O and throws
+// nothing, so that every kind of client can use it.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "base/stream/player_output.h"
+#include "media/cmaf/document.h"
+#include "media/cmaf/source_description.h"
+#include "wire/coding/object_record.h"
+
+namespace fogrelay::cmaf {
+
+enum class ReadStatus : std::uint8_t {
+  available,
+  pending,  // The track is expected to bring the byte.
+  end,      // The object ends before the byte.
+  missing,  // Only the CDN has the byte.
+};
+
+struct ReadResult {
+  ReadStatus status = ReadStatus::missing;
+  ByteView bytes;  // Not empty if available. Valid until the store changes.
+};
+
+// A media segment or a part.
+class StoredObject {
+ public:
+  // Returns some of the bytes from `offset` on.
+  [[nodiscard]] ReadResult read_bytes(std::uint64_t offset) const;
+  // The offset of the first stored byte at or after `offset`, which must not be available.
+  [[nodiscard]] std::optional<std::uint64_t> find_next_offset(std::uint64_t offset) const;
+  [[nodiscard]] std::optional<std::uint64_t> get_size() const { return size_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }  // Empty until announced.
+
+ private:
+  friend class ObjectStore;
+  struct Block {
+    std::shared_ptr<const Bytes> storage;  // A segment shares it with its parts.
+    ByteView bytes;
+  };
+  [[nodiscard]] Block find_block(std::uint64_t offset) const;  // From `offset` on, or empty.
+
+  std::string name_;
+  std::map<std::uint64_t, Block> blocks_;  // By offset.
+  std::uint64_t end_offset_ = 0;           // The track has passed the bytes before it.
+  std::optional<std::uint64_t> size_;
+  bool is_expected_ = true;
+  bool is_shared_ = false;
+  TimePoint update_time_;
+};
+
+struct StoredDocument : Document {
+  bool is_current = true;  // False if the store may have missed a later version.
+  bool is_shared = false;
+  TimePoint update_time;
+};
+
+struct StoreLimits {
+  Duration retention = 30s;
+  std::size_t max_size = std::size_t{128} << 20;  // Of the media bytes.
+};
+
+// `now` must not decrease.
+class ObjectStore {
+ public:
+  // After this time without a chunk, no byte is pending and no document is current.
+  static constexpr Duration silence_timeout = 3s;
+
+  explicit ObjectStore(StoreLimits limits = {}) : limits_{limits} {}
+
+  // Returns false if the payload is malformed. Its remainder then counts as a gap.
+  bool add_chunk(TimePoint now, const PlayedChunk& chunk);
+  // Call it for a skip, and for the notices `gap` and `ended`.
+  void handle_gap();
+  void handle_timeout(TimePoint now);  // Call it several times a second.
+
+  // These return nullptr for an unknown name. A result is valid until the store changes.
+  [[nodiscard]] const StoredObject* find_object(std::string_view name) const;
+  [[nodiscard]] const StoredDocument* find_document(std::string_view name) const;
+  [[nodiscard]] const SourceDescription& get_source() const { return source_; }  // Empty at first.
+  [[nodiscard]] const std::map<ObjectId, StoredObject>& get_objects() const { return objects_; }
+  [[nodiscard]] const std::map<ObjectId, StoredDocument>& get_documents() const {
+    return documents_;
+  }
+
+ private:
+  struct BlockEntry {
+    TimePoint arrival_time;
+    ObjectId object_id;
+    std::uint64_t offset;
+    std::size_t size;
+  };
+
+  [[nodiscard]] bool add_record(TimePoint now, const ObjectRecord& record);
+  StoredObject& open_object(TimePoint now, const ObjectRecord& record);
+  void add_data(TimePoint now, const ObjectRecord& record);
+  void add_copy(TimePoint now, const ObjectRecord& record, const CopySource& source);
+  void add_block(TimePoint now, ObjectId id, std::uint64_t offset, StoredObject::Block block);
+  [[nodiscard]] bool add_document_part(TimePoint now, const ObjectRecord& record);
+  void leave_rendition();
+  void evict_blocks(TimePoint now);
+
+  StoreLimits limits_;
+  std::map<ObjectId, StoredObject> objects_;
+  std::map<ObjectId, StoredDocument> documents_;
+  SourceDescription source_;
+  std::deque<BlockEntry> block_queue_;  // Oldest first.
+  std::size_t stored_size_ = 0;
+  Bytes partial_document_;  // The records of one document are consecutive.
+  TrackId track_id_;
+  TimePoint chunk_time_ = infinite_past;
+};
+
+}  // namespace fogrelay::cmaf

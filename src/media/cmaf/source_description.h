@@ -1,0 +1,34 @@
+// What a viewer needs to know of a track's source, without parsing its manifests.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace fogrelay::cmaf {
+
+// The name of the document. No URL has it.
+inline constexpr std::string_view source_description_name = "#source";
+
+struct RenditionPattern {
+  TrackId track_id;
+  // The name of the video's media playlist, or that of its segments with '*' for each number.
+  std::string pattern;
+};
+
+struct SourceDescription {
+  std::string manifest_path;
+  // "SCHEME://AUTHORITY" of the source, if its manifests name media by absolute URLs.
+  std::string absolute_url_prefix;
+  std::vector<RenditionPattern> renditions;
+
+  // The track whose video the object is.
+  [[nodiscard]] std::optional<TrackId> find_track(std::string_view object_name) const;
+};
+
+[[nodiscard]] std::string encode_source_description(const SourceDescription& description);
+[[nodiscard]] std::optional<SourceDescription> parse_source_description(std::string_view content);
+
+}  // namespace fogrelay::cmaf

@@ -1,0 +1,1 @@
+add_fogrelay_library(cmaf_gateway fogrelay_cmaf fogrelay_http fogrelay_http_client spdlog::spdlog)

@@ -1,0 +1,151 @@
+#include "media/cmaf_gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "media/cmaf_gateway/cors.h"
+
+namespace fogrelay::cmaf_gateway {
+namespace {
+
+constexpr Duration response_timeout = 25s;  // Below HttpServerConfig::request_timeout.
+constexpr Duration join_timeout = 3s;       // The first requests wait this long for the stream.
+// A client that reads several renditions in turn must not cause a switch with each request.
+constexpr Duration track_request_window = 3s;
+
+}  // namespace
+
+void Gateway::handle_request(TimePoint now, const http::HttpRequest& request,
+                             std::shared_ptr<http::HttpResponder> responder) {
+  if (request.method == "OPTIONS") return responder->send(create_preflight_response(request));
+  if (request.method != "GET" && request.method != "HEAD" && request.method != "POST") {
+    return responder->send(add_cors_headers({.status = 405,
+                                             .body = "method not allowed\n",
+                                             .headers = {{"Allow", "GET, HEAD, POST, OPTIONS"}}}));
+  }
+  OpenRequest open{request, parse_object_request(request), std::move(responder),
+                   now + response_timeout};
+  if (request.method == "POST") return forward_request(open);
+  record_requested_track(now, open.request);
+  if (!advance_request(now, open)) requests_.push_back(std::move(open));
+}
+
+void Gateway::add_chunk(TimePoint now, const PlayedChunk& chunk) {
+  if (!store_.add_chunk(now, chunk))
+    spdlog::warn("chunk {} has a malformed record", chunk.sequence.value);
+  advance_requests(now);
+}
+
+void Gateway::handle_timeout(TimePoint now) {
+  store_.handle_timeout(now);
+  advance_requests(now);
+}
+
+std::vector<TrackId> Gateway::list_requested_tracks() const {
+  const std::scoped_lock lock{track_mutex_};
+  std::vector<TrackId> track_ids;
+  for (const auto& [track_id, time] : track_request_times_) track_ids.push_back(track_id);
+  return track_ids;
+}
+
+void Gateway::advance_requests(TimePoint now) {
+  requests_.remove_if(std::bind_front(&Gateway::advance_request, this, now));
+}
+
+bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
+  const ResponseState state = answer_from_store(open);
+  if (state == ResponseState::complete) {
+    ++counters_.served_count;
+    return true;
+  }
+  if (state == ResponseState::waiting
+          ? now < open.deadline
+          : get_manifest_path().empty() && now - start_time_ < join_timeout)
+    return false;
+  // The player repeats an aborted request, which is then forwarded.
+  if (open.response.abort_response()) {
+    ++counters_.aborted_count;
+  } else {
+    forward_request(open);
+  }
+  return true;
+}
+
+ResponseState Gateway::answer_from_store(OpenRequest& open) {
+  const ObjectRequest& request = open.request;
+  // A query may personalise a manifest, but on a segment it is only a token for the CDN.
+  for (const std::string& name :
+       {request.name, request.is_manifest() ? request.name : request.path}) {
+    if (const cmaf::StoredDocument* document = store_.find_document(name))
+      return send_document(open, *document);
+    if (const auto [first, last] = request.range.value_or(RequestedRange{}); first && last) {
+      const cmaf::StoredDocument* document =
+          store_.find_document(cmaf::format_range_name(name, *first, *last));
+      if (document != nullptr && document->is_current) {
+        http::HttpResponse response = create_range_head(request, *first, *last + 1, std::nullopt);
+        response.body = document->content;
+        open.responder->send(std::move(response));
+        return ResponseState::complete;
+      }
+    }
+    if (const cmaf::StoredObject* object = store_.find_object(name))
+      return open.response.send_bytes(request, *object, *open.responder);
+  }
+  return ResponseState::missing;
+}
+
+ResponseState Gateway::send_document(const OpenRequest& open,
+                                     const cmaf::StoredDocument& document) const {
+  const ObjectRequest& request = open.request;
+  if (!document.is_current) return ResponseState::missing;
+  if (request.media_sequence &&
+      !document.version.contains_part(*request.media_sequence, request.part_index)) {
+    // The source refuses a request that is this far ahead, unless the store is behind.
+    constexpr std::uint64_t max_lead = 2;
+    return *request.media_sequence > document.version.sequence + max_lead ? ResponseState::missing
+                                                                          : ResponseState::waiting;
+  }
+  std::string content = document.content;
+  if (const auto rewrite = find_rewrite(open))
+    boost::replace_all(content, rewrite->old_prefix, rewrite->new_prefix);
+  open.responder->send(create_content_response(request, std::move(content)));
+  return ResponseState::complete;
+}
+
+void Gateway::forward_request(const OpenRequest& open) {
+  if (proxy_.forward_request(open.http_request, open.responder, find_rewrite(open))) {
+    ++counters_.forwarded_count;
+  } else {
+    open.responder->send(
+        add_cors_headers({.status = 404,
+                          .body = "the player has not received this object, and neither cdn_url "
+                                  "nor [[cdn_routes]] covers its path\n"}));
+  }
+}
+
+// With absolute URLs in a manifest, the player would bypass the gateway.
+std::optional<UrlRewrite> Gateway::find_rewrite(const OpenRequest& open) const {
+  const std::string& prefix = store_.get_source().absolute_url_prefix;
+  const std::string host = open.http_request.get_header("host").value_or("");
+  const auto is_host_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 ||
+           std::string_view{".-:[]"}.find(static_cast<char>(character)) != std::string_view::npos;
+  };
+  if (prefix.empty() || !open.request.is_manifest() || host.empty() ||
+      !std::ranges::all_of(host, is_host_character))
+    return std::nullopt;
+  return UrlRewrite{prefix + '/', fmt::format("http://{}/", host)};
+}
+
+void Gateway::record_requested_track(TimePoint now, const ObjectRequest& request) {
+  std::optional<TrackId> track_id = store_.get_source().find_track(request.name);
+  if (!track_id) track_id = store_.get_source().find_track(request.path);
+  if (!track_id) return;
+  const std::scoped_lock lock{track_mutex_};
+  track_request_times_[*track_id] = now;
+  std::erase_if(track_request_times_,
+                [&](const auto& entry) { return now - entry.second > track_request_window; });
+}
+
+}  // namespace fogrelay::cmaf_gateway

@@ -1,0 +1,64 @@
+// Serves a CMAF stream under the source's own paths: from the player's chunks if they have the
+// object, and otherwise from the CDN.
+#pragma once
+
+#include <list>
+
+#include "media/cmaf_gateway/cdn_proxy.h"
+#include "media/cmaf_gateway/object_response.h"
+
+namespace fogrelay::cmaf_gateway {
+
+struct GatewayCounters {
+  std::uint64_t served_count = 0;  // Of requests.
+  std::uint64_t forwarded_count = 0;
+  std::uint64_t aborted_count = 0;
+};
+
+// Call the methods on the server's thread, and stop the server before the destructor.
+class Gateway {
+ public:
+  Gateway(http::HttpServer& server, CdnOptions options, TimePoint now)
+      : proxy_{server, std::move(options)}, start_time_{now} {}
+
+  void handle_request(TimePoint now, const http::HttpRequest& request,
+                      std::shared_ptr<http::HttpResponder> responder);
+  void add_chunk(TimePoint now, const PlayedChunk& chunk);
+  void handle_gap() { store_.handle_gap(); }
+  void handle_timeout(TimePoint now);  // Call it several times a second.
+
+  [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
+  [[nodiscard]] const std::string& get_manifest_path() const {
+    return store_.get_source().manifest_path;
+  }
+  // The tracks whose video the players have requested most recently. Thread-safe.
+  [[nodiscard]] std::vector<TrackId> list_requested_tracks() const;
+
+ private:
+  struct OpenRequest {
+    http::HttpRequest http_request;
+    ObjectRequest request;
+    std::shared_ptr<http::HttpResponder> responder;
+    TimePoint deadline;
+    ObjectResponse response;
+  };
+
+  void advance_requests(TimePoint now);
+  [[nodiscard]] bool advance_request(TimePoint now, OpenRequest& open);  // True once it is done.
+  [[nodiscard]] ResponseState answer_from_store(OpenRequest& open);
+  [[nodiscard]] ResponseState send_document(const OpenRequest& open,
+                                            const cmaf::StoredDocument& document) const;
+  void forward_request(const OpenRequest& open);
+  [[nodiscard]] std::optional<UrlRewrite> find_rewrite(const OpenRequest& open) const;
+  void record_requested_track(TimePoint now, const ObjectRequest& request);
+
+  cmaf::ObjectStore store_;
+  CdnProxy proxy_;
+  TimePoint start_time_;
+  std::list<OpenRequest> requests_;
+  GatewayCounters counters_;
+  mutable std::mutex track_mutex_;
+  std::map<TrackId, TimePoint> track_request_times_;
+};
+
+}  // namespace fogrelay::cmaf_gateway

@@ -1,0 +1,29 @@
+// Follows an MPD: each representation that a track carries, in each period.
+#pragma once
+
+#include "media/cmaf_ingest/representation_follower.h"
+
+namespace fogrelay::cmaf_ingest {
+
+class DashFollower final : public ManifestFollower {
+ public:
+  explicit DashFollower(SourceContext& context) : context_{context} {}  // Must outlive *this.
+
+  void handle_manifest(const std::string& text) override;
+  void advance_downloads() override;
+  // Only a timeline tells when the next segment exists.
+  [[nodiscard]] Duration get_reload_interval() const override { return has_timeline_ ? 200ms : 1s; }
+
+ private:
+  using Key =
+      std::tuple<Duration, std::string>;  // The period's start, and the representation's id.
+
+  void follow_period(const Period& period, Duration availability_start_time, std::set<Key>& keys);
+
+  SourceContext& context_;
+  std::optional<Duration> availability_start_time_;
+  bool has_timeline_ = false;
+  std::map<Key, RepresentationFollower> followers_;
+};
+
+}  // namespace fogrelay::cmaf_ingest

@@ -1,0 +1,71 @@
+// Reads from a DASH manifest which objects a stream has. It ignores ContentProtection.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace fogrelay::cmaf_ingest {
+
+// Times are in units of the representation's timescale.
+struct DashSegment {
+  std::uint64_t number = 0;
+  std::uint64_t time = 0;
+  std::uint64_t duration = 0;
+  bool is_listed = false;  // A SegmentTimeline has it. Otherwise it exists once its time has come.
+};
+
+struct Representation {
+  // Consecutive segments of one duration.
+  struct Run {
+    std::uint64_t time = 0;
+    std::uint64_t duration = 0;
+    std::optional<std::uint64_t> count;  // nullopt: unlimited.
+  };
+
+  std::string id;
+  Bitrate bandwidth;
+  std::vector<std::string> base_urls;   // Each is relative to the previous one.
+  std::string initialization_template;  // Empty if the segments need none.
+  std::string media_template;
+  std::uint64_t timescale = 1;
+  std::uint64_t start_number = 1;
+  std::uint64_t time_offset = 0;  // The media time of the period's start.
+  Duration availability_offset{};
+  std::vector<Run> runs;
+
+  // True if the source sends a segment while it is being encoded.
+  [[nodiscard]] bool is_chunked() const { return availability_offset > 0s; }
+  // The first segment whose middle is after `time`.
+  [[nodiscard]] std::optional<DashSegment> find_segment(std::uint64_t time) const;
+  // The last listed segment, or the last one that is available at `period_time`.
+  [[nodiscard]] std::optional<DashSegment> find_latest_segment(Duration period_time) const;
+  [[nodiscard]] Duration to_duration(std::uint64_t tick_count) const;
+  [[nodiscard]] Duration to_period_time(std::uint64_t time) const {
+    return to_duration(time) - to_duration(time_offset);
+  }
+  // Without `segment`, each of its numbers becomes '*'. Throws SourceError.
+  [[nodiscard]] std::string expand_template(std::string_view text,
+                                            const std::optional<DashSegment>& segment) const;
+};
+
+struct Period {
+  std::string id;
+  Duration start{};  // Since Mpd::availability_start_time.
+  std::optional<Duration> duration;
+  std::vector<Representation> videos;  // Highest bandwidth first, without trick modes.
+  std::vector<Representation> others;  // Audio, text and events.
+};
+
+struct Mpd {
+  bool is_dynamic = false;
+  Duration availability_start_time{};  // These two are since the Unix epoch.
+  Duration publish_time{};
+  std::vector<Period> periods;  // Not empty. Each has a video.
+};
+
+[[nodiscard]] Mpd parse_mpd(std::string_view text);  // Throws SourceError.
+
+}  // namespace fogrelay::cmaf_ingest

@@ -1,0 +1,96 @@
+#include "media/cmaf_ingest/record_pacer.h"
+
+#include <utility>
+
+namespace fogrelay::cmaf_ingest {
+namespace {
+
+constexpr Duration burst_duration = 600ms;  // So a part of half a second is not delayed.
+constexpr Duration max_backlog = 3s;        // Or one segment, if that is longer.
+constexpr std::size_t measured_segment_count = 4;
+constexpr double catch_up_ratio = 1.05;  // For a source that exceeds its declared rate.
+constexpr Duration heartbeat_interval = 100ms;
+constexpr Duration padding_interval = 500ms;
+constexpr Duration delivery_tolerance = 300ms;
+
+}  // namespace
+
+Bytes encode_record(const ObjectRecord& record) {
+  Bytes bytes;
+  append_object_record(bytes, record);
+  return bytes;
+}
+
+RecordPacer::RecordPacer(Bitrate declared_rate, InputHandler handle_input)
+    : declared_rate_{declared_rate.get_bytes_per_second()},
+      handle_input_{std::move(handle_input)},
+      bucket_{declared_rate_, declared_rate_ * to_seconds(burst_duration)} {}
+
+void RecordPacer::add_record(TimePoint now, Bytes record, bool is_video) {
+  if (is_video) video_time_ = now;
+  if (!segments_.empty()) segments_.back().size += static_cast<double>(record.size());
+  queued_size_ += record.size();
+  queue_.push_back({std::move(record), {.has_video = is_video}});
+}
+
+void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
+  update_rate(now);
+  if (segments_.size() == measured_segment_count) segments_.pop_front();
+  segments_.push_back({.duration = start.duration});
+  delivery_interval_ = start.delivery_interval;
+  const bool is_late = static_cast<double>(queued_size_) >
+                       bucket_.get_rate() * to_seconds(std::max(max_backlog, start.duration));
+  if (is_late) {
+    discarded_size_ += std::exchange(queued_size_, 0);
+    queue_.clear();
+  }
+  add_record(now, encode_record({RecordKind::padding}), true);
+  InputData& fields = queue_.back().fields;
+  fields.is_random_access = true;
+  fields.is_discontinuity = is_late;
+  constexpr std::uint32_t ticks_per_millisecond = 90;
+  fields.switch_point =
+      (static_cast<std::uint32_t>(
+           std::chrono::round<std::chrono::milliseconds>(start.media_time).count()) *
+       ticks_per_millisecond) &
+      INT32_MAX;
+}
+
+void RecordPacer::restart_source(TimePoint now) {
+  add_record(now, encode_record({RecordKind::reset}), false);
+  queue_.back().fields.is_discontinuity = true;
+  segments_.clear();
+}
+
+void RecordPacer::release_records(TimePoint now) {
+  for (; !queue_.empty() && bucket_.get_token_count(now) > 0; queue_.pop_front()) {
+    Entry& entry = queue_.front();
+    bucket_.consume_tokens(now, static_cast<double>(entry.record.size()));
+    queued_size_ -= entry.record.size();
+    entry.fields.bytes = entry.record;
+    handle_input_(entry.fields);
+    record_time_ = now;
+  }
+  // Until the next delivery is overdue, neither the origin nor a player may see a stalled input.
+  if (now - video_time_ > (delivery_interval_ * 3 / 2) + delivery_tolerance ||
+      now - heartbeat_time_ < heartbeat_interval)
+    return;
+  heartbeat_time_ = now;
+  if (now - record_time_ < padding_interval) return handle_input_({});
+  record_time_ = now;
+  handle_input_({.bytes = encode_record({RecordKind::padding})});
+}
+
+void RecordPacer::update_rate(TimePoint now) {
+  SegmentSize total;
+  for (const SegmentSize& segment : segments_) {
+    total.size += segment.size;
+    total.duration += segment.duration;
+  }
+  if (total.duration <= 0s) return;
+  const double rate =
+      std::max(declared_rate_, catch_up_ratio * total.size / to_seconds(total.duration));
+  bucket_.set_limits(now, rate, rate * to_seconds(burst_duration));
+}
+
+}  // namespace fogrelay::cmaf_ingest

@@ -1,0 +1,61 @@
+// Releases the records of one track at its rate. A source delivers whole parts or segments at once,
+// and the network absorbs a burst of only a second. See journal/cmaf-track-format.md.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "base/stream/input_data.h"
+#include "base/token_bucket.h"
+#include "wire/coding/object_record.h"
+
+namespace fogrelay::cmaf_ingest {
+
+// A video segment starts.
+struct SegmentStart {
+  Duration media_time{};  // Equal in all renditions.
+  Duration duration{};
+  Duration delivery_interval{};  // The duration of a chunk, a part or the whole segment.
+};
+
+class RecordPacer {
+ public:
+  using InputHandler = std::function<void(const InputData&)>;
+
+  RecordPacer(Bitrate declared_rate, InputHandler handle_input);
+
+  void add_record(TimePoint now, Bytes record, bool is_video);
+  // Adds a random access point. Discards the queue instead of delaying the segment by seconds.
+  void start_segment(TimePoint now, const SegmentStart& start);
+  void restart_source(TimePoint now);
+  void release_records(TimePoint now);  // Call it every few milliseconds.
+  [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
+
+ private:
+  struct Entry {
+    Bytes record;
+    InputData fields;
+  };
+  struct SegmentSize {
+    double size = 0;
+    Duration duration{};
+  };
+
+  void update_rate(TimePoint now);
+
+  double declared_rate_;  // In bytes per second.
+  InputHandler handle_input_;
+  TokenBucket bucket_;
+  std::deque<Entry> queue_;
+  std::size_t queued_size_ = 0;
+  std::deque<SegmentSize> segments_;  // The last one is in progress.
+  Duration delivery_interval_{};
+  TimePoint video_time_ = infinite_past;
+  TimePoint record_time_ = infinite_past;
+  TimePoint heartbeat_time_ = infinite_past;
+  std::uint64_t discarded_size_ = 0;
+};
+
+[[nodiscard]] Bytes encode_record(const ObjectRecord& record);
+
+}  // namespace fogrelay::cmaf_ingest

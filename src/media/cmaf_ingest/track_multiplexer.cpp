@@ -1,0 +1,169 @@
+#include "media/cmaf_ingest/track_multiplexer.h"
+
+#include <utility>
+
+#include "base/map_lookup.h"
+
+namespace fogrelay::cmaf_ingest {
+namespace {
+
+// In bytes per second. Playlists with a long window are repeated less often than every segment.
+constexpr double repetition_rate = 6000;
+constexpr double repetition_burst_size = 48000;
+constexpr Duration deferral_timeout = 500ms;
+
+bool includes_track(const Destination& destination, std::size_t track_index) {
+  return destination.empty() || destination.contains(track_index);
+}
+
+}  // namespace
+
+void TrackMultiplexer::add_track(Bitrate declared_rate, RecordPacer::InputHandler handle_input) {
+  tracks_.push_back(
+      {{declared_rate, std::move(handle_input)}, {repetition_rate, repetition_burst_size}});
+}
+
+void TrackMultiplexer::announce_object(const std::string& name, const Destination& destination) {
+  if (!open_objects_.emplace(name, destination).second) return;
+  send_object_record(name, {.kind = RecordKind::announcement, .body = to_byte_view(name)});
+}
+
+void TrackMultiplexer::add_bytes(const std::string& name, std::uint64_t offset, ByteView bytes) {
+  if (!bytes.empty()) send_object_record(name, {.offset = offset, .body = bytes});
+}
+
+void TrackMultiplexer::add_copy(const std::string& name, std::uint64_t offset,
+                                const CopySource& source) {
+  send_object_record(
+      name, {.kind = RecordKind::copy, .offset = offset, .body = encode_copy_source(source)});
+}
+
+void TrackMultiplexer::end_object(const std::string& name, std::uint64_t size) {
+  send_object_record(name, {.offset = size, .is_last = true});
+  open_objects_.erase(name);
+}
+
+void TrackMultiplexer::cancel_object(const std::string& name) {
+  send_object_record(name, {RecordKind::cancellation});
+  open_objects_.erase(name);
+}
+
+void TrackMultiplexer::start_segment(const Destination& destination, const SegmentStart& start) {
+  if (destination.empty()) return;
+  delivery_interval_ = start.delivery_interval;
+  if (start.media_time > media_time_) {
+    // A track that has missed the previous segment has stalled, so it does not wait.
+    for (Track& track : tracks_) {
+      if (track.media_time == media_time_) track.deferral_start_time = now_;
+    }
+    media_time_ = start.media_time;
+  }
+  for (const std::size_t index : destination) {
+    Track& track = tracks_[index];
+    track.media_time = start.media_time;
+    track.pacer.start_segment(now_, start);
+    end_deferral(track);
+    repeat_state(index, /*ignores_budget=*/false);
+  }
+}
+
+void TrackMultiplexer::publish_document(cmaf::Document document, const Destination& destination) {
+  PublishedDocument& entry = documents_[document.name];
+  if (entry.document.content == document.content) return;
+  send_record(destination, {.kind = RecordKind::document,
+                            .object_id = derive_object_id(document.name),
+                            .body = encode_document(document, entry.document.content),
+                            .is_last = true});
+  entry = {std::move(document), destination};
+}
+
+void TrackMultiplexer::repeat_documents() {
+  for (std::size_t index = 0; index < tracks_.size(); ++index)
+    repeat_state(index, /*ignores_budget=*/true);
+}
+
+void TrackMultiplexer::restart_source() {
+  open_objects_.clear();
+  documents_.clear();
+  media_time_ = Duration::min();
+  for (Track& track : tracks_) {
+    end_deferral(track);
+    track.media_time = media_time_;
+    track.pacer.restart_source(now_);
+  }
+}
+
+void TrackMultiplexer::release_records() {
+  for (Track& track : tracks_) {
+    if (now_ - track.deferral_start_time.value_or(now_) >= deferral_timeout) end_deferral(track);
+    track.pacer.release_records(now_);
+  }
+}
+
+std::uint64_t TrackMultiplexer::get_discarded_size() const {
+  std::uint64_t size = 0;
+  for (const Track& track : tracks_) size += track.pacer.get_discarded_size();
+  return size;
+}
+
+void TrackMultiplexer::send_object_record(const std::string& name, ObjectRecord record) {
+  record.object_id = derive_object_id(name);
+  if (const Destination* destination = find_value(open_objects_, name))
+    send_record(*destination, record);
+}
+
+void TrackMultiplexer::send_record(const Destination& destination, ObjectRecord record) {
+  record.is_shared = destination.empty();
+  for (std::size_t index = 0; index < tracks_.size(); ++index) {
+    if (includes_track(destination, index)) send_to_track(tracks_[index], record);
+  }
+}
+
+void TrackMultiplexer::send_to_track(Track& track, ObjectRecord record) {
+  const bool is_video = record.kind == RecordKind::data && !record.is_shared;
+  if (is_video) video_time_ = now_;
+  do {
+    const std::size_t size = std::min(record.body.size(), max_record_body_size);
+    Bytes bytes = encode_record(record.get_prefix(size));
+    record = record.remove_prefix(size);
+    if (record.is_shared && track.deferral_start_time) {
+      track.deferred_records.push_back(std::move(bytes));
+    } else {
+      track.pacer.add_record(now_, std::move(bytes), is_video);
+    }
+  } while (!record.body.empty());
+}
+
+void TrackMultiplexer::end_deferral(Track& track) {
+  track.deferral_start_time.reset();
+  for (Bytes& record : std::exchange(track.deferred_records, {}))
+    track.pacer.add_record(now_, std::move(record), false);
+}
+
+// Sends what a viewer needs who joins here.
+void TrackMultiplexer::repeat_state(std::size_t track_index, bool ignores_budget) {
+  Track& track = tracks_[track_index];
+  for (const auto& [name, destination] : open_objects_) {
+    if (!includes_track(destination, track_index)) continue;
+    send_to_track(track, {.kind = RecordKind::announcement,
+                          .object_id = derive_object_id(name),
+                          .body = to_byte_view(name),
+                          .is_shared = destination.empty()});
+  }
+  for (std::size_t count = 0; count < documents_.size(); ++count) {
+    if (!ignores_budget && track.repetition_budget.get_token_count(now_) <= 0) return;
+    const auto next = documents_.upper_bound(track.last_repeated_name);
+    auto& [name, entry] = next == documents_.end() ? *documents_.begin() : *next;
+    track.last_repeated_name = name;
+    if (!includes_track(entry.destination, track_index)) continue;
+    if (entry.snapshot.empty()) entry.snapshot = encode_document(entry.document, "");
+    track.repetition_budget.consume_tokens(now_, static_cast<double>(entry.snapshot.size()));
+    send_to_track(track, {.kind = RecordKind::document,
+                          .object_id = derive_object_id(name),
+                          .body = entry.snapshot,
+                          .is_last = true,
+                          .is_shared = entry.destination.empty()});
+  }
+}
+
+}  // namespace fogrelay::cmaf_ingest

@@ -1,0 +1,74 @@
+// Turns the objects of one source into the records of its tracks. A player receives one track, so
+// each has one video, and all audio, text and manifests.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "media/cmaf/document.h"
+#include "media/cmaf_ingest/record_pacer.h"
+
+namespace fogrelay::cmaf_ingest {
+
+// The indices of the tracks that carry a video. Empty for an object that all tracks carry.
+using Destination = std::set<std::size_t>;
+
+class TrackMultiplexer {
+ public:
+  void add_track(Bitrate declared_rate, RecordPacer::InputHandler handle_input);
+  void set_time(TimePoint now) { now_ = now; }  // Of the following calls.
+
+  // Call it before a manifest names the object, and before the following calls for it. Those have
+  // no effect once the object has ended.
+  void announce_object(const std::string& name, const Destination& destination);
+  void add_bytes(const std::string& name, std::uint64_t offset, ByteView bytes);
+  void add_copy(const std::string& name, std::uint64_t offset, const CopySource& source);
+  void end_object(const std::string& name, std::uint64_t size);
+  void cancel_object(const std::string& name);
+
+  void start_segment(const Destination& destination, const SegmentStart& start);
+  // No effect if the content is unchanged. It is repeated until remove_document.
+  void publish_document(cmaf::Document document, const Destination& destination);
+  void remove_document(const std::string& name) { documents_.erase(name); }
+  // For a new leader, whose viewers may have other versions than its differences need.
+  void repeat_documents();
+  void restart_source();  // Forgets all objects and documents, as viewers then do.
+  void release_records();
+
+  [[nodiscard]] TimePoint get_video_time() const { return video_time_; }
+  [[nodiscard]] Duration get_delivery_interval() const { return delivery_interval_; }
+  [[nodiscard]] std::uint64_t get_discarded_size() const;
+
+ private:
+  struct Track {
+    RecordPacer pacer;
+    TokenBucket repetition_budget;
+    std::string last_repeated_name;
+    Duration media_time = Duration::min();  // Of the last segment.
+    // Set while another track has started a segment and this one has not. Shared records wait, so
+    // that they follow the switch point in both, and a switch neither loses nor repeats one.
+    std::optional<TimePoint> deferral_start_time;
+    std::vector<Bytes> deferred_records;
+  };
+  struct PublishedDocument {
+    cmaf::Document document;
+    Destination destination;
+    Bytes snapshot;  // The encoding without a base. Empty until it is needed.
+  };
+
+  void send_object_record(const std::string& name, ObjectRecord record);
+  void send_record(const Destination& destination, ObjectRecord record);
+  void send_to_track(Track& track, ObjectRecord record);
+  void end_deferral(Track& track);
+  void repeat_state(std::size_t track_index, bool ignores_budget);
+
+  std::vector<Track> tracks_;
+  std::map<std::string, Destination> open_objects_;
+  std::map<std::string, PublishedDocument> documents_;
+  TimePoint now_;
+  TimePoint video_time_ = infinite_past;
+  Duration delivery_interval_{};
+  Duration media_time_ = Duration::min();  // Of the last segment of any track.
+};
+
+}  // namespace fogrelay::cmaf_ingest
