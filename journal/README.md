@@ -124,6 +124,9 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [deployment-command](deployment-command.md): Writing a cluster's files from one description.
 - [control-authentication](control-authentication.md): Authenticating and storing operators' controls. *Replaced in part* by [control-replication](control-replication.md).
 - [control-replication](control-replication.md): Replicating controls among all servers.
+- [signed-controls](signed-controls.md): Controls that a site cannot forge or replay.
+- [site-keys](site-keys.md): Keeping content keys and the origins' identity from sites.
+- [fog-token-renewal](fog-token-renewal.md): Renewing only the fog tokens of enrolled nodes.
 - [site-list](site-list.md): Adding and removing sites during a match.
 - [match-end](match-end.md): Ending a match for players and fog nodes.
 - [session-records](session-records.md): Recording what each account saw.
@@ -361,8 +364,8 @@ model testers and a code review made at that commit.
 - [rollback-ends-match-for-early-viewers](bugs/rollback-ends-match-for-early-viewers.md): A rollback ended the match for viewers who had joined in its first second.
 - [rollback-resets-match-serials](bugs/rollback-resets-match-serials.md): A rollback reset the match serials, so an expired token watched a later match.
 - [rolling-restart-prolongs-content-key](bugs/rolling-restart-prolongs-content-key.md): A rolling restart of three origins prolonged the content key, and a revoked player's access.
-- [rotation-keeps-forged-fog-tokens](bugs/rotation-keeps-forged-fog-tokens.md): After a leak of the cluster secret, a rotation keeps or renews a thief's fog token. *Open.*
-- [rotation-stops-offline-viewer](bugs/rotation-stops-offline-viewer.md): A viewer with an expired token is denied if it is offline between the last two steps of a rotation. *Open.*
+- [rotation-keeps-forged-fog-tokens](bugs/rotation-keeps-forged-fog-tokens.md): After a leak of the cluster secret, a rotation keeps or renews a thief's fog token.
+- [rotation-stops-offline-viewer](bugs/rotation-stops-offline-viewer.md): A viewer with an expired token is denied if it is offline between the last two steps of a rotation. *A stated limit.*
 - [scheduler-ignores-released-edge-lease](bugs/scheduler-ignores-released-edge-lease.md): After a match change, new schedulers gave no fog nodes to the viewers of an edge of 0.2.0.
 - [strangers-hold-all-tcp-connections](bugs/strangers-hold-all-tcp-connections.md): Sixteen addresses without a token could hold all of an edge's TCP connections.
 - [stream-limit-after-edge-outage](bugs/stream-limit-after-edge-outage.md): After an outage of all edges, the stream limit can stop the earlier stream.
@@ -375,7 +378,7 @@ model testers and a code review made at that commit.
 - [token-plays-renamed-stream](bugs/token-plays-renamed-stream.md): A token for one stream played another after the origin renamed the track's stream.
 - [unknown-track-gets-later-keys](bugs/unknown-track-gets-later-keys.md): An update with an unknown track id got the content keys of later matches.
 - [valid-account-stopped-as-revoked](bugs/valid-account-stopped-as-revoked.md): A valid account was stopped as revoked.
-- [wait-without-catalog-outlasts-token](bugs/wait-without-catalog-outlasts-token.md): A viewer who waits while no edge has a catalog is denied once its token expires. *Open.*
+- [wait-without-catalog-outlasts-token](bugs/wait-without-catalog-outlasts-token.md): A viewer who waits while no edge has a catalog is denied once its token expires. *A stated limit.*
 - [waiting-page-stays-denied](bugs/waiting-page-stays-denied.md): A waiting page stayed denied after its new token was accepted.
 
 ### Operation

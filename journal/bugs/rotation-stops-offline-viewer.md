@@ -1,6 +1,6 @@
 # A viewer with an expired token is denied if it is offline between the last two steps of a rotation.
 
-Status: open. Area: Access.
+Status: a stated limit. Area: Access.
 
 **Found by** a model tester, under random faults. With the default overlap, a suspension of 35 s shows it.
 
@@ -10,4 +10,4 @@ Status: open. Area: Access.
 token too would admit a thief who has ever had an account. A longer `--overlap-s` covers longer outages, and a new token
 admits the viewer again.
 
-**Test.** `ViewerAccessTest.OpenBugOfflineViewerOutlastsItsTokenAndARotation`, which is expected to fail.
+**Test.** `ViewerAccessTest.ViewerThatMissesARotationNeedsAValidToken`.

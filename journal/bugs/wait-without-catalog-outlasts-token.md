@@ -1,6 +1,6 @@
 # A viewer who waits while no edge has a catalog is denied once its token expires
 
-Status: open. Area: Access.
+Status: a stated limit. Area: Access.
 
 **Found by** a model tester. The edges restarted while all origins were down, and a new viewer waited beyond its token's expiry.
 When the origins returned, it was denied.
@@ -14,4 +14,4 @@ those, and for each stream that has had an `end-match`. A first version saved on
 later match, which needs a token that is valid then (`WaitWithoutACatalogGivesNoAccessToALaterStreamName`). It must treat both alike, and refuses both.
 
 **Tests.** `ViewerAccessTest.WaitWithoutACatalogOutlastsTheTokenAndARestartButNotTheMatch`, `WaitWithoutACatalogForASecondStreamOutlastsTheToken`,
-and `OpenBugWaitWithoutACatalogAtEdgesWithEmptyDisksOutlastsTheToken`, which is expected to fail.
+and `WaitWithoutACatalogAtEdgesWithEmptyDisksNeedsAValidToken`.

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "control/json_parser.h"
+#include "base/printable_text.h"
 #include "transport/site_list.h"
 #include "wire/stream_access.h"
 
@@ -10,6 +10,7 @@ namespace fogrelay::inline control {
 namespace {
 
 constexpr Duration write_retry_interval = 1s;
+constexpr Duration refusal_log_interval = 1min;
 
 std::exception_ptr capture_exception(const auto& function) {
   try {
@@ -28,32 +29,29 @@ std::string describe_exception(const std::exception_ptr& error) {
   }
 }
 
-std::shared_ptr<PreparedControls> prepare_controls(ControlState state, Role role) {
-  const auto result = std::make_shared<PreparedControls>();
-  result->role_controls = select_role_controls(state.controls, role);
+std::shared_ptr<PreparedControls> prepare_controls(SignedState own, Role role,
+                                                   const KeyRing& keys) {
+  if (role == Role::origin) own.entries = sign_checkpoint(own.state, keys);
+  auto result = std::make_shared<PreparedControls>(PreparedControls{std::move(own)});
+  result->role_controls = select_role_controls(result->state.controls, role);
   result->role_digest = hash_shared_controls(result->role_controls);
-  result->snapshot = nlohmann::json(merge_states({}, state)).dump();
-  result->state = std::move(state);
+  result->snapshot = format_snapshot(result->entries);
+  result->has_unsigned_controls = has_unsigned_controls(*result);
   return result;
 }
 
-// Returns `previous` if it has `state` already.
-SharedControls prepare_successor(const SharedControls& previous, ControlState state, Role role,
-                                 TimePoint now) {
-  if (state == previous->state) return previous;
-  const std::shared_ptr<PreparedControls> controls = prepare_controls(std::move(state), role);
+// Returns `previous` if `controls` equals it.
+SharedControls prepare_successor(const SharedControls& previous,
+                                 const std::shared_ptr<PreparedControls>& controls, TimePoint now) {
+  if (controls->state == previous->state && controls->snapshot == previous->snapshot &&
+      controls->drain_version == previous->drain_version) {
+    return previous;
+  }
   controls->change_times = previous->change_times;
   for (const std::string& name :
        list_different_controls(previous->state.controls, controls->state.controls)) {
     controls->change_times[name] = now;
   }
-  const auto& versions = controls->state.versions;
-  controls->version_times = previous->version_times;
-  std::erase_if(controls->version_times,
-                [&](const auto& entry) { return !versions.contains(entry.first); });
-  std::vector<std::pair<std::string, std::uint64_t>> new_versions;
-  std::ranges::set_difference(versions, previous->state.versions, std::back_inserter(new_versions));
-  for (const auto& [key, version] : new_versions) controls->version_times[key] = now;
   return controls;
 }
 
@@ -84,7 +82,9 @@ ControlReplica::ControlReplica(ReplicaConfig config, Node& role, Network& networ
   set_role(role);
   StoredControls stored = storage.read_controls();
   is_new_origin_ = stored.is_new_origin;
-  controls_ = prepare_controls(std::move(stored.state), config_.name.role);
+  controls_ = prepare_controls(
+      {std::move(stored.state), parse_snapshot(stored.snapshot, *config_.server.keys)},
+      config_.name.role, *config_.server.keys);
   if (controls_->role_controls != Controls{}) {
     driver_.write_log(ReplicaLogLevel::warning, "stored operator controls are in force");
   }
@@ -115,46 +115,41 @@ void ControlReplica::handle_timeout(TimePoint now) {
   if (now < tick_time_) return;
   now_ = now;
   tick_time_ = now + gossip_tick_interval;
+  if (const Generation generation = config_.server.keys->get_phase().active;
+      std::exchange(checkpoint_generation_, generation) != generation) {
+    // An origin then signs its checkpoint with the new key.
+    enqueue_update(
+        {[](SignedState own, const ControlVerifier&) { return SnapshotMerge{std::move(own)}; },
+         [](TimePoint, const std::exception_ptr&) {}});
+  }
   gossip_.run_tick(now);
   update_gate();
   start_due_write();
 }
 
-void ControlReplica::execute_request(TimePoint now, ControlRequest request, TimePoint start_time,
-                                     TimePoint deadline, RequestHandler handle_result) {
+void ControlReplica::execute_request(TimePoint now, SignedControl request, TimePoint deadline,
+                                     RequestHandler handle_result) {
   now_ = now;
-  const bool starts_drain = request.action == ControlAction::start_drain;
-  const bool is_overtaken = (starts_drain || request.action == ControlAction::cancel_drain) &&
-                            !try_record_drain_request(request, start_time);
-  auto compute_state = [=, request = std::move(request)](const PreparedControls& previous) {
-    if (is_overtaken && starts_drain != previous.state.controls.is_draining) {
-      reject_superseded_request(request);
-    }
-    return record_request(previous.state, request, [&](const std::string& key) {
-      const auto entry = previous.version_times.find(key);
-      return entry != previous.version_times.end() && entry->second > start_time;
-    });
+  auto compute_state = [request = std::move(request)](SignedState own,
+                                                      const ControlVerifier& verifier) {
+    return SnapshotMerge{merge_signed_request(std::move(own), request, verifier)};
   };
   enqueue_update({std::move(compute_state), std::move(handle_result), deadline});
 }
 
-bool ControlReplica::try_record_drain_request(const ControlRequest& request, TimePoint start_time) {
-  if (drain_arrival_time_ > start_time && drain_request_time_ > request.time) return false;
-  drain_arrival_time_ = now_;
-  drain_request_time_ = request.time;
-  return true;
-}
-
 void ControlReplica::merge_snapshot(std::string snapshot) {
-  auto compute_state = [snapshot = std::move(snapshot)](const PreparedControls& previous) {
-    return merge_states(previous.state, parse_json(snapshot).get<ControlState>());
+  auto compute_state = [snapshot = std::move(snapshot)](SignedState own,
+                                                        const ControlVerifier& verifier) {
+    return merge_signed_snapshot(std::move(own), snapshot, verifier);
   };
   const auto handle_result = [this](TimePoint now, const std::exception_ptr& error) {
-    if (error) {
-      driver_.write_log(ReplicaLogLevel::error,
-                        "another server's controls are invalid: " + describe_exception(error));
+    refused_snapshot_count_ += error ? 1 : 0;
+    if (error && now - refusal_log_time_ >= refusal_log_interval) {
+      refusal_log_time_ = now;
+      driver_.write_log(ReplicaLogLevel::warning, "another server's controls are refused: " +
+                                                      make_printable(describe_exception(error)));
     }
-    gossip_.finish_merge(now, /*is_merged=*/true);
+    gossip_.finish_merge(now, /*is_merged=*/!error);
   };
   enqueue_update({std::move(compute_state), handle_result});
 }
@@ -167,22 +162,27 @@ void ControlReplica::enqueue_update(Update update) {
 void ControlReplica::start_update() {
   driver_.start_task([this, compute_state = std::move(updates_.front().compute_state),
                       previous = controls_, role = config_.name.role,
+                      verifier = ControlVerifier{*config_.server.keys, config_.find_operator_key},
                       is_caught_up = !is_catching_up_, start_time = now_]() -> TaskCompletion {
     SharedControls controls;
+    std::string refusal;
     const std::exception_ptr error = capture_exception([&] {
-      ControlState state = compute_state(*previous);
-      if (is_caught_up) forget_oldest_undone_ids(state);
-      controls = prepare_successor(previous, std::move(state), role, start_time);
+      SnapshotMerge merge = compute_state(*previous, verifier);
+      refusal = merge.refusal;
+      if (is_caught_up && role == Role::origin) forget_oldest_undone_ids(merge.result.state);
+      controls = prepare_successor(
+          previous, prepare_controls(std::move(merge.result), role, verifier.keys), start_time);
     });
-    return [this, controls, error](TimePoint now) {
+    return [this, controls, error, refusal](TimePoint now) {
       now_ = now;
-      finish_update(controls, error);
+      finish_update(controls, error, refusal);
     };
   });
 }
 
 // The role gets the controls before the disk does: a full disk must not prevent a freeze of joins.
-void ControlReplica::finish_update(const SharedControls& controls, std::exception_ptr error) {
+void ControlReplica::finish_update(const SharedControls& controls, std::exception_ptr error,
+                                   const std::string& refusal) {
   Update update = std::move(updates_.front());
   updates_.pop_front();
   const bool is_request = update.request_deadline.has_value();
@@ -191,12 +191,15 @@ void ControlReplica::finish_update(const SharedControls& controls, std::exceptio
   }
   if (!error && controls != controls_) {
     error = capture_exception([&] {
+      const bool has_changed = controls->state.controls != controls_->state.controls;
       adopt_controls(controls, is_request);
       write_due_time_ = now_;
-      if (is_request) return;
+      if (has_changed) change_time_ = now_;
+      if (is_request || !has_changed) return;
       driver_.write_log(ReplicaLogLevel::info, "received newer controls from another server");
     });
   }
+  if (!refusal.empty()) error = std::make_exception_ptr(std::invalid_argument(refusal));
   if (is_request && !error) {
     unstored_requests_.push_back(std::move(update.handle_result));
     write_due_time_ = now_;
@@ -212,7 +215,6 @@ void ControlReplica::adopt_controls(const SharedControls& controls, bool is_requ
   const bool has_new_sites =
       controls->state.controls.site_list != controls_->state.controls.site_list;
   apply_controls(*controls, is_request);
-  if (controls->snapshot != controls_->snapshot) change_time_ = now_;
   controls_ = controls;
   gossip_.set_snapshot(controls_->snapshot);
   if (has_new_sites) update_peers();
@@ -241,7 +243,7 @@ void ControlReplica::start_due_write() {
   driver_.start_task([this, &storage = storage_, controls = controls_, is_new = is_new_origin_,
                       handlers = std::exchange(unstored_requests_, {})]() -> TaskCompletion {
     const std::exception_ptr error = capture_exception([&] {
-      storage.write_controls({controls->state, is_new});
+      storage.write_controls({controls->state, is_new, controls->snapshot});
     });
     return [this, error, handlers](TimePoint now) {
       now_ = now;
@@ -322,6 +324,10 @@ void ControlReplica::collect_replica_metrics(MetricSink& sink) const {
                  gossip_.is_isolated(now_));
   sink.add_count("controls_catching_up", "1 while this server may lack the cluster's controls.",
                  gossip_.is_catching_up());
+  sink.add_count("controls_unsigned", "1 while this server has controls that it cannot pass on.",
+                 controls_->has_unsigned_controls);
+  sink.add_count("controls_refused_total", "Other servers' controls that failed verification.",
+                 refused_snapshot_count_);
   sink.add_count("controls_write_failed", "1 while the controls in force are not stored.",
                  has_write_failed_);
 }

@@ -7,19 +7,19 @@
 
 #include "base/node_proxy.h"
 #include "control/control_storage.h"
+#include "control/signed_controls.h"
 #include "transport/gossip.h"
 #include "wire/cluster.h"
 
 namespace fogrelay::inline control {
 
-// A ControlState, with what derives from it, so that the role's thread has little to compute.
-struct PreparedControls {
-  ControlState state;
+// A SignedState, with what derives from it, so that the role's thread has little to compute.
+struct PreparedControls : SignedState {
   Controls role_controls;
-  std::uint32_t role_digest = 0;  // hash_shared_controls(role_controls).
-  std::string snapshot;           // The JSON of the controls that other servers share.
-  std::map<std::string, TimePoint> change_times;   // By the names of list_different_controls.
-  std::map<std::string, TimePoint> version_times;  // When each key's version last changed here.
+  std::uint32_t role_digest = 0;                  // hash_shared_controls(role_controls).
+  std::string snapshot;                           // format_snapshot(entries).
+  std::map<std::string, TimePoint> change_times;  // By the names of list_different_controls.
+  bool has_unsigned_controls = false;
 };
 using SharedControls = std::shared_ptr<const PreparedControls>;
 
@@ -38,6 +38,8 @@ struct ReplicaConfig {
   // Passes every control on to the role. Throws std::invalid_argument, with no effect, if the role
   // rejects the site list.
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
+  // Tasks call it.
+  OperatorKeyFinder find_operator_key = [](const std::string&) { return std::nullopt; };
 };
 
 // Implementations must not re-enter the replica.
@@ -73,10 +75,10 @@ class ControlReplica final : public NodeProxy {
     return NodeProxy::is_ready() && !is_gate_closed();
   }
 
-  // The request's command began at `start_time` or later. A request that is not in force by
+  // A request that is not in force by
   // `deadline` fails with std::runtime_error.
-  void execute_request(TimePoint now, ControlRequest request, TimePoint start_time,
-                       TimePoint deadline, RequestHandler handle_result);
+  void execute_request(TimePoint now, SignedControl request, TimePoint deadline,
+                       RequestHandler handle_result);
 
   [[nodiscard]] const PreparedControls& get_controls() const { return *controls_; }
   // The controls include those that an origin had at this time.
@@ -94,17 +96,16 @@ class ControlReplica final : public NodeProxy {
 
  private:
   struct Update {
-    std::function<ControlState(const PreparedControls& previous)> compute_state;  // In a task.
+    std::function<SnapshotMerge(SignedState, const ControlVerifier&)> compute_state;  // In a task.
     RequestHandler handle_result;
     std::optional<TimePoint> request_deadline;  // Unset for another server's snapshot.
   };
 
-  // False if a later request for a drain has overtaken `request`.
-  [[nodiscard]] bool try_record_drain_request(const ControlRequest& request, TimePoint start_time);
   void merge_snapshot(std::string snapshot);
   void enqueue_update(Update update);
   void start_update();
-  void finish_update(const SharedControls& controls, std::exception_ptr error);
+  void finish_update(const SharedControls& controls, std::exception_ptr error,
+                     const std::string& refusal);
   void adopt_controls(const SharedControls& controls, bool is_request);
   void apply_controls(const PreparedControls& controls, bool is_request);
   void start_due_write();
@@ -126,9 +127,9 @@ class ControlReplica final : public NodeProxy {
   std::set<std::uint32_t> site_ids_;
   bool is_new_origin_ = false;
   bool is_catching_up_ = true;
-  // A drain has no version. These are the arrival and the time of the last request for one.
-  TimePoint drain_arrival_time_ = infinite_past;
-  Duration drain_request_time_{};
+  Generation checkpoint_generation_ = config_.server.keys->get_phase().active;
+  std::uint64_t refused_snapshot_count_ = 0;
+  TimePoint refusal_log_time_ = infinite_past;
   TimePoint write_due_time_ = infinite_future;
   std::vector<RequestHandler> unstored_requests_;  // They wait for the next write.
   bool is_writing_ = false;

@@ -63,11 +63,14 @@ std::uint64_t get_version(const Versions& versions, const std::string& key) {
   return entry == versions.end() ? 0 : entry->second;
 }
 
-// The result depends only on the arguments, so all servers derive the same one from a request. Two
-// requests that follow `version` at different times get different results.
-std::uint64_t advance_version(std::uint64_t version, Duration request_time) {
-  const auto time = static_cast<std::uint64_t>(request_time.count());
-  return time > version ? time : version + 1 + time % 1'000'000;
+auto rank_site_list(const ControlState& state) {
+  return std::tuple{get_version(state.versions, std::string{site_list_key}), state.site_list_time,
+                    state.controls.site_list};
+}
+
+bool has_newer_site_list(const ControlState& state, const ControlState& other) {
+  return state.versions.contains(std::string{site_list_key}) &&
+         rank_site_list(state) > rank_site_list(other);
 }
 
 // Only these keys are unlimited in number.
@@ -110,38 +113,65 @@ void add_account_ids(ControlRequest& request, const KeyRing& keys) {
   for (const std::string& name : request.names) request.ids.insert(keys.derive_viewer_id(name));
 }
 
-ControlState record_request(const ControlState& state, const ControlRequest& request,
-                            const ConcurrencyPredicate& is_concurrent) {
-  ControlState result{apply_request(state.controls, request), state.versions,
-                      state.forgotten_version, state.site_list_time};
-  ControlState later_state{state.controls};  // Has the versions that the request must not exceed.
-  const auto update_version = [&](const std::string& key, bool has_changed) {
-    const std::uint64_t version = get_version(state.versions, key);
-    if (std::cmp_greater(version, request.time.count()) && is_concurrent(key)) {
-      later_state.versions[key] = version;
-    } else if (has_changed || std::cmp_not_equal(version, request.time.count())) {
-      // Otherwise, another server has passed on this very request already.
-      result.versions[key] = advance_version(
-          std::max(version, is_id_key(key) ? state.forgotten_version : 0), request.time);
-    }
+ControlState merge_request(const ControlState& state, const ControlRequest& request) {
+  Controls expected = apply_request(state.controls, request);
+  ControlState result = merge_states(state, get_request_state(request));
+  result.controls.is_draining = expected.is_draining;
+  const bool is_serial_behind = (request.action == start_match || request.action == end_match) &&
+                                request.match_serial < expected.match_serials[request.stream_name];
+  expected.match_serials = result.controls.match_serials;
+  expected.match_start_times = result.controls.match_start_times;
+  if (expected.site_list != result.controls.site_list) {
+    throw std::invalid_argument(
+        fmt::format("site_list_version {} is invalid: another list needs a version above {}",
+                    read_site_list_version(request.site_list),
+                    read_site_list_version(state.controls.site_list)));
+  }
+  if (is_serial_behind || expected != result.controls) reject_superseded_request(request);
+  return result;
+}
+
+bool raise_versions(ControlState& state, const ControlState& other) {
+  bool has_changed = has_newer_site_list(other, state);
+  if (has_changed) {
+    state.controls.site_list = other.controls.site_list;
+    state.site_list_time = other.site_list_time;
+  }
+  const auto raise_value = [&](auto& value, auto other_value) {
+    has_changed |= other_value > value;
+    value = std::max(value, other_value);
   };
-  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*member,
+  for (const auto& [key, version] : other.versions) {
+    if (!has_forgotten(state, key, version)) raise_value(state.versions[key], version);
+  }
+  for (const auto& [name, serial] : other.controls.match_serials) {
+    raise_value(state.controls.match_serials[name], serial);
+  }
+  raise_value(state.forgotten_version, other.forgotten_version);
+  return has_changed;
+}
+
+ControlState get_request_state(const ControlRequest& request) {
+  ControlState result{apply_request({}, request)};
+  Controls& controls = result.controls;
+  controls.is_draining = false;
+  controls.match_serials.clear();
+  if ((request.action == start_match || request.action == end_match) && request.match_serial > 0) {
+    controls.match_serials[validate_stream_name(request.stream_name)] = request.match_serial;
+  }
+  if (request.action == start_match && request.is_new_match) {
+    controls.match_start_times[validate_stream_name(request.stream_name)] = request.time;
+  }
+  visit_controls([&]<typename Value>(std::string_view name, Value Controls::*,
                                      ControlAction set_action, ControlAction undo_action) {
     if (request.action != set_action && request.action != undo_action) return;
-    const bool has_changed = result.controls.*member != state.controls.*member;
     // A repeated start-match must not move the start.
-    if (set_action == start_match && !has_changed) return;
+    if (set_action == start_match && !request.is_new_match) return;
     for (const std::string& key : list_keys<Value>(name, request, set_action)) {
-      update_version(key, has_changed);
+      result.versions[key] = request.version;
     }
   });
-  if (!later_state.versions.empty() &&
-      merge_states({result.controls}, later_state).controls != result.controls) {
-    reject_superseded_request(request);
-  }
-  if (result.controls.site_list != state.controls.site_list) {
-    result.site_list_time = advance_version(state.site_list_time, request.time);
-  }
+  if (request.action == set_sites) result.site_list_time = request.version;
   set_site_list_version(result);
   return result;
 }
@@ -200,12 +230,7 @@ ControlState merge_states(ControlState state, const ControlState& other) {
     return other_version > version ? !has_forgotten(state, key, other_version)
                                    : has_forgotten(other, key, version);
   };
-  const auto rank_site_list = [](const ControlState& holder) {
-    return std::tuple{get_version(holder.versions, std::string{site_list_key}),
-                      holder.site_list_time, holder.controls.site_list};
-  };
-  if (other.versions.contains(std::string{site_list_key}) &&
-      rank_site_list(other) > rank_site_list(state)) {
+  if (has_newer_site_list(other, state)) {
     state.controls.site_list = other.controls.site_list;
     state.site_list_time = other.site_list_time;
   }

@@ -2,8 +2,6 @@
 // value with the highest version wins. See journal/control-replication.md.
 #pragma once
 
-#include <functional>
-
 #include "control/controls.h"
 #include "wire/key_ring.h"
 
@@ -29,15 +27,13 @@ struct ControlState {
 // Converts the names of a request that revokes or restores accounts to their ids.
 void add_account_ids(ControlRequest& request, const KeyRing& keys);
 
-// True if the version of `key` has changed since the request's command began.
-using ConcurrencyPredicate = std::function<bool(const std::string& key)>;
-
-// Throws like apply_request. The new versions exceed those in `state`, whatever request.time is.
-// Only a concurrent version above request.time stays; if the request would change that control, it
-// throws std::invalid_argument.
-[[nodiscard]] ControlState record_request(
-    const ControlState& state, const ControlRequest& request,
-    const ConcurrencyPredicate& is_concurrent = [](const std::string&) { return false; });
+// The controls that `request` sets or undoes, at its version. Throws like apply_request.
+[[nodiscard]] ControlState get_request_state(const ControlRequest& request);
+// Throws like apply_request, and std::invalid_argument if a later control contradicts `request`.
+[[nodiscard]] ControlState merge_request(const ControlState& state, const ControlRequest& request);
+// Raises the versions and the serials of `state` to those of `other`, without their values. Returns
+// true if one has changed. Unlike merge_states, it takes no time in proportion to `state`.
+bool raise_versions(ControlState& state, const ControlState& other);
 // The keys that have a value other than the default.
 [[nodiscard]] std::set<std::string> list_set_keys(const Controls& controls);
 // The keys that `request` sets (true) or undoes (false), without the controls that have no undo.

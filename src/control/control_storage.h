@@ -9,6 +9,7 @@ struct StoredControls {
   ControlState state;
   // True from an origin's first start until it has received the cluster's controls.
   bool is_new_origin = false;
+  std::string snapshot = "[]";  // From format_snapshot.
 };
 
 // Both methods block. The replica reads once, in its constructor, and writes in a background task.

@@ -107,11 +107,6 @@ std::string validate_overflow_url(std::string text) {
   return text;
 }
 
-std::string validate_stream_name(const std::string& name) {
-  if (is_valid_track_name(name)) return name;
-  throw std::invalid_argument(fmt::format("stream name \"{}\" is invalid", make_printable(name)));
-}
-
 std::string validate_encoder(const std::string& text) {
   if (parse_ip_address(text) || parse_address(text)) return text;
   throw std::invalid_argument(
@@ -181,8 +176,7 @@ std::uint16_t read_track_id(const json& object) {
 }
 
 Duration read_time(const json& value) {
-  constexpr std::uint64_t max_count = std::uint64_t{1} << 58;  // Sums of times cannot overflow.
-  return Duration{std::min(read_unsigned(value), max_count)};
+  return Duration{std::min(read_unsigned(value), max_control_time_us)};
 }
 
 std::size_t count_most_ids(const Controls& controls) {
@@ -192,6 +186,11 @@ std::size_t count_most_ids(const Controls& controls) {
 }
 
 }  // namespace
+
+std::string validate_stream_name(const std::string& name) {
+  if (is_valid_track_name(name)) return name;
+  throw std::invalid_argument(fmt::format("stream name \"{}\" is invalid", make_printable(name)));
+}
 
 std::string_view get_action_name(ControlAction action) {
   return action_names.at(static_cast<std::size_t>(action));
@@ -461,7 +460,10 @@ void to_json(json& json, const ControlRequest& request) {
           {"viewer_count", request.viewer_count},
           {"stream", request.stream_name},
           {"encoder", request.encoder},
-          {"time_us", static_cast<std::uint64_t>(request.time.count())}};
+          {"time_us", static_cast<std::uint64_t>(request.time.count())},
+          {"version", request.version},
+          {"match_serial", request.match_serial},
+          {"new_match", request.is_new_match}};
   write_site_list(json, request.site_list);
 }
 
@@ -483,6 +485,9 @@ void from_json(const json& json, ControlRequest& request) {
   request.stream_name = json.value("stream", "");
   request.encoder = json.value("encoder", "");
   if (json.contains("time_us")) request.time = read_time(json.at("time_us"));
+  request.version = read_unsigned(json.value("version", nlohmann::json(0U)));
+  request.match_serial = json.value("match_serial", 0U);
+  request.is_new_match = json.value("new_match", false);
 }
 
 }  // namespace fogrelay::inline control

@@ -18,6 +18,8 @@ namespace fogrelay::inline control {
 // Bounds the size of a request, of the stored state and of a status.
 inline constexpr std::size_t max_control_id_count = 10'000;
 
+inline constexpr std::uint64_t max_control_time_us = std::uint64_t{1} << 58;  // No sum overflows.
+
 // What operators have set on one server. An unset optional selects the configured value.
 struct Controls {
   bool are_joins_frozen = false;
@@ -85,10 +87,15 @@ struct ControlRequest {
   std::string stream_name;         // For the actions on a match or an encoder.
   std::string encoder;             // For switch_encoder.
   std::set<std::string> names;     // Operators, or accounts, which a server converts to `ids`.
-  Duration time{};                 // The operator's wall time.
+  Duration time{};                 // A wall time. assign_version sets it and the rest.
+  std::uint64_t version = 0;
+  std::uint32_t match_serial = 0;  // After start_match or end_match.
+  bool is_new_match = false;       // A start_match that repeats none, so `time` is the start.
   bool operator==(const ControlRequest&) const = default;
 };
 
+// Returns `name`, or throws std::invalid_argument.
+std::string validate_stream_name(const std::string& name);
 [[nodiscard]] std::string_view get_action_name(ControlAction action);
 [[nodiscard]] bool is_action_for_role(ControlAction action, Role role);
 

@@ -16,6 +16,9 @@ constexpr Duration min_catch_up_duration = 200ms;
 constexpr std::ptrdiff_t sufficient_current_peer_count = 3;
 constexpr Duration answer_timeout = 2s;
 constexpr Duration isolation_timeout = 5s;
+// These two bound the time for which a faulty peer holds up the transfers of the others.
+constexpr Duration max_transfer_duration = 1min;
+constexpr Duration min_peer_backoff = 5s;
 constexpr Duration page_retry_interval = 250ms;
 constexpr std::size_t page_size = 1024;
 constexpr std::size_t page_window_size = 32;
@@ -29,11 +32,16 @@ Key256 derive_gossip_key(const Key256& cluster_secret) {
   return derive_key(cluster_secret, "gossip");
 }
 
+std::uint64_t hash_snapshot(std::string_view snapshot) {
+  return read_big_endian<std::uint64_t>(
+      derive_key({}, "snapshot", {to_byte_view(snapshot)}).data());
+}
+
 }  // namespace
 
 // The order of the members is the wire format: only append.
 struct Gossip::Message {
-  std::uint64_t session_id = 0;  // A reply repeats these four.
+  std::uint64_t request_tag = 0;  // A reply repeats these four.
   std::uint32_t peer_index = 0;
   std::optional<Address> peer_address;
   Duration request_time{};
@@ -61,13 +69,14 @@ void Gossip::set_peers(std::vector<GossipPeer> peers, bool is_origin) {
   for (std::uint32_t index = 0; index < peers_.size(); ++index) {
     if (peers_[index].is_origin) origin_indexes_.push_back(index);
   }
-  session_id_ = random_.generate_integer();
+  session_key_ = random_.generate_key<Key128>();
+  backoff_end_times_.clear();
   if (catch_up_) catch_up_->answers.clear();
   if (transfer_) transfer_->peer_index = no_peer_index;
 }
 
 void Gossip::set_snapshot(std::string snapshot) {
-  const std::uint64_t digest = compute_short_mac({}, to_byte_view(snapshot));
+  const std::uint64_t digest = hash_snapshot(snapshot);
   if (!snapshots_.empty() && snapshots_.front().digest == digest) return;
   if (!snapshots_.empty()) add_merged_digest(snapshots_.front().digest);
   if (snapshots_.size() >= max_snapshot_count) {
@@ -83,15 +92,36 @@ void Gossip::add_merged_digest(std::uint64_t digest) {
 
 void Gossip::finish_merge(TimePoint now, bool is_merged) {
   if (!transfer_) return;
-  if (is_merged) {
-    add_merged_digest(transfer_->digest);
-    confirmation_time_ = std::max(confirmation_time_, transfer_->confirmation_time);
-  }
-  if (is_merged && catch_up_ && catch_up_->answers.contains(transfer_->peer_index)) {
+  if (!is_merged) return abandon_transfer(now);
+  add_merged_digest(transfer_->digest);
+  confirmation_time_ = std::max(confirmation_time_, transfer_->confirmation_time);
+  if (catch_up_ && catch_up_->answers.contains(transfer_->peer_index)) {
     catch_up_->answers[transfer_->peer_index].is_merged = true;
   }
   transfer_.reset();
   update_catch_up(now);
+}
+
+void Gossip::abandon_transfer(TimePoint now) {
+  const Transfer transfer = std::exchange(transfer_, std::nullopt).value();
+  if (transfer.peer_index != no_peer_index && !peers_[transfer.peer_index].is_origin) {
+    backoff_end_times_[transfer.peer_index] =
+        now + std::max(min_peer_backoff, now - transfer.start_time);
+    if (catch_up_) catch_up_->answers.erase(transfer.peer_index);
+  }
+  update_catch_up(now);
+}
+
+std::uint64_t Gossip::compute_request_tag(const Message& request) const {
+  return compute_short_mac(session_key_,
+                           encode_message<std::variant<Message>>(Message{
+                               0, request.peer_index, request.peer_address, request.request_time}));
+}
+
+void Gossip::send_request(const Address& destination, Message request) {
+  request.peer_address = destination;
+  request.request_tag = compute_request_tag(request);
+  output_.send_packet(destination, seal_message(request));
 }
 
 void Gossip::handle_packet(TimePoint now, const Address& source, ByteView packet) {
@@ -99,18 +129,19 @@ void Gossip::handle_packet(TimePoint now, const Address& source, ByteView packet
   if (!message) return;
   if (!message->is_reply) return answer_request(now, source, std::move(*message), packet.size());
   // A recorded reply must not pass for the present state.
-  if (message->session_id != session_id_ || message->peer_index >= peers_.size() ||
+  if (message->request_tag != compute_request_tag(*message) ||
       now - TimePoint{message->request_time} > answer_timeout) {
     return;
   }
   if (message->page_index) return handle_page(now, std::move(*message));
-  handle_digest(now, *message);
+  if (message->peer_index < peers_.size()) handle_digest(now, *message);
 }
 
 void Gossip::run_tick(TimePoint now) {
   if (transfer_ && !transfer_->is_merging) {
-    if (now - transfer_->progress_time > answer_timeout) {
-      transfer_.reset();
+    if (now - transfer_->progress_time > answer_timeout ||
+        now - transfer_->start_time > max_transfer_duration) {
+      abandon_transfer(now);
     } else if (now - transfer_->request_time >= page_retry_interval) {
       transfer_->next_page_index = 0;
       request_pages(now, page_window_size);
@@ -178,6 +209,11 @@ void Gossip::answer_request(TimePoint now, const Address& source, Message messag
 void Gossip::handle_digest(TimePoint now, const Message& reply) {
   if (reply.page_count > max_snapshot_size / page_size) return;
   bool needs_merge = !is_merged(reply.digest);
+  if (const auto backoff = backoff_end_times_.find(reply.peer_index);
+      needs_merge && backoff != backoff_end_times_.end() && now < backoff->second) {
+    answer_time_ = now;
+    return;
+  }
   // Servers that were cut off together have answered each other, and get the stream again now.
   const bool is_origin = peers_[reply.peer_index].is_origin;
   const bool is_origin_back = is_origin && now - origin_answer_time_ > isolation_timeout;
@@ -206,7 +242,7 @@ void Gossip::handle_digest(TimePoint now, const Message& reply) {
 }
 
 void Gossip::handle_page(TimePoint now, Message reply) {
-  if (!transfer_ || reply.digest != transfer_->digest ||
+  if (!transfer_ || reply.digest != transfer_->digest || reply.peer_address != transfer_->source ||
       reply.page_index >= transfer_->page_count ||
       !transfer_->pages.emplace(reply.page_index.value_or(0), std::move(reply.data)).second) {
     return;
@@ -216,6 +252,7 @@ void Gossip::handle_page(TimePoint now, Message reply) {
   transfer_->is_merging = true;
   std::string snapshot;
   for (const auto& [index, page] : transfer_->pages) snapshot += to_string_view(page);
+  if (hash_snapshot(snapshot) != transfer_->digest) return abandon_transfer(now);
   output_.start_merge(std::move(snapshot));
 }
 
@@ -226,11 +263,11 @@ void Gossip::request_pages(TimePoint now, std::size_t count) {
     if (transfer_->pages.contains(index)) continue;
     --count;
     transfer_->request_time = now;
-    output_.send_packet(transfer_->source, seal_message({.session_id = session_id_,
-                                                         .request_time = now.time_since_epoch(),
-                                                         .digest = transfer_->digest,
-                                                         .page_index = index,
-                                                         .data = Bytes(page_size + reply_margin)}));
+    send_request(transfer_->source, {.peer_index = no_peer_index,
+                                     .request_time = now.time_since_epoch(),
+                                     .digest = transfer_->digest,
+                                     .page_index = index,
+                                     .data = Bytes(page_size + reply_margin)});
   }
 }
 
@@ -238,11 +275,10 @@ void Gossip::poll_peer(TimePoint now, std::uint32_t index) {
   const std::vector<Address> addresses = peers_[index].locate();
   const Address& address = addresses[random_.generate_integer() % addresses.size()];
   if (address.port == 0) return;
-  output_.send_packet(address, seal_message({.session_id = session_id_,
-                                             .peer_index = index,
-                                             .peer_address = address,
-                                             .request_time = now.time_since_epoch(),
-                                             .data = Bytes(reply_margin)}));
+  send_request(address, {.peer_index = index,
+
+                         .request_time = now.time_since_epoch(),
+                         .data = Bytes(reply_margin)});
 }
 
 void Gossip::update_catch_up(TimePoint now) {

@@ -41,7 +41,7 @@ class Gossip {
   void set_replacement(bool is_replacement) { is_replacement_ = is_replacement; }
   // Equal states must have equal snapshots.
   void set_snapshot(std::string snapshot);
-  // Unless `is_merged`, the snapshot is downloaded again.
+  // Unless `is_merged`, its sender is ignored for a while, and the snapshot is downloaded again.
   void finish_merge(TimePoint now, bool is_merged);
   void handle_packet(TimePoint now, const Address& source, ByteView packet);
   // Call every gossip_tick_interval.
@@ -75,6 +75,7 @@ class Gossip {
     std::map<std::uint32_t, Bytes> pages;
     bool is_merging = false;
     TimePoint confirmation_time = infinite_past;  // Once it is merged.
+    TimePoint start_time = progress_time;
   };
   struct PeerState {
     std::uint64_t digest = 0;
@@ -94,6 +95,10 @@ class Gossip {
   void handle_page(TimePoint now, Message reply);
   void request_pages(TimePoint now, std::size_t count);
   void poll_peer(TimePoint now, std::uint32_t index);
+  void abandon_transfer(TimePoint now);
+  // Only the recipient of `request` learns the result, so no peer can answer for another one.
+  [[nodiscard]] std::uint64_t compute_request_tag(const Message& request) const;
+  void send_request(const Address& destination, Message request);
   void start_catch_up(TimePoint now);
   void update_catch_up(TimePoint now);
   [[nodiscard]] bool is_catch_up_complete(TimePoint now, const CatchUp& catch_up) const;
@@ -110,7 +115,8 @@ class Gossip {
   std::vector<std::uint32_t> origin_indexes_;  // In peers_.
   bool is_origin_ = false;
   bool is_replacement_ = false;
-  std::uint64_t session_id_ = 0;  // Changes with peers_.
+  Key128 session_key_{};                                  // Changes with peers_.
+  std::map<std::uint32_t, TimePoint> backoff_end_times_;  // By peer index.
   std::uint64_t poll_count_ = 0;
   TimePoint poll_time_ = infinite_past;
   TimePoint answer_time_ = infinite_past;

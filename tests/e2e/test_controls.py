@@ -200,7 +200,7 @@ def test_skips_and_failed_servers_reach_the_operator(start_cluster, stream_path)
         result = operator.send_control(*arguments, check=False)
         assert result.returncode == 1 and message in result.stderr
     secret_path = cluster.directory / "keys" / "control_secret"
-    secret_path.write_text("0" * 64)
+    secret_path.write_text("ab" * 32 + secret_path.read_text()[64:])
     result = operator.send_control("freeze-joins", check=False)
     assert result.returncode == 1 and result.stderr.count("not signed with the control secret") == 2
     run_fogrelay("token", "operator", "--key-dir", secret_path.parent, "--output", secret_path)

@@ -61,7 +61,7 @@ def deployment(pool, internet):
     return Deployment(pool, internet)
 
 
-def test_roles_keep_the_log_the_controls_and_the_usage(deployment):
+def test_roles_keep_the_log_the_controls_and_the_usage(deployment, tmp_path):
     first_month = time.strftime("%Y-%m", time.gmtime())
     node = FogNode(deployment.start_role("fog"), deployment.make_command("fog", "fog-0.toml"))
     wait_for_log(node.process, "uses UDP")
@@ -75,6 +75,8 @@ def test_roles_keep_the_log_the_controls_and_the_usage(deployment):
     deployment.assert_complete_log()
     deployment.assert_controls_in_force()
     assert deployment.get_statuses()["edge"]["metrics"]["edge_site_list_version"] == 7
+    path = tmp_path / "state" / "keys" / "control_secret"
+    run_command(FOGRELAY, "token", "operator", "--key-dir", path.parent, "--output", path)
     run_command(*deployment.make_command("control", "operator.toml"), "include-sites", 0)
     node.run_control("resume")
     wait_until(lambda: node.get_metric("fog_stripes"), "the enrolment of the fog node")

@@ -3,8 +3,8 @@
 
 #include "apps/admin/server_status.h"
 #include "base/bytes.h"
-#include "control/control_state.h"
 #include "control/json_parser.h"
+#include "control/signed_controls.h"
 
 namespace {
 
@@ -20,6 +20,19 @@ void check_round_trip(std::string_view text) {
   if (nlohmann::json(json.get<Value>()) != json) std::abort();
 }
 
+// No input has a valid signature, so none may change the state.
+void check_snapshot(std::string_view text) {
+  static const fogrelay::ControlVerifier verifier{*fogrelay::make_key_ring({1}, {2}),
+                                                  [](const std::string&) { return std::nullopt; }};
+  fogrelay::SignedState own;
+  try {
+    own = fogrelay::merge_signed_snapshot({}, text, verifier).result;
+  } catch (const std::exception&) {
+    return;
+  }
+  if (own.state != fogrelay::ControlState{} || !own.entries.empty()) std::abort();
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -27,5 +40,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_round_trip<fogrelay::ControlRequest>(text);
   check_round_trip<fogrelay::admin::ServerStatus>(text);
   check_round_trip<fogrelay::ControlState>(text);
+  check_snapshot(text);
   return 0;
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/url/url_view.hpp>
 #include <nlohmann/json.hpp>
 
 #include "apps/admin/control_authentication.h"
@@ -12,6 +14,7 @@
 #include "base/printable_text.h"
 #include "base/random.h"
 #include "control/json_parser.h"
+#include "control/signed_controls.h"
 #include "drivers/posix/clock.h"
 
 namespace fogrelay::admin {
@@ -21,7 +24,9 @@ constexpr std::size_t max_connection_count = 768;  // Below the usual limit of 1
 // Bounds the large requests or responses in transit, so that each meets its timeout at 50 Mbit/s.
 constexpr std::size_t max_total_transfer_size = 12 << 20;
 constexpr std::size_t max_document_size = 256 << 20;
-constexpr int max_attempt_count = 8;  // Concurrent operators share one challenge up to 0.2.0.
+constexpr int max_attempt_count = 8;  // A challenge can expire while other responses are parsed.
+// Once an origin or a majority has sent its ControlBasis, the others have this long.
+constexpr Duration basis_grace_period = 200ms;
 
 using ResultHandler = std::function<void(const HttpResult&)>;
 // Must call the handler exactly once, with the result whose body is the server's status.
@@ -79,7 +84,7 @@ struct ControlSender {
   std::string path;
   std::string body;
   Duration timeout;
-  TimePoint start_time = posix::get_monotonic_time();
+  std::size_t max_response_size = HttpCall{}.max_response_size;
 
   void start_attempt(const AdminEndpoint& endpoint, const ResultHandler& finish,
                      int attempt_number) const {
@@ -93,12 +98,12 @@ struct ControlSender {
 
   void post_request(const AdminEndpoint& endpoint, std::string_view challenge,
                     const ResultHandler& finish, int attempt_number) const {
-    const HttpCall call{
-        .address = endpoint.address,
-        .path = fmt::format("{}?age_us={}", path, (posix::get_monotonic_time() - start_time) / 1us),
-        .body = body,
-        .authorization = sign_control(credential, endpoint.name, challenge, body),
-        .timeout = timeout};
+    const HttpCall call{.address = endpoint.address,
+                        .path = path,
+                        .body = body,
+                        .authorization = sign_control(credential, endpoint.name, challenge, body),
+                        .timeout = timeout,
+                        .max_response_size = max_response_size};
     start_http_call(context, call, [=, this](const HttpResult& result) {
       if (result.status_code != 409 || attempt_number == max_attempt_count) return finish(result);
       start_attempt(endpoint, finish, attempt_number + 1);
@@ -131,6 +136,33 @@ std::vector<ServerReply> collect_documents(boost::asio::io_context& context,
   return failures;
 }
 
+std::vector<ControlBasis> fetch_control_bases(const std::vector<AdminEndpoint>& endpoints,
+                                              const std::string& stream_name, Duration timeout) {
+  boost::asio::io_context context;
+  boost::asio::steady_timer timer{context};
+  bool has_quorum = false;
+  std::vector<ControlBasis> reports;
+  const std::string path =
+      "/control_basis?stream=" + (stream_name.empty() ? "" : validate_stream_name(stream_name));
+  const auto start_exchange = [&](const AdminEndpoint& endpoint, ResultHandler finish) {
+    start_http_call(context, {.address = endpoint.address, .path = path, .timeout = timeout},
+                    std::move(finish));
+  };
+  collect_documents(
+      context, endpoints, start_exchange,
+      [&](const AdminEndpoint& endpoint, const nlohmann::json& document) {
+        reports.push_back(document);
+        reports.back().is_origin = endpoint.name.role == Role::origin;
+        if (reports.size() == endpoints.size()) context.stop();
+        if (has_quorum || (!reports.back().is_origin && 2 * reports.size() <= endpoints.size()))
+          return;
+        has_quorum = true;
+        timer.expires_after(basis_grace_period);
+        timer.async_wait([&](const auto& /*error*/) { context.stop(); });
+      });
+  return reports;
+}
+
 }  // namespace
 
 std::string generate_request_id() {
@@ -147,16 +179,27 @@ std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoi
 }
 
 std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
-                                      const OperatorCredential& credential, ControlRequest request,
-                                      Duration timeout,
-                                      const std::vector<AdminEndpoint>& secondary_endpoints) {
+                                      const OperatorCredential& credential,
+                                      const ControlRequest& request, Duration timeout,
+                                      const std::vector<AdminEndpoint>& origins) {
+  std::vector<AdminEndpoint> basis_endpoints = origins;
+  std::ranges::copy_if(endpoints, std::back_inserter(basis_endpoints), [&](const auto& endpoint) {
+    return std::ranges::count(origins, endpoint.name, &AdminEndpoint::name) == 0;
+  });
+  const Duration start_time = posix::get_wall_time();
+  const ControlBasis basis = combine_control_bases(
+      fetch_control_bases(basis_endpoints, request.stream_name, timeout), start_time);
+  const SignedControl control =
+      sign_request(credential, format_request(assign_version(request, basis)));
   boost::asio::io_context context;
-  request.time = posix::get_wall_time();
-  const ControlSender sender{context, credential, "/control", format_request(request), timeout};
+  const ControlSender sender{context, credential, "/control?signature=" + control.signature,
+                             control.text, timeout};
   bool is_confirmed = false;
   const auto notify_secondaries = [&](const HttpResult& result) {
-    if (result.status_code != 200 || std::exchange(is_confirmed, true)) return;
-    for (const AdminEndpoint& endpoint : secondary_endpoints)
+    if (request.action != ControlAction::end_match || result.status_code != 200 ||
+        std::exchange(is_confirmed, true))
+      return;
+    for (const AdminEndpoint& endpoint : origins)
       sender.start_attempt(
           endpoint, [](const HttpResult&) {}, 1);
   };
@@ -172,7 +215,8 @@ std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoint
       sender.body.size());
 }
 
-void fetch_revoked_ids(std::vector<ServerReply>& replies, Duration timeout) {
+void fetch_revoked_ids(std::vector<ServerReply>& replies, const OperatorCredential& credential,
+                       Duration timeout) {
   std::map<RevocationSummary, Controls> controls_by_summary;
   std::vector<AdminEndpoint> endpoints;
   std::set<RevocationSummary> summaries;
@@ -182,7 +226,7 @@ void fetch_revoked_ids(std::vector<ServerReply>& replies, Duration timeout) {
       endpoints.push_back(reply.endpoint);
     }
   }
-  std::ignore = fetch_documents(endpoints, "/full_status", timeout,
+  std::ignore = fetch_documents(endpoints, credential, "/full_status", timeout,
                                 [&](const AdminEndpoint&, const nlohmann::json& document) {
                                   const auto status = document.get<ServerStatus>();
                                   controls_by_summary[status.summarize_revocations()] =
@@ -216,18 +260,13 @@ std::set<std::uint32_t> find_unlisted_sites(const std::vector<AdminEndpoint>& en
 }
 
 std::vector<ServerReply> fetch_documents(const std::vector<AdminEndpoint>& endpoints,
+                                         const OperatorCredential& credential,
                                          const std::string& path, Duration timeout,
                                          const DocumentHandler& handle_document) {
-  boost::asio::io_context context;
-  const auto start_exchange = [&](const AdminEndpoint& endpoint, ResultHandler finish) {
-    start_http_call(context,
-                    {.address = endpoint.address,
-                     .path = path,
-                     .timeout = timeout,
-                     .max_response_size = max_document_size},
-                    std::move(finish));
-  };
-  return collect_documents(context, endpoints, start_exchange, handle_document);
+  const boost::urls::url_view url{path};
+  nlohmann::json query{{"action", url.path().substr(1)}};
+  for (const auto& parameter : url.params()) query[parameter.key] = parameter.value;
+  return send_query(endpoints, credential, query, timeout, handle_document);
 }
 
 std::vector<ServerReply> send_query(const std::vector<AdminEndpoint>& endpoints,
@@ -236,7 +275,8 @@ std::vector<ServerReply> send_query(const std::vector<AdminEndpoint>& endpoints,
                                     const DocumentHandler& handle_document,
                                     std::size_t response_size) {
   boost::asio::io_context context;
-  const ControlSender sender{context, credential, "/query", format_request(query), timeout};
+  const ControlSender sender{context, credential,       "/query", format_request(query),
+                             timeout, max_document_size};
   const auto start_exchange = [&](const AdminEndpoint& endpoint, const ResultHandler& finish) {
     sender.start_attempt(endpoint, finish, 1);
   };

@@ -24,28 +24,31 @@ struct ServerReply {
 // Both functions return one reply per endpoint, in order. `timeout` applies to each HTTP request.
 [[nodiscard]] std::vector<ServerReply> fetch_statuses(const std::vector<AdminEndpoint>& endpoints,
                                                       Duration timeout);
-// A reply with a status confirms that the server has applied and stored `request`. After the first
-// confirmation, `secondary_endpoints` get the same request. Their replies are ignored.
-[[nodiscard]] std::vector<ServerReply> send_control(
-    const std::vector<AdminEndpoint>& endpoints, const OperatorCredential& credential,
-    ControlRequest request, Duration timeout,
-    const std::vector<AdminEndpoint>& secondary_endpoints = {});
+// A reply with a status confirms that the server has applied and stored `request`. Its version
+// comes from `endpoints` and `origins`. After the first confirmation of end-match, `origins` get it
+// too, and their replies are ignored.
+[[nodiscard]] std::vector<ServerReply> send_control(const std::vector<AdminEndpoint>& endpoints,
+                                                    const OperatorCredential& credential,
+                                                    const ControlRequest& request, Duration timeout,
+                                                    const std::vector<AdminEndpoint>& origins = {});
 
 // Completes the revoked ids in `replies`, with one request for each distinct set of them. A status
 // whose ids have changed meanwhile keeps its revocation_summary.
-void fetch_revoked_ids(std::vector<ServerReply>& replies, Duration timeout);
+void fetch_revoked_ids(std::vector<ServerReply>& replies, const OperatorCredential& credential,
+                       Duration timeout);
 // The sites of the newest site list in `replies` that `endpoints` lacks.
 [[nodiscard]] std::set<std::uint32_t> find_unlisted_sites(
     const std::vector<AdminEndpoint>& endpoints, const std::vector<ServerReply>& replies);
 
 using DocumentHandler =
     std::function<void(const AdminEndpoint& endpoint, const nlohmann::json& document)>;
-// Passes each server's JSON at `path`, which may have a query, to `handle_document`. Returns the
-// servers that failed, or for which the handler threw.
+// Passes each server's entry of AdminTarget::documents at `path`, which may have a query, to
+// `handle_document`. Returns the servers that failed, or for which the handler threw.
 [[nodiscard]] std::vector<ServerReply> fetch_documents(const std::vector<AdminEndpoint>& endpoints,
+                                                       const OperatorCredential& credential,
                                                        const std::string& path, Duration timeout,
                                                        const DocumentHandler& handle_document);
-// Like fetch_documents, for a `query` that needs an operator's signature. Its member "action"
+// Like fetch_documents, for a `query` whose member "action"
 // selects one of AdminConfig::queries. A large expected `response_size` limits the concurrency.
 [[nodiscard]] std::vector<ServerReply> send_query(const std::vector<AdminEndpoint>& endpoints,
                                                   const OperatorCredential& credential,

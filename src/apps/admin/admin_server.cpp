@@ -3,13 +3,13 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <thread>
 
 #include "apps/admin/admin_client.h"
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_authentication.h"
 #include "apps/admin/replica_host.h"
+#include "base/map_lookup.h"
 #include "base/printable_text.h"
 #include "control/json_parser.h"
 #include "drivers/http/http_server.h"
@@ -24,32 +24,16 @@ constexpr Duration role_call_timeout = 1s;
 constexpr Duration status_lifetime = 100ms;
 // Refused requests must not push the others out of the audit log.
 constexpr Duration refusal_audit_interval = 10s;
-constexpr Duration catch_up_timeout = 2500ms;  // Below the timeout of the commands.
-constexpr Duration max_operator_clock_error = 10s;
+constexpr Duration catch_up_timeout = 2500ms;      // Below the timeout of the commands.
 constexpr std::size_t max_control_size = 1 << 18;  // Holds max_control_id_count ids or a site list.
 
 http::HttpResponse make_text_response(unsigned status_code, std::string_view text) {
   return {.status = status_code, .body = fmt::format("{}\n", text)};
 }
 
-http::HttpResponse make_full_status_response(const ServerStatus& status) {
-  return {.content_type = "application/json", .body = nlohmann::json(status).dump() + "\n"};
-}
-
 http::HttpResponse make_status_response(ServerStatus status) {
   status.abbreviate_revocations();
-  return make_full_status_response(status);
-}
-
-http::HttpResponse make_document_response(const DocumentReader& read_document,
-                                          const http::HttpRequest& request) {
-  try {
-    return {.content_type = "application/json", .body = read_document(request.query)};
-  } catch (const std::invalid_argument& error) {
-    return make_text_response(400, error.what());
-  } catch (const std::exception& error) {
-    return make_text_response(500, error.what());
-  }
+  return {.content_type = "application/json", .body = nlohmann::json(status).dump() + "\n"};
 }
 
 // The arguments are the members of `body` that differ from those of an empty ControlRequest.
@@ -61,7 +45,8 @@ AuditEntry describe_request(std::string_view body) {
     entry.request_id = make_printable(request.value("request_id", ""));
     const nlohmann::json defaults = ControlRequest{};
     for (const auto& [key, value] : request.items()) {
-      if (key == "action" || key == "request_id" || key == "time_us" || key == "page" ||
+      if (key == "action" || key == "request_id" || key == "time_us" || key == "version" ||
+          key == "match_serial" || key == "new_match" || key == "page" ||
           value == defaults.value(key, nlohmann::json{})) {
         continue;
       }
@@ -71,14 +56,6 @@ AuditEntry describe_request(std::string_view body) {
     entry.action = "(malformed)";
   }
   return entry;
-}
-
-// How long the command had run when it received the challenge.
-Duration read_command_age(const http::HttpRequest& request) {
-  const std::string text = request.get_query_parameter("age_us").value_or("0");
-  std::uint32_t count = 0;
-  std::from_chars(text.data(), text.data() + text.size(), count);
-  return Duration{count};
 }
 
 // After construction, all members belong to the HTTP thread.
@@ -92,7 +69,6 @@ class HttpAdminServer final : public AdminServer {
         authenticator_(name_, config_.operators_path),
         server_({.address = config_.listen_address, .max_body_size = max_control_size}) {
     add_status_route("/status", make_status_response);
-    add_status_route("/full_status", make_full_status_response);
     add_status_route("/healthz", [](const ServerStatus&) { return make_text_response(200, "ok"); });
     add_status_route("/readyz", [](const ServerStatus& status) {
       if (status.is_ready) return make_text_response(200, "ready");
@@ -102,9 +78,6 @@ class HttpAdminServer final : public AdminServer {
       return http::HttpResponse{.content_type = "text/plain; version=0.0.4; charset=utf-8",
                                 .body = format_prometheus_metrics(status)};
     });
-    for (const auto& [path, reader] : target_.documents) {
-      server_.add_route("GET", path, std::bind_front(make_document_response, reader));
-    }
     if (config_.replica != nullptr) enable_controls();
     server_.start();
   }
@@ -117,6 +90,27 @@ class HttpAdminServer final : public AdminServer {
       return http::HttpResponse{.body =
                                     authenticator_.issue_challenge(posix::get_monotonic_time())};
     });
+    server_.add_route("GET", "/control_basis", [this](const http::HttpRequest& request) {
+      const SharedControls controls = get_controls();
+      ControlBasis basis =
+          get_control_basis(controls->state, request.get_query_parameter("stream").value_or(""));
+      basis.wall_time = posix::get_wall_time();
+      basis.version = std::max(basis.version, controls->drain_version);
+      return http::HttpResponse{.content_type = "application/json",
+                                .body = nlohmann::json(basis).dump()};
+    });
+    target_.documents["/full_status"] = [this](const auto& /*query*/) {
+      update_status();
+      if (!status_) throw std::runtime_error("the role does not respond");
+      return nlohmann::json(*status_).dump();
+    };
+    for (const auto& [path, reader] : target_.documents) {
+      server_.add_route("GET", path, [](const http::HttpRequest&) {
+        return make_text_response(403,
+                                  "this document needs an operator's credential; use `fogrelay "
+                                  "fleet` or `fogrelay status --json`");
+      });
+    }
     config_.queries["audit"] = [this](const nlohmann::json& query) {
       const AuditPage page = audit_log_.read_page(query.value("page", std::uint16_t{0}));
       return nlohmann::json{{"entries", page.entries}, {"has_older", page.has_older_entries}};
@@ -187,7 +181,7 @@ class HttpAdminServer final : public AdminServer {
   }
 
   http::HttpResponse handle_signed_request(const http::HttpRequest& request) {
-    const auto [result, operator_name, challenge_time] = authenticator_.authenticate_request(
+    const auto [result, operator_name] = authenticator_.authenticate_request(
         posix::get_monotonic_time(), *config_.get_keys(),
         get_controls()->role_controls.revoked_operators,
         request.get_header("authorization").value_or(""), request.body);
@@ -215,8 +209,10 @@ class HttpAdminServer final : public AdminServer {
     http::HttpResponse response =
         request.path == "/query"
             ? execute_query(request.body)
-            : execute_control(request.body, challenge_time - read_command_age(request));
+            : execute_control(
+                  {request.body, request.get_query_parameter("signature").value_or("")});
     AuditEntry entry = describe_request(request.body);
+    if (entry.action == "full_status") return response;  // Monitoring scripts poll it.
     entry.operator_name = operator_name.empty() ? "(control secret)" : operator_name;
     entry.result =
         response.status == 200 ? "ok" : response.body.substr(0, response.body.find('\n'));
@@ -241,7 +237,11 @@ class HttpAdminServer final : public AdminServer {
   http::HttpResponse execute_query(std::string_view body) {
     try {
       const nlohmann::json query = parse_json(body);
-      const auto entry = config_.queries.find(query.at("action"));
+      const std::string action = query.at("action");
+      if (const DocumentReader* read_document = find_value(target_.documents, '/' + action)) {
+        return {.content_type = "application/json", .body = (*read_document)(query)};
+      }
+      const auto entry = config_.queries.find(action);
       if (entry == config_.queries.end()) return make_text_response(400, "unknown query");
       return {.content_type = "application/json", .body = entry->second(query).dump()};
     } catch (const std::exception& error) {
@@ -249,15 +249,8 @@ class HttpAdminServer final : public AdminServer {
     }
   }
 
-  // Applies the keys, which the operator does not have, and the server's clock to `request`.
-  [[nodiscard]] ControlRequest resolve_request(ControlRequest request, TimePoint start_time) const {
-    if (const Duration wall_time =
-            posix::get_wall_time() - (posix::get_monotonic_time() - start_time);
-        std::chrono::abs(request.time - wall_time) > max_operator_clock_error) {
-      request.time = wall_time;
-    }
+  void validate_request(const ControlRequest& request) const {
     const std::shared_ptr<const KeyRing> keys = config_.get_keys();
-    add_account_ids(request, *keys);
     if (request.action == ControlAction::revoke_operator) {
       for (const std::string& name : request.names) {
         if (!get_controls()->role_controls.revoked_operators.contains(name) &&
@@ -273,13 +266,12 @@ class HttpAdminServer final : public AdminServer {
         !open_site_list(cluster, request.site_list)) {
       throw std::invalid_argument("the site list is not signed with the origin's active key");
     }
-    return request;
   }
 
-  http::HttpResponse execute_control(std::string_view body, TimePoint start_time) {
+  http::HttpResponse execute_control(const SignedControl& control) {
     try {
-      const ControlRequest request =
-          resolve_request(parse_json(body).get<ControlRequest>(), start_time);
+      const ControlRequest request = parse_json(control.text);
+      validate_request(request);
       const std::string_view action_name = get_action_name(request.action);
       // An origin changes the content key at end-match, even if no edge can pass the control on.
       const bool is_key_change =
@@ -288,7 +280,7 @@ class HttpAdminServer final : public AdminServer {
         return make_text_response(
             400, fmt::format("{} does not apply to {}", action_name, format_server_name(name_)));
       }
-      config_.replica->execute_request(request, start_time);
+      config_.replica->execute_request(control);
       spdlog::info("applied the control {}", action_name);
     } catch (const std::system_error& error) {
       spdlog::error("{}", error.what());

@@ -8,8 +8,7 @@
 
 namespace fogrelay::admin {
 
-// Returns JSON for the query of a GET request. It runs on the HTTP thread. std::invalid_argument
-// becomes status 400, and any other exception 500.
+// Returns JSON for the parameters of a signed query. It runs on the HTTP thread.
 using DocumentReader = std::function<std::string(const std::map<std::string, std::string>& query)>;
 
 // The defaults suit fog nodes and players, which have metrics and health, and no controls.
@@ -19,7 +18,7 @@ struct AdminTarget {
   // For ReplicaConfig::apply_controls.
   std::function<void(const Controls& controls)> apply_controls = [](const Controls&) {};
   std::function<void(ServerStatus& status)> collect_role_status = [](ServerStatus&) {};
-  std::map<std::string, DocumentReader> documents;  // By path.
+  std::map<std::string, DocumentReader> documents;  // By "/" and the action.
 };
 
 // Adds the role's state and metrics, and the metrics of `loop`, to `status`.

@@ -29,7 +29,6 @@ enum class AuthenticationResult : std::uint8_t {
 struct Authentication {
   AuthenticationResult result = AuthenticationResult::rejected;
   std::string operator_name;  // Verified. Empty for the shared control secret.
-  TimePoint challenge_time;   // When the challenge of an accepted request was issued.
 };
 
 class ControlAuthenticator {

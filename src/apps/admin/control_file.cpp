@@ -4,6 +4,7 @@
 
 #include "apps/admin/control_migration.h"
 #include "control/json_parser.h"
+#include "control/signed_controls.h"
 #include "drivers/posix/text_file.h"
 
 namespace fogrelay::admin {
@@ -15,16 +16,39 @@ constexpr int format_version = 2;  // The files of releases up to 0.3.0 state no
 constexpr const char* controls_file_name = "controls.json";
 constexpr const char* new_origin_file_name = "new-origin";
 
+StoredControls read_stored_controls(const fs::path& state_directory, const KeyRing* keys) {
+  const fs::path path = state_directory / controls_file_name;
+  if (!exists(path)) return {};
+  try {
+    const nlohmann::json json = parse_json(posix::read_text_file(path, max_control_file_size));
+    if (!json.contains("format_version")) return {migrate_controls(json, state_directory, keys)};
+    if (json["format_version"] != format_version) {
+      throw std::runtime_error(fmt::format("format_version is {}, expected {}",
+                                           json["format_version"].dump(), format_version));
+    }
+    StoredControls controls{.state = json, .snapshot = json.at("signed_controls").dump()};
+    if (keys != nullptr) std::ignore = parse_snapshot(controls.snapshot, *keys);
+    return controls;
+  } catch (const std::exception& error) {
+    throw std::runtime_error(fmt::format(
+        "cannot read the stored controls in {}: {}. Delete the file to get the controls "
+        "from the other servers",
+        path.string(), error.what()));
+  }
+}
+
 class FileControlStorage final : public ControlStorage {
  public:
   FileControlStorage(fs::path directory, std::shared_ptr<const KeyRing> keys)
       : directory_(std::move(directory)), keys_(std::move(keys)) {}
 
   [[nodiscard]] StoredControls read_controls() override {
-    return {read_control_file(directory_, keys_.get()), exists(directory_ / new_origin_file_name)};
+    StoredControls controls = read_stored_controls(directory_, keys_.get());
+    controls.is_new_origin = exists(directory_ / new_origin_file_name);
+    return controls;
   }
   void write_controls(const StoredControls& controls) override {
-    write_control_file(directory_, controls.state);
+    write_control_file(directory_, controls.state, controls.snapshot);
     if (!controls.is_new_origin) remove(directory_ / new_origin_file_name);
   }
 
@@ -36,27 +60,14 @@ class FileControlStorage final : public ControlStorage {
 }  // namespace
 
 ControlState read_control_file(const fs::path& state_directory, const KeyRing* keys) {
-  const fs::path path = state_directory / controls_file_name;
-  if (!exists(path)) return {};
-  try {
-    const nlohmann::json json = parse_json(posix::read_text_file(path, max_control_file_size));
-    if (!json.contains("format_version")) return migrate_controls(json, state_directory, keys);
-    if (json["format_version"] != format_version) {
-      throw std::runtime_error(fmt::format("format_version is {}, expected {}",
-                                           json["format_version"].dump(), format_version));
-    }
-    return json.get<ControlState>();
-  } catch (const std::exception& error) {
-    throw std::runtime_error(fmt::format(
-        "cannot read the stored controls in {}: {}. Delete the file to get the controls "
-        "from the other servers",
-        path.string(), error.what()));
-  }
+  return read_stored_controls(state_directory, keys).state;
 }
 
-void write_control_file(const fs::path& state_directory, const ControlState& state) {
+void write_control_file(const fs::path& state_directory, const ControlState& state,
+                        std::string_view snapshot) {
   nlohmann::json json = state;
   json["format_version"] = format_version;
+  json["signed_controls"] = parse_json(snapshot);
   create_directories(state_directory);
   posix::write_text_file(state_directory / controls_file_name, json.dump() + "\n",
                          posix::FileAccess::owner_only);

@@ -16,7 +16,8 @@ inline constexpr std::size_t max_control_file_size = 16 << 20;
 [[nodiscard]] ControlState read_control_file(const std::filesystem::path& state_directory,
                                              const KeyRing* keys = nullptr);
 // Replaces the file atomically and syncs it. Throws std::system_error.
-void write_control_file(const std::filesystem::path& state_directory, const ControlState& state);
+void write_control_file(const std::filesystem::path& state_directory, const ControlState& state,
+                        std::string_view snapshot = "[]");
 // Sets StoredControls::is_new_origin, unless there are controls or a log. Call it before the log is
 // opened. An error is only logged: an origin must start on a full disk.
 void mark_new_origin(const std::filesystem::path& state_directory);

@@ -2,6 +2,7 @@
 
 #include "apps/admin/audit_log.h"
 #include "apps/admin/control_file.h"
+#include "control/control_basis.h"
 #include "control/json_parser.h"
 #include "drivers/posix/text_file.h"
 

@@ -79,18 +79,6 @@ std::vector<ControlRequest> plan_match_control(ControlRequest request,
   return {request};
 }
 
-std::vector<AdminEndpoint> list_origins_for_end_match(const std::vector<ServerReply>& statuses) {
-  std::vector<AdminEndpoint> origins;
-  bool has_replicating_edge = false;
-  for (const ServerReply& reply : statuses) {
-    if (!reply.status || !reply.status->recent_controls) continue;
-    has_replicating_edge |= reply.status->name.role == Role::edge;
-    if (reply.status->name.role == Role::origin) origins.push_back(reply.endpoint);
-  }
-  if (!has_replicating_edge) origins.clear();
-  return origins;
-}
-
 bool is_fleet_idle_during_match(const std::vector<ServerReply>& statuses) {
   const MatchSummary summary = summarize_matches(statuses);
   return summary.idle_scheduler_count > 0 && !summary.have_all_ended();

@@ -14,11 +14,6 @@ namespace fogrelay::admin {
 // control is ambiguous, names what does not exist, or has a precondition that cannot be checked.
 [[nodiscard]] std::vector<ControlRequest> plan_match_control(
     ControlRequest request, const std::vector<ServerReply>& statuses);
-// The origins that get end-match directly. Those of earlier releases refuse it. Origins get
-// start-match only by replication, which edges of earlier releases may lack, so the result is empty
-// unless an edge of this release answers.
-[[nodiscard]] std::vector<AdminEndpoint> list_origins_for_end_match(
-    const std::vector<ServerReply>& statuses);
 // True if a scheduler idles its fog nodes, although a match is not known to have ended.
 [[nodiscard]] bool is_fleet_idle_during_match(const std::vector<ServerReply>& statuses);
 

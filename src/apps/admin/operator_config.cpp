@@ -8,6 +8,7 @@
 #include <set>
 
 #include "apps/config/server_addresses.h"
+#include "base/key_text.h"
 
 namespace fogrelay::admin {
 
@@ -24,7 +25,10 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
     const auto credential = parse_operator_credential(table.get_secret("control_secret"));
     if (credential) return *credential;
     table.reject_value(table.has_key("control_secret") ? "control_secret" : "control_secret_file",
-                       "expected the output of `fogrelay token operator`");
+                       parse_key(table.get_secret("control_secret"))
+                           ? "it is from 0.3.0 or earlier, and every site can derive it. Replace "
+                             "it with the output of `fogrelay token operator --key-dir keys`"
+                           : "expected the output of `fogrelay token operator`");
   };
   config.dashboard_address =
       table.find_address("dashboard_listen").value_or(config.dashboard_address);

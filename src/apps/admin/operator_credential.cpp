@@ -9,7 +9,7 @@
 #include "base/random.h"
 #include "drivers/posix/text_file.h"
 #include "wire/coding/chunk.h"
-#include "wire/credentials.h"
+#include "wire/jwt_encoding.h"
 
 namespace fogrelay::admin {
 namespace {
@@ -31,12 +31,20 @@ std::map<std::string, Key256> read_operators(const std::filesystem::path& path) 
 
 }  // namespace
 
-Key256 derive_control_secret(const Key256& cluster_secret) {
-  return derive_key(cluster_secret, "control secret");
+std::string format_control_secret(const Key256& signing_seed) {
+  const OperatorCredential credential = derive_control_secret(signing_seed);
+  return format_key(credential.secret) + '.' + encode_base64url(credential.certificate);
 }
 
 std::optional<OperatorCredential> parse_operator_credential(std::string_view text) {
-  if (const std::optional<Key256> secret = parse_key(text)) return OperatorCredential{*secret};
+  if (text.find(':') == std::string_view::npos) {
+    const std::optional<Key256> secret = parse_key(text.substr(0, text.find('.')));
+    const Bytes certificate = decode_base64url(text.substr(text.find('.') + 1));
+    if (!secret || certificate.size() != sizeof(Signature)) return std::nullopt;
+    OperatorCredential credential{*secret};
+    copy_bytes(certificate, credential.certificate.data());
+    return credential;
+  }
   const std::string_view name = text.substr(0, text.find(':'));
   const std::optional<Key256> seed = parse_key(text.substr(text.find(':') + 1));
   if (!seed || !is_valid_operator_name(name)) return std::nullopt;

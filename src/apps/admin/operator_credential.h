@@ -6,21 +6,15 @@
 #include <optional>
 #include <string>
 
-#include "base/bytes.h"
 #include "control/controls.h"
+#include "control/operator_signature.h"
 
 namespace fogrelay::admin {
 
 inline constexpr std::string_view operators_file_name = "operators";
 
-struct OperatorCredential {
-  Key256 secret{};   // An Ed25519 seed, or the shared control secret.
-  std::string name;  // Empty for the shared control secret.
-};
-
-// Authorizes controls and nothing else, so an operator's machine needs no cluster secret.
-[[nodiscard]] Key256 derive_control_secret(const Key256& cluster_secret);
-
+// The text of derive_control_secret: "SEED.CERTIFICATE".
+[[nodiscard]] std::string format_control_secret(const Key256& signing_seed);
 // `text` is "NAME:SEED", or the control secret.
 [[nodiscard]] std::optional<OperatorCredential> parse_operator_credential(std::string_view text);
 

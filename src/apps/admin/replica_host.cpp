@@ -50,13 +50,13 @@ bool ReplicaHost::is_catching_up() const {
   return is_catching_up_;
 }
 
-void ReplicaHost::execute_request(const ControlRequest& request, TimePoint start_time) {
+void ReplicaHost::execute_request(const SignedControl& request) {
   const auto promise = std::make_shared<std::promise<std::exception_ptr>>();
   std::future<std::exception_ptr> result = promise->get_future();
   loop_.call(
       [&](TimePoint now) {
         replica_.execute_request(
-            now, request, start_time, now + challenge_lifetime,
+            now, request, now + challenge_lifetime,
             [promise](TimePoint, const std::exception_ptr& error) { promise->set_value(error); });
       },
       role_call_timeout);

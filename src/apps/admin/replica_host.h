@@ -28,7 +28,7 @@ class ReplicaHost final : private ReplicaDriver {
   [[nodiscard]] bool is_catching_up() const;
   // Not for the loop's thread. Throws the error of ControlReplica::RequestHandler, or
   // std::runtime_error if the role does not respond.
-  void execute_request(const ControlRequest& request, TimePoint start_time);
+  void execute_request(const SignedControl& request);
 
  private:
   void start_task(ReplicaTask task) override;

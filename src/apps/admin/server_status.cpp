@@ -73,11 +73,11 @@ RevocationSummary ServerStatus::summarize_revocations() const {
 
 void ServerStatus::abbreviate_revocations() {
   constexpr std::size_t max_id_count = 100;
-  for (std::set<std::uint64_t>* ids : {&controls.revoked_node_ids, &controls.revoked_viewer_ids}) {
-    if (ids->size() <= max_id_count) continue;
-    revocation_summary = summarize_revocations();
-    ids->erase(std::next(ids->begin(), max_id_count), ids->end());
-  }
+  std::set<std::uint64_t>& node_ids = controls.revoked_node_ids;
+  if (node_ids.size() <= max_id_count && controls.revoked_viewer_ids.empty()) return;
+  revocation_summary = summarize_revocations();
+  while (node_ids.size() > max_id_count) node_ids.erase(std::prev(node_ids.end()));
+  controls.revoked_viewer_ids.clear();
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RevocationSummary, node_count, viewer_count, node_digest,

@@ -86,7 +86,7 @@ struct ServerStatus {
   std::set<std::uint32_t> site_ids;  // Of that list. Empty for an earlier release.
 
   [[nodiscard]] RevocationSummary summarize_revocations() const;
-  // Keeps the 100 lowest ids of each kind.
+  // Keeps the 100 lowest node ids, and no id of an account.
   void abbreviate_revocations();
 
   // Returns 0 for a metric that the role does not export.

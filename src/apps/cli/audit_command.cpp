@@ -39,7 +39,7 @@ int run_audit(const std::filesystem::path& config_path) {
     }
     if (page.is_object() && page.at("has_older").get<bool>()) endpoints.push_back(endpoint);
   };
-  const admin::OperatorCredential credential = config.read_control_secret();
+  const OperatorCredential credential = config.read_control_secret();
   nlohmann::json query{{"action", "audit"}, {"request_id", admin::generate_request_id()}};
   std::vector<admin::ServerReply> failures;
   for (std::size_t page_index = 0; !endpoints.empty(); ++page_index) {

@@ -118,8 +118,7 @@ StreamContract get_contract(const ControlOptions& options) {
   return contract;
 }
 
-int send_request(const admin::OperatorConfig& config, const ControlRequest& request,
-                 const std::vector<admin::AdminEndpoint>& secondary_endpoints = {}) {
+int send_request(const admin::OperatorConfig& config, const ControlRequest& request) {
   const ControlAction action = request.action;
   std::vector<admin::AdminEndpoint> endpoints = config.endpoints;
   std::erase_if(endpoints, [action](const admin::AdminEndpoint& endpoint) {
@@ -129,8 +128,10 @@ int send_request(const admin::OperatorConfig& config, const ControlRequest& requ
     throw std::invalid_argument(
         fmt::format("the operator file lists no server for {}", get_action_name(action)));
   }
+  std::vector<admin::AdminEndpoint> origins = config.endpoints;
+  std::erase_if(origins, [](const auto& endpoint) { return endpoint.name.role != Role::origin; });
   const auto replies = admin::send_control(endpoints, config.read_control_secret(), request,
-                                           admin_request_timeout, secondary_endpoints);
+                                           admin_request_timeout, origins);
   const std::size_t failure_count = print_failures(replies);
   const Role role = endpoints.front().name.role;
   const bool has_one_role = role == endpoints.back().name.role;
@@ -198,9 +199,7 @@ int run_match_control(const ControlOptions& options, ControlAction action) {
   for (const ControlRequest& request : admin::plan_match_control(
            {.action = action, .stream_name = options.stream_name, .encoder = options.encoder},
            statuses)) {
-    exit_code |= request.action == end_match
-                     ? send_request(config, request, admin::list_origins_for_end_match(statuses))
-                     : send_request(config, request);
+    exit_code |= send_request(config, request);
     needs_fleet_check |= request.action == idle_fleet || request.action == start_match;
     if (request.action == switch_encoder) {
       fmt::print("The preferred encoder is {}. To select another, add its address.\n",

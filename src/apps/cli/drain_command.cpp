@@ -89,7 +89,7 @@ std::optional<std::string> check_replacements(const admin::OperatorConfig& confi
 
 // Each command reserves its targets before it reads the statuses, so of two concurrent commands, at
 // least one sees the other.
-bool start_drain(const admin::OperatorConfig& config, const admin::OperatorCredential& secret,
+bool start_drain(const admin::OperatorConfig& config, const OperatorCredential& secret,
                  const std::vector<admin::AdminEndpoint>& targets) {
   const TimePoint deadline =
       posix::get_monotonic_time() + admin::drain_reservation_lifetime - 2 * admin_request_timeout;
@@ -150,7 +150,7 @@ bool wait_for_health(const std::vector<admin::AdminEndpoint>& targets, admin::He
 int run_drain(const DrainOptions& options) {
   const admin::OperatorConfig config =
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
-  const admin::OperatorCredential secret = config.read_control_secret();
+  const OperatorCredential secret = config.read_control_secret();
   const std::vector<admin::AdminEndpoint> targets = select_targets(config, options);
   const TimePoint deadline = posix::get_monotonic_time() + from_seconds(options.timeout_seconds);
   if (options.is_cancel) {

@@ -48,7 +48,7 @@ std::size_t read_documents(const FleetOptions& options, Role role, const std::st
   }
   std::erase_if(failures, [](const admin::ServerReply& reply) { return reply.status.has_value(); });
   std::ranges::move(
-      admin::fetch_documents(endpoints, path, document_timeout,
+      admin::fetch_documents(endpoints, config.read_control_secret(), path, document_timeout,
                              [&](const admin::AdminEndpoint&, const nlohmann::json& document) {
                                handle_document(document);
                              }),
@@ -75,7 +75,7 @@ std::size_t read_boxes(const FleetOptions& options, std::map<std::uint64_t, Box>
 double count_incompatible_peers(const FleetOptions& options) {
   double count = 0;
   std::ignore =
-      read_documents(options, Role::scheduler, "/status", [&](const nlohmann::json& document) {
+      read_documents(options, Role::scheduler, "/full_status", [&](const nlohmann::json& document) {
         count = std::max(count, document.get<admin::ServerStatus>().get_metric(
                                     "scheduler_clients_incompatible"));
       });

@@ -111,9 +111,9 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
                           options->operator_name, std::bind_front(write_token, *options));
       return;
     }
-    const Key256 secret =
-        launcher::read_key_file(options->key_directory / launcher::cluster_secret_file_name);
-    write_token(*options, config::format_key(admin::derive_control_secret(secret)));
+    const Key256 seed =
+        launcher::read_key_file(options->key_directory / launcher::signing_seed_file_name);
+    write_token(*options, admin::format_control_secret(seed));
   });
 
   CLI::App* viewer = add_token_kind(*command, "viewer", "Sign a viewer token", *options);

@@ -133,7 +133,15 @@ int run_status(const StatusOptions& options) {
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
   auto replies = admin::fetch_statuses(config.endpoints, admin_request_timeout);
   if (options.is_json) {
-    admin::fetch_revoked_ids(replies, admin_request_timeout);
+    try {
+      if (std::ranges::any_of(replies, [](const admin::ServerReply& reply) {
+            return reply.status && reply.status->revocation_summary;
+          })) {
+        admin::fetch_revoked_ids(replies, config.read_control_secret(), admin_request_timeout);
+      }
+    } catch (const config_file::ConfigError& error) {
+      fmt::print(stderr, "fogrelay: the revoked ids are incomplete: {}\n", error.what());
+    }
     fmt::print("{}\n", describe_cluster(replies).dump(2));
   } else {
     print_status(replies);

@@ -9,6 +9,7 @@
 #include "apps/admin/operator_config.h"
 #include "apps/config/cluster_config.h"
 #include "apps/launcher/key_directory.h"
+#include "apps/launcher/pulled_input.h"
 #include "apps/launcher/track_options.h"
 #include "apps/server/server_config.h"
 #include "apps/web_server/site_server.h"
@@ -198,11 +199,12 @@ class ClusterWriter {
   // The files name no other file, so a viewer can copy one to another machine.
   void add_players(const ClusterInfo& cluster) {
     const auto format_player_config = [&](const std::string& subject) {
-      return fmt::format(
-          "token = \"{}\"\n{}",
-          tokens::issue_viewer_token(read_viewer_token_policy(key_directory_), subject,
-                                     posix::get_wall_time() + viewer_token_lifetime),
-          config::format_cluster_info(cluster));
+      return format_cdn_keys(options_) +
+             fmt::format(
+                 "token = \"{}\"\n{}",
+                 tokens::issue_viewer_token(read_viewer_token_policy(key_directory_), subject,
+                                            posix::get_wall_time() + viewer_token_lifetime),
+                 config::format_cluster_info(cluster));
     };
     posix::write_text_file(options_.state_directory / "player.toml",
                            format_player_config("local viewer"), posix::FileAccess::owner_only);
@@ -233,10 +235,7 @@ class ClusterWriter {
   }
 
   void add_dashboard() {
-    const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
-    posix::write_text_file(key_directory_ / "control_secret",
-                           config::format_key(admin::derive_control_secret(secret)) + '\n',
-                           posix::FileAccess::owner_only);
+    write_control_secret(key_directory_);
     std::vector<std::string>& arguments =
         add_process("dashboard", "operator", "dashboard",
                     admin::format_operator_config(admin_endpoints_, "keys/control_secret"))
@@ -276,7 +275,8 @@ std::string get_web_player_url(const LocalClusterOptions& options, const Cluster
 std::string get_origin_source(const std::string& source, std::size_t index) {
   const std::regex url_pattern{R"((\w+://[^/?]*:)(\d{1,5})([/?].*)?)"};
   std::smatch match;
-  if (index == 0 || !std::regex_match(source, match, url_pattern) ||
+  if (index == 0 || http_client::has_http_scheme(source) ||
+      !std::regex_match(source, match, url_pattern) ||
       !ingest::parse_source_url(source)->needs_own_port()) {
     return source;
   }

@@ -203,14 +203,10 @@ class DeploymentWriter {
 
   void write_keys() const {
     generate_missing_keys(key_directory_);
-    const auto add_missing_file = [&](std::string_view name, const std::string& text) {
-      if (fs::exists(key_directory_ / name)) return;
-      posix::write_text_file(key_directory_ / name, text, posix::FileAccess::owner_only);
-    };
-    const Key256 secret = read_key_file(key_directory_ / cluster_secret_file_name);
-    add_missing_file(control_secret_file_name,
-                     config::format_key(admin::derive_control_secret(secret)) + '\n');
-    add_missing_file(admin::operators_file_name, "");
+    write_control_secret(key_directory_);
+    const fs::path operators_path = key_directory_ / admin::operators_file_name;
+    if (!fs::exists(operators_path))
+      posix::write_text_file(operators_path, "", posix::FileAccess::owner_only);
   }
 
   // The file holds only for its keys and origins. Other keys are restored ones, and other origins

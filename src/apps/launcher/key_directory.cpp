@@ -74,12 +74,17 @@ void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring)
   // In this order, an interruption leaves the seeds that the stored ring needs.
   write_file(signing_seed_file_name, config::format_signing_seeds(ring));
   write_file(cluster_secret_file_name, config::format_key_ring(ring));
-  const std::filesystem::path control_path = directory / control_secret_file_name;
-  if (std::filesystem::exists(control_path) &&
-      config::parse_key(posix::read_secret_file(control_path))) {
-    write_file(control_secret_file_name,
-               config::format_key(admin::derive_control_secret(ring.get_secret())) + '\n');
-  }
+  if (std::filesystem::exists(directory / control_secret_file_name))
+    write_control_secret(directory);
+}
+
+void write_control_secret(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / control_secret_file_name;
+  if (std::filesystem::exists(path) && posix::read_secret_file(path).find(':') != std::string::npos)
+    return;
+  const Key256 seed = read_key_file(directory / signing_seed_file_name);
+  posix::write_text_file(path, admin::format_control_secret(seed) + '\n',
+                         posix::FileAccess::owner_only);
 }
 
 std::string issue_fog_token(const std::filesystem::path& directory, std::uint64_t node_id) {

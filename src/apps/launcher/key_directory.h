@@ -26,6 +26,9 @@ std::vector<std::filesystem::path> generate_missing_keys(const std::filesystem::
 // Returns the active key, if the file has several.
 [[nodiscard]] Key256 read_key_file(const std::filesystem::path& path);
 [[nodiscard]] KeyRing read_key_ring(const std::filesystem::path& directory);
+// Writes the shared control secret of the active generation, unless a named operator's credential
+// has its file name.
+void write_control_secret(const std::filesystem::path& directory);
 // Also updates the shared control secret, if the directory has it.
 void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring);
 [[nodiscard]] std::string issue_fog_token(const std::filesystem::path& directory,

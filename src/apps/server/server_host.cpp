@@ -7,6 +7,7 @@
 #include <sstream>
 #include <thread>
 
+#include "apps/admin/operator_credential.h"
 #include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/codec_header_file.h"
@@ -126,14 +127,16 @@ class ServerHost {
                 admin::AdminTarget target, admin::AdminConfig admin_config = {}) {
     spdlog::info("{} listens on UDP {}", format_server_name(name_),
                  format_address(loop_.get_local_address()));
-    admin::ReplicaHost replica{{.server = config,
-                                .name = name_,
-                                .origins = std::move(other_origins),
-                                .first_site_list_version = options_.first_site_list_version,
-                                .apply_controls = target.apply_controls},
-                               options_.state_directory,
-                               role,
-                               loop_};
+    admin::ReplicaHost replica{
+        {.server = config,
+         .name = name_,
+         .origins = std::move(other_origins),
+         .first_site_list_version = options_.first_site_list_version,
+         .apply_controls = target.apply_controls,
+         .find_operator_key = std::bind_front(admin::find_operator_key, options_.operators_path)},
+        options_.state_directory,
+        role,
+        loop_};
     admin_config.replica = &replica;
     std::unique_ptr<admin::AdminServer> admin_server;
     if (options_.admin_address) {

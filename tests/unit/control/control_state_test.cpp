@@ -1,10 +1,9 @@
-#include "control/control_state.h"
-
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/random.h"
+#include "control/control_basis.h"
 #include "transport/site_list.h"
 
 namespace fogrelay::inline control {
@@ -124,15 +123,13 @@ TEST(ControlStateTest, ReturningServerRestoresNoControlWhoseUndoIsOlderThanTheLi
 }
 
 TEST(ControlStateTest, RequestDoesNotReplaceALaterOneThatOvertookIt) {
-  const auto is_concurrent = [](const std::string&) { return true; };
   for (const auto& [action, undo_action] :
        {std::pair{freeze_joins, resume_joins}, std::pair{restore_accounts, revoke_accounts}}) {
     const ControlState state = record_action({}, undo_action, 2s);
-    ControlRequest request{.action = action, .ids = {1}, .time = 1s};
-    EXPECT_THROW(std::ignore = record_request(state, request, is_concurrent),
-                 std::invalid_argument);
+    ControlRequest request{.action = action, .ids = {1}, .version = 1'000'000};
+    EXPECT_THROW(std::ignore = merge_request(state, request), std::invalid_argument);
     request.action = undo_action;
-    EXPECT_EQ(record_request(state, request, is_concurrent), state);
+    EXPECT_EQ(merge_request(state, request), state);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/control_state.h"
+#include "control/control_basis.h"
 
 namespace fogrelay::inline control {
 namespace {

@@ -38,6 +38,9 @@ class GossipTest : public testing::Test {
             },
         .start_merge =
             [this, index](const std::string& snapshot) {
+              if (snapshot.starts_with("forged")) {
+                return servers[index].gossip->finish_merge(now, /*is_merged=*/false);
+              }
               set_state(index, std::max(servers[index].state, snapshot));
               servers[index].gossip->finish_merge(now, /*is_merged=*/true);
             }};
@@ -94,6 +97,18 @@ TEST_F(GossipTest, ChangeAtOneOfManyServersReachesAll) {
   set_state(7, "b");
   run_for(5s);
   EXPECT_EQ(count_servers_with("b"), 100);
+}
+
+TEST_F(GossipTest, PeerWithARefusedStateNeitherEndsNorPreventsACatchUp) {
+  start_cluster(3, "a");
+  set_state(1, "forged");
+  servers[2].is_reachable = false;
+  start_server(0);
+  run_for(10s);
+  EXPECT_TRUE(servers[0].gossip->is_catching_up());
+  servers[2].is_reachable = true;
+  run_for(3s);  // The origin was isolated, so both wait 2 s for further answers.
+  EXPECT_EQ(servers[0].state_at_catch_up, "a");
 }
 
 TEST_F(GossipTest, OnlyTheMergedStateOfAnOriginIsAConfirmation) {

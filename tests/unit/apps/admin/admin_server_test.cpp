@@ -54,18 +54,22 @@ struct FakeEdge final : edge::Edge {
   std::atomic<double> reserve = 0.05;
 };
 
-Key256 get_cluster_secret() { return expand_test_seed(1); }
-OperatorCredential get_control_secret() { return {derive_control_secret(get_cluster_secret())}; }
+std::shared_ptr<KeyRing> make_keys() {
+  return make_key_ring(expand_test_seed(1), expand_test_seed(3));
+}
+OperatorCredential get_control_secret() { return derive_control_secret(expand_test_seed(3)); }
 
 struct RunningEdge {
   explicit RunningEdge(const fs::path& state_directory, std::uint32_t site_id = 3)
       : replica({.server = config,
                  .name = {Role::edge, site_id},
-                 .apply_controls = target.apply_controls},
+                 .apply_controls = target.apply_controls,
+                 .find_operator_key =
+                     std::bind_front(find_operator_key, state_directory / operators_file_name)},
                 state_directory, edge, loop),
         server(start_admin_server({.listen_address = Address::from_ipv4(0x7f000001, 0),
                                    .server_id = site_id,
-                                   .get_keys = [] { return make_key_ring(get_cluster_secret()); },
+                                   .get_keys = make_keys,
                                    .state_directory = state_directory,
                                    .replica = &replica,
                                    .operators_path = state_directory / operators_file_name},
@@ -89,12 +93,17 @@ struct RunningEdge {
   [[nodiscard]] std::string sign_body(std::string_view body, ServerName recipient) const {
     return sign_control(get_control_secret(), recipient, call_path("/challenge").body, body);
   }
+  [[nodiscard]] unsigned post_control(const std::string& body,
+                                      const std::string& authorization) const {
+    const std::string signature = sign_request(get_control_secret(), body).signature;
+    return call_path("/control?signature=" + signature, body, authorization).status_code;
+  }
   // Returns the error.
   [[nodiscard]] std::string send_request(const ControlRequest& request) const {
     return send_control({endpoint}, get_control_secret(), request, 9s).at(0).error;
   }
 
-  ServerConfig config{{.cluster = std::make_shared<ClusterInfo>()}};
+  ServerConfig config{{.cluster = std::make_shared<ClusterInfo>()}, make_keys()};
   FakeEdge edge;
   posix::EventLoop loop{{}};
   AdminTarget target = fogrelay::server::create_admin_target(edge, 0.05);
@@ -182,14 +191,13 @@ TEST_F(AdminServerTest, DelayedRequestDoesNotUndoALaterOne) {
        {std::pair{ControlAction::freeze_joins, ControlAction::resume_joins},
         std::pair{ControlAction::start_drain, ControlAction::cancel_drain}}) {
     const std::string body =
-        nlohmann::json(ControlRequest{.action = action, .time = posix::get_wall_time()}).dump();
+        nlohmann::json(assign_version({action}, {posix::get_wall_time()})).dump();
     const std::string early_authorization = running.sign_body(body, running.endpoint.name);
     EXPECT_EQ(running.send_request({undo_action}), "");
-    EXPECT_NE(running.call_path("/control", body, early_authorization).status_code, 200);
+    EXPECT_EQ(running.post_control(body, early_authorization), 400);
     // The request for the challenge was delayed.
     const std::string late_authorization = running.sign_body(body, running.endpoint.name);
-    EXPECT_NE(running.call_path("/control?age_us=60000000", body, late_authorization).status_code,
-              200);
+    EXPECT_EQ(running.post_control(body, late_authorization), 400);
   }
   EXPECT_FALSE(running.edge.is_frozen);
   EXPECT_FALSE(running.edge.is_draining);
@@ -201,7 +209,7 @@ TEST(ControlAuthenticatorTest, AcceptsEachChallengeOnceAndOnlyWithinItsLifetime)
   const TimePoint start_time{100s};
   const auto authenticate_at = [&](Duration age, const std::string& challenge) {
     return authenticator
-        .authenticate_request(start_time + age, *make_key_ring(get_cluster_secret()), {},
+        .authenticate_request(start_time + age, *make_keys(), {},
                               sign_control(get_control_secret(), name, challenge, "{}"), "{}")
         .result;
   };
@@ -221,7 +229,7 @@ TEST_F(AdminServerTest, RejectsUnsignedAlteredMisaddressedAndRepeatedRequests) {
   const std::string freeze = nlohmann::json(ControlRequest{ControlAction::freeze_joins}).dump();
   const std::string resume = nlohmann::json(ControlRequest{ControlAction::resume_joins}).dump();
   const auto post_body = [&](const std::string& body, const std::string& authorization) {
-    return running.call_path("/control", body, authorization).status_code;
+    return running.post_control(body, authorization);
   };
   EXPECT_EQ(post_body(freeze, ""), 403);
   EXPECT_EQ(post_body(freeze, running.sign_body(resume, running.endpoint.name)), 403);
@@ -274,8 +282,25 @@ TEST_F(AdminServerTest, StatusIsSmallWithTheLimitOfRevocationsAndHasTheirCount) 
   EXPECT_LT(running.call_path("/status").body.size(), 10'000);
   auto replies = fetch_statuses({running.endpoint}, 9s);
   EXPECT_THAT(summarize_cluster(replies).control_notes, ElementsAre(HasSubstr("and 9980 more")));
-  fetch_revoked_ids(replies, 9s);
+  fetch_revoked_ids(replies, get_control_secret(), 9s);
   EXPECT_TRUE(replies.at(0).status.value_or(ServerStatus{}).controls.revoked_node_ids == ids);
+}
+
+TEST_F(AdminServerTest, OnlyAnOperatorReadsTheIdsOfRevokedAccounts) {
+  const RunningEdge running{directory};
+  EXPECT_EQ(running.send_request({.action = ControlAction::revoke_accounts, .names = {"alice"}}),
+            "");
+  const std::uint64_t id = make_keys()->derive_viewer_id("alice");
+  for (const char* path : {"/status", "/full_status", "/metrics", "/control_basis"}) {
+    EXPECT_THAT(running.call_path(path).body, testing::Not(HasSubstr(std::to_string(id)))) << path;
+  }
+  auto replies = fetch_statuses({running.endpoint}, 9s);
+  fetch_revoked_ids(replies, derive_control_secret(make_keys()->get_secret()), 9s);
+  EXPECT_THAT(summarize_cluster(replies).control_notes, ElementsAre("1 revoked account"));
+  EXPECT_TRUE(replies.at(0).status.value_or(ServerStatus{}).controls.revoked_viewer_ids.empty());
+  fetch_revoked_ids(replies, get_control_secret(), 9s);
+  EXPECT_THAT(replies.at(0).status.value_or(ServerStatus{}).controls.revoked_viewer_ids,
+              ElementsAre(id));
 }
 
 TEST_F(AdminServerTest, RefusesToRevokeAnUnknownOperator) {

@@ -7,6 +7,7 @@
 
 #include "apps/admin/audit_log.h"
 #include "base/random.h"
+#include "control/control_basis.h"
 #include "drivers/posix/clock.h"
 #include "transport/site_list.h"
 

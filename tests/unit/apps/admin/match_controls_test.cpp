@@ -52,15 +52,6 @@ TEST_F(MatchControlsTest, FleetIdlesOnlyOnceEveryMatchHasEndedOnEveryEdge) {
               ThrowsMessage<std::invalid_argument>(HasSubstr("final has not ended")));
 }
 
-TEST_F(MatchControlsTest, OriginsGetEndMatchOnlyIfAnEdgeWillReplicateStartMatch) {
-  origin.recent_controls.emplace();
-  EXPECT_EQ(list_origins_for_end_match(make_replies()).size(), 0);
-  edges[1].recent_controls.emplace();
-  EXPECT_EQ(list_origins_for_end_match(make_replies()).size(), 1);
-  origin.recent_controls.reset();
-  EXPECT_EQ(list_origins_for_end_match(make_replies()).size(), 0);
-}
-
 TEST_F(MatchControlsTest, RejectsAnOmittedOrUnknownStream) {
   for (const char* name : {"", "finale"}) {
     EXPECT_THAT([&] { return plan_actions(end_match, name); },

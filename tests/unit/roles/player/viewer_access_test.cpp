@@ -178,8 +178,8 @@ TEST(ViewerAccessTest, QueuedViewerOutlastsItsTokenAndARestartButNotTheMatch) {
 }
 
 // Restarts the edges during an outage of the origin, which outlasts the token of a new viewer.
-const TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::string& stream_name,
-                                           bool has_empty_disks = false) {
+TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::string& stream_name,
+                                     bool has_empty_disks = false) {
   TestNode& origin = *std::ranges::find_if(cluster.get_nodes(), [](const TestNode& candidate) {
     return dynamic_cast<const origin::Origin*>(candidate.node.get()) != nullptr;
   });
@@ -188,7 +188,7 @@ const TestNode& add_viewer_without_catalog(SmallCluster& cluster, const std::str
   if (has_empty_disks) cluster.erase_saved_stream_names();
   cluster.restart_edges();
   cluster.set_token_lifetime("expiring", 5s);
-  const TestNode& player = cluster.add_viewer(stream_name, "expiring");
+  TestNode& player = cluster.add_viewer(stream_name, "expiring");
   cluster.run_for(40s);
   origin.is_frozen = false;
   return player;
@@ -228,12 +228,20 @@ TEST(ViewerAccessTest, WaitWithoutACatalogForASecondStreamOutlastsTheToken) {
   EXPECT_GT(player.played_count, 0);
 }
 
+void expect_denial_until_new_token(SmallCluster& cluster, TestNode& player) {
+  EXPECT_EQ(count_played_chunks(cluster, player, 2s), 0);
+  EXPECT_THAT(player.notices[PlayerNotice::access_denied], HasSubstr("expired"));
+  set_token(player, "renewed");
+  EXPECT_GT(count_played_chunks(cluster, player, 15s), 0);
+}
+
 // journal/bugs/wait-without-catalog-outlasts-token.md
-TEST(ViewerAccessTest, OpenBugWaitWithoutACatalogAtEdgesWithEmptyDisksOutlastsTheToken) {
+TEST(ViewerAccessTest, WaitWithoutACatalogAtEdgesWithEmptyDisksNeedsAValidToken) {
   SmallCluster cluster({}, 40, 0, 2);
-  const TestNode& player = add_viewer_without_catalog(cluster, "main", true);
+  TestNode& player = add_viewer_without_catalog(cluster, "main", true);
   ASSERT_GT(count_played_chunks(cluster, cluster.add_viewer("main", "valid"), 20s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(player.played_count, 0), "played_count");
+  EXPECT_EQ(player.played_count, 0);
+  expect_denial_until_new_token(cluster, player);
 }
 
 void replace_cluster_secret(SmallCluster& cluster) {
@@ -265,7 +273,7 @@ TEST(ViewerAccessTest, ReturningViewerInTheQueueOutlastsARotationButNotTheMatch)
 }
 
 // journal/bugs/rotation-stops-offline-viewer.md
-TEST(ViewerAccessTest, OpenBugOfflineViewerOutlastsItsTokenAndARotation) {
+TEST(ViewerAccessTest, ViewerThatMissesARotationNeedsAValidToken) {
   SmallCluster cluster({}, 40, 0, 2);
   cluster.set_token_lifetime("expiring", 3s);
   TestNode& player = cluster.add_viewer("", "expiring");
@@ -274,8 +282,7 @@ TEST(ViewerAccessTest, OpenBugOfflineViewerOutlastsItsTokenAndARotation) {
   replace_cluster_secret(cluster);
   player.is_frozen = false;
   cluster.run_for(15s);
-  const int played_count = count_played_chunks(cluster, player, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(played_count, 0), "played_count");
+  expect_denial_until_new_token(cluster, player);
 }
 
 TEST(ViewerAccessTest, QueuedViewerWithATokenForOtherStreamsOutlastsARestartButNotTheMatch) {

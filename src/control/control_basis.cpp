@@ -1,0 +1,104 @@
+#include "control/control_basis.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/map_lookup.h"
+
+namespace fogrelay::inline control {
+namespace {
+
+constexpr Duration max_operator_clock_error = 10s;
+constexpr std::uint64_t max_version_lead = 1min / 1us;
+
+template <typename Value>
+Value find_median(std::vector<ControlBasis> reports, Value ControlBasis::*member) {
+  std::ranges::sort(reports, {}, member);
+  return reports[(reports.size() - 1) / 2].*member;
+}
+
+template <typename Value>
+Value find_trusted_maximum(const std::vector<ControlBasis>& reports, Value ControlBasis::*member) {
+  Value maximum = find_median(reports, member);
+  for (const ControlBasis& report : reports) {
+    if (report.is_origin) maximum = std::max(maximum, report.*member);
+  }
+  return maximum;
+}
+
+template <typename Value>
+Value find_bounded_maximum(const std::vector<ControlBasis>& reports, Value ControlBasis::*member,
+                           std::uint64_t limit) {
+  Value maximum{};
+  for (const ControlBasis& report : reports) {
+    if (report.*member <= limit) maximum = std::max(maximum, report.*member);
+  }
+  return maximum;
+}
+
+}  // namespace
+
+std::uint64_t find_highest_version(const ControlState& state) {
+  std::uint64_t highest = std::max(state.forgotten_version, state.site_list_time);
+  for (const auto& [key, version] : state.versions) highest = std::max(highest, version);
+  return highest;
+}
+
+ControlBasis get_control_basis(const ControlState& state, const std::string& stream_name) {
+  const std::uint32_t* serial = find_value(state.controls.match_serials, stream_name);
+  const bool has_ended = state.controls.ended_streams.contains(stream_name);
+  return {.version = find_highest_version(state),
+          .match_serial = (serial != nullptr ? *serial : 0) | (has_ended ? 1 : 0),
+          .has_match_ended = has_ended};
+}
+
+ControlBasis combine_control_bases(const std::vector<ControlBasis>& reports,
+                                   Duration operator_time) {
+  if (reports.empty()) return {operator_time};
+  const Duration server_time = find_median(reports, &ControlBasis::wall_time);
+  const Duration time = std::chrono::abs(operator_time - server_time) > max_operator_clock_error
+                            ? server_time
+                            : operator_time;
+  const std::uint64_t version = std::max(find_trusted_maximum(reports, &ControlBasis::version),
+                                         static_cast<std::uint64_t>(time.count()));
+  const std::uint64_t trusted_serial = find_trusted_maximum(reports, &ControlBasis::match_serial);
+  const std::uint32_t serial =
+      find_bounded_maximum(reports, &ControlBasis::match_serial, trusted_serial + 1);
+  return {
+      .wall_time = time,
+      .version = find_bounded_maximum(reports, &ControlBasis::version, version + max_version_lead),
+      .match_serial = serial,
+      .has_match_ended = trusted_serial % 2 == 1 || serial % 2 == 1};
+}
+
+ControlRequest assign_version(ControlRequest request, const ControlBasis& basis) {
+  request.time = basis.wall_time;
+  // Two requests that follow one version at different times rarely get the same one.
+  const auto time = static_cast<std::uint64_t>(request.time.count());
+  request.version = time > basis.version ? time : basis.version + 1 + time % 10'000;
+  if (request.action == ControlAction::end_match) request.match_serial = basis.match_serial | 1;
+  if (request.action == ControlAction::start_match) {
+    request.match_serial = basis.match_serial + basis.match_serial % 2;
+    request.is_new_match = basis.has_match_ended;
+  }
+  return request;
+}
+
+ControlState record_request(const ControlState& state, const ControlRequest& request) {
+  ControlBasis basis = get_control_basis(state, request.stream_name);
+  basis.wall_time = request.time;
+  return merge_request(state, assign_version(request, basis));
+}
+
+void to_json(nlohmann::json& json, const ControlBasis& basis) {
+  json = {{"wall_time_us", basis.wall_time.count()},
+          {"version", basis.version},
+          {"match_serial", basis.match_serial}};
+}
+
+void from_json(const nlohmann::json& json, ControlBasis& basis) {
+  basis = {Duration{std::min(json.at("wall_time_us").get<std::uint64_t>(), max_control_time_us)},
+           std::min<std::uint64_t>(json.at("version").get<std::uint64_t>(), INT64_MAX),
+           json.at("match_serial")};
+}
+
+}  // namespace fogrelay::inline control

@@ -1,0 +1,125 @@
+"""A modified server with exactly a site's files, in a cluster of real processes."""
+
+import collections
+import json
+import shutil
+import time
+import tomllib
+import urllib.error
+import urllib.request
+
+import pytest
+from cluster import wait_for_log, wait_for_playback
+from key_rotation import rotate_cluster_keys
+from operator_commands import Operator
+from processes import BUILD_DIRECTORY, run_fogrelay, stop_process, wait_until
+from stream_checks import assert_no_skips
+
+ORIGIN_POLL, READER_POLL = 1, 2
+
+
+class StolenSite:
+    """Stops site 1, and runs stolen_site with a copy of its files."""
+
+    def __init__(self, cluster, directory):
+        self.cluster, self.directory = cluster, directory
+        (directory / "keys").mkdir(parents=True)
+        for name in ("cluster.toml", "edge-1.toml", "keys/cluster_secret"):
+            shutil.copy(cluster.directory / name, directory / name)
+        self.config_path = directory / "edge-1.toml"
+        self.address = tomllib.loads((directory / "cluster.toml").read_text())["sites"][1]["edge"]
+        for role in ("edge", "scheduler"):
+            cluster.kill_member(cluster.get_members(role)[1])
+
+    def start_server(self, *arguments, address=None):
+        command = [BUILD_DIRECTORY / "bin/stolen_site", "--config", self.config_path]
+        command += ["--bind", address or self.address, *arguments]
+        self.process = self.cluster.pool.start_process("stolen-site", command)
+
+    def stop_server(self):
+        assert stop_process(self.process) == 0, self.process.log_path.read_text()
+        report = json.loads(self.process.log_path.read_text().splitlines()[-1])
+        return collections.defaultdict(int, report)
+
+    def run_server(self, *arguments, **options):
+        self.start_server(*arguments, **options)
+        time.sleep(3)
+        return self.stop_server()
+
+
+@pytest.fixture
+def cluster(start_cluster, stream_path):
+    return start_cluster("--input", stream_path, "--site-count", 2, "--fog-count", 0)
+
+
+@pytest.fixture
+def site(cluster, tmp_path):
+    return StolenSite(cluster, tmp_path / "stolen")
+
+
+def test_site_neither_forges_nor_replays_nor_suppresses_a_control(cluster, site):
+    operator = Operator(cluster)
+    origin, edge = cluster.get_members("origin")[0], cluster.get_members("edge")[0]
+    operator.send_control("end-match", check=False)
+    entries = site.run_server()["snapshot"]
+    assert '"ended_streams":["main"]' in entries[0]["text"]
+    operator.send_control("start-match", check=False)
+    state = json.loads(entries[0]["text"])
+    state["versions"] = {"ended_streams/main": 1 << 57, "joins_frozen": 1 << 57}
+    entries.append(entries[0] | {"text": json.dumps(state)})
+
+    player = cluster.start_player(token=cluster.issue_token("viewer", "--subject", "alice"))
+    wait_for_playback([player], 1)
+    site.start_server("--snapshot", " " + json.dumps(entries))
+    for server in (origin, edge, cluster.get_members("scheduler")[0]):
+        wait_until(
+            lambda server=server: server.get_metrics()["controls_refused_total"], "a refusal"
+        )
+    wait_for_playback([player], 3)
+    assert_no_skips(player)
+    assert operator.get_summary()["controls"] == []
+
+    # An edge with an empty disk gets the real controls, although the site offers others.
+    operator.send_control("freeze-joins", check=False)
+    path = cluster.directory / "data" / origin.name / "controls.json"
+    wait_until(lambda: json.loads(path.read_text())["joins_frozen"], "the origin's copy")
+    cluster.kill_member(edge)
+    shutil.rmtree(cluster.directory / "data" / edge.name)
+    wait_for_log(cluster.restart_member(edge), "] ready")
+    assert operator.get_summary()["controls"] == ["joins frozen"]
+
+
+def test_site_has_no_credential_of_an_operator_or_an_origin(cluster, site):
+    for command in (
+        ["token", "operator", "--key-dir", site.directory / "keys"],
+        ["fetch", "--config", site.config_path, "--output", "-"],
+    ):
+        result = run_fogrelay(*command, check=False)
+        assert result.returncode != 0 and "signing_seed" in result.stderr
+    for poll_kind in (ORIGIN_POLL, READER_POLL):
+        assert site.run_server("--poll-kind", poll_kind)["status_count"] == 0
+
+    cluster.kill_member(cluster.get_members("origin")[0])
+    report = site.run_server(address=tomllib.loads(site.config_path.read_text())["origins"][0])
+    assert report["connect_count"] > 0 and report["channel_count"] == 0
+
+
+def test_site_derives_no_content_key_and_gets_no_chunk_after_a_rotation(cluster, site):
+    report = site.run_server()
+    assert report["chunk_count"] > 0 and report["derived_key_count"] == 0
+    rotate_cluster_keys(cluster, Operator(cluster), "--skip-unreachable")
+    report = site.run_server()
+    assert report["status_count"] == report["chunk_count"] == report["channel_count"] == 0
+    wait_for_playback([cluster.start_player()], 1)
+
+
+def test_fleet_documents_need_a_credential(cluster):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for path in ("boxes", "deliveries?period=2027-01", "match_deliveries", "full_status"):
+        with pytest.raises(urllib.error.HTTPError, match="403"):
+            opener.open(f"http://{cluster.get_members('scheduler')[0].admin}/{path}", timeout=5)
+    operator = Operator(cluster)
+    operator.run_command("fleet", "export")
+    (cluster.directory / "keys" / "control_secret").write_text("ab" * 32)  # As 0.3.0 wrote it.
+    result = operator.run_command("fleet", "export", check=False)
+    assert result.returncode != 0 and "fogrelay token operator" in result.stderr
