@@ -26,7 +26,7 @@ MEDIUM_PRIORITY = $(HIGH_PRIORITY) nice -n 14
 LOW_PRIORITY = $(HIGH_PRIORITY) nice -n 19
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
-.PHONY: bench build test demo package lint sanitize fuzz routers test-routers clean
+.PHONY: bench build test demo demo-cmaf package lint sanitize fuzz routers test-routers clean
 .PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound
 .PHONY: configure packages etcd test-packages ci-packages
 
@@ -53,6 +53,11 @@ test-cpu-bound:
 demo: configure
 	ninja -C build -j $(JOBS) fogrelay
 	exec build/bin/fogrelay up --demo --state-dir state/demo
+
+# An encrypted stream in Shaka Player; see docs/cmaf.md.
+demo-cmaf: configure
+	ninja -C build -j $(JOBS) fogrelay
+	exec examples/cmaf/run_demo.py
 
 # build/*.deb: fogrelay, fogrelay-fog and libfogrelay. build/*.tgz: the npm package.
 package: configure

@@ -63,9 +63,13 @@ void RecordPacer::restart_source(TimePoint now) {
 }
 
 void RecordPacer::release_records(TimePoint now) {
+  // An MPD may state its start seconds late, so the first segments can be old. Pacing them would
+  // delay a low-latency stream for a minute.
+  const bool is_paced =
+      segments_.size() == measured_segment_count || delivery_interval_ > burst_duration;
   for (; !queue_.empty() && bucket_.get_token_count(now) > 0; queue_.pop_front()) {
     Entry& entry = queue_.front();
-    bucket_.consume_tokens(now, static_cast<double>(entry.record.size()));
+    if (is_paced) bucket_.consume_tokens(now, static_cast<double>(entry.record.size()));
     queued_size_ -= entry.record.size();
     entry.fields.bytes = entry.record;
     handle_input_(entry.fields);

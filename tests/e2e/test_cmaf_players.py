@@ -1,0 +1,58 @@
+"""Unmodified web players decrypt shaka-packager's stream through `fogrelay play`."""
+
+import re
+from pathlib import Path
+
+import pytest
+from cluster import wait_for_log
+from cmaf_sources import Source, encrypted_source
+from processes import FOGRELAY, wait_for_value
+from strict_limits import check_strict_limit
+
+LIBRARY_PATHS = {
+    "hlsjs": "hls.js/dist/hls.min.js",
+    "shaka_dash": "shaka-player/dist/shaka-player.compiled.js",
+    "dashjs": "dashjs/dist/modern/umd/dash.all.min.js",
+}
+STATE_SCRIPT = """const video = document.querySelector("video");
+    return [video.getVideoPlaybackQuality().totalVideoFrames, !!video.mediaKeys, document.title]"""
+
+
+def wait_for_decrypted_frames(browser, count):
+    _, has_keys, title = wait_for_value(
+        lambda: browser.execute_script(STATE_SCRIPT), lambda state: state[0] >= count, "frames"
+    )
+    assert has_keys and not title.startswith("error")
+
+
+@pytest.mark.parametrize("scheme", ["cbcs", "cenc"])
+@pytest.mark.parametrize("player", LIBRARY_PATHS)
+def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, browser, player, scheme):
+    source = Source(pool)
+    source.start_shaka_packager(scheme, key_style="hlsjs" if player == "hlsjs" else "shaka")
+    manifest = "index.m3u8" if "hls" in player else "live.mpd"
+    cluster = start_cluster(
+        "--input", f"{source.url}/hls/{manifest}", "--site-count", 1, "--fog-count", 0
+    )
+    source.put_object("/", Path(__file__).with_name("cmaf_players.html").read_bytes())
+    source.put_object(
+        "/library.js", (encrypted_source.NODE_MODULES / LIBRARY_PATHS[player]).read_bytes()
+    )
+
+    source.wait_for_object("/hls/video0/3.m4s")  # Shaka Player needs a complete segment.
+    browser.get(f"{source.url}/?player={player}&gateway={cluster.description['player_url'][:-1]}")
+    wait_for_decrypted_frames(browser, 125)
+    source.viewer_paths.clear()
+    wait_for_decrypted_frames(browser, 250)
+    paths = [path for path in source.viewer_paths if not path.startswith("/hls/time")]
+    check_strict_limit(not paths, f"the CDN received {paths}")
+
+
+def test_demo_plays_in_shaka_player(pool, browser, tmp_path):
+    script_path = encrypted_source.EXAMPLE_DIRECTORY / "run_demo.py"
+    demo = pool.start_process(
+        "demo", [script_path, "--program", FOGRELAY, "--state-dir", tmp_path / "state"]
+    )
+    wait_for_log(demo, "in a browser", timeout_s=100)
+    browser.get(re.search(r"Open (\S+)", demo.log_path.read_text())[1])
+    wait_for_decrypted_frames(browser, 100)
