@@ -28,3 +28,14 @@ existed, and the model CDN answered 404. That CDN now holds a viewer's early req
 `tests/e2e/measure_cmaf.py` first showed a median of 1.34 to 1.55 s from the packager to the gateway's client, for chunked
 DASH at 4.1 Mbps. The pacer held a backlog from the start, and drained it with only a few percent of spare rate. It now
 passes the first three segments of a low-latency source at once. That change alone gave a median of 0.05 s.
+
+## Overhead
+
+The first measurements gave 1.0 to 3.3%, less than the packet headers: on loopback, nftables counted one header for each
+segmentation offload batch. Without offload, DASH has 4.2% and HLS 5.0 to 5.6%. Delivery from fog nodes, whose extra parity
+stripes add to that, was not measured.
+
+## Shaka Player with HLS
+
+It requested the URL `undefined`, and the gateway was the first suspect. It does the same directly from the source, while
+the playlist has only two segments. With four it plays.

@@ -56,7 +56,8 @@ def measure_stream(pool, manifest):
 
 
 if __name__ == "__main__":
-    run_command("ip", "link", "set", "lo", "up")
+    # With segmentation offload, nftables would count one header for many datagrams.
+    run_command("ip", "link", "set", "lo", "up", "gso_max_segs", 1)
     with tempfile.TemporaryDirectory() as directory:
         process_pool = ProcessPool(Path(directory))
         try:

@@ -11,6 +11,7 @@ from strict_limits import check_strict_limit
 
 LIBRARY_PATHS = {
     "hlsjs": "hls.js/dist/hls.min.js",
+    "shaka_hls": "shaka-player/dist/shaka-player.compiled.js",
     "shaka_dash": "shaka-player/dist/shaka-player.compiled.js",
     "dashjs": "dashjs/dist/modern/umd/dash.all.min.js",
 }
@@ -39,7 +40,8 @@ def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, brows
         "/library.js", (encrypted_source.NODE_MODULES / LIBRARY_PATHS[player]).read_bytes()
     )
 
-    source.wait_for_object("/hls/video0/3.m4s")  # Shaka Player needs a complete segment.
+    # Shaka Player fails on a playlist of two segments, also directly from the source.
+    source.wait_for_object("/hls/video0/6.m4s")
     browser.get(f"{source.url}/?player={player}&gateway={cluster.description['player_url'][:-1]}")
     wait_for_decrypted_frames(browser, 125)
     source.viewer_paths.clear()
