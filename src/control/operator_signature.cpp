@@ -37,7 +37,7 @@ std::optional<std::string> verify_operator_signature(std::string_view signature,
   const std::size_t colon_index = signature.find(':');
   const Bytes bytes = decode_base64url(signature.substr(0, colon_index));
   if (colon_index != std::string_view::npos) {
-    const std::string name{signature.substr(colon_index + 1)};
+    std::string name{signature.substr(colon_index + 1)};
     const std::optional<Key256> public_key = find_operator_key(name);
     if (!public_key || !verify_signature(bytes, digest, *public_key)) return std::nullopt;
     return name;
