@@ -39,3 +39,8 @@ stripes add to that, was not measured.
 
 It requested the URL `undefined`, and the gateway was the first suspect. It does the same directly from the source, while
 the playlist has only two segments. With four it plays.
+
+## Wrong bandwidths
+
+With shaka-packager's low-latency MPD, `fogrelay up` declared 330 and 308 kbit/s for videos of 500 and 1,500 kbit/s, in that
+order. The origin raised its rate alarm and still published both. Measuring a segment would be right, and is not built.
