@@ -144,3 +144,17 @@ def test_play_writes_events_into_a_pipe_and_says_when_no_edge_answers(start_clus
     for player in (early_player, late_player):
         wait_for_log(player.process, "Playing.")
         assert "No video" not in player.read_log()
+
+
+def test_output_replaces_a_recording_only_with_overwrite(start_cluster, pool, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    path = tmp_path / "recording.ts"
+    path.write_bytes(b"first half")
+    command = [FOGRELAY, "play", "--config", cluster.directory / "player.toml", "--output", path]
+    result = run_command(*command, check=False)
+    assert result.returncode == 1
+    assert "pass --overwrite" in result.stderr
+    assert path.read_bytes() == b"first half"
+
+    pool.start_process("recorder", [*command, "--overwrite"])
+    wait_until(lambda: path.read_bytes().startswith(b"\x47"), "the new recording")

@@ -23,6 +23,7 @@ std::atomic<bool> is_stop_signalled = false;
 struct PlayArguments {
   std::string config_path;
   std::string output_path;
+  bool overwrites_output = false;
   std::string listen_address;
   std::string events_path;
   std::string admin_address;
@@ -56,6 +57,12 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
   }
   if (arguments.output_path == "-" && isatty(STDOUT_FILENO) != 0) {
     throw std::runtime_error("--output - would write video to the terminal; pipe it to a player");
+  }
+  if (const std::string& path = arguments.output_path;
+      !arguments.overwrites_output && path != "-" && path != "/dev/stdout" &&
+      std::filesystem::is_regular_file(path) && !std::filesystem::is_empty(path)) {
+    throw std::runtime_error(
+        fmt::format("--output {} already has data; name another file, or pass --overwrite", path));
   }
   playback::PlayOutputOptions options{.stream_path = arguments.output_path,
                                       .events_path = arguments.events_path,
@@ -135,6 +142,8 @@ void add_play_command(CLI::App& app, int& /*exit_code*/) {
       ->add_option("--output", arguments->output_path,
                    "Write MPEG-TS to this file, or with - to standard output")
       ->type_name("FILE");
+  command->add_flag("--overwrite", arguments->overwrites_output,
+                    "Replace the --output file if it has data");
   command
       ->add_option(
           "--listen", arguments->listen_address,
