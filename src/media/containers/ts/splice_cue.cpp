@@ -36,6 +36,7 @@ bool read_event_id(BitReader& reader, std::uint32_t& event_id) {
 
 void read_splice_insert(BitReader& reader, SpliceCue& cue) {
   if (!read_event_id(reader, cue.event_id)) {
+    cue.cancellation = SpliceCue::Cancellation::splice_event;
     return;
   }
   cue.kind = reader.read_flag() ? SpliceCue::Kind::splice_out : SpliceCue::Kind::splice_in;
@@ -54,10 +55,13 @@ void read_splice_insert(BitReader& reader, SpliceCue& cue) {
   }
 }
 
-// `reader` is after descriptor_length. Changes `cue` only for a splice out or a splice in.
+// `reader` is after descriptor_length. Changes `cue` only for a splice or a cancellation.
 void read_segmentation_descriptor(BitReader reader, SpliceCue& cue) {
   std::uint32_t event_id = 0;
-  if (reader.read_bits(32) != scte_identifier || !read_event_id(reader, event_id)) {
+  if (reader.read_bits(32) != scte_identifier) return;
+  if (!read_event_id(reader, event_id)) {
+    cue.event_id = event_id;
+    cue.cancellation = SpliceCue::Cancellation::segmentation_event;
     return;
   }
   const bool is_program_segmentation = reader.read_flag();
@@ -75,7 +79,7 @@ void read_segmentation_descriptor(BitReader reader, SpliceCue& cue) {
   }
 }
 
-// Returns the splices out and in, as copies of `cue`.
+// Returns the splices and cancellations, as copies of `cue`.
 std::vector<SpliceCue> read_time_signal(BitReader& reader, SpliceCue& cue) {
   cue.pts = read_splice_time(reader);
   std::vector<SpliceCue> splices;
@@ -87,7 +91,9 @@ std::vector<SpliceCue> read_time_signal(BitReader& reader, SpliceCue& cue) {
     if (tag == segmentation_descriptor_tag) {
       SpliceCue splice = cue;
       read_segmentation_descriptor(reader, splice);
-      if (splice.kind != SpliceCue::Kind::other) splices.push_back(std::move(splice));
+      if (splice.kind != SpliceCue::Kind::other ||
+          splice.cancellation != SpliceCue::Cancellation::none)
+        splices.push_back(std::move(splice));
     }
     reader.read_bits(8 * size);
   }

@@ -38,6 +38,15 @@ bool can_end_range(const containers::SpliceCue& splice_in,
          (splice_in.start_type == splice_out.start_type && splice_in.pts != splice_out.pts);
 }
 
+// A later message with an event's ID cancels or updates that event.
+bool supersedes_cue(const containers::SpliceCue& cue, const containers::SpliceCue& splice_out) {
+  using enum containers::SpliceCue::Cancellation;
+  if (cue.event_id != splice_out.event_id) return false;
+  return cue.cancellation == (splice_out.start_type == 0 ? splice_event : segmentation_event) ||
+         (cue.kind == splice_out.kind && cue.start_type == splice_out.start_type &&
+          cue.section != splice_out.section);
+}
+
 }  // namespace
 
 std::string format_hls_date(Duration wall_time) {
@@ -47,6 +56,7 @@ std::string format_hls_date(Duration wall_time) {
 
 void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
                          Duration arrival_time) {
+  cancel_pending_ranges(cue, arrival_time);
   if (is_repetition(cue, wall_time)) {
     return;
   }
@@ -64,7 +74,8 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
   });
   // Every packager must give the range the same ID.
   const auto simultaneous_count = std::ranges::count_if(ranges_, [&](const Range& range) {
-    return range.start_time == wall_time && range.cue.section != cue.section;
+    return range.start_time == wall_time &&
+           (range.cue.section != cue.section || range.is_cancelled);
   });
   const auto serial =
       (find_cue_index(cue) * cue_index_stride) + (wall_time / 1ms) + simultaneous_count;
@@ -111,6 +122,17 @@ std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const
         {range.cue.section, range.serial, range.start_time, range.arrival_time, arrival_time});
   }
   return splice_outs;
+}
+
+// RFC 8216 forbids removing or changing a listed tag, so a second tag ends the range.
+void DateRanges::cancel_pending_ranges(const containers::SpliceCue& cue, Duration arrival_time) {
+  for (Range& range : ranges_) {
+    if (!range.is_open() || range.start_time <= arrival_time || !supersedes_cue(cue, range.cue))
+      continue;
+    range.is_cancelled = true;
+    range.end_time = range.start_time;
+    range.tags += range.common_attributes + ",DURATION=0.000\n";
+  }
 }
 
 void DateRanges::add_range(const containers::SpliceCue& cue, std::uint64_t serial,
@@ -160,7 +182,7 @@ bool DateRanges::is_repetition(const containers::SpliceCue& cue, Duration wall_t
            abs(other_time - wall_time) <= containers::max_cue_repetition_distance;
   };
   return std::ranges::any_of(ranges_, [&](const Range& range) {
-    return is_same_cue(range.cue, range.start_time) ||
+    return (!range.is_cancelled && is_same_cue(range.cue, range.start_time)) ||
            (range.splice_in && is_same_cue(*range.splice_in, range.end_time));
   });
 }

@@ -36,12 +36,15 @@ class DateRanges {
     std::string common_attributes;
     std::string tags;
     std::optional<containers::SpliceCue> splice_in;
+    bool is_cancelled = false;
 
     [[nodiscard]] bool is_open() const {
-      return cue.kind == containers::SpliceCue::Kind::splice_out && !splice_in;
+      return cue.kind == containers::SpliceCue::Kind::splice_out && !splice_in && !is_cancelled;
     }
   };
 
+  // Gives a duration of zero to each break that `cue` cancels or replaces before its start.
+  void cancel_pending_ranges(const containers::SpliceCue& cue, Duration arrival_time);
   void add_range(const containers::SpliceCue& cue, std::uint64_t serial, Duration wall_time,
                  Duration arrival_time);
   [[nodiscard]] bool is_listed(const Range& range) const {
