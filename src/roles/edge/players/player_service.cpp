@@ -365,9 +365,6 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
     session.admission_time.reset();
     sessions_.end_session(now, peer);
   }
-  session.has_played_entitlement |=
-      update.played_count > 0 && session.has_lease() &&
-      session.track->mean_rate >= sessions_.get_admitted_track(session).mean_rate;
   if (!session.is_first_join || !session.has_lease()) switcher_.set_track(now, peer, *track);
   RenditionExclusion exclusion = get_exclusion(update);
   session.max_rate = exclusion.max_rate;

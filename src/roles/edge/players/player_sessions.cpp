@@ -160,10 +160,7 @@ std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, Pee
     const StripeUsage<std::uint32_t>& counts = predecessor.entitlement.get_usage().stripe_counts;
     const bool is_reserved = predecessor.track->stream == successor.track->stream &&
                              counts.entitled + counts.held_fog + counts.held_direct > 0;
-    if (is_reserved) {
-      successor.admitted_track_id = get_admitted_track(predecessor).id;
-      successor.reserved_track_id = predecessor.entitlement.get_usage().track_id;
-    }
+    if (is_reserved) successor.admitted_track_id = get_admitted_track(predecessor).id;
     // No edge has held direct stripes in place of the fog stripes that the successor cannot use.
     const bool needs_more_egress =
         successor.join_class == JoinClass::edge_only &&
@@ -277,17 +274,10 @@ void PlayerSessions::update_reservations(TimePoint now, PeerIndex peer) {
   direct_grants_[peer] = {session.direct_mask, session.track->id, count_burst_stripes(session)};
   const Usage usage = describe_supply(peer, session.direct_mask);
   context_.ledger.update_usage(session.supply, usage);
-  // A viewer whose line has never carried the admitted rendition claims only what it plays.
-  const EdgeTrack& admitted_track = get_admitted_track(session);
-  const bool is_limited =
-      !session.has_played_entitlement &&
-      ((session.max_rate != Bitrate{} && session.max_rate < admitted_track.mean_rate) ||
-       std::ranges::count(session.excluded_track_ids, admitted_track.id) > 0) &&
-      session.track->mean_rate < admitted_track.mean_rate;
   const std::uint32_t entitled_count = usage.stripe_counts.playing;
   context_.ledger.update_usage(
       session.entitlement,
-      {is_limited ? session.track->id : admitted_track.id,
+      {get_admitted_track(session).id,
        usage.weight,
        {.edge_only = session.join_class == JoinClass::edge_only ? entitled_count : 0,
         .entitled = entitled_count}});

@@ -75,11 +75,9 @@ struct EdgeSession {
   bool is_first_join = false;
   SessionState state = SessionState::unadmitted;
   std::optional<TrackId> admitted_track_id;  // From the admission or the lease.
-  TrackId reserved_track_id;  // Of the predecessor. Valid for JoinPriority::reserved_restart.
-  bool is_searching = false;  // It has yet to report its first fog nodes on `track`.
-  bool has_played_entitlement = false;
-  bool is_admission_reliable = false;  // It was sent on the current, reliable connection.
-  bool has_left = false;               // The viewer was admitted, and has stopped its player.
+  bool is_searching = false;                 // It has yet to report its first fog nodes on `track`.
+  bool is_admission_reliable = false;        // It was sent on the current, reliable connection.
+  bool has_left = false;                     // The viewer was admitted, and has stopped its player.
   // The session has moved to TCP. Repairs that UDP lost may have emptied repair_bucket.
   bool may_overdraw_repairs = false;
   JoinClass join_class{};

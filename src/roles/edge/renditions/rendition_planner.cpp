@@ -59,7 +59,7 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
             session.track, join_credit_};
   }
   if (session.admitted_track_id) {  // A restart has it from its predecessor.
-    const EdgeTrack& admitted_track = choose_restart_entitlement(session);
+    const EdgeTrack& admitted_track = sessions_.get_admitted_track(session);
     return {&admitted_track,
             limit_track(admitted_track, session.max_rate, session.excluded_track_ids),
             join_credit_};
@@ -86,26 +86,11 @@ RenditionPlanner::JoinChoice RenditionPlanner::choose_join(const EdgeSession& se
     if (free_rate < budget) budget = rates[find_rendition(rates, free_rate)];
   }
   const std::size_t index = choose_join_rendition(rates, budget, join_credit_);
-  return {stream->renditions[index],
+  // A rendition that the device cannot decode is never claimed, so it is not reserved.
+  return {limit_track(*stream->renditions[index], {}, session.excluded_track_ids),
           stream->renditions[std::max(
               index, find_rendition_index(*stream, session.max_rate, session.excluded_track_ids))],
           join_credit_ + budget - rates[index]};
-}
-
-// A predecessor with a bitrate limit reserved less than its entitlement. The restart keeps the
-// entitlement, unless its own max_rate permits a rendition for which the edge lacks the capacity.
-const EdgeTrack& RenditionPlanner::choose_restart_entitlement(const EdgeSession& session) const {
-  const EdgeTrack& admitted_track = sessions_.get_admitted_track(session);
-  if (admitted_track.id == session.reserved_track_id) return admitted_track;
-  const Ledger& ledger = context_.ledger;
-  const ByteRate free_rate =
-      std::max(ledger.get_stripe_rate(session.reserved_track_id) * data_stripe_count,
-               ledger.get_admission_capacity() - ledger.get_claimed_rate());
-  if (limit_track(admitted_track, session.max_rate, session.excluded_track_ids)
-          ->get_stream_rate() <= free_rate)
-    return admitted_track;
-  const EdgeStream& stream = *admitted_track.stream;
-  return *stream.renditions[find_rendition(list_rates(stream), free_rate)];
 }
 
 ByteRate RenditionPlanner::get_join_room() const {

@@ -53,7 +53,6 @@ class RenditionPlanner {
   };
 
   [[nodiscard]] JoinChoice choose_join(const EdgeSession& session) const;
-  [[nodiscard]] const EdgeTrack& choose_restart_entitlement(const EdgeSession& session) const;
   [[nodiscard]] Audience estimate_audience() const;
   [[nodiscard]] double get_own_share(const Audience& audience) const;
   [[nodiscard]] ByteRate get_own_raise_budget(const Audience& audience,

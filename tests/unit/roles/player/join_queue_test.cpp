@@ -211,7 +211,7 @@ TEST(TakeoverTest, RestartKeepsItsEntitlementBeyondTheForecast) {
 // The parameter is the number of viewers that join before the restart, of 3 that fit.
 class RemovedLimitTest : public testing::TestWithParam<int> {};
 
-TEST_P(RemovedLimitTest, RestartGetsItsWholeEntitlementOnlyIfThereIsRoom) {
+TEST_P(RemovedLimitTest, RestartGetsItsWholeEntitlement) {
   SmallCluster cluster{{}, 16, 0, 1, true, {make_track(7, 4000), make_track(8, 500)}};
   cluster.set_account("restarting");
   TestNode& leaving = cluster.add_player();
@@ -227,11 +227,31 @@ TEST_P(RemovedLimitTest, RestartGetsItsWholeEntitlementOnlyIfThereIsRoom) {
   cluster.run_for(10s);
   std::ranges::copy(add_players(cluster, 4), std::back_inserter(others));
   cluster.run_for(20s);
-  EXPECT_EQ(restarted.last_track_id, GetParam() < 3 ? TrackId{7} : TrackId{8});
+  EXPECT_EQ(restarted.last_track_id, TrackId{7});
   expect_continuous_playback(restarted);
   for (const TestNode* player : others) EXPECT_EQ(player->skipped_count, 0);
 }
 INSTANTIATE_TEST_SUITE_P(ViewerCounts, RemovedLimitTest, testing::Values(0, 3));
+
+TEST(EntitlementTest, ViewersThatLiftTheirLimitOnAFullEdgeAreRestored) {
+  SmallCluster cluster{{}, 44, 0, 1, true, {make_track(7, 4000), make_track(8, 500)}};
+  const std::array limited{&cluster.add_player(), &cluster.add_player(), &cluster.add_player()};
+  for (TestNode* player : limited) set_ceiling(*player, 600);
+  cluster.run_for(4s);
+  const std::vector<TestNode*> others = add_players(cluster, 10);
+  cluster.run_for(10s);
+  ASSERT_EQ(others.back()->played_count, 0);
+  for (TestNode* player : limited) {
+    ASSERT_EQ(player->last_track_id, TrackId{8});
+    set_ceiling(*player, 0);
+  }
+  cluster.run_for(30s);
+  for (const TestNode* player : limited) EXPECT_EQ(player->last_track_id, TrackId{7});
+  for (const TestNode* player : others) {
+    EXPECT_EQ(player->skipped_count, 0);
+    EXPECT_NE(player->last_track_id, TrackId{8});
+  }
+}
 
 TEST(TakeoverTest, ReplacedDeviceDoesNotTakeTheBandwidthOfAnotherAccountsRestart) {
   SmallCluster cluster{{}, 10, 0};  // Room for two.
