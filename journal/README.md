@@ -15,11 +15,13 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [connections](connections.md): The separation of connections, server sets and subscriptions.
 - [transport-selection](transport-selection.md): How a player chooses between UDP and TCP.
 - [address-families](address-families.md): Host names, IPv6 and NAT64.
+- [protocol-version-3](protocol-version-3.md): Refusing nodes of version 2 with a cause that both sides report.
 - [rolling-upgrade](rolling-upgrade.md): Recorded messages and a rehearsal that keep released nodes compatible.
 
 ## Admission and capacity
 
 - [ledger](ledger.md): One ledger for all of an edge's reservations, entitlements and debts.
+- [reserved-entitlements](reserved-entitlements.md): Why a limited viewer reserves its whole entitlement.
 - [admission](admission.md): Which server admits a player, and how large the reserve must be. *Replaced in part* by [ledger](ledger.md) and [grace-period](grace-period.md).
 - [admission-policy](admission-policy.md): One policy for joins, grants, repairs and refusals. *Replaced in part* by [ledger](ledger.md).
 - [thresholds](thresholds.md): The constants of joining, admission and repair at an early commit. *Replaced* by [ledger](ledger.md) and [deadline-guard](deadline-guard.md).

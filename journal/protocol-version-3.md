@@ -1,0 +1,20 @@
+# Protocol version 3
+
+Sites no longer derive content keys, and cumulative counts and a stream index are to replace further messages. A server that
+accepted a node of version 2 would miscount it, so there is one new version and no adapter.
+
+| Where the version goes | Result |
+|---|---|
+| New packet types, as for version 2 | Rejected: it needs a second refusal path, and changes every packet reader |
+| Only the Noise prologue | Rejected: an old node would report `wrong server key` |
+| The high bits of the connect packet's role byte | Chosen. The server refuses before any key exchange, with a denial that version 2 understands |
+
+A denial before the key exchange now ends with the version, so a new node also names the cause at an old server. Check-ins
+carry the version, because an idle node opens no channel, and would have been counted as supply.
+
+The recordings of `bb1ba53` still hold chunks, subscriptions, probes and signed documents. The comparison of the message
+schema with that release is deleted, and so is the rehearsal of a rolling upgrade. **Before 0.4.0 is released, restore that
+comparison from commit `4d55b242` with new recordings.**
+
+A wrong guess about build time: a full build takes 100 CPU-minutes, and 60% of a file's time is in the compiler's front end,
+but a precompiled header saved only 3 to 30% on four files. It was dropped.
