@@ -2,7 +2,9 @@
 
 **Cause.** A cancellation was parsed as an unrelated command, and events were compared by their whole section.
 
-**Fix.** `DateRanges` ends a pending break with `DURATION=0` when a later message names its event. Publishing a range only
+**Attempt.** `DateRanges` ends a pending break with `DURATION=0` when a later message names its event. Publishing a range only
 shortly before its start was rejected, because ad servers need the early notice.
 
 **Test.** `CueCancellationTest`.
+
+**Still open.** Those unit tests pass, but `fogrelay play` on real processes still lists the cancelled break. The cause is not traced.

@@ -1,5 +1,5 @@
 // Keeps a server's controls equal to those of the other servers, and keeps viewers out until they
-// are. See journal/control-replication.md and journal/controls-in-the-simulator.md.
+// are. See journal/control-replication.md.
 #pragma once
 
 #include <deque>
