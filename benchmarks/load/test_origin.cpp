@@ -26,7 +26,8 @@ TestOrigin::TestOrigin(origin::OriginConfig config, const std::filesystem::path&
         loop_.post([this](TimePoint now) { origin_->handle_timeout(now); });
       })) {
   config.origins = {get_address()};
-  const ReplicaConfig replica_config{.server = config, .name = {Role::origin, 0}};
+  const ReplicaConfig replica_config{.server = static_cast<const ServerConfig&>(config),
+                                     .name = {Role::origin, 0}};
   origin_ = origin::create_origin(
       std::move(config), {.network = loop_.get_network(), .storage = *storage_, .observer = this},
       frame_time_);

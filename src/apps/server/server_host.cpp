@@ -360,11 +360,12 @@ void run_packager(const PackagerFile& file) {
   KeyWatcher key_watcher{file.keys, loop};
   const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
-  admin::ReplicaHost replica_host{
-      {.server = file.config, .name = {Role::packager, file.index}, .origins = file.config.origins},
-      /*state_directory=*/{},
-      *packager,
-      loop};
+  admin::ReplicaHost replica_host{{.server = static_cast<const ServerConfig&>(file.config),
+                                   .name = {Role::packager, file.index},
+                                   .origins = file.config.origins},
+                                  /*state_directory=*/{},
+                                  *packager,
+                                  loop};
   ControlReplica& replica = replica_host.get_replica();
   loop.add_periodic_task(gossip_tick_interval, [&](TimePoint now) {
     if (replica.is_catching_up()) return;

@@ -8,6 +8,7 @@ namespace fogrelay::containers {
 namespace {
 
 using enum SpliceCue::Kind;
+using enum SpliceCue::Cancellation;
 using testing::_;
 using testing::ElementsAre;
 using testing::FieldsAre;
@@ -32,15 +33,16 @@ Bytes build_time_signal(std::uint8_t segmentation_type) {
 TEST(SpliceCueTest, ReadsSpliceInserts) {
   EXPECT_THAT(parse_splice_cues(
                   build_section({5, 0, 0, 0, 7, 0x7f, 0xef, 0xfe, 0, 0, 1, 0, 0xfe, 0, 0, 2, 0})),
-              ElementsAre(FieldsAre(_, splice_out, 7, 256 + 16, 512, 0)));
+              ElementsAre(FieldsAre(_, splice_out, 7, 256 + 16, 512, 0, none)));
   EXPECT_THAT(parse_splice_cues(build_section({5, 0, 0, 0, 7, 0x7f, 0x5f})),
-              ElementsAre(FieldsAre(_, splice_in, 7, std::nullopt, std::nullopt, 0)));
+              ElementsAre(FieldsAre(_, splice_in, 7, std::nullopt, std::nullopt, 0, none)));
   EXPECT_EQ(parse_splice_cues(build_section({5, 0, 0, 0, 7, 0xff})).at(0).kind, other);
 }
 
 TEST(SpliceCueTest, ClassifiesATimeSignalByItsSegmentationType) {
-  EXPECT_THAT(parse_splice_cues(build_time_signal(0x34)),
-              ElementsAre(FieldsAre(_, splice_out, 9, (std::int64_t{1} << 32) + 16, 512, 0x34)));
+  EXPECT_THAT(
+      parse_splice_cues(build_time_signal(0x34)),
+      ElementsAre(FieldsAre(_, splice_out, 9, (std::int64_t{1} << 32) + 16, 512, 0x34, none)));
   EXPECT_EQ(parse_splice_cues(build_time_signal(0x35)).at(0).kind, splice_in);
   EXPECT_EQ(parse_splice_cues(build_time_signal(0x10)).at(0).kind, other);
 }
@@ -53,8 +55,8 @@ TEST(SpliceCueTest, ATimeSignalHasOneCueForEachSegmentationDescriptor) {
       {6, 0xfe, 0, 0, 0, 1}, join_bytes({build_descriptor(2, 0x31), build_descriptor(9, 0x10),
                                          build_descriptor(3, 0x30)}));
   const std::vector<SpliceCue> cues = parse_splice_cues(section);
-  ASSERT_THAT(cues, ElementsAre(FieldsAre(section, splice_in, 2, 17, _, 0x30),
-                                FieldsAre(section, splice_out, 3, 17, _, 0x30)));
+  ASSERT_THAT(cues, ElementsAre(FieldsAre(section, splice_in, 2, 17, _, 0x30, none),
+                                FieldsAre(section, splice_out, 3, 17, _, 0x30, none)));
   EXPECT_FALSE(is_same_event(cues[1], cues[0]));
 }
 
