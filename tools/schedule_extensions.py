@@ -5,6 +5,7 @@ Each has its own generator, so the rest of the seed's schedule does not change.
 
 import random
 
+from control_schedules import add_controls
 from mixed_schedules import ROLES, Table, draw_number, generate_player_group, get_duration_s
 
 LADDERS = [[0.5], [0.6, 0.3], [0.6, 0.3, 0.125]]
@@ -16,12 +17,16 @@ FEATURE_PROBABILITIES = {
     "liars": 0.2,
     "cpu_limit": 0.3,
     "rendition_outage": 0.25,
+    "controls": 1,
 }
+# Saved schedules and recorded results name lower seeds, which must keep their schedules.
+FIRST_CONTROL_SEED = 100_000_000
 
 
 def draw_features(seed: int) -> list[str]:
     generator = random.Random(f"features-{seed}")
-    return [name for name, share in FEATURE_PROBABILITIES.items() if generator.random() < share]
+    names = [name for name, share in FEATURE_PROBABILITIES.items() if generator.random() < share]
+    return [name for name in names if name != "controls" or seed >= FIRST_CONTROL_SEED]
 
 
 def add_event(scenario: Table, event: Table) -> None:
@@ -163,3 +168,5 @@ def add_features(scenario: Table, features: list[str], schedule_class: str) -> N
     if "isps" in features:
         add_isps(scenario)
     select_stopped_renditions(scenario)
+    if "controls" in features:
+        add_controls(scenario, schedule_class)

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "testing/checker/control_history.h"
 #include "testing/checker/loss_evidence.h"
 #include "testing/checker/supply.h"
 
@@ -15,7 +16,7 @@ namespace {
 class AdmissionChecker {
  public:
   AdmissionChecker(const RunDescription& description, Record& record)
-      : description_(description), record_(record) {}
+      : description_(description), record_(record), controls_(description, record) {}
 
   void check_record() {
     for (const SessionRecord& session : record_.sessions) {
@@ -67,6 +68,8 @@ class AdmissionChecker {
 
   // Judges each part of `period` that lies between two impairments and exceeds answer_timeout.
   void check_join(const SessionRecord& session, Period period) {
+    // The player reports only the first of its denials, which check_access confirms.
+    if (session.previous_end_cause == SessionEnd::denial) return;
     bool is_due = false;
     bool is_lost = true;
     for (RunTime start = period.start; start + answer_timeout < period.end;) {
@@ -129,11 +132,19 @@ class AdmissionChecker {
     return session;
   }
 
+  // True if the session's match may have ended by `time`, or its account may have been revoked.
+  [[nodiscard]] bool may_lack_access(const SessionRecord& session, RunTime time) const {
+    return controls_.may_be_in_force(Control{ControlKind::end_match}, {time, time}) ||
+           controls_.may_be_in_force({ControlKind::revoke_accounts, session.get_account()},
+                                     {time, time});
+  }
+
   void check_withdrawal(const Withdrawal& withdrawal) {
     const Duration rtt = description_.get_path_rtt(withdrawal.server, withdrawal.player);
     const SessionRecord* session = find_grant_session(withdrawal, rtt);
     const RunTime end_time = session == nullptr ? never : session->end_time;
     if (end_time <= withdrawal.stop_time + rtt) return;  // The viewer had left.
+    if (session != nullptr && may_lack_access(*session, withdrawal.stop_time)) return;
     const SourceEnd* end = session == nullptr ? nullptr : find_source_end(*session, withdrawal);
     const RunTime restore_time = end == nullptr ? never : end->restore_time;
     const std::uint32_t stripe_count = count_stripes(withdrawal.grant_mask);
@@ -224,6 +235,7 @@ class AdmissionChecker {
 
   const RunDescription& description_;
   Record& record_;
+  ControlHistory controls_;
   std::set<const Acceptance*> reported_acceptances_;
 };
 

@@ -107,7 +107,13 @@ class EdgeRecorder final : public GrantRecorder {
     repairs.erase(repairs.begin(), repairs.lower_bound({status.expired_sequence.get_next(), 0}));
     Player& player = players_[index];
     if (player.address != address) return;  // For an earlier process on the player's node.
-    record_queue_position(now, index, player, status.is_admitted);
+    record_keys(now, index, status);
+    if (status.stream_error == StreamError::ended) {  // The player is in no queue.
+      player.is_admitted = false;
+      player.queue_period_index.reset();
+    } else {
+      record_queue_position(now, index, player, status.is_admitted);
+    }
     if (status.track_id != player.track) return;
 
     Grants& grants = get_grants(now, index);
@@ -142,8 +148,9 @@ class EdgeRecorder final : public GrantRecorder {
     }
   }
 
-  void handle_message(RunTime now, NodeIndex /*player*/, const Address& /*address*/,
+  void handle_message(RunTime now, NodeIndex player, const Address& address,
                       const TrackSwitch& message) {
+    if (players_[player].address == address) record_keys(now, player, message.status);
     record_latest_sequence(now, message.status.track_id, message.status.latest_sequence);
     if (!message.has_gap || message.end_sequence.get_index() == 0) return;
     shard_.add_observation({.track = message.previous_track_id,
@@ -176,6 +183,14 @@ class EdgeRecorder final : public GrantRecorder {
         grants, [&](const Grant& grant) { return (get_grant_mask(grant.id) & mask) == 0; });
   }
 
+  void record_keys(RunTime now, NodeIndex player, const EdgeStatus& status) {
+    if (shard_.description.commands.empty()) return;
+    for (const ContentKey& key : status.keys) {
+      shard_.record.access.key_grants.push_back(
+          {now, node_, player, players_[player].id, key.track_id, key.id});
+    }
+  }
+
   void record_queue_position(RunTime now, NodeIndex index, Player& player, bool is_admitted) {
     std::vector<QueuePeriod>& periods = shard_.record.queue_periods;
     if (player.queue_period_index) {
@@ -200,6 +215,7 @@ class EdgeRecorder final : public GrantRecorder {
     stripe.sequence = track.chunks.add_stripe(stripe);
     add_chunks(now, stripe.track_id, stripe.sequence);
     track.max_stripe_wire_size = std::max(track.max_stripe_wire_size, wire_size);
+    if (shard_.roles[destination] == Role::fog) shard_.record_fog_node_use(now, node_, destination);
     if (shard_.roles[destination] != Role::player) return false;
     if (!stripe.is_repair) measure_queue_delay(now, stripe.track_id, stripe.sequence);
     if (const auto repair = track.repairs.find({stripe.sequence, destination});

@@ -152,7 +152,8 @@ bool is_supply_sufficient(const RunDescription& description, const Record& recor
   bool are_schedulers_intact = true;
   for (const NodeDescription& node : description.nodes) {
     if (node.role == Role::scheduler) are_schedulers_intact &= !has_outage(node, period);
-    if (node.role == Role::edge) {
+    // A drain is an edge's only degradation.
+    if (node.role == Role::edge && get_ratio_range(node.degradations, period).minimum == 1) {
       edge_stream_count +=
           std::floor(usable_edge_share * get_lowest_upload(node, period) / stream_rate);
     }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "testing/checker/control_history.h"
 #include "testing/checker/edge_contacts.h"
 #include "testing/checker/fit_model.h"
 #include "testing/checker/packet_reader.h"
@@ -43,7 +44,7 @@ struct Process {
 
   std::uint64_t player_id = 0;
   SessionRecord session;
-  // The session before a rejoin. It takes the skips of the gap, until the new one is admitted.
+  // The previous admitted session. It takes the skips of the gap, until a new one is admitted.
   std::optional<SessionRecord> expired_session;
   EdgeContacts contacts;
   PlayerSupply supply;
@@ -70,8 +71,10 @@ class PlayerRecorder final : public SenderRecorder {
       process_ = std::make_unique<Process>(shard_.description);
     }
     trace_event({.time = now, .event = "join"});
-    start_session(now);
+    start_session(now, SessionEnd::exit);
   }
+
+  void record_account(std::uint32_t account_index) override { account_index_ = account_index; }
 
   void record_silent_exit(RunTime now) override {
     if (!process_ || process_->session.segments.empty()) return;
@@ -176,7 +179,8 @@ class PlayerRecorder final : public SenderRecorder {
     // After a rejoin, a second edge may name a part of the gap that the first did not know.
     const PlayerTrack& history = process_->tracks[track];
     if (sequence <= history.earlier_sequence &&
-        (!process_->session.is_rejoin || history.is_released_earlier(sequence))) {
+        (process_->session.previous_end_cause == SessionEnd::exit ||
+         history.is_released_earlier(sequence))) {
       shard_.record.violations.add_violation(
           Promise::skip, "skip_logged_twice",
           {now, node_, sequence, "released in an earlier session", track});
@@ -206,15 +210,17 @@ class PlayerRecorder final : public SenderRecorder {
       trace_event({.time = now, .event = "gap"});
       process_->has_reported_gap = true;
     }
-    const bool is_denied = notice == PlayerNotice::access_denied;
-    if (notice != PlayerNotice::waiting && notice != PlayerNotice::admitted && !is_denied) return;
-    if (!is_denied) try_start_rejoin(now);
+    if (notice == PlayerNotice::ended) return start_next_session(now, SessionEnd::match_end);
+    if (notice == PlayerNotice::access_denied) return record_denial(now);
+    if (notice != PlayerNotice::waiting && notice != PlayerNotice::admitted) return;
+    if (!process_->session.is_rejoin && !process_->session.answer_time)
+      process_->session.answer_time = now;
+    try_start_rejoin(now);
     if (notice == PlayerNotice::admitted) {
       record_admission(now);
     } else if (process_->session.admission_time) {
-      add_eviction(now, "session_ended",
-                   "an admitted player was told to wait or was denied access");
-    } else if (is_denied || !process_->session.is_rejoin) {
+      add_eviction(now, "session_ended", "an admitted player was told to wait");
+    } else if (!process_->session.is_rejoin) {
       record_answer(now);
     }
   }
@@ -227,8 +233,14 @@ class PlayerRecorder final : public SenderRecorder {
 
   [[nodiscard]] bool is_edge(NodeIndex index) const { return shard_.roles[index] == Role::edge; }
 
-  void start_session(RunTime now) {
-    process_->session = {.node = node_, .join_time = now};
+  void start_session(RunTime now, SessionEnd previous_end_cause) {
+    const bool has_new_token =
+        previous_end_cause == SessionEnd::exit || previous_end_cause == SessionEnd::account_change;
+    process_->session = {
+        .node = node_,
+        .join_time = now,
+        .account_index = has_new_token ? account_index_ : process_->session.account_index,
+        .previous_end_cause = previous_end_cause};
     process_->unanswered_time = now;
     process_->rejection_time = never;
     ++shard_.progress.waiting_count;
@@ -248,6 +260,45 @@ class PlayerRecorder final : public SenderRecorder {
     store_session(std::move(session));
   }
 
+  // The process continues. check_access and check_admission confirm `cause`.
+  void start_next_session(RunTime now, SessionEnd cause) {
+    SessionRecord& session = process_->session;
+    const RunTime join_time = std::max(now, session.join_time + 1us);  // It orders the sessions.
+    session.end_time = now;
+    session.end_cause = cause;
+    close_join_request(now);
+    process_->contacts.retain_packets();
+    copy_evidence(session);
+    --(session.admission_time ? shard_.progress.admitted_count : shard_.progress.waiting_count);
+    if (session.admission_time) {
+      process_->expired_session = std::move(session);
+    } else {
+      store_session(std::move(session));
+    }
+    start_session(join_time, cause);
+    if (cause == SessionEnd::absence) return;
+    trace_event({.time = now, .event = "end_session", .value = static_cast<std::uint64_t>(cause)});
+    process_->unanswered_time.reset();  // Until the player asks again.
+  }
+
+  void record_denial(RunTime now) {
+    record_account_change(now);  // A denied handshake carries no PlayerUpdate.
+    if (!process_->session.admission_time) {
+      record_answer(now);
+    } else if (!has_command(shard_.description, {ControlKind::end_match}, now) &&
+               !has_command(shard_.description,
+                            {ControlKind::revoke_accounts, process_->session.get_account()}, now)) {
+      return add_eviction(now, "session_ended", "an admitted player was denied access");
+    }
+    start_next_session(now, SessionEnd::denial);
+  }
+
+  // Call it when the player shows that it has left the session of its previous token.
+  void record_account_change(RunTime now) {
+    if (process_->session.account_index == account_index_) return;
+    start_next_session(now, SessionEnd::account_change);
+  }
+
   // check_admission confirms the absence from the faults and losses of the whole run.
   void try_start_rejoin(RunTime now) {
     SessionRecord& session = process_->session;
@@ -256,12 +307,7 @@ class PlayerRecorder final : public SenderRecorder {
     if (!absence || !session.admission_time || *session.admission_time >= absence->end) return;
     trace_event({.time = now, .event = "rejoin"});
     session.final_absence = absence;
-    session.end_time = now;
-    process_->contacts.retain_packets();
-    copy_evidence(session);
-    process_->expired_session = std::move(session);
-    --shard_.progress.admitted_count;
-    start_session(now);
+    start_next_session(now, SessionEnd::absence);
     process_->session.is_rejoin = true;
     if (try_record_return()) record_answer(now);
   }
@@ -390,7 +436,8 @@ class PlayerRecorder final : public SenderRecorder {
   void handle_message(RunTime now, NodeIndex edge, const PlayerUpdate& update) {
     trace_event(
         {.time = now, .event = "request_direct", .peer = edge, .value = update.direct_mask});
-    if (!process_->session.admission_time && !process_->unanswered_time) {
+    if (update.player_id != process_->player_id) record_account_change(now);
+    if (!process_->session.admission_time && !process_->unanswered_time && !update.is_leaving) {
       process_->unanswered_time = now;
     }
     process_->player_id = update.player_id;
@@ -489,7 +536,9 @@ class PlayerRecorder final : public SenderRecorder {
   void check_rejection(RunTime now, const EdgeStatus& status) {
     RunTime& rejection_time = process_->rejection_time;
     const std::optional<RunTime> admission_time = process_->session.admission_time;
-    const bool is_rejected = !status.is_admitted && admission_time;
+    const bool is_rejected = !status.is_admitted && admission_time &&
+                             (status.stream_error != StreamError::ended ||
+                              !has_command(shard_.description, {ControlKind::end_match}, now));
     // A delayed answer to the join says nothing about the session that has begun since.
     if (is_rejected && process_->contacts.get_request_time(status) < admission_time) return;
     rejection_time = is_rejected ? std::min(rejection_time, now) : never;
@@ -499,7 +548,10 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void record_answer(RunTime now) {
-    if (!process_->session.answer_time) process_->session.answer_time = now;
+    // After a match, only the player's notice shows that an answer concerns the next one.
+    SessionRecord& session = process_->session;
+    if (!session.answer_time && session.previous_end_cause != SessionEnd::match_end)
+      session.answer_time = now;
     close_join_request(now);
   }
 
@@ -572,6 +624,7 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   std::unique_ptr<Process> process_;
+  std::uint32_t account_index_ = 0;  // Of the latest token.
   std::optional<StrayStream> stray_stream_;
   bool has_slow_line_ = has_slow_line(shard_.description, node_);
 };

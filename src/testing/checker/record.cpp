@@ -106,6 +106,11 @@ void merge_record(Record& total, Record shard) {
   append_elements(total.input_outages, shard.input_outages);
   append_elements(total.audit_times, shard.audit_times);
   append_elements(total.invalid_reasons, shard.invalid_reasons);
+  append_elements(total.access.receipts, shard.access.receipts);
+  append_elements(total.access.disk_losses, shard.access.disk_losses);
+  append_elements(total.access.key_uses, shard.access.key_uses);
+  append_elements(total.access.key_grants, shard.access.key_grants);
+  append_elements(total.access.fog_node_uses, shard.access.fog_node_uses);
   total.lateness_us.add_histogram(shard.lateness_us);
   total.violations.add_log(shard.violations);
 }
@@ -126,6 +131,11 @@ void sort_record(Record& record) {
   std::ranges::sort(record.withdrawals);
   std::ranges::sort(record.acceptances);
   std::ranges::sort(record.queue_periods);
+  std::ranges::sort(record.access.receipts);
+  std::ranges::sort(record.access.disk_losses);
+  std::ranges::sort(record.access.key_uses);
+  std::ranges::sort(record.access.key_grants);
+  std::ranges::sort(record.access.fog_node_uses);
   sort_unique(record.audit_times);
   sort_unique(record.invalid_reasons);
 }

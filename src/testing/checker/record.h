@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "testing/checker/access_record.h"
 #include "testing/checker/histogram.h"
 #include "testing/checker/session_record.h"
 #include "testing/checker/violations.h"
@@ -243,6 +244,7 @@ struct Record {
   std::vector<InputOutage> input_outages;
   std::vector<RunTime> audit_times;
   std::vector<std::string> invalid_reasons;
+  AccessRecord access;
   Histogram lateness_us;
   ViolationLog violations;
   ExcuseCounts excuses;  // Counted on the merged record, and not serialized.
@@ -268,6 +270,7 @@ struct Record {
     visit(18, self.isp_bytes);
     visit(19, self.fog_cross_site_bytes);
     visit(20, self.input_outages);
+    visit(21, self.access);
   }
 };
 

@@ -101,6 +101,23 @@ void Recorder::record_fetched_chunk(RunTime audit_time, SequenceNumber sequence,
   record_origin_chunk(state_->shard, ChunkSource::fetched, audit_time, sequence, payload, track);
 }
 
+void Recorder::record_control_receipt(const ControlReceipt& receipt) {
+  state_->shard.trace.write_event({.time = receipt.time,
+                                   .node = receipt.server,
+                                   .event = receipt.is_confirmed ? "confirm_control" : "control",
+                                   .value = receipt.command_index});
+  state_->shard.record.access.receipts.push_back(receipt);
+}
+
+void Recorder::record_disk_loss(const DiskLoss& loss) {
+  state_->shard.record.access.disk_losses.push_back(loss);
+}
+
+void Recorder::record_key_use(const KeyUse& use) {
+  Shard& shard = state_->shard;
+  if (!shard.description.commands.empty()) shard.record.access.key_uses.push_back(use);
+}
+
 void Recorder::record_lateness(Duration lateness, std::uint64_t count) {
   state_->shard.record.lateness_us.add_value(std::max(lateness, 0us).count(), count);
 }

@@ -15,7 +15,7 @@
 
 #include "base/node.h"
 #include "base/stream/player_output.h"
-#include "testing/checker/run_description.h"
+#include "testing/checker/access_record.h"
 #include "wire/messages.h"
 
 namespace fogrelay::checker {
@@ -43,6 +43,8 @@ class NodeRecorder {
   // The player process starts. Without a record_leave before it, a running one starts a new
   // session.
   virtual void record_join(RunTime /*now*/) {}
+  // The player gets a token of Account::index. Call it also before record_join, unless that is 0.
+  virtual void record_account(std::uint32_t /*account_index*/) {}
   // The viewer leaves, or the player is killed or loses power. Call it before Node::shut_down.
   virtual void record_leave(RunTime /*now*/) {}
   // Call before record_leave if the player does not tell its servers that it leaves.
@@ -86,6 +88,10 @@ class Recorder {
   void record_audit(RunTime audit_time);
   void record_fetched_chunk(RunTime audit_time, SequenceNumber sequence, ByteView payload,
                             TrackId track = {});
+
+  void record_control_receipt(const ControlReceipt& receipt);
+  void record_disk_loss(const DiskLoss& loss);
+  void record_key_use(const KeyUse& use);
 
   // How late the harness handled a timer or a shaped packet; `count` samples have this value.
   // The run is invalid if the p99 over all shards exceeds 10 ms / bitrate_scale.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "testing/checker/access_check.h"
 #include "testing/checker/admission_check.h"
 #include "testing/checker/rendition_check.h"
 #include "testing/checker/report_json.h"
@@ -54,6 +55,7 @@ Report ReportBuilder::build_report(const std::filesystem::path& trace_directory)
   const WorstWindows worst_windows = check_timeliness(record);
   check_durability(description, catalogs, record);
   check_admission(description, record);
+  check_access(description, catalogs, record);
   check_renditions(description, catalogs, record);
   check_overload_admissions(description, record);
   const LivenessResults liveness = check_liveness(description, catalogs, record);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -55,7 +56,8 @@ struct NodeDescription {
   // May be empty for origins, whose faults are chosen at run time: see record_origin_outage.
   std::vector<Outage> outages;
   std::vector<RateChange> slowdowns;
-  // The share of packets that a fog_drop, fog_corrupt or player_loss leaves intact.
+  // The share of packets that a fog_drop, fog_corrupt or player_loss leaves intact. It is 0 for a
+  // node that a control takes out of service.
   std::vector<RateChange> degradations;
   double loss = 0;                 // Of the access link, in each direction.
   double retransmission_loss = 0;  // On TCP: the probability that a burst of losses continues.
@@ -75,6 +77,37 @@ struct FaultLabel {
   std::string text;
   Duration spread{};  // Each target's fault is later than `start` and `end` by up to this much.
   bool is_permanent = false;  // False for an instant event, such as viewers who leave.
+};
+
+// A player's node has a new account for each new viewer, and after each change_account event.
+struct Account {
+  NodeIndex node = 0;
+  std::uint32_t index = 0;
+
+  auto operator<=>(const Account&) const = default;
+  static void visit_fields(auto& self, auto&& visit) {
+    visit(1, self.node);
+    visit(2, self.index);
+  }
+};
+
+// In the order of scenario::ControlKind.
+enum class ControlKind : std::uint8_t {
+  end_match,
+  revoke_accounts,
+  revoke_nodes,
+  drain,
+  freeze_joins
+};
+
+// One command of an operator. Record::access says which servers it reached.
+struct ControlCommand {
+  RunTime time{};
+  ControlKind kind{};
+  bool is_undo = false;
+  // Sorted. A fog node or an edge has the index 0. Empty if the command concerns the whole cluster.
+  std::vector<Account> targets;
+  std::uint16_t event_index = 0;  // In the scenario.
 };
 
 struct RunDescription {
@@ -109,6 +142,10 @@ struct RunDescription {
   std::size_t isp_count = 1;
   std::vector<NodeDescription> nodes;  // Origins and edges come first.
   std::vector<FaultLabel> faults;
+  // True if a restarted player asks the edge that admitted its predecessor.
+  bool do_restarts_keep_admission = false;
+  std::vector<ControlCommand> commands;           // In time order.
+  std::map<Account, RunTime> token_expiry_times;  // The other accounts' tokens outlast the run.
 
   // These are called from every shard's thread.
   // When the stream byte at `offset` reaches the origins: the time of its frame. Must not

@@ -18,6 +18,7 @@ class SchedulerRecorder final : public SenderRecorder {
       shard_.trace.write_event({.time = now, .node = node_, .event = "assign", .peer = fog});
       if (fog) {
         shard_.check_fog_liveness(now, node_, *fog, "scheduler_named_dead_node");
+        shard_.record_fog_node_use(now, node_, *fog);
       } else {
         shard_.record.violations.add_violation(
             Promise::dead_assignment, "scheduler_named_unknown_address",

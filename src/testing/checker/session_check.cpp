@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "testing/checker/control_history.h"
 #include "testing/checker/fit_model.h"
 #include "testing/checker/loss_evidence.h"
 #include "testing/checker/skip_check.h"
@@ -25,7 +26,10 @@ struct DueChunks {
 class SessionChecker {
  public:
   SessionChecker(const RunDescription& description, const ChunkCatalogs& catalogs, Record& record)
-      : description_(description), catalogs_(catalogs), record_(record) {
+      : description_(description),
+        catalogs_(catalogs),
+        record_(record),
+        controls_(description, record) {
     results_.overdue_counts.resize(record.seconds.size());
   }
 
@@ -95,6 +99,8 @@ class SessionChecker {
         add_violation("skip_logged_for_played_chunk", session, skip.time, skip.sequence);
       } else if (get_catalog().find_chunk(skip.sequence) == nullptr) {
         add_violation("skip_logged_for_unpublished_chunk", session, skip.time, skip.sequence);
+      } else if (is_between_matches(*get_catalog().find_chunk(skip.sequence))) {
+        add_violation("skip_logged_between_matches", session, skip.time, skip.sequence);
       } else {
         skips.push_back(std::move(skip));
       }
@@ -197,6 +203,7 @@ class SessionChecker {
     for (std::size_t index = due.first_index; index < catalog.chunks.size();) {
       const CatalogChunk& chunk = catalog.chunks[index++];
       if (chunk.sequence > due.last_released && chunk.span.start >= due.switch_time) break;
+      const bool precedes_release = chunk.sequence < due.last_released || due.switch_time != never;
       while (range != ranges.end() && range->last < chunk.sequence) ++range;
       if (range != ranges.end() && range->first <= chunk.sequence) {
         index = catalog.find_index(range->last.get_next());
@@ -204,16 +211,107 @@ class SessionChecker {
       } else if (skip != segment_->skips.end() && skip->sequence == chunk.sequence) {
         count_skip(session, chunk);
         const LoggedSkip logged_skip{session, segment_->track, chunk, *skip++};
+        if (!has_access_until_deadline(session, chunk)) {
+          ++record_.excuses.expired_session_skip_count;
+          continue;
+        }
         results_.checked_skip_count += check_skip(description_, record_, logged_skip) ? 1 : 0;
-      } else if (chunk.sequence < due.last_released || due.switch_time != never) {
+      } else if (!is_due(session, chunk, precedes_release)) {
+        continue;
+      } else if (precedes_release || precedes_session_end(session, chunk)) {
         count_skip(session, chunk);
-        check_omitted_chunk(session, chunk, range - ranges.begin());
+        check_omitted_chunk(session, chunk, range - ranges.begin(), precedes_release);
       } else if (get_deadline(chunk) < session.end_time) {
         check_unreleased_chunk(session, chunk);
       } else {
         break;
       }
     }
+  }
+
+  // True if the origins and the edges must have had end-match, and not start-match, for `chunk`.
+  [[nodiscard]] bool is_between_matches(const CatalogChunk& chunk) const {
+    const Period period{chunk.t0 - enforcement_timeout, chunk.publish_time};
+    return controls_.is_in_force({ControlKind::end_match}, Role::origin, period) &&
+           controls_.is_in_force({ControlKind::end_match}, Role::edge, period);
+  }
+
+  // False if edges may have stopped to serve the player, or had not begun to serve its new account.
+  [[nodiscard]] bool has_access_until_deadline(const SessionRecord& session,
+                                               const CatalogChunk& chunk) const {
+    const auto may_end_access = [&](const ControlPeriod& period) {
+      return session.admission_time < period.undo_time &&
+             controls_.may_be_in_force(period, {chunk.t0, get_deadline(chunk)});
+    };
+    return !(session.end_cause == SessionEnd::account_change &&
+             get_deadline(chunk) > session.end_time) &&
+           !(session.previous_end_cause == SessionEnd::account_change &&
+             chunk.t0 < session.admission_time) &&
+           std::ranges::none_of(controls_.list_periods({ControlKind::end_match}), may_end_access) &&
+           std::ranges::none_of(
+               controls_.list_periods({ControlKind::revoke_accounts, session.get_account()}),
+               may_end_access);
+  }
+
+  // False if the player need not release `chunk` in this session: another session of its process
+  // has, or the chunk may follow the end of its match or of its access.
+  [[nodiscard]] bool is_due(const SessionRecord& session, const CatalogChunk& chunk,
+                            bool precedes_release) const {
+    for (const SessionRecord& other : list_process_sessions(session)) {
+      // is_released_across_rejoin also limits the time.
+      const bool is_rejoin = (&other == &session + 1 && other.is_rejoin) ||
+                             (&other + 1 == &session && session.is_rejoin);
+      if (&other != &session && !is_rejoin && has_released(other, chunk.sequence, never))
+        return false;
+    }
+    for (const ControlPeriod& period : controls_.list_periods({ControlKind::end_match})) {
+      const RunTime admission_time = session.admission_time.value_or(never);
+      // An edge that has missed both commands still admits to the earlier match.
+      const bool is_in_later_match =
+          admission_time > period.undo_time &&
+          controls_.is_known(period.command_index, Role::edge, {admission_time, admission_time});
+      if (is_in_later_match || std::min(chunk.publish_time, get_deadline(chunk)) < period.start)
+        continue;
+      if (controls_.may_be_in_force(period, {chunk.t0, get_deadline(chunk)}) ||
+          (!precedes_release && !has_released_since(period.undo_time))) {
+        return false;
+      }
+    }
+    return precedes_release || session.end_cause != SessionEnd::denial ||
+           !has_command(description_, {ControlKind::revoke_accounts, session.get_account()},
+                        get_deadline(chunk) + skip_logging_timeout);
+  }
+
+  [[nodiscard]] bool has_released_since(RunTime time) const {
+    const ReleasedChunks released = find_released_chunks(*segment_);
+    return !released.empty() && released.back().t0 > time;
+  }
+
+  [[nodiscard]] std::span<const SessionRecord> list_process_sessions(
+      const SessionRecord& session) const {
+    const std::span<const SessionRecord> sessions = record_.sessions;  // By node and join time.
+    auto first = sessions.begin() + (&session - sessions.data());
+    auto end = first + 1;
+    while (first != sessions.begin() && first->previous_end_cause != SessionEnd::exit) --first;
+    while (end != sessions.end() && end->previous_end_cause != SessionEnd::exit) ++end;
+    return {first, end};
+  }
+
+  // True if the player has reported the end of the match of `chunk`, which is due, or has resumed
+  // after it with another account. On another track, a gap notice replaces the skips.
+  [[nodiscard]] bool precedes_session_end(const SessionRecord& session,
+                                          const CatalogChunk& chunk) const {
+    if (find_released_chunks(*segment_).empty()) return false;
+    for (const SessionRecord* next = &session;
+         next != &record_.sessions.back() && next->end_cause == SessionEnd::account_change;) {
+      const Segment& segment = (++next)->segments.front();
+      const ReleasedChunks released = find_released_chunks(segment);
+      if (released.empty()) continue;
+      if (segment.track == segment_->track) return chunk.sequence < released.front().sequence;
+      return chunk.span.end <= released.front().span.start &&
+             !std::ranges::binary_search(segment.reported_gaps, 0U);
+    }
+    return session.end_cause == SessionEnd::match_end;
   }
 
   [[nodiscard]] RunTime get_deadline(const CatalogChunk& chunk) const {
@@ -296,9 +394,9 @@ class SessionChecker {
                                                 {last.span.start, next.span.start});
   }
 
-  // The player released a later chunk, after `range_count` played ranges.
+  // The player released a later chunk or ended the session, after `range_count` played ranges.
   void check_omitted_chunk(const SessionRecord& session, const CatalogChunk& chunk,
-                           std::size_t range_count) {
+                           std::size_t range_count, bool precedes_release) {
     if (is_released_across_rejoin(session, chunk)) return;
     const bool has_origin_failed =
         std::ranges::any_of(record_.origin_outages,
@@ -307,8 +405,11 @@ class SessionChecker {
         ((!chunk.is_known_to_edges && has_origin_failed) || has_resumed_after_switch(chunk))) {
       ++record_.excuses.unheard_chunk_count;
     } else {
+      const char* end_detail = session.end_cause == SessionEnd::match_end
+                                   ? "the player reported the end of its match"
+                                   : "the player continued with another account";
       add_violation("skip_not_logged", session, get_deadline(chunk), chunk.sequence,
-                    "a later chunk was released");
+                    precedes_release ? "a later chunk was released" : end_detail);
     }
   }
 
@@ -355,6 +456,7 @@ class SessionChecker {
   const RunDescription& description_;
   const ChunkCatalogs& catalogs_;
   Record& record_;
+  ControlHistory controls_;
   SessionResults results_;
   const Segment* segment_ = nullptr;  // The one being checked.
   Duration gap_{};                    // Skipped since the session's last played chunk.

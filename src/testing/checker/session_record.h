@@ -176,8 +176,10 @@ struct StrayStream {
   }
 };
 
-// One viewer's time from a join until it leaves, or until it returns after the grace period. An
-// event that did not happen has no time.
+// After each but the first, the same process has another session.
+enum class SessionEnd : std::uint8_t { exit, absence, match_end, denial, account_change };
+
+// One viewer's time from a join until a SessionEnd. An event that did not happen has no time.
 struct SessionRecord {
   NodeIndex node = 0;
   RunTime join_time{};
@@ -204,7 +206,11 @@ struct SessionRecord {
   std::uint64_t player_id = 0;  // From PlayerUpdate. It differs between the processes on one node.
   TrackId start_track;          // From the EdgeStatus that admitted the player.
   std::optional<StrayStream> stray_stream;  // Of the last earlier player on the same node.
+  std::uint32_t account_index = 0;
+  SessionEnd end_cause = SessionEnd::exit;
+  SessionEnd previous_end_cause = SessionEnd::exit;  // Of the node's previous session.
 
+  [[nodiscard]] Account get_account() const { return {node, account_index}; }
   [[nodiscard]] TrackId get_admitted_track() const { return segments.front().track; }
   [[nodiscard]] Period get_segment_period(std::size_t index) const {
     return {index == 0 ? admission_time.value_or(end_time) : segments[index].start_time,
@@ -231,6 +237,9 @@ struct SessionRecord {
     visit(17, self.named_sequence);
     visit(18, self.start_track);
     visit(19, self.stray_stream);
+    visit(20, self.account_index);
+    visit(21, self.end_cause);
+    visit(22, self.previous_end_cause);
   }
 };
 

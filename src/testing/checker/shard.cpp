@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "testing/checker/control_history.h"
 #include "testing/checker/payload.h"
 #include "testing/checker/supply.h"
 
@@ -69,6 +70,12 @@ void Shard::check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::
   record.violations.add_violation(
       Promise::dead_assignment, rule,
       {.time = now, .node = node, .detail = fmt::format("fog node {} failed over 5 s ago", fog)});
+}
+
+void Shard::record_fog_node_use(RunTime now, NodeIndex server, NodeIndex fog) {
+  if (has_command(description, {ControlKind::revoke_nodes, {fog}}, now)) {
+    record.access.fog_node_uses.push_back({now, server, fog});
+  }
 }
 
 }  // namespace fogrelay::checker

@@ -28,6 +28,8 @@ class Shard {
   [[nodiscard]] SecondRecord* find_second(RunTime time);
   // Records a dead_assignment violation if `fog` failed more than the grace period ago.
   void check_fog_liveness(RunTime now, NodeIndex node, NodeIndex fog, std::string_view rule);
+  // `server` feeds or assigns `fog`.
+  void record_fog_node_use(RunTime now, NodeIndex server, NodeIndex fog);
 
   const RunDescription& description;
   std::vector<Role> roles;  // By node. Unlike description.nodes, it stays in the cache.

@@ -1,2 +1,3 @@
-add_fogrelay_library(harness fogrelay_checker fogrelay_edge fogrelay_fog fogrelay_origin
-                     fogrelay_player fogrelay_scenario fogrelay_scheduler fogrelay_tokens fogrelay_wasm)
+add_fogrelay_library(harness fogrelay_checker fogrelay_control fogrelay_edge fogrelay_fakes
+                     fogrelay_fog fogrelay_origin fogrelay_player fogrelay_scenario fogrelay_scheduler
+                     fogrelay_tokens fogrelay_wasm)

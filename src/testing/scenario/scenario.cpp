@@ -38,6 +38,12 @@ bool is_encoder_event(EventKind kind) {
   return kind == EventKind::bitrate_change || kind == EventKind::encoder_stall;
 }
 
+bool has_access_events(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const Event& event) {
+    return event.kind >= EventKind::control && event.kind <= EventKind::token_expiry;
+  });
+}
+
 std::vector<double> get_rendition_rates_kbps(const StreamSpec& stream) {
   std::vector<double> rates_kbps = stream.lower_renditions_kbps;
   rates_kbps.insert(rates_kbps.begin(), stream.bitrate_kbps);

@@ -97,6 +97,17 @@ enum class EventKind : std::uint8_t {
   player_slow,
   cpu_limit,
   rendition_outage,
+  control,
+  change_account,
+  restart,
+  token_expiry,
+};
+enum class ControlKind : std::uint8_t {
+  end_match,
+  revoke_accounts,
+  revoke_nodes,
+  drain,
+  freeze_joins
 };
 // `site` is a site's edge and scheduler together. `all` is valid only as Event::from_role.
 enum class TargetRole : std::uint8_t { origin, edge, scheduler, fog, player, site, all };
@@ -112,24 +123,25 @@ struct Event {
   double duration_s = 0;  // 0 is permanent.
   std::optional<std::uint32_t> site;
 
-  bool include_players = false;            // power_cut
-  double drop = 0.03;                      // fog_drop
-  DropUnit unit = DropUnit::chunk;         // fog_drop
-  double rate = 0.01;                      // fog_corrupt
-  CorruptMode mode = CorruptMode::flip;    // fog_corrupt
-  double uplink_ratio = 0.5;               // fog_slow
-  double capacity_ratio = 0.5;             // edge_slow
-  TargetRole role = TargetRole::fog;       // See has_target_role.
-  DiskState disk = DiskState::kept;        // kill
-  TargetRole from_role = TargetRole::all;  // partition
-  double loss = 0.1;                       // player_loss
-  double bitrate_ratio = 0.75;             // bitrate_change
-  std::uint32_t bytes = 1280;              // path_mtu
-  double delay_ms = 100;                   // delay_spike
-  double downlink_mbps = 2;                // player_slow
-  double run_fraction = 0.5;               // cpu_limit
-  double period_ms = 100;                  // cpu_limit
-  std::uint32_t rendition_index = 0;       // rendition_outage
+  bool include_players = false;                 // power_cut
+  double drop = 0.03;                           // fog_drop
+  DropUnit unit = DropUnit::chunk;              // fog_drop
+  double rate = 0.01;                           // fog_corrupt
+  CorruptMode mode = CorruptMode::flip;         // fog_corrupt
+  double uplink_ratio = 0.5;                    // fog_slow
+  double capacity_ratio = 0.5;                  // edge_slow
+  TargetRole role = TargetRole::fog;            // See has_target_role.
+  DiskState disk = DiskState::kept;             // kill
+  TargetRole from_role = TargetRole::all;       // partition
+  double loss = 0.1;                            // player_loss
+  double bitrate_ratio = 0.75;                  // bitrate_change
+  std::uint32_t bytes = 1280;                   // path_mtu
+  double delay_ms = 100;                        // delay_spike
+  double downlink_mbps = 2;                     // player_slow
+  double run_fraction = 0.5;                    // cpu_limit
+  double period_ms = 100;                       // cpu_limit
+  std::uint32_t rendition_index = 0;            // rendition_outage
+  ControlKind action = ControlKind::end_match;  // control
 };
 
 struct Scenario {
@@ -151,6 +163,8 @@ struct Scenario {
 [[nodiscard]] bool has_target_role(EventKind kind);
 // True if the event acts on the encoder, and on no node.
 [[nodiscard]] bool is_encoder_event(EventKind kind);
+// True if an event has the kind control, change_account, restart or token_expiry.
+[[nodiscard]] bool has_access_events(const Scenario& scenario);
 // The mean payload rate of each rendition, highest first.
 [[nodiscard]] std::vector<double> get_rendition_rates_kbps(const StreamSpec& stream);
 // ceil(fraction * population), and at least 1 unless `population` is 0.

@@ -14,6 +14,7 @@ namespace fogrelay::scenario {
 namespace {
 
 constexpr double max_time_s = 86'400;
+constexpr double min_restart_duration_s = 0.001;
 constexpr double max_delay_ms = 10'000;
 constexpr double max_cpu_period_ms = 1000;  // As for a Linux control group.
 constexpr double max_link_mbps = 100'000;
@@ -199,6 +200,17 @@ void read_event_parameters(const config_file::ConfigTable& table, const StreamSp
         event.rendition_index =
             get_count(table, "rendition_index", 0, stream.lower_renditions_kbps.size());
       }
+      return;
+    case EventKind::control:
+      event.action = static_cast<ControlKind>(
+          table.get_choice("action", {control_kind_names.begin(), control_kind_names.end()}));
+      return;
+    case EventKind::change_account:
+    case EventKind::token_expiry:
+      if (event.duration_s > 0) table.reject_value("duration_s", "expected 0 for this kind");
+      return;
+    case EventKind::restart:
+      if (event.duration_s == 0) event.duration_s = min_restart_duration_s;
       return;
     default:
       return;

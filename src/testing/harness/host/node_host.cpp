@@ -6,6 +6,7 @@
 #include "testing/harness/browser/endpoint_model.h"
 #include "testing/harness/host/join_probe.h"
 #include "testing/harness/host/origin_harness.h"
+#include "testing/harness/host/server_machine.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -67,7 +68,13 @@ NodeHost::NodeHost(HostServices& services, NodeIndex node)
               .link_counters[static_cast<std::size_t>(services.plan.world.get_node(node).role)]),
       node_(node),
       node_role_(services.plan.world.get_node(node).role),
-      link_(services.plan.world, node, counters_) {}
+      link_(services.plan.world, node, counters_) {
+  if (!services.plan.world.is_server(node)) return;
+  server_ = std::make_unique<ServerMachine>(services.plan, services.recorder, node,
+                                            static_cast<Network&>(*this));
+}
+
+NodeHost::~NodeHost() = default;
 
 void NodeHost::update_process() {
   if (!is_switched_on_ || faults_.is_down) {
@@ -143,6 +150,7 @@ void NodeHost::apply_action(TimePoint now, const Action& action) {
       break;
   }
   update_process();
+  if (const auto drain = std::exchange(missed_drain_, std::nullopt)) send_command(*drain);
 }
 
 void NodeHost::apply_event(const Action& action) {
@@ -162,7 +170,15 @@ void NodeHost::apply_event(const Action& action) {
   } else if (!tamperer_) {
     tamperer_ = std::make_unique<StripeTamperer>(random.generate_integer());
   }
-  if (event.kind == scenario::EventKind::leave) {
+  const bool is_beginning = action.kind == ActionKind::begin_event;
+  if (event.kind == scenario::EventKind::control) send_command(action);
+  if (event.kind == scenario::EventKind::change_account) change_account();
+  if (event.kind == scenario::EventKind::kill && is_beginning && server_) {
+    stop_process(false);
+    server_->crash_machine(action.time, event.disk);
+  }
+  if (event.kind == scenario::EventKind::leave ||
+      (event.kind == scenario::EventKind::restart && is_beginning)) {
     const scenario::PlayerGroup& group =
         scenario.players[services_.plan.world.get_node(node_).group];
     stop_process(!random.generate_boolean(group.silent_leave_fraction));
@@ -173,16 +189,43 @@ void NodeHost::apply_event(const Action& action) {
   }
 }
 
+// A server that the operator cannot reach gets every control but a drain from the other servers.
+void NodeHost::send_command(const Action& action) {
+  if (is_responsive() && !faults_.is_isolated) {
+    call_role(now_,
+              [this, action](Node&, TimePoint now) { server_->execute_command(now, action); });
+  } else if (services_.plan.get_scenario().events[action.event_index].action ==
+             scenario::ControlKind::drain) {
+    missed_drain_ = action;
+  }
+}
+
+void NodeHost::change_account() {
+  ++session_index_;
+  auto* player = dynamic_cast<player::Player*>(role_.get());
+  if (player == nullptr) return;
+  postponed_calls_.emplace_back([this, player, index = session_index_](Node&, TimePoint) {
+    recorder_.record_account(index);
+    player->set_token(issue_account_token(services_.plan, {node_, index}));
+  });
+}
+
 void NodeHost::start_process() {
   const Incarnation incarnation{node_, start_count_++, session_index_};
   clock_origin_ = get_clock_origin(services_.plan, incarnation);
   link_.open_socket(get_socket_port(services_.plan, incarnation));
+  recorder_.record_account(session_index_);
   if (node_role_ == Role::player) recorder_.record_join(get_run_time());
   pause_detector_ = {};
   webrtc_model_ = create_webrtc_model(services_.plan, node_, *this);
-  role_ = create_role(incarnation);
-  if (webrtc_model_) webrtc_model_->set_role(*role_);
-  driven_node_ = webrtc_model_ ? webrtc_model_.get() : role_.get();
+  std::optional<ServerConfig> server_config;
+  role_ = create_role(incarnation, server_config);
+  driven_node_ = role_.get();
+  if (server_config && scenario::has_access_events(services_.plan.get_scenario())) {
+    server_->start_replica(*server_config, *role_, now_ + clock_origin_, clock_origin_);
+    driven_node_ = server_.get();
+  }
+  if (webrtc_model_) webrtc_model_->set_role(*std::exchange(driven_node_, webrtc_model_.get()));
 }
 
 void NodeHost::stop_process(bool is_graceful) {
@@ -190,23 +233,31 @@ void NodeHost::stop_process(bool is_graceful) {
   if (!is_graceful) recorder_.record_silent_exit(get_run_time());
   if (node_role_ == Role::player) recorder_.record_leave(get_run_time());
   if (is_graceful && is_responsive()) driven_node_->shut_down(now_ + clock_origin_);
+  if (server_) server_->stop_replica();
   role_.reset();
   postponed_calls_.clear();
   socket_buffer_.clear();
   socket_buffer_size_ = 0;
 }
 
-std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation) {
+std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation,
+                                            std::optional<ServerConfig>& server_config) {
   const RunPlan& plan = services_.plan;
   const TimePoint now = now_ + clock_origin_;
   Network& network = webrtc_model_ ? *webrtc_model_ : static_cast<Network&>(*this);
+  const auto share_config = [&](auto config) {
+    server_config = config;
+    return config;
+  };
   switch (node_role_) {
     case Role::origin:
-      return services_.origins->start_origin(create_origin_config(plan, incarnation), network, now);
+      return services_.origins->start_origin(share_config(create_origin_config(plan, incarnation)),
+                                             network, now);
     case Role::edge:
-      return edge::create_edge(create_edge_config(plan, incarnation), network, now);
+      return edge::create_edge(share_config(create_edge_config(plan, incarnation)), network, now);
     case Role::scheduler:
-      return scheduler::create_scheduler(create_scheduler_config(plan, incarnation), network, now);
+      return scheduler::create_scheduler(share_config(create_scheduler_config(plan, incarnation)),
+                                         network, now);
     case Role::fog:
       return fog::create_fog_node(create_fog_config(plan, incarnation), network, now);
     default:

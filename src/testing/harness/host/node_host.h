@@ -16,6 +16,7 @@
 namespace fogrelay::harness {
 
 class OriginHarness;
+class ServerMachine;
 
 // What the hosts of one shard share.
 struct HostServices {
@@ -32,6 +33,7 @@ struct HostServices {
 class NodeHost final : private Network, private PlayerOutput {
  public:
   NodeHost(HostServices& services, NodeIndex node);  // `services` must outlive *this.
+  ~NodeHost() override;
 
   // The node is off until a join or start action.
   void apply_action(TimePoint now, const Action& action);
@@ -49,8 +51,11 @@ class NodeHost final : private Network, private PlayerOutput {
   template <typename Function>
   void call_role(TimePoint now, Function&& function) {
     if (!is_responsive()) return;
-    if (!try_postpone_input(now)) return run_role(now, function);
-    postponed_calls_.emplace_back(std::forward<Function>(function));
+    auto call = [this, function = std::forward<Function>(function)](Node&, TimePoint time) {
+      function(*role_, time);
+    };
+    if (!try_postpone_input(now)) return run_role(now, call);
+    postponed_calls_.emplace_back(std::move(call));
   }
   [[nodiscard]] const FaultState& get_faults() const { return faults_; }
   [[nodiscard]] bool is_responsive() const { return role_ && !faults_.is_paused; }
@@ -97,11 +102,14 @@ class NodeHost final : private Network, private PlayerOutput {
   // Tells the checker if a packet that entered a link at envelope.time was lost on it.
   void record_loss(const Envelope& envelope, ByteView prefix, std::optional<TimePoint> exit_time);
   void apply_event(const Action& action);
+  void send_command(const Action& action);
+  void change_account();
   // Starts, stops or resumes the role to match the faults and sessions.
   void update_process();
   void start_process();
   void stop_process(bool is_graceful);
-  [[nodiscard]] std::unique_ptr<Node> create_role(Incarnation incarnation);
+  [[nodiscard]] std::unique_ptr<Node> create_role(Incarnation incarnation,
+                                                  std::optional<ServerConfig>& server_config);
   [[nodiscard]] TimePoint get_output_time() const { return std::max(now_, deferred_output_time_); }
   [[nodiscard]] checker::RunTime get_run_time() const {
     return services_.plan.to_run_time(get_output_time());
@@ -110,7 +118,8 @@ class NodeHost final : private Network, private PlayerOutput {
   HostServices& services_;
   std::unique_ptr<NodeProxy> webrtc_model_;  // Null unless the node is a browser or may serve one.
   std::unique_ptr<Node> role_;
-  Node* driven_node_ = nullptr;  // The first of those two that exists.
+  std::unique_ptr<ServerMachine> server_;  // Null for a fog node or a player.
+  Node* driven_node_ = nullptr;            // Calls pass through webrtc_model_ and server_ to role_.
   checker::NodeRecorder& recorder_;
   LinkCounters& counters_;
   TimePoint now_;
@@ -126,6 +135,7 @@ class NodeHost final : private Network, private PlayerOutput {
   AccessLink link_;
   std::unique_ptr<StripeTamperer> tamperer_;
   std::vector<std::uint16_t> active_events_;
+  std::optional<Action> missed_drain_;  // The operator repeats it once the server is reachable.
   std::uint32_t start_count_ = 0;
   std::uint32_t session_index_ = 0;
   std::vector<BufferedDatagram> socket_buffer_;  // Fills while the node does not run.

@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <map>
 
+#include "base/map_lookup.h"
 #include "base/random.h"
 #include "drivers/tokens/viewer_token.h"
 #include "policy/supply_model.h"
 #include "testing/harness/world/fast_random.h"
 #include "wire/credentials.h"
+#include "wire/jwt_encoding.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -103,6 +105,22 @@ std::uint64_t get_fog_node_id(const World& world, NodeIndex node) {
   return world.get_role_index(node) + 1;
 }
 
+Duration get_wall_time(const RunPlan& plan, checker::RunTime time) {
+  return launch_wall_time + plan.to_harness_time(time).time_since_epoch();
+}
+
+std::string format_account_name(const World& world, checker::Account account) {
+  return fmt::format("viewer-{}-{}", world.get_role_index(account.node), account.index);
+}
+
+std::string issue_account_token(const RunPlan& plan, checker::Account account) {
+  const checker::RunTime* expiry_time = find_value(plan.description.token_expiry_times, account);
+  return tokens::issue_viewer_token(
+      create_token_policy(plan), format_account_name(plan.world, account),
+      expiry_time == nullptr ? launch_wall_time + token_lifetime
+                             : get_wall_time(plan, *expiry_time) - tokens::token_clock_tolerance);
+}
+
 std::uint32_t predict_first_site(const RunPlan& plan, NodeIndex node, SiteService service) {
   const NodeSpec& spec = plan.world.get_node(node);
   // A player's id is its first random draw. A wrong prediction costs only traffic between hosts.
@@ -156,10 +174,9 @@ fog::FogConfig create_fog_config(const RunPlan& plan, Incarnation incarnation) {
 player::PlayerConfig create_player_config(const RunPlan& plan, Incarnation incarnation) {
   const NodeSpec& spec = plan.world.get_node(incarnation.node);
   auto config = create_node_config<player::PlayerConfig>(plan, incarnation);
-  const std::string subject = fmt::format(
-      "viewer-{}-{}", plan.world.get_role_index(incarnation.node), incarnation.session_index);
-  config.token = tokens::issue_viewer_token(create_token_policy(plan), subject,
-                                            launch_wall_time + token_lifetime);
+  config.token = issue_account_token(plan, {incarnation.node, incarnation.session_index});
+  if (scenario::has_access_events(plan.get_scenario()))
+    config.ranking_key = hash_token_subject(config.token);
   config.is_edge_only = plan.get_scenario().players[spec.group].edge_only;
   return config;
 }

@@ -14,13 +14,17 @@ namespace fogrelay::harness {
 struct Incarnation {
   NodeIndex node = 0;
   std::uint32_t start_index = 0;    // Earlier starts of the node.
-  std::uint32_t session_index = 0;  // Players: earlier viewers on the node.
+  std::uint32_t session_index = 0;  // Players: checker::Account::index.
 };
 
 // The node's clock is the harness's clock plus this value, which differs at every start.
 [[nodiscard]] Duration get_clock_origin(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] std::uint16_t get_socket_port(const RunPlan& plan, Incarnation incarnation);
 [[nodiscard]] std::uint64_t get_fog_node_id(const World& world, NodeIndex node);
+// The time since the Unix epoch at the servers and at the operator.
+[[nodiscard]] Duration get_wall_time(const RunPlan& plan, checker::RunTime time);
+[[nodiscard]] std::string format_account_name(const World& world, checker::Account account);
+[[nodiscard]] std::string issue_account_token(const RunPlan& plan, checker::Account account);
 // The site that a fog node, or a player in its first session, asks first for `service`.
 [[nodiscard]] std::uint32_t predict_first_site(const RunPlan& plan, NodeIndex node,
                                                SiteService service);

@@ -12,6 +12,7 @@ void add_event(FaultState& state, const scenario::Event& event) {
     case scenario::EventKind::power_cut:
     case scenario::EventKind::kill:
     case scenario::EventKind::leave:
+    case scenario::EventKind::restart:
       state.is_down = true;
       break;
     case scenario::EventKind::pause:
@@ -63,6 +64,9 @@ void add_event(FaultState& state, const scenario::Event& event) {
       break;
     case scenario::EventKind::bitrate_change:
     case scenario::EventKind::encoder_stall:
+    case scenario::EventKind::control:
+    case scenario::EventKind::change_account:
+    case scenario::EventKind::token_expiry:
       break;
   }
 }

@@ -5,7 +5,9 @@
 #include "base/random.h"
 #include "drivers/config_file/config_table.h"
 #include "testing/harness/link/fault_state.h"
+#include "testing/harness/run/access_plan.h"
 #include "testing/harness/world/fast_random.h"
+#include "testing/scenario/names.h"
 #include "wire/coding/chunk.h"
 #include "wire/credentials.h"
 
@@ -136,13 +138,17 @@ checker::FaultLabel describe_event(const scenario::Event& event) {
   }
   if (event.kind == scenario::EventKind::bitrate_change) {
     text += fmt::format(" x{:g}", event.bitrate_ratio);
+  } else if (event.kind == scenario::EventKind::control) {
+    text +=
+        fmt::format(" {}", scenario::control_kind_names.at(static_cast<std::size_t>(event.action)));
   } else if (!scenario::is_encoder_event(event.kind)) {
     text += fmt::format(" {:g}%", event.fraction * 100);
   }
   // The extra millisecond covers the rounding of each target's onset and duration.
   return {from_seconds(event.at_s), from_seconds(event.at_s + event.duration_s), text,
           from_seconds(event.spread_s) + 1ms,
-          event.duration_s == 0 && event.kind != scenario::EventKind::leave};
+          event.duration_s == 0 && event.kind != scenario::EventKind::leave &&
+              event.kind != scenario::EventKind::change_account};
 }
 
 checker::RunTime get_tick_time(const RunPlan& plan, std::size_t tick) {
@@ -192,6 +198,7 @@ checker::RunDescription describe_run(const RunPlan& plan) {
           std::min(description.first_leave_event, from_seconds(event.at_s));
     }
   }
+  describe_access(plan.world, plan.actions, description);
   description.get_input_time = [&plan](std::uint64_t offset) {
     return get_tick_time(plan, plan.frames.get_input_tick(plan.frames.find_frame_index(offset)));
   };

@@ -26,10 +26,28 @@ Role get_target_node_role(const scenario::Event& event) {
     case scenario::EventKind::path_mtu:
     case scenario::EventKind::player_slow:
     case scenario::EventKind::leave:
+    case scenario::EventKind::change_account:
+    case scenario::EventKind::restart:
+    case scenario::EventKind::token_expiry:
       return Role::player;
+    case scenario::EventKind::control:
+      if (event.action == scenario::ControlKind::revoke_accounts) return Role::player;
+      return event.action == scenario::ControlKind::revoke_nodes ? Role::fog : Role::edge;
     default:
       return Role::fog;
   }
+}
+
+std::vector<NodeIndex> draw_targets(const World& world, const scenario::Event& event,
+                                    FastRandom& random) {
+  const Role role = get_target_node_role(event);
+  const auto population = world.get_nodes(role);
+  std::vector<NodeIndex> targets(population.begin(), population.end());
+  if (role != Role::origin) random.shuffle_elements(targets);
+  std::ranges::stable_partition(
+      targets, [&](NodeIndex node) { return world.get_node(node).site == event.site; });
+  targets.resize(scenario::get_target_count(event.fraction, population.size()));
+  return targets;
 }
 
 class ScheduleBuilder {
@@ -96,19 +114,30 @@ class ScheduleBuilder {
     FastRandom random(scenario_.seed, RandomPurpose::event, event_index);
     if (event.kind == scenario::EventKind::power_cut) return add_power_cut(event_index, random);
 
-    const Role role = get_target_node_role(event);
-    const auto population = world_.get_nodes(role);
-    std::vector<NodeIndex> targets(population.begin(), population.end());
-    if (role != Role::origin) random.shuffle_elements(targets);
-    std::ranges::stable_partition(
-        targets, [&](NodeIndex node) { return world_.get_node(node).site == event.site; });
-    targets.resize(scenario::get_target_count(event.fraction, population.size()));
+    const std::vector<NodeIndex> targets = draw_targets(world_, event, random);
+    if (event.kind == scenario::EventKind::control)
+      return add_control(event_index, targets, random);
     for (const NodeIndex node : targets) {
       const double onset_s = event.at_s + event.spread_s * random.generate_fraction();
       add_target(event_index, node, onset_s);
       if (event.role == scenario::TargetRole::site) {
         add_target(event_index,
                    world_.get_first_node(Role::scheduler) + world_.get_role_index(node), onset_s);
+      }
+    }
+  }
+
+  // Adds an action for each server that the command may address.
+  void add_control(std::uint16_t event_index, const std::vector<NodeIndex>& targets,
+                   FastRandom& random) {
+    const scenario::Event& event = scenario_.events[event_index];
+    if (targets.empty()) return;
+    for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
+      for (const NodeIndex node : world_.get_nodes(role)) {
+        const NodeIndex edge = world_.get_first_node(Role::edge) + world_.get_role_index(node);
+        if (event.action != scenario::ControlKind::drain || std::ranges::count(targets, edge) > 0) {
+          add_target(event_index, node, event.at_s + event.spread_s * random.generate_fraction());
+        }
       }
     }
   }
@@ -165,6 +194,11 @@ class ScheduleBuilder {
 double get_join_position(scenario::JoinShape shape, double rank) {
   if (shape == scenario::JoinShape::uniform) return rank;
   return rank < 0.5 ? rank * 0.2 : 0.1 + (rank - 0.5) * 1.8;
+}
+
+std::vector<NodeIndex> list_control_targets(const World& world, std::uint16_t event_index) {
+  FastRandom random(world.get_scenario().seed, RandomPurpose::event, event_index);
+  return draw_targets(world, world.get_scenario().events[event_index], random);
 }
 
 std::vector<Action> build_schedule(const World& world) {

@@ -30,6 +30,10 @@ struct Action {
 // The share of a group's join window within which the share `rank` of its players join.
 [[nodiscard]] double get_join_position(scenario::JoinShape shape, double rank);
 
+// The players, fog nodes or edges that a control event names. Its actions are for the servers.
+[[nodiscard]] std::vector<NodeIndex> list_control_targets(const World& world,
+                                                          std::uint16_t event_index);
+
 // An action on an origin names the origin by rank: rank 0 is whichever origin is active when the
 // event begins. OriginHarness maps ranks to nodes during the run.
 [[nodiscard]] std::vector<Action> build_schedule(const World& world);

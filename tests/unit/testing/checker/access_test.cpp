@@ -1,0 +1,240 @@
+// The rules for access and for match ends.
+#include "scripted_run.h"
+
+namespace fogrelay::checker {
+namespace {
+
+using enum ControlKind;
+using testing::IsEmpty;
+
+// The player has played the chunks of the first 4.5 s.
+class AccessTest : public ScriptedRun {
+ protected:
+  void SetUp() override {
+    description.duration = 30s;
+    for (const NodeIndex node : {player, second_player})
+      description.nodes[node].true_cap = {8'000'000};
+    publish_chunks();
+    admit_player(player);
+    send_update(0s, 1);
+    play_chunks(player, 0, 45);
+  }
+
+  void execute_command(const ControlCommand& command, const std::vector<NodeIndex>& servers = {
+                                                          origin, edge, second_edge, scheduler}) {
+    const auto index = static_cast<std::uint32_t>(description.commands.size());
+    description.commands.push_back(command);
+    for (const NodeIndex server : servers) {
+      get_recorder().record_control_receipt({command.time, server, index, /*is_confirmed=*/true});
+    }
+  }
+  void send_update(RunTime now, std::uint64_t player_id) {
+    trace_message(player, now, Direction::sent, edge, PlayerUpdate{.player_id = player_id});
+    trace_message(edge, now, Direction::received, player, PlayerUpdate{.player_id = player_id});
+  }
+  void grant_key(RunTime now, std::uint32_t key_id) {
+    trace_message(edge, now, Direction::sent, player,
+                  EdgeStatus{.is_admitted = true, .keys = {{.id = key_id}}});
+  }
+  void report_notice(RunTime now, PlayerNotice notice) {
+    get_node(player).record_notice(now, notice);
+  }
+  void skip_chunks(RunTime now, std::uint32_t first, std::uint32_t end) {
+    for (std::uint32_t index = first; index < end; ++index) {
+      get_node(player).record_skip(now, get_sequence(index), SkipReason::deadline);
+    }
+  }
+  // Chunk 48 is the last that is published by then.
+  void end_match_at_5_s() {
+    execute_command({5s, end_match});
+    play_chunks(player, 45, 49);
+    report_notice(5500ms, PlayerNotice::ended);
+  }
+  void change_account_at_5_s() {
+    get_node(player).record_account(1);
+    send_update(5s, 2);
+    report_notice(5100ms, PlayerNotice::admitted);
+  }
+  // The player leaves at `now`. Timeliness is left out, because a few skips break it.
+  RuleCounts finish_at(RunTime now) {
+    get_node(player).record_leave(now);
+    get_node(second_player).record_leave(now);
+    RuleCounts counts = find_violations();
+    std::erase_if(counts, [](const auto& entry) { return entry.first.ends_with("_p99_over_3_s"); });
+    return counts;
+  }
+};
+
+TEST_F(AccessTest, NoChunkIsDueBetweenMatches) {
+  end_match_at_5_s();
+  execute_command({10s, end_match, /*is_undo=*/true});
+  report_notice(11s, PlayerNotice::admitted);
+  play_chunks(player, 110, 150);
+  EXPECT_THAT(finish_at(15200ms), IsEmpty());
+}
+
+TEST_F(AccessTest, LastChunksOfAMatchMustBeLogged) {
+  execute_command({5s, end_match});
+  skip_chunks(7s, 45, 47);
+  report_notice(7s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_not_logged", 2}}));
+}
+
+TEST_F(AccessTest, LastChunksOfAMatchMayBeLoggedAfterItsEndButOnlyOnce) {
+  execute_command({5s, end_match});
+  skip_chunks(7s, 45, 47);
+  report_notice(7s, PlayerNotice::ended);
+  skip_chunks(7500ms, 46, 49);
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_logged_twice", 1}}));
+}
+
+TEST_F(AccessTest, NextMatchMustNotLogAChunkOfThePreviousOneAgain) {
+  end_match_at_5_s();
+  execute_command({10s, end_match, /*is_undo=*/true});
+  report_notice(11s, PlayerNotice::admitted);
+  skip_chunks(11s, 48, 49);
+  EXPECT_EQ(finish_at(11100ms), (RuleCounts{{"skip_logged_twice", 1}}));
+}
+
+TEST_F(AccessTest, ChunkBetweenMatchesIsNoSkip) {
+  end_match_at_5_s();
+  skip_chunks(10s, 70, 72);
+  EXPECT_EQ(finish_at(11s), (RuleCounts{{"skip_logged_between_matches", 2}}));
+}
+
+TEST_F(AccessTest, EndNeedsACommandThatReachedAServer) {
+  execute_command({4s, end_match}, {});
+  play_chunks(player, 45, end_index);
+  report_notice(20s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(21s), (RuleCounts{{"match_ended_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, PlayerMustStopAfterTheEndOfItsMatch) {
+  execute_command({5s, end_match});
+  play_chunks(player, 45, 103);
+  EXPECT_EQ(finish_at(11s), (RuleCounts{{"played_after_match_end", 3}}));
+}
+
+TEST_F(AccessTest, NobodyIsAdmittedBetweenMatches) {
+  end_match_at_5_s();
+  admit_player(second_player, 7s);
+  EXPECT_EQ(finish_at(7100ms), (RuleCounts{{"admitted_after_match_end", 1}}));
+}
+
+TEST_F(AccessTest, PlayerMustAskForTheNextMatch) {
+  end_match_at_5_s();
+  execute_command({6s, end_match, /*is_undo=*/true});
+  EXPECT_EQ(finish_at(22s), (RuleCounts{{"next_match_not_joined", 1}}));
+}
+
+TEST_F(AccessTest, RevocationJustifiesOnlyTheDenialOfItsAccount) {
+  execute_command({5s, revoke_accounts, false, {{player}}});
+  report_notice(5500ms, PlayerNotice::access_denied);
+  get_node(second_player).record_join(6s);
+  get_node(second_player).record_notice(6100ms, PlayerNotice::access_denied);
+  EXPECT_EQ(finish_at(10s), (RuleCounts{{"denied_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, RestoredAccountMustNotBeDenied) {
+  execute_command({5s, revoke_accounts, false, {{second_player}}});
+  execute_command({5100ms, revoke_accounts, true, {{second_player}}});
+  get_node(second_player).record_join(5200ms);
+  get_node(second_player).record_notice(5300ms, PlayerNotice::access_denied);
+  EXPECT_EQ(finish_at(5400ms), (RuleCounts{{"denied_without_cause", 1}}));
+}
+
+TEST_F(AccessTest, RevokedAccountMustStop) {
+  execute_command({5s, revoke_accounts, false, {{player}}});
+  play_chunks(player, 45, 102);
+  EXPECT_EQ(finish_at(11s), (RuleCounts{{"revoked_account_played", 2}}));
+}
+
+TEST_F(AccessTest, RevokedAccountGetsNoKeyAfterOneSecond) {
+  execute_command({5s, revoke_accounts, false, {{player}}});
+  grant_key(5900ms, 7);
+  grant_key(6100ms, 7);
+  EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"revoked_account_got_key", 1}}));
+}
+
+TEST_F(AccessTest, EdgeThatLostItsDiskHasTenSecondsToGetARevocation) {
+  execute_command({5s, revoke_accounts, false, {{player}}});
+  get_recorder().record_disk_loss({6s, edge});
+  grant_key(16900ms, 7);
+  grant_key(17100ms, 7);
+  EXPECT_EQ(finish_at(6s), (RuleCounts{{"revoked_account_got_key", 1}}));
+}
+
+TEST_F(AccessTest, ViewerOfAnEarlierMatchGetsNoKeyThatIsUsedLater) {
+  description.token_expiry_times[{player}] = 3s;
+  end_match_at_5_s();
+  grant_key(4s, 7);
+  grant_key(4s, 8);
+  get_recorder().record_key_use({.key_id = 7, .time = 5s});
+  get_recorder().record_key_use({.key_id = 8, .time = 7s});
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"expired_account_got_key", 1}}));
+}
+
+TEST_F(AccessTest, ViewerOfAnEarlierMatchDoesNotPlayTheNext) {
+  description.token_expiry_times[{player}] = 8s;
+  end_match_at_5_s();
+  execute_command({10s, end_match, /*is_undo=*/true});
+  play_chunks(player, 110, 112);
+  EXPECT_EQ(finish_at(11400ms), (RuleCounts{{"expired_account_played", 2}}));
+}
+
+TEST_F(AccessTest, ExpiryInterruptsNoMatch) {
+  description.token_expiry_times[{player}] = 3s;
+  report_notice(4700ms, PlayerNotice::access_denied);
+  EXPECT_EQ(finish_at(5s), (RuleCounts{{"session_ended", 1}}));
+}
+
+TEST_F(AccessTest, RevokedFogNodeIsNeitherAssignedNorFed) {
+  execute_command({5s, revoke_nodes, false, {{fog}}});
+  for (const RunTime time : {5500ms, 7000ms, 11000ms}) {
+    for (const NodeIndex node : {fog, second_fog}) {
+      trace_message(scheduler, time, Direction::sent, player,
+                    Assignment{.grants = {{.address = get_address(node)}}});
+      get_node(edge).record_send(time, node, create_feed_stripe(50, 0), 100);
+    }
+  }
+  EXPECT_EQ(finish_at(5s), (RuleCounts{{"revoked_node_assigned", 2}, {"revoked_node_fed", 1}}));
+}
+
+TEST_F(AccessTest, OnlyARestartIsAdmittedWhileJoinsAreFrozen) {
+  grant_key(0s, 7);
+  execute_command({4s, freeze_joins});
+  get_node(player).record_leave(5s);
+  admit_player(player, 6s);
+  admit_player(second_player, 6s);
+  EXPECT_EQ(finish_at(6100ms), (RuleCounts{{"admitted_while_frozen", 1}}));
+}
+
+TEST_F(AccessTest, RestartWithinTheGracePeriodMustBeAdmitted) {
+  description.do_restarts_keep_admission = true;
+  get_node(player).record_leave(5s);
+  get_node(player).record_join(6s);
+  report_notice(6100ms, PlayerNotice::waiting);
+  EXPECT_EQ(finish_at(17s), (RuleCounts{{"restart_lost_admission", 1}}));
+}
+
+TEST_F(AccessTest, ChunksBetweenTwoAccountsMayBeSkipped) {
+  change_account_at_5_s();
+  skip_chunks(5200ms, 45, 50);
+  play_chunks(player, 50, 60);
+  EXPECT_THAT(finish_at(6200ms), IsEmpty());
+}
+
+TEST_F(AccessTest, ChunksBetweenTwoAccountsMustBeLogged) {
+  change_account_at_5_s();
+  play_chunks(player, 50, 60);
+  EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"skip_not_logged", 5}}));
+}
+
+TEST_F(AccessTest, NewAccountMustNotPlayAChunkAgain) {
+  change_account_at_5_s();
+  play_chunks(player, 44, 60, 200ms, 5200ms);
+  EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"sequence_not_increasing", 1}}));
+}
+
+}  // namespace
+}  // namespace fogrelay::checker
