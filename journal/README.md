@@ -132,6 +132,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [fog-token-renewal](fog-token-renewal.md): Renewing only the fog tokens of enrolled nodes.
 - [site-list](site-list.md): Adding and removing sites during a match.
 - [match-end](match-end.md): Ending a match for players and fog nodes.
+- [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
 - [session-records](session-records.md): Recording what each account saw.
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.
@@ -499,7 +500,7 @@ model testers and a code review made at that commit.
 - [distant-viewer-requests-direct-stripes-again](bugs/distant-viewer-requests-direct-stripes-again.md): A distant viewer on a narrow line fetched each chunk twice, and kept skipping although the line had twice the rate.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
-- [failover-pause-logs-false-gap](bugs/failover-pause-logs-false-gap.md): After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing. *Open.*
+- [failover-pause-logs-false-gap](bugs/failover-pause-logs-false-gap.md): After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing.
 - [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
 - [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.

@@ -1,6 +1,6 @@
 # After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing.
 
-Status: open. Area: Ingest and players.
+Status: fixed. Area: Ingest and players.
 
 **Found by** a model tester, with [standbys whose input was late](late-standby-repeats-input.md). After the `gap`, native players
 discarded 19 frames, up to the next keyframe. In virtual time, a player without fog nodes logs it with a skew of 2 to 3 s, and not
@@ -10,7 +10,7 @@ with 1.8 s. Players with 3 or 24 fog nodes did not log it there.
 header only until one playout deadline after the origin time of the last played chunk. After a longer pause, it reports a gap if it
 learns of the epoch before it has decoded that chunk.
 
-**Fix.** None was attempted. The timeout could start when the first chunk becomes known, which would delay the report of a true gap.
+**Fix.** After a played chunk, the player waits for the header until the first chunk's own deadline. That can delay a true gap.
 
-**Test.** `OpenPlayerBugTest.OpenBugLosslessFailoverToALateStandbyLogsNoGap`, an expected failure. It does not cover the tester's
+**Test.** `FailoverGapTest.LosslessFailoverToALateStandbyLogsNoGap`. It does not cover the tester's
 other case, the loss of one frame with input in bursts of 2 s.

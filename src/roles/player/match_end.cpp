@@ -88,7 +88,7 @@ bool MatchEnd::is_end_confirmed(TimePoint now) const {
 bool MatchEnd::needs_further_reports(TimePoint now) const {
   // An edge that returns from an outage gets the exact position with the origin's first status.
   if (report_ && !report_->last_match_sequence.is_set()) return true;
-  return timeline_.get_assembler().get_log().is_in_gap() &&
+  return timeline_.get_log().is_in_gap(client_.get_track_id()) &&
          std::ranges::any_of(client_.get_edges(), [&](const EdgeConnection& edge) {
            return edge.match_end_time < now - max_retry_after;
          });

@@ -1,8 +1,8 @@
 #include "roles/player/match_follower.h"
 
-#include <map>
 #include <utility>
 
+#include "base/invariant.h"
 #include "base/random.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
@@ -26,7 +26,7 @@ class MatchFollower final : public Player, PlayerOutput {
         output_(output),
         create_session_(std::move(create_session)),
         account_(hash_token_subject(config_.token)),
-        session_(create_session_(config_, *this, now)) {}
+        session_(create_session_(config_, *this, log_, now)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     if (!restart_time_) session_->handle_datagram(now, source, datagram);
@@ -51,7 +51,7 @@ class MatchFollower final : public Player, PlayerOutput {
   void shut_down(TimePoint now) override {
     if (!restart_time_) session_->shut_down(now);
   }
-  [[nodiscard]] bool is_ready() const override { return has_played_; }
+  [[nodiscard]] bool is_ready() const override { return log_.has_played(); }
   void collect_metrics(MetricSink& sink) const override { session_->collect_metrics(sink); }
 
   void set_token(std::string token) override {
@@ -77,9 +77,6 @@ class MatchFollower final : public Player, PlayerOutput {
   [[nodiscard]] bool are_servers_unreachable() const override {
     return session_->are_servers_unreachable();
   }
-  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
-    return session_->find_last_before(epoch);
-  }
   [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
     return session_->confirm_position(now, request_time);
   }
@@ -88,21 +85,18 @@ class MatchFollower final : public Player, PlayerOutput {
   void try_change_account(TimePoint now) {
     if (!has_new_account_) return;
     if (!account_change_time_) account_change_time_ = now;
-    // Edges name the breaks and epochs of an outage only to the session that has missed them.
-    if (!restart_time_ && is_position_due_ &&
+    // Edges name the breaks of an outage only to the session that has missed them.
+    if (!restart_time_ && log_.has_position() &&
         !session_->confirm_position(now, *account_change_time_))
       return;
     has_new_account_ = false;
     account_change_time_.reset();
     if (!restart_time_) end_session(now);
-    if (is_position_due_ && !unlogged_chunk_)
-      unlogged_chunk_ = {track_id_, played_sequences_[track_id_].get_next()};
     restart_time_ = now;
-    follows_other_match_ |= has_played_;
   }
 
   void run_session(TimePoint now) {
-    if (overlap_end_time_ && now >= *overlap_end_time_) overlap_end_time_.reset();
+    log_.expire_overlap(now);
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
@@ -120,82 +114,29 @@ class MatchFollower final : public Player, PlayerOutput {
     // The configured sites may all have been replaced since the first session.
     if (&get_cluster() != config_.cluster.get())
       config_.cluster = std::make_shared<ClusterInfo>(get_cluster());
-    session_ = create_session_(config_, *this, now);
+    log_.reset_counters();
+    session_ = create_session_(config_, *this, log_, now);
   }
 
   void end_session(TimePoint now) {
     session_->shut_down(now);
-    resume_sequences_ = played_sequences_;
-    overlap_end_time_ = now + config_.cluster->settings.playout_deadline + start_age_margin;
+    log_.end_session(now + config_.cluster->settings.playout_deadline + start_age_margin);
     Random random{derive_key(config_.random_seed, "next session")};
     config_.random_seed = random.generate_key<Key256>();
     restart_time_ = now + scale_duration(max_restart_delay, random.generate_fraction());
   }
 
-  // A new session may start at a keyframe that the previous one has played. After the overlap, a
-  // lower epoch is that of an origin that has lost its state.
-  [[nodiscard]] bool is_repeated(SequenceNumber sequence) const {
-    const auto entry = resume_sequences_.find(track_id_);
-    return entry != resume_sequences_.end() && sequence <= entry->second &&
-           (overlap_end_time_ || sequence.get_epoch() == entry->second.get_epoch());
+  void play_chunk(const PlayedChunk& /*chunk*/) override {
+    check_invariant(false, "only the playback log emits plays");
   }
-
-  // Logs the chunks between the previous account's session and `sequence`, which is not repeated.
-  void log_omitted_chunks(SequenceNumber sequence) {
-    const auto chunk = std::exchange(unlogged_chunk_, std::nullopt);
-    if (!chunk) return;
-    SequenceNumber next = chunk->second;
-    const auto skip_before = [&](SequenceNumber end) {
-      for (; next < end; next = next.get_next()) output_.report_skip(next, SkipReason::deadline);
-    };
-    if (next.get_epoch() != sequence.get_epoch()) {
-      output_.report_notice(PlayerNotice::gap, std::to_string(next.value));
-      skip_before(find_last_before(next.get_epoch() + 1).get_next());
-      next = SequenceNumber::from_parts(sequence.get_epoch(), 0);
-    }
-    skip_before(sequence);
-  }
-
-  void record_release(SequenceNumber sequence) {
-    log_omitted_chunks(sequence);
-    played_sequences_[track_id_] = std::max(played_sequences_[track_id_], sequence);
-    is_position_due_ = true;
-  }
-
-  void play_chunk(const PlayedChunk& chunk) override {
-    track_id_ = chunk.track_id;
-    seeks_keyframe_ =
-        is_repeated(chunk.sequence) || (seeks_keyframe_ && !chunk.random_access_offset);
-    if (seeks_keyframe_) return;
-    resume_sequences_.clear();
-    record_release(chunk.sequence);
-    PlayedChunk marked_chunk = chunk;
-    marked_chunk.is_discontinuity |= std::exchange(follows_other_match_, false);
-    has_played_ = true;
-    output_.play_chunk(marked_chunk);
-  }
-  void report_skip(SequenceNumber sequence, SkipReason reason) override {
-    if (is_repeated(sequence)) return;
-    record_release(sequence);
-    output_.report_skip(sequence, reason);
-  }
-  void report_rendition(const RenditionChange& change) override {
-    if (unlogged_chunk_ && unlogged_chunk_->first != change.track_id) {
-      // The new session cannot name the chunks of another track.
-      output_.report_notice(PlayerNotice::gap, std::to_string(unlogged_chunk_->second.value));
-      unlogged_chunk_.reset();
-    }
-    track_id_ = change.track_id;
-    output_.report_rendition(change);
+  void report_skip(SequenceNumber /*sequence*/, SkipReason /*reason*/) override {
+    check_invariant(false, "only the playback log emits skips");
   }
 
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     using enum PlayerNotice;
     if (has_new_account_ && notice == access_denied) return;  // It concerns the previous account.
-    if (notice == ended || notice == access_denied) {
-      is_position_due_ = false;
-      unlogged_chunk_.reset();
-    }
+    if (notice == access_denied) log_.clear_position();
     if (has_ended_ && notice == access_denied && denial_time_) {
       held_denial_ = detail;
       return;
@@ -207,28 +148,18 @@ class MatchFollower final : public Player, PlayerOutput {
       return;
     has_ended_ = notice == ended;
     is_session_obsolete_ |= has_ended_;
-    follows_other_match_ |= has_ended_ && has_played_;
     output_.report_notice(notice, detail);
   }
 
   PlayerConfig config_;
   PlayerOutput& output_;
+  PlaybackLog log_{output_};
   SessionFactory create_session_;
   std::optional<std::uint64_t> account_;  // From hash_token_subject.
   bool has_new_account_ = false;
-  std::optional<TimePoint> account_change_time_;        // Set while the change waits for session_.
-  TrackId track_id_;                                    // Of the latest chunks and skips.
-  std::map<TrackId, SequenceNumber> played_sequences_;  // The latest played or skipped.
-  std::map<TrackId, SequenceNumber> resume_sequences_;  // Their values at the end of a session.
-  std::optional<TimePoint> overlap_end_time_;  // Set while edges may still have those chunks.
-  // After a change of the account, the first chunk that no session has played or skipped.
-  std::optional<std::pair<TrackId, SequenceNumber>> unlogged_chunk_;
-  bool is_position_due_ = false;  // No denial and no end has followed the latest chunk or skip.
-  bool seeks_keyframe_ = false;
-  bool has_played_ = false;
-  bool has_ended_ = false;  // As last reported.
+  std::optional<TimePoint> account_change_time_;  // Set while the change waits for session_.
+  bool has_ended_ = false;                        // As last reported.
   bool is_session_obsolete_ = false;
-  bool follows_other_match_ = false;
   std::optional<TimePoint> denial_time_;  // Denials are held until then.
   std::optional<std::string> held_denial_;
   std::optional<TimePoint> restart_time_;  // Set while session_ is shut down.

@@ -50,8 +50,8 @@ FogSupply make_complete_supply() {
 
 class PlayerImpl final : public Player {
  public:
-  PlayerImpl(PlayerConfig config, Network& network, PlayerOutput& output, TimePoint now,
-             PlayerHooks hooks, CreditHandover& handover)
+  PlayerImpl(PlayerConfig config, Network& network, PlayerOutput& output, PlaybackLog& log,
+             TimePoint now, PlayerHooks hooks, CreditHandover& handover)
       : config_(std::move(config)),
         hooks_(std::move(hooks)),
         settings_(config_.cluster->settings),
@@ -61,7 +61,7 @@ class PlayerImpl final : public Player {
                config_.location, config_.resolve_address),
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_,
                   config_.cluster->origin_public_key),
-        timeline_(*config_.cluster, hooks_, network, random_, output),
+        timeline_(*config_.cluster, hooks_, network, random_, log),
         edges_(sites_.get_sites(SiteService::edge), identity_, network, lease_, timeline_),
         schedulers_(config_, sites_, identity_, network, random_, fog_),
         transport_(settings_, network, random_, client_, now),
@@ -193,7 +193,7 @@ class PlayerImpl final : public Player {
   }
 
   void shut_down(TimePoint now) override {
-    timeline_.report_held_skips();
+    timeline_.get_log().flush_held_skips();
     send_report(now, true);
     handover_ = {hash_token_subject(config_.token), get_stream_name(), fog_.get_credits()};
     fog_.leave_all(now);
@@ -224,9 +224,6 @@ class PlayerImpl final : public Player {
     if (cluster.sites != get_cluster().sites) sites_.get_site_list().set_sites(cluster);
   }
   [[nodiscard]] bool are_servers_unreachable() const override { return are_servers_unreachable_; }
-  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const override {
-    return timeline_.get_stream().get_epochs().find_last_before(epoch);
-  }
 
   [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
     if (denial_cause_ || (!lease_.is_active() && !lease_.has_ended())) return true;
@@ -242,11 +239,12 @@ class PlayerImpl final : public Player {
     }
     return now - position_reply_time_ > position_timeout ||
            (!has_match_ended && timeline_.get_stream().get_status_time() > request_time &&
-            !timeline_.get_assembler().get_log().get_open_epoch());
+            !timeline_.get_log().find_open_epoch(client_.get_track_id()));
   }
 
   void collect_metrics(MetricSink& sink) const override {
-    const PlaybackCounters counters = timeline_.get_counters();
+    const PlaybackCounters& counters = timeline_.get_counters();
+    const AssemblyCounters assembly = timeline_.sum_assembly_counters();
     switcher_.collect_metrics(sink);
     sink.add_count("player_played_chunks_total", "Chunks played.", counters.played_count);
     sink.add_count("player_skipped_chunks_total", "Chunks skipped.", counters.skipped_count);
@@ -256,11 +254,11 @@ class PlayerImpl final : public Player {
                               {{"evidence", std::string{skip_evidence_names.at(index)}}},
                               static_cast<double>(counters.evidence_counts.at(index)));
     }
-    sink.add_count("player_corrupt_chunks_total", "Failed verifications.", counters.corrupt_count);
+    sink.add_count("player_corrupt_chunks_total", "Failed verifications.", assembly.corrupt_count);
     sink.add_count("player_fog_bytes_total", "Played bytes from fog nodes.",
                    counters.fog_byte_count);
     sink.add_count("player_edge_bytes_total", "Played bytes from edges.", counters.edge_byte_count);
-    sink.add_count("player_received_stripes_total", "Stripes received.", counters.stripe_count);
+    sink.add_count("player_received_stripes_total", "Stripes received.", assembly.stripe_count);
     sink.add_count("player_requested_stripes_total", "Stripes requested from edges as repairs.",
                    client_.get_requested_count());
     sink.add_count("player_source_failures_total", "Fog subscriptions that failed or were refused.",
@@ -663,8 +661,9 @@ std::unique_ptr<Player> create_player(PlayerConfig config, Network& network, Pla
   return follow_matches(
       std::move(config), output, now,
       [&network, hooks = std::move(hooks), handover = std::make_shared<CreditHandover>()](
-          PlayerConfig session_config, PlayerOutput& session_output, TimePoint time) {
-        return std::make_unique<PlayerImpl>(std::move(session_config), network, session_output,
+          PlayerConfig session_config, PlayerOutput& session_output, PlaybackLog& log,
+          TimePoint time) {
+        return std::make_unique<PlayerImpl>(std::move(session_config), network, session_output, log,
                                             time, hooks, *handover);
       });
 }

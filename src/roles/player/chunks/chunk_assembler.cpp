@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/invariant.h"
+
 namespace fogrelay::player {
 namespace {
 
@@ -32,12 +34,12 @@ Bytes& get_spare_buffer() {
 }  // namespace
 
 ChunkAssembler::ChunkAssembler(const ClusterInfo& cluster, const PlayerHooks& hooks,
-                               StreamInfo& stream, PlayerOutput& output)
-    : cluster_(cluster), hooks_(hooks), stream_(stream), log_(output) {}
+                               StreamInfo& stream, PlaybackLog& log)
+    : cluster_(cluster), hooks_(hooks), stream_(stream), log_(log) {}
 
 std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe& stripe,
                                                     StripeSender sender) {
-  ++stripe_count_;
+  ++counters_.stripe_count;
   const SequenceNumber sequence = stripe.header.sequence;
   if (sequence < get_next_sequence()) {
     const ReleasedChunk& released = released_chunks_.at(sequence.value % released_chunks_.size());
@@ -133,7 +135,7 @@ void ChunkAssembler::abandon_audit(SequenceNumber sequence, PendingChunk& chunk)
 }
 
 void ChunkAssembler::start_playback(TimePoint now, SequenceNumber start_sequence) {
-  log_.set_start(start_sequence);
+  set_start(start_sequence);
   while (!chunks_.empty() && chunks_.begin()->first < start_sequence) remove_chunk(chunks_.begin());
   // Before the start, gaps between known chunks were not recorded.
   SequenceNumber known_sequence = stream_.get_latest_sequence();
@@ -152,7 +154,9 @@ void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence
 
 void ChunkAssembler::release_chunks(TimePoint now) {
   if (is_paused_) return;
-  log_.log_crossed_chunks(now, stream_);
+  // Any other open range is that of an earlier session.
+  if (const std::uint64_t count = log_.resolve_ranges(now, stream_); has_crossed_epoch_)
+    counters_.skipped_count += count;
   while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
   }
 }
@@ -207,6 +211,11 @@ void ChunkAssembler::forget_repairs() {
     chunk.edge_requests = {};
   }
   cancellations_.clear();
+}
+
+void ChunkAssembler::set_start(SequenceNumber sequence) {
+  check_invariant(!has_released(), "the start moves only before the first release");
+  next_sequence_ = sequence;
 }
 
 SequenceNumber ChunkAssembler::find_first_unknown() const {
@@ -264,7 +273,7 @@ void ChunkAssembler::verify_pending(SequenceNumber sequence, PendingChunk& chunk
   if (chunk.needs_audit()) return;
   chunk.sealed_chunk.swap(get_spare_buffer());
   if (verify_stripes(sequence, chunk)) return;
-  ++corrupt_count_;
+  ++counters_.corrupt_count;
   chunk.audit_state = AuditState::pending;
   unaudited_stripes_[sequence] = chunk.stripes;
   if (unaudited_stripes_.size() > max_unaudited_count) {
@@ -309,8 +318,8 @@ bool ChunkAssembler::release_next(TimePoint now) {
     return true;
   }
   PendingChunk& chunk = entry->second;
-  if (chunk.header && !chunk.header->random_access_offset && log_.is_before_start()) {
-    log_.set_start(entry->first.get_next());
+  if (chunk.header && !chunk.header->random_access_offset && !has_released() && !has_crossed_gap_) {
+    set_start(entry->first.get_next());
   } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
     if (!is_past_deadline(now, entry)) return false;
     if (recover_chunk(entry->first, chunk)) return true;
@@ -367,12 +376,16 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
     const bool has_first_chunk = entry != chunks_.end() && entry->first == epoch_start;
     const auto header = has_first_chunk ? entry->second.header : std::nullopt;
     if (has_first_chunk && !header &&
-        now - played_origin_time_ < cluster_.settings.playout_deadline) {
+        (was_predecessor_played_
+             ? !is_past_deadline(now, entry)
+             : now - played_origin_time_ < cluster_.settings.playout_deadline)) {
       return false;
     }
     if (!header || header->is_discontinuity) report_gap(get_next_sequence());
   }
-  log_.cross_to_epoch(epoch_start.get_epoch());
+  log_.cross_epoch(stream_, std::exchange(next_sequence_, epoch_start), epoch_start.get_epoch());
+  has_crossed_epoch_ = true;
+  has_crossed_gap_ |= log_.is_in_gap(stream_.get_track_id());
   epoch_wait_time_.reset();
   while (!chunks_.empty() && chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
   return true;
@@ -393,20 +406,24 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
       now - std::min(stream_.get_origin_time(header).value_or(infinite_future), chunk.known_time);
   const std::size_t size = content->payload.size();
   const std::size_t fog_size = size * chunk.stripes.get_fog_count() / data_stripe_count;
-  log_.play_next({.sequence = header.sequence,
-                  .payload = content->payload,
-                  .random_access_offset = header.random_access_offset,
-                  .preamble = content->preamble,
-                  .is_discontinuity = header.is_discontinuity,
-                  .delay = delay,
-                  .fog_bytes = fog_size,
-                  .edge_bytes = size - fog_size,
-                  .format = header.format});
+  check_invariant(header.sequence == next_sequence_, "chunks play in sequence order");
+  next_sequence_ = next_sequence_.get_next();
+  ++counters_.played_count;
+  was_predecessor_played_ = true;
+  log_.play_chunk(stream_, {.sequence = header.sequence,
+                            .payload = content->payload,
+                            .random_access_offset = header.random_access_offset,
+                            .preamble = content->preamble,
+                            .is_discontinuity = header.is_discontinuity,
+                            .delay = delay,
+                            .fog_bytes = fog_size,
+                            .edge_bytes = size - fog_size,
+                            .format = header.format});
   played_origin_time_ = now - delay;
   is_near_deadline_ =
       delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);
   // The first chunks are old by design.
-  if (static_cast<std::int64_t>(log_.get_counters().played_count) * stream_.get_chunk_interval() >
+  if (static_cast<std::int64_t>(counters_.played_count) * stream_.get_chunk_interval() >
       cluster_.settings.playout_deadline) {
     max_delay_ = std::max(max_delay_, delay);
   }
@@ -466,7 +483,10 @@ bool ChunkAssembler::is_certain(SequenceNumber sequence, const PendingChunk& chu
 
 void ChunkAssembler::skip_next(SkipReason reason, SkipEvidence evidence) {
   is_near_deadline_ = false;
-  log_.skip_next(reason, evidence);
+  log_.skip_chunk(stream_, next_sequence_, {reason, evidence});
+  next_sequence_ = next_sequence_.get_next();
+  ++counters_.skipped_count;
+  was_predecessor_played_ = false;
 }
 
 void ChunkAssembler::remove_chunk(ChunkMap::iterator entry) {

@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "roles/player/chunks/release_log.h"
 #include "roles/player/chunks/stripe_search.h"
+#include "roles/player/playback_log.h"
 #include "roles/player/player.h"
 #include "wire/stripe_packet.h"
 
@@ -18,13 +18,23 @@ struct RepairCancellation {
   SequenceNumber sequence;
 };
 
+// Unlike PlaybackCounters, these include the chunks that the log holds or ignores.
+struct AssemblyCounters {
+  std::uint64_t played_count = 0;
+  std::uint64_t skipped_count = 0;
+  std::uint64_t stripe_count = 0;
+  std::uint64_t corrupt_count = 0;  // Failed verifications.
+
+  [[nodiscard]] bool has_released() const { return played_count + skipped_count > 0; }
+};
+
 class ChunkAssembler {
  public:
   using ChunkMap = std::map<SequenceNumber, PendingChunk>;
 
   // The references must outlive *this.
   ChunkAssembler(const ClusterInfo& cluster, const PlayerHooks& hooks, StreamInfo& stream,
-                 PlayerOutput& output);
+                 PlaybackLog& log);
 
   // Returns the chunk's reference time, if it has one.
   std::optional<TimePoint> add_stripe(TimePoint now, const Stripe& stripe, StripeSender sender);
@@ -37,7 +47,7 @@ class ChunkAssembler {
   void abandon_audit(SequenceNumber sequence, PendingChunk& chunk);
   void start_playback(TimePoint now, SequenceNumber start_sequence);
   // Waits for another start. Requires !has_released().
-  void cancel_start() { log_.set_start({}); }
+  void cancel_start() { set_start({}); }
   // Makes the chunks before `end_sequence` known. Later ones are neither kept nor released.
   void set_end_sequence(TimePoint now, SequenceNumber end_sequence);
   // The release stops before a verified keyframe from `first_sequence` on.
@@ -56,13 +66,12 @@ class ChunkAssembler {
   // Call when the indices of the edges change, by which repairs refer to them.
   void forget_repairs();
   // Logs that the chunks from `first_sequence` to the next played one may be lost.
-  void report_gap(SequenceNumber first_sequence) { log_.report_gap(first_sequence); }
+  void report_gap(SequenceNumber first_sequence) { log_.report_gap(stream_, first_sequence); }
 
   [[nodiscard]] bool is_started() const { return get_next_sequence().is_set(); }
   [[nodiscard]] bool is_finished() const { return get_next_sequence() >= end_sequence_; }
-  [[nodiscard]] bool has_released() const { return log_.has_released(); }
-  [[nodiscard]] SequenceNumber get_next_sequence() const { return log_.get_next_sequence(); }
-  [[nodiscard]] const ReleaseLog& get_log() const { return log_; }
+  [[nodiscard]] bool has_released() const { return counters_.has_released(); }
+  [[nodiscard]] SequenceNumber get_next_sequence() const { return next_sequence_; }
   // When the next chunk reached the origin, if it is verified, and held or paused.
   [[nodiscard]] std::optional<TimePoint> find_held_origin_time() const;
   [[nodiscard]] bool has_pending_work() const {
@@ -90,12 +99,7 @@ class ChunkAssembler {
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   // When the last played chunk reached the origin.
   [[nodiscard]] TimePoint get_played_origin_time() const { return played_origin_time_; }
-  [[nodiscard]] PlaybackCounters get_counters() const {
-    PlaybackCounters counters = log_.get_counters();
-    counters.stripe_count = stripe_count_;
-    counters.corrupt_count = corrupt_count_;
-    return counters;
-  }
+  [[nodiscard]] const AssemblyCounters& get_counters() const { return counters_; }
   [[nodiscard]] Duration take_max_delay() { return std::exchange(max_delay_, {}); }
   [[nodiscard]] std::vector<RepairCancellation>& get_cancellations() { return cancellations_; }
 
@@ -105,6 +109,8 @@ class ChunkAssembler {
     TimePoint reference_time;
   };
 
+  // Requires !has_released().
+  void set_start(SequenceNumber sequence);
   // The first chunk from the next one on that is not known to exist.
   [[nodiscard]] SequenceNumber find_first_unknown() const;
   [[nodiscard]] bool may_create_chunk(SequenceNumber sequence, StripeSender sender) const;
@@ -136,7 +142,12 @@ class ChunkAssembler {
   const ClusterInfo& cluster_;
   const PlayerHooks& hooks_;
   StreamInfo& stream_;
-  ReleaseLog log_;
+  PlaybackLog& log_;
+  SequenceNumber next_sequence_;
+  AssemblyCounters counters_;
+  bool was_predecessor_played_ = false;  // The chunk before next_sequence_.
+  bool has_crossed_epoch_ = false;
+  bool has_crossed_gap_ = false;  // The first random access point may have been in that gap.
   ChunkMap chunks_;
   // Of the latest failed verifications. An audit's reply may come after its chunk has been
   // replaced.
@@ -157,8 +168,6 @@ class ChunkAssembler {
   Duration min_completion_lag_{};  // From the reference time. It decays upward.
   Duration max_delay_{};
   Duration datagram_rtt_{};
-  std::uint64_t stripe_count_ = 0;
-  std::uint64_t corrupt_count_ = 0;
 };
 
 }  // namespace fogrelay::player

@@ -9,10 +9,10 @@ constexpr std::int64_t keyframe_chunk_count = 3;  // They share one deadline.
 }  // namespace
 
 Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
-                           PlayerOutput& output)
+                           PlaybackLog& log)
     : settings_(cluster.settings),
       stream_(settings_, track_id),
-      assembler_(cluster, hooks, stream_, output),
+      assembler_(cluster, hooks, stream_, log),
       receiver_(track_id) {}
 
 void Subscription::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {

@@ -11,7 +11,7 @@ class Subscription {
  public:
   // The references must outlive *this.
   Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
-               PlayerOutput& output);
+               PlaybackLog& log);
 
   // Makes the chunks before `end_sequence` certain, and drops the others.
   void set_end_sequence(TimePoint now, SequenceNumber end_sequence);

@@ -5,35 +5,29 @@
 namespace fogrelay::player {
 namespace {
 
-// Without an answer of an edge for this long, held skips count as chunks of the match.
-constexpr Duration skip_hold_timeout = 5s;
 constexpr std::size_t max_left_stripe_count = 1024;
 
-void add_counters(PlaybackCounters& total, const PlaybackCounters& counters) {
-  for (const auto member :
-       {&PlaybackCounters::played_count, &PlaybackCounters::skipped_count,
-        &PlaybackCounters::fog_byte_count, &PlaybackCounters::edge_byte_count,
-        &PlaybackCounters::stripe_count, &PlaybackCounters::corrupt_count,
-        &PlaybackCounters::refused_skip_count, &PlaybackCounters::corrupt_skip_count}) {
-    total.*member += counters.*member;
-  }
-  for (std::size_t index = 0; index < total.evidence_counts.size(); ++index)
-    total.evidence_counts.at(index) += counters.evidence_counts.at(index);
+void add_counters(AssemblyCounters& total, const AssemblyCounters& counters) {
+  total.played_count += counters.played_count;
+  total.skipped_count += counters.skipped_count;
+  total.stripe_count += counters.stripe_count;
+  total.corrupt_count += counters.corrupt_count;
 }
 
 }  // namespace
 
 Timeline::Timeline(const ClusterInfo& cluster, const PlayerHooks& hooks, Network& network,
-                   Random& random, PlayerOutput& output)
+                   Random& random, PlaybackLog& log)
     : cluster_(cluster),
       hooks_(hooks),
-      output_(output),
-      current_{std::make_unique<Subscription>(cluster.initial_track_id, cluster, hooks,
-                                              static_cast<PlayerOutput&>(*this))},
-      fog_(cluster.settings, network, random, get_stream(), get_assembler()) {}
+      log_(log),
+      current_{std::make_unique<Subscription>(cluster.initial_track_id, cluster, hooks, log_)},
+      fog_(cluster.settings, network, random, get_stream(), get_assembler()) {
+  log_.set_live_track(cluster.initial_track_id);
+}
 
 void Timeline::select_track(TimePoint now, TrackId track_id) {
-  check_invariant(!has_released_, "only a switch changes the track of a player that has released");
+  check_invariant(!has_released(), "only a switch changes the track of a player that has released");
   append_segment(now, track_id);
   previous_ = {};
 }
@@ -43,7 +37,6 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
   check_invariant(
       find_previous() == nullptr && get_assembler().get_next_sequence() <= offer.end_sequence,
       "a switch starts at or after the position of the only subscription");
-  report_held_skips();
   has_switched_ = true;
   if (offer.has_gap) current_.gap_sequence = offer.end_sequence;
   const TrackId left_id = get_stream().get_track_id();
@@ -64,8 +57,8 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
 
 void Timeline::append_segment(TimePoint now, TrackId track_id) {
   previous_ =
-      std::exchange(current_, {std::make_unique<Subscription>(track_id, cluster_, hooks_,
-                                                              static_cast<PlayerOutput&>(*this))});
+      std::exchange(current_, {std::make_unique<Subscription>(track_id, cluster_, hooks_, log_)});
+  log_.set_live_track(track_id);
   get_stream().copy_clock(find_previous()->get_stream());
   fog_.change_track(now, get_stream(), get_assembler());
   switch_time_ = start_time_ = now;
@@ -107,7 +100,7 @@ void Timeline::set_match_end(TimePoint now, SequenceNumber end_sequence) {
   if (start.get_playback_position() <= get_stream().get_expired_sequence())
     start.search_keyframe(now);
   if (std::exchange(current_.match_end_sequence, end_sequence) == end_sequence) return;
-  held_skips_.erase(held_skips_.lower_bound(end_sequence), held_skips_.end());
+  log_.discard_held_skips(end_sequence);
   get_current().set_end_sequence(now, end_sequence);
 }
 
@@ -121,14 +114,7 @@ void Timeline::end_match(TimePoint now) {
   get_assembler().hold_keyframes({UINT64_MAX});
   get_assembler().release_chunks(now);
   if (current_.match_end_sequence && has_unreleased_chunks()) get_current().expire_chunks(now);
-  report_held_skips();
-}
-
-void Timeline::report_held_skips(SequenceNumber last_sequence) {
-  while (!held_skips_.empty() && held_skips_.begin()->first <= last_sequence) {
-    const auto skip = held_skips_.extract(held_skips_.begin());
-    output_.report_skip(skip.key(), skip.mapped());
-  }
+  log_.end_match();
 }
 
 void Timeline::forget_repairs() {
@@ -142,10 +128,7 @@ void Timeline::run_tick(TimePoint now) {
   });
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
-  report_held_skips(get_stream().get_match_sequence());
-  if (now >= hold_end_time_ && !get_stream().has_break_chunk()) report_held_skips();
-  hold_end_time_ =
-      held_skips_.empty() ? TimePoint::max() : std::min(hold_end_time_, now + skip_hold_timeout);
+  log_.release_held_skips(now, get_stream());
   if (find_previous() == nullptr) get_current().report_gap(now);
   if (!get_assembler().is_started()) start_time_ = now;
 }
@@ -162,8 +145,7 @@ void Timeline::finish_previous(TimePoint now) {
     if (now < (origin_time ? *origin_time - max_advance : switch_time_) + deadline) return;
     find_previous()->expire_chunks(now);
   }
-  if (previous_.gap_sequence)
-    report_notice(PlayerNotice::gap, std::to_string(previous_.gap_sequence->value));
+  if (previous_.gap_sequence) assembler.report_gap(*previous_.gap_sequence);
   add_counters(earlier_counters_, assembler.get_counters());
   previous_ = {};
   get_assembler().set_paused(false);
@@ -179,46 +161,12 @@ std::uint32_t Timeline::count_missing_stripes() const {
          (find_previous() != nullptr ? find_previous()->count_missing_stripes() : 0);
 }
 
-PlaybackCounters Timeline::get_counters() const {
-  PlaybackCounters counters = earlier_counters_;
+AssemblyCounters Timeline::sum_assembly_counters() const {
+  AssemblyCounters counters = earlier_counters_;
   add_counters(counters, get_assembler().get_counters());
   if (Subscription* previous = find_previous())
     add_counters(counters, previous->get_assembler().get_counters());
   return counters;
-}
-
-void Timeline::play_chunk(const PlayedChunk& chunk) {
-  const RenditionChange rendition = report_front_rendition();
-  PlayedChunk labeled_chunk = chunk;
-  labeled_chunk.track_id = rendition.track_id;
-  labeled_chunk.can_switch = rendition.can_switch;
-  has_released_ = true;
-  report_held_skips();
-  output_.play_chunk(labeled_chunk);
-}
-
-void Timeline::report_skip(SequenceNumber sequence, SkipReason reason) {
-  report_front_rendition();
-  has_released_ = true;
-  if (find_previous() != nullptr) return output_.report_skip(sequence, reason);
-  held_skips_.emplace(sequence, reason);
-  report_held_skips(reason == SkipReason::corrupt ? sequence : get_stream().get_match_sequence());
-  if (!held_skips_.empty()) get_assembler().report_gap(held_skips_.begin()->first);
-}
-
-void Timeline::report_notice(PlayerNotice notice, std::string_view detail) {
-  report_front_rendition();
-  output_.report_notice(notice, detail);
-}
-
-RenditionChange Timeline::report_front_rendition() {
-  Segment& front = find_previous() != nullptr ? previous_ : current_;
-  if (front.rendition && !std::exchange(front.is_reported, true)) {
-    earlier_counters_.switch_reason = front.rendition->reason;
-    output_.report_rendition(*front.rendition);
-  }
-  return front.rendition.value_or(
-      RenditionChange{.track_id = front.subscription->get_stream().get_track_id()});
 }
 
 }  // namespace fogrelay::player

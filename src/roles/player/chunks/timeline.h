@@ -13,11 +13,11 @@ namespace fogrelay::player {
 // There is one subscription, and during a switch also the previous one, which ends at the keyframe
 // where the current one starts. The current one releases nothing until the previous one has
 // released or logged every chunk, so no moment plays twice and none is omitted without a record.
-class Timeline final : PlayerOutput {
+class Timeline {
  public:
   // The references must outlive *this.
   Timeline(const ClusterInfo& cluster, const PlayerHooks& hooks, Network& network, Random& random,
-           PlayerOutput& output);
+           PlaybackLog& log);
 
   // Replaces a subscription that has released nothing.
   void select_track(TimePoint now, TrackId track_id);
@@ -25,7 +25,7 @@ class Timeline final : PlayerOutput {
   // Requires that there is no previous one, and that playback has not passed the keyframe.
   void switch_track(TimePoint now, const TrackSwitch& offer, TimePoint receive_time, Duration rtt);
   // The output learns it before the first chunk, skip or gap of the current subscription.
-  void set_rendition(const RenditionChange& rendition) { current_.rendition = rendition; }
+  void set_rendition(const RenditionChange& rendition) { log_.set_rendition(rendition); }
   // Returns the stripe, if `packet` completes one of the current track.
   std::optional<Stripe> handle_edge_stripe(TimePoint now, EdgeConnection& edge,
                                            const StripePacket& packet);
@@ -37,9 +37,6 @@ class Timeline final : PlayerOutput {
   [[nodiscard]] bool has_unreleased_chunks() const;
   // Logs the remaining chunks of the match as skips.
   void end_match(TimePoint now);
-  // The skip of a chunk that may follow the end of the match is held, unless the chunk was corrupt.
-  // This reports the held skips up to `last_sequence`.
-  void report_held_skips(SequenceNumber last_sequence = {UINT64_MAX});
   // Call when the indices of the edges change.
   void forget_repairs();
   // Plays, skips and logs what is due.
@@ -55,9 +52,11 @@ class Timeline final : PlayerOutput {
   [[nodiscard]] Duration get_playback_delay(TimePoint now) const;
   // Of the known chunks of both subscriptions.
   [[nodiscard]] std::uint32_t count_missing_stripes() const;
-  // These two cover all subscriptions so far.
-  [[nodiscard]] PlaybackCounters get_counters() const;
-  [[nodiscard]] bool has_released() const { return has_released_; }
+  [[nodiscard]] PlaybackLog& get_log() const { return log_; }
+  // These three cover all subscriptions of the session.
+  [[nodiscard]] const PlaybackCounters& get_counters() const { return log_.get_counters(); }
+  [[nodiscard]] AssemblyCounters sum_assembly_counters() const;
+  [[nodiscard]] bool has_released() const { return sum_assembly_counters().has_released(); }
   [[nodiscard]] bool has_switched() const { return has_switched_; }
   // The newest chunk of a track that the player has left, of which it may have discarded stripes.
   [[nodiscard]] SequenceNumber get_discarded_sequence(TrackId track_id) const;
@@ -65,8 +64,6 @@ class Timeline final : PlayerOutput {
  private:
   struct Segment {
     std::unique_ptr<Subscription> subscription;
-    std::optional<RenditionChange> rendition;
-    bool is_reported = false;
     std::optional<SequenceNumber> gap_sequence;  // Its track stopped there.
     std::optional<SequenceNumber> match_end_sequence;
   };
@@ -84,29 +81,21 @@ class Timeline final : PlayerOutput {
     std::uint64_t node_id = 0;
   };
 
-  void play_chunk(const PlayedChunk& chunk) override;
-  void report_skip(SequenceNumber sequence, SkipReason reason) override;
-  void report_notice(PlayerNotice notice, std::string_view detail) override;
-  // Returns the rendition of the segment that releases chunks, which the output then knows.
-  RenditionChange report_front_rendition();
   // Makes the current segment the previous one.
   void append_segment(TimePoint now, TrackId track_id);
   void finish_previous(TimePoint now);
 
   const ClusterInfo& cluster_;
   const PlayerHooks& hooks_;
-  PlayerOutput& output_;
+  PlaybackLog& log_;
   Segment previous_;
   Segment current_;
   std::map<TrackId, LeftTrack> left_tracks_;
   std::vector<LeftStripe> left_stripes_;
-  FogSources fog_;                                   // They serve the current subscription.
-  std::map<SequenceNumber, SkipReason> held_skips_;  // Of the current subscription.
-  TimePoint hold_end_time_ = TimePoint::max();
+  FogSources fog_;  // They serve the current subscription.
   TimePoint switch_time_;
   TimePoint start_time_;  // When the current subscription last lacked its start.
-  PlaybackCounters earlier_counters_;
-  bool has_released_ = false;
+  AssemblyCounters earlier_counters_;
   bool has_switched_ = false;
 };
 

@@ -500,8 +500,10 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.running_duration = now - start_time_;
     update.queue_lease = lease_.get_queue_bytes();
   }
-  update.playback_epoch = timeline_.get_assembler().get_log().get_open_epoch().value_or(
-      timeline_.get_current().get_start().get_playback_position().get_epoch());
+  update.playback_epoch =
+      timeline_.get_log()
+          .find_open_epoch(get_track_id())
+          .value_or(timeline_.get_current().get_start().get_playback_position().get_epoch());
   update.player_id = player_id_;
   update.track_id = timeline_.get_stream().get_track_id();
   update.catalog_version = catalog_.get_catalog().version;

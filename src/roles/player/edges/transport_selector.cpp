@@ -140,7 +140,7 @@ std::optional<std::string_view> TransportSelector::take_fallback_reason() {
 }
 
 void TransportSelector::track_playback(TimePoint now) {
-  const PlaybackCounters& counters = timeline_.get_assembler().get_counters();
+  const AssemblyCounters& counters = timeline_.get_assembler().get_counters();
   if (std::exchange(played_count_, counters.played_count) != counters.played_count)
     play_time_ = now;
   if (std::exchange(skipped_count_, counters.skipped_count) != counters.skipped_count) {

@@ -33,7 +33,8 @@ class BrowserSetupTest : public testing::Test, private Network, private PlayerOu
   PlayerHooks hooks;
   Random random{Key256{}};
   StreamInfo stream{cluster.settings, TrackId{}};
-  ChunkAssembler assembler{cluster, hooks, stream, *this};
+  PlaybackLog log{*this};
+  ChunkAssembler assembler{cluster, hooks, stream, log};
   FogSources sources{cluster.settings, *this, random, stream, assembler};
 
  private:

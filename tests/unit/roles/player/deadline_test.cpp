@@ -185,7 +185,8 @@ class EpochEndTest : public DeadlineTest {
   TestNode output{cluster, {}};
   StreamInfo stream{info->settings, TrackId{}};
   PlayerHooks hooks;
-  ChunkAssembler assembler{*info, hooks, stream, output};
+  PlaybackLog log{output};
+  ChunkAssembler assembler{*info, hooks, stream, log};
   EdgeStatus status;
 };
 

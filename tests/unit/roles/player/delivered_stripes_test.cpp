@@ -102,7 +102,8 @@ class DeliveredStripesTest : public testing::Test, public PlayerOutput {
   bool has_dense_errors = false;  // A corrupt stripe is random data.
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
-  Timeline timeline{cluster, hooks, network, random, *this};
+  PlaybackLog log{*this};
+  Timeline timeline{cluster, hooks, network, random, log};
   std::vector<SequenceNumber> played;
   std::vector<SequenceNumber> skipped;
 };

@@ -43,7 +43,8 @@ TEST(EdgeChoiceTest, HedgesAtEdgesWithAnOpenChannelIfThePreferredOnesHaveNone) {
   const PlayerLease lease{settings, identity, node};
   const ClusterInfo info;
   const PlayerHooks hooks;
-  const Timeline timeline{info, hooks, node, random, node};
+  PlaybackLog log{node};
+  const Timeline timeline{info, hooks, node, random, log};
   EdgeSet edges{sites, identity, node, lease, timeline};
   node.filter_datagram = [&](const Address& source, Bytes& datagram) {
     std::ignore = edges.find_server(source)->receive_datagram(cluster.get_time(), datagram);

@@ -45,7 +45,8 @@ class EpochCrossingTest : public testing::TestWithParam<bool>, public PlayerOutp
   PlayerHooks hooks_;
   RecordingNetwork network_;
   Random random_{expand_test_seed(1)};
-  Timeline timeline_{cluster_, hooks_, network_, random_, *this};
+  PlaybackLog log_{*this};
+  Timeline timeline_{cluster_, hooks_, network_, random_, log_};
 };
 
 TEST_P(EpochCrossingTest, ReportsAGapOnlyBeforeADiscontinuity) {

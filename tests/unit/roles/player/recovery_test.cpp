@@ -102,5 +102,27 @@ TEST(Nat64Test, AppliesTheSchedulersPrefixOnlyToIpv4PeersOfAnIpv6Node) {
   EXPECT_EQ(translate("[2001:db8:1::2]:5", "[2001:db8::1]:9"), "[2001:db8:1::2]:5");
 }
 
+TEST(FailoverGapTest, LosslessFailoverToALateStandbyLogsNoGap) {
+  const auto has_gap_after_failover = [](Duration input_lag) {
+    SmallCluster cluster{{}, 40, 0, 1, /*has_input=*/false};
+    cluster.add_standby_origins(input_lag);
+    cluster.start_input();
+    cluster.run_for(8s);
+    const TestNode& player = cluster.add_player();
+    cluster.run_for(4s);
+    const std::uint32_t old_epoch = player.last_sequence.get_epoch();
+    EXPECT_GT(player.played_count, 0);
+    EXPECT_FALSE(player.notices.contains(PlayerNotice::gap));
+    cluster.shut_down_origin(0);
+    cluster.run_for(8s);
+    EXPECT_GT(player.last_sequence.get_epoch(), old_epoch);
+    EXPECT_EQ(player.skipped_count, 0);
+    EXPECT_EQ(player.frame_jump_count, 0);
+    return player.notices.contains(PlayerNotice::gap);
+  };
+  EXPECT_FALSE(has_gap_after_failover(400ms));
+  EXPECT_FALSE(has_gap_after_failover(2200ms));
+}
+
 }  // namespace
 }  // namespace fogrelay::player

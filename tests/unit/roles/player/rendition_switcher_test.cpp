@@ -23,7 +23,8 @@ class SwitchOfferTest : public testing::Test, public PlayerOutput {
 
   ClusterInfo cluster;
   PlayerHooks hooks;
-  Subscription subscription{{}, cluster, hooks, *this};
+  PlaybackLog log{*this};
+  Subscription subscription{{}, cluster, hooks, log};
   SequenceNumber first_keyframe = SequenceNumber::from_parts(1, 10);
 };
 

@@ -59,8 +59,10 @@ class SubscriptionTest : public testing::Test, public PlayerOutput {
   PlayerHooks hooks;
   RecordingNetwork network;
   Random random{expand_test_seed(1)};
-  Subscription first{{1}, cluster, hooks, *this};
-  Subscription second{{2}, cluster, hooks, *this};
+  PlaybackLog first_log{*this};
+  Subscription first{{1}, cluster, hooks, first_log};
+  PlaybackLog second_log{*this};
+  Subscription second{{2}, cluster, hooks, second_log};
   FogSources first_fog{cluster.settings, network, random, first.get_stream(),
                        first.get_assembler()};
   FogSources second_fog{cluster.settings, network, random, second.get_stream(),

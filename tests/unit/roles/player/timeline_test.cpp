@@ -93,7 +93,8 @@ class SwitchRecorder final : PlayerOutput {
   PlayerHooks hooks_;
   RecordingNetwork network_;
   Random random_{expand_test_seed(1)};
-  Timeline timeline_{cluster_, hooks_, network_, random_, *this};
+  PlaybackLog log_{*this};
+  Timeline timeline_{cluster_, hooks_, network_, random_, log_};
   std::string events_;
 };
 
@@ -178,7 +179,7 @@ TEST(TimelineTest, CountersCoverBothSubscriptions) {
   recorder.deliver_chunk(old_track, 10);
   recorder.switch_track(false);
   recorder.deliver_chunk(new_track, new_start_index);
-  EXPECT_EQ(recorder.get_timeline().get_counters().stripe_count, 2 * data_stripe_count);
+  EXPECT_EQ(recorder.get_timeline().sum_assembly_counters().stripe_count, 2 * data_stripe_count);
   EXPECT_EQ(recorder.get_timeline().count_missing_stripes(), 2 * data_stripe_count);
   recorder.run_for(2010ms);
   EXPECT_EQ(recorder.get_timeline().get_counters().played_count, 2);

@@ -509,9 +509,6 @@ class IdleSession final : public Player {
   [[nodiscard]] const ClusterInfo& get_cluster() const override { return cluster_; }
   void set_sites(const ClusterInfo& /*cluster*/) override {}
   [[nodiscard]] bool are_servers_unreachable() const override { return false; }
-  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t /*epoch*/) const override {
-    return {};
-  }
   [[nodiscard]] bool confirm_position(TimePoint /*now*/, TimePoint /*request_time*/) override {
     return true;
   }
@@ -530,17 +527,18 @@ TEST(ViewerAccessTest, NewSessionRepeatsNoChunkOfThePreviousEpoch) {
     PlayerConfig config;
     config.cluster = std::make_shared<ClusterInfo>();
     config.token = make_jwt("alice");
-    PlayerOutput* session_output = nullptr;
-    const auto player = follow_matches(config, output, {},
-                                       [&](const PlayerConfig&, PlayerOutput& follower, TimePoint) {
-                                         session_output = &follower;
-                                         return std::make_unique<IdleSession>();
-                                       });
+    const StreamInfo stream{config.cluster->settings, {}};
+    PlaybackLog* session_log = nullptr;
+    const auto player = follow_matches(
+        config, output, {}, [&](const PlayerConfig&, PlayerOutput&, PlaybackLog& log, TimePoint) {
+          session_log = &log;
+          return std::make_unique<IdleSession>();
+        });
     const Bytes payload(188);
     const auto play_keyframe = [&](std::uint32_t epoch) {
-      session_output->play_chunk({.sequence = SequenceNumber::from_parts(epoch, 0),
-                                  .payload = payload,
-                                  .random_access_offset = 0});
+      session_log->play_chunk(stream, {.sequence = SequenceNumber::from_parts(epoch, 0),
+                                       .payload = payload,
+                                       .random_access_offset = 0});
     };
     play_keyframe(5);
     play_keyframe(6);
