@@ -81,6 +81,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [origin-replication](origin-replication.md): Replicating the log without writing a consensus protocol.
 - [origin-tracks](origin-tracks.md): Logs, failover and inputs for several tracks.
 - [origin-backlog](origin-backlog.md): The first pacing of input that had been held back. *Replaced* by [stream-contract](stream-contract.md).
+- [origin-media-time](origin-media-time.md): Stalls, late input and failover by the encoder's timestamps.
 - [origin-full-disk](origin-full-disk.md): Recovering when the log fills its disk.
 - [encoder-reconnection](encoder-reconnection.md): Choosing among several senders when an encoder fails silently.
 - [program-selection](program-selection.md): Selecting one program of a multiplex.
@@ -184,7 +185,7 @@ model testers and a code review made at that commit.
 - [catch-up-delays-commits](bugs/catch-up-delays-commits.md): A replaced origin's catch-up stopped the stream if the third origin failed meanwhile.
 - [default-fetch-fails-without-track-0](bugs/default-fetch-fails-without-track-0.md): Without `--track-id`, `fetch` failed on an origin that had no log of a removed track 0.
 - [deposed-leader-commits-with-replaced-origin](bugs/deposed-leader-commits-with-replaced-origin.md): A deposed leader committed chunks with a replaced origin, and the stream forked.
-- [differing-rendition-cancels-delay](bugs/differing-rendition-cancels-delay.md): If one rendition's bytes differ between origins at a failover, the other renditions lose their input's skew too. *Open.*
+- [differing-rendition-cancels-delay](bugs/differing-rendition-cancels-delay.md): If one rendition's bytes differ between origins at a failover, the other renditions lose their input's skew too.
 - [distant-origins-form-no-quorum](bugs/distant-origins-form-no-quorum.md): Origins with a round trip of 800 ms never formed a quorum.
 - [edge-keeps-players-beside-isolated-origin](bugs/edge-keeps-players-beside-isolated-origin.md): An edge that was cut off together with one origin kept its players, who played nothing.
 - [empty-origin-copies-only-48-ranges](bugs/empty-origin-copies-only-48-ranges.md): An origin with an empty disk counted as caught up after copying only the newest 48 ranges.
@@ -193,23 +194,23 @@ model testers and a code review made at that commit.
 - [fetch-copies-removed-track](bugs/fetch-copies-removed-track.md): `fetch` copied the old video of a removed track 0 by default.
 - [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published. *Open.*
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
-- [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *Open.*
+- [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *A limit.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
 - [hls-timestamps-decrease-at-skewed-failover](bugs/hls-timestamps-decrease-at-skewed-failover.md): HLS timestamps decrease at a failover to a standby whose input is earlier than the leader's. *Open.*
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
 - [isolated-leader-stays-active](bugs/isolated-leader-stays-active.md): An isolated leader without input stayed active, and origins that could not commit stayed ready.
-- [late-rendition-loses-skew-at-failover](bugs/late-rendition-loses-skew-at-failover.md): A failover loses input of a rendition that reached the leader over 1 s later than another. *Open.*
+- [late-rendition-loses-skew-at-failover](bugs/late-rendition-loses-skew-at-failover.md): A failover loses input of a rendition that reached the leader over 1 s later than another.
 - [late-standby-repeats-input](bugs/late-standby-repeats-input.md): A new leader repeated video if it received the input over 2 s after its predecessor.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
 - [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
 - [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
-- [one-second-bursts-count-as-stalls](bugs/one-second-bursts-count-as-stalls.md): Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall. *Open.*
+- [one-second-bursts-count-as-stalls](bugs/one-second-bursts-count-as-stalls.md): Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall.
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
-- [pause-counts-as-stream-time](bugs/pause-counts-as-stream-time.md): With bursts far above the declared rate, pauses of the encoder expire stored chunks. *Open.*
+- [pause-counts-as-stream-time](bugs/pause-counts-as-stream-time.md): With bursts far above the declared rate, pauses of the encoder expire stored chunks.
 - [player-waits-for-expired-predecessor](bugs/player-waits-for-expired-predecessor.md): Players waited for an epoch's long-expired predecessor, and then skipped a delivered chunk.
 - [preemption-loses-input](bugs/preemption-loses-input.md): If only the active origin loses a track's input, the failover loses that input up to a keyframe.
 - [reserved-epochs-outrun-the-clock](bugs/reserved-epochs-outrun-the-clock.md): Repeated elections put the epoch ahead of the clock, which can stop viewers or give an epoch two leaders.
@@ -487,7 +488,7 @@ model testers and a code review made at that commit.
 
 ### Ingest and players
 
-- [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase. *Open.*
+- [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase.
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
 - [audio-frame-that-spans-pes-packets-is-cut](bugs/audio-frame-that-spans-pes-packets-is-cut.md): An AAC frame that spanned PES packets was cut at a rendition switch or a skip.
 - [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.
@@ -505,7 +506,7 @@ model testers and a code review made at that commit.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
 - [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.
 - [hls-language-changes-at-takeover](bugs/hls-language-changes-at-takeover.md): After a takeover, the HLS playlist of one language had another language.
-- [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *Open.*
+- [input-state-unknown-to-origin](bugs/input-state-unknown-to-origin.md): An origin cannot know headers that were sent before its start, or that radio is deliberate. *A limit.*
 - [invalid-rtmp-frame-closes-connection](bugs/invalid-rtmp-frame-closes-connection.md): One invalid RTMP frame closed the connection.
 - [keyframe-start-repeats-after-skip](bugs/keyframe-start-repeats-after-skip.md): After a skip, MPEG-TS output had the first bytes of a keyframe twice if it started inside a PES packet.
 - [ladder-drops-backup-audio](bugs/ladder-drops-backup-audio.md): In a ladder, the backup's audio did not start before its first keyframe.

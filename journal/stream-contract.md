@@ -57,6 +57,8 @@ arrival times, and its timeout waits for earlier input that the shaper holds. On
 
 ## What to discard
 
+[Media time](origin-media-time.md) has since replaced the counting of bytes in this section.
+
 Three inputs look alike for their first second: what a stall held back, a stream above its rate, and a sender of whole
 segments. Only the first may be discarded.
 

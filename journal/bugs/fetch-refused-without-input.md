@@ -1,6 +1,6 @@
 # Without input, `fetch` stays refused after an origin is replaced while the third is down.
 
-Status: open. Area: Origin.
+Status: a documented limit. Area: Origin.
 
 **Found by** a model tester (`fetch_refused_without_input.py`): exit code 1 after 100 s, although the survivor had every
 chunk. A regression of [fetch-succeeds-with-missing-chunks](fetch-succeeds-with-missing-chunks.md).
@@ -22,3 +22,5 @@ cut off. etcd could record each return, but the stream could then not resume whi
 **Tests.** `PublishedChainTest.CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown`. The two runs are
 `OpenOriginBugTest.CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown`, which is expected to fail, and
 `PublishedChainTest.CopyFailsUntilTheOnlyHolderOfPublishedChunksReturns`.
+
+**Resolution.** The manual states the limit. `InputFailoverTest.CopyIsRefusedAfterAReplacementWhileTheLastLeaderIsDown` checks the safe behaviour, and replaces the failing test.

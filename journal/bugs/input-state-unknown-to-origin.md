@@ -1,6 +1,6 @@
 # An origin cannot know headers that were sent before its start, or that radio is deliberate
 
-Status: open. Area: Ingest and players.
+Status: a documented limit. Area: Ingest and players.
 
 A code review listed these (K24). The repeat at a takeover is [fixed](takeover-repeats-and-corrupts-frames.md).
 
@@ -23,3 +23,5 @@ quantizer, so the same slices give different pictures with different headers. Th
 missing stream arrives, the bytes equal those of an input that needs the opposite response.
 
 `test_origin_that_starts_after_the_only_codec_headers_plays` shows the first, and is expected to fail.
+
+**Resolution.** The manual states the limit. `test_origin_that_starts_after_the_only_codec_headers_starts_no_viewer` checks the safe behaviour, and replaces the failing test.

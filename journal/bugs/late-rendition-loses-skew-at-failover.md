@@ -1,6 +1,6 @@
 # A failover loses input of a rendition that reached the leader over 1 s later than another.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester, as the cost of [failover-misaligns-renditions](failover-misaligns-renditions.md). The standby receives
 both renditions at the same time. The late one loses its skew and continues at a keyframe, with a discontinuity. No published chunk
@@ -13,3 +13,5 @@ unpublished input is then older than the backlog budget.
 all renditions was not attempted, because it would stall the viewers of the others.
 
 **Test.** `OpenOriginBugTest.OpenBugLeaderWithOneLateRenditionLosesNoInput`, an expected failure.
+
+**Later fix.** All renditions get the longest delay; see [origin-media-time](../origin-media-time.md). The test now passes, under an ordinary name.

@@ -1,6 +1,6 @@
 # Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester, whose sender wrote 25 frames at once. Some bursts were discarded. In the test, intervals that alternate
 between 999 and 1,001 ms lose nearly all of 10 bursts. Intervals of exactly 1 s lose nothing.
@@ -13,3 +13,5 @@ burst if it exceeds 1 s at the planning rate.
 A long stall that follows a short one within 0.5 s would then be released at once.
 
 **Test.** `InputShaperTest.OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded`, an expected failure.
+
+**Later fix.** [Media time](../origin-media-time.md) shows that such a sender is not late. The test now passes, under an ordinary name.

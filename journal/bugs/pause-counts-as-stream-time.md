@@ -1,6 +1,6 @@
 # With bursts far above the declared rate, pauses of the encoder expire stored chunks.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester. With segments of 2 s at twice the declared rate and two pauses of 16 s, `fetch` copied 58 s of 68.
 The chunks of the last 60 s by the clock are always kept.
@@ -17,3 +17,5 @@ would let the log of a correctly declared stream grow again. Parsing the timesta
 
 **Tests.** `RetentionTest.CountsNoPauseBetweenBurstsAboveTheDeclaredRate`, and
 `OpenBugCountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate`, which is expected to fail.
+
+**Later fix.** [Media time](../origin-media-time.md) in each chunk header replaces the estimate from sizes. The test now passes, under an ordinary name.

@@ -127,6 +127,7 @@ struct OriginStatus {
   std::optional<MatchEndPosition> match_end;  // From a leader to an edge, until `start-match`.
   Bytes codec_headers;            // For another origin, if it fits. See Origin::set_codec_headers.
   bool is_track_removed = false;  // For a reader: the origin's configuration omits track_id.
+  std::uint32_t damage_mask = 0;  // Bit n: a track's input lost packets about n seconds ago.
 };
 
 // Client to origin: asks for data stripes of one chunk.

@@ -12,6 +12,7 @@
 #include "apps/config/server_addresses.h"
 #include "base/random.h"
 #include "drivers/posix/event_loop.h"
+#include "roles/origin/late_chunk.h"
 #include "roles/origin/log_reader.h"
 #include "roles/origin/logged_payload.h"
 #include "wire/credentials.h"
@@ -58,7 +59,8 @@ std::optional<TrackId> find_replacement_track(const origin::LogCopy& copy, Track
   return copy.catalog.streams.front().renditions.front().id;
 }
 
-origin::LogCopy copy_first_available_log(origin::LogReaderConfig config,
+// Sets the origin and the track in `config`.
+origin::LogCopy copy_first_available_log(origin::LogReaderConfig& config,
                                          const std::vector<Address>& origins,
                                          std::optional<std::uint16_t> requested_track_id) {
   std::vector<std::string> errors;
@@ -76,6 +78,32 @@ origin::LogCopy copy_first_available_log(origin::LogReaderConfig config,
     errors.push_back(fmt::format("origin {}: {}", format_address(address), copy.error));
   }
   throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
+}
+
+// The input that was too late to send, by the published chunk that it follows.
+std::map<SequenceNumber, std::string> copy_late_input(origin::LogReaderConfig config) {
+  config.track_id = origin::get_late_track_id(config.track_id);
+  // Late chunks are not committed, so a crash can lose some.
+  const bool accepts_failure = std::exchange(config.accepts_incomplete_log, true);
+  config.includes_abandoned_chunks = false;
+  const origin::LogCopy copy = copy_log(config);
+  if (!copy.error.empty() && !accepts_failure) {
+    throw std::runtime_error{"cannot fetch the input that was too late to send: " + copy.error};
+  }
+  if (const std::string reason = copy.error + copy.warning; !reason.empty()) {
+    fmt::print(stderr, "the origin's log of late input is incomplete: {}\n", reason);
+  }
+  std::map<SequenceNumber, std::string> payloads;
+  Bytes buffer;
+  for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
+    const ChunkHeader header = parse_chunk_header(sealed_chunk).value_or(ChunkHeader{});
+    const auto content = origin::open_late_chunk(
+        sealed_chunk, config.keys->derive_content_key(header.track_id, header.key_id), buffer);
+    if (!content)
+      throw std::runtime_error{fmt::format("cannot open late chunk {}", sequence.value)};
+    payloads[content->anchor] += to_string_view(content->payload);
+  }
+  return payloads;
 }
 
 std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
@@ -119,6 +147,13 @@ int run_fetch(const FetchOptions& options) {
   if (options.origin_index) origins = {origins[*options.origin_index]};
 
   const origin::LogCopy copy = copy_first_available_log(config, origins, options.track_id);
+  std::map<SequenceNumber, std::string> late_input;
+  // A manifest accounts for each byte of the output, and late input can repeat abandoned chunks.
+  if (copy.has_late_input && options.manifest_path.empty() && !options.includes_abandoned_chunks) {
+    late_input = copy_late_input(config);
+  } else if (copy.has_late_input && !options.output_path.empty()) {
+    fmt::print(stderr, "input that was too late to send is omitted; --output alone includes it\n");
+  }
   std::string stream;
   std::string manifest;
   Bytes buffer;
@@ -132,6 +167,7 @@ int run_fetch(const FetchOptions& options) {
     total_size += payload->size();
     if (header.format != TrackFormat::cmaf) {
       stream += to_string_view(*payload);
+      stream += late_input[sequence];
     } else if (options.output_path == "-") {
       throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
     } else if (!options.output_path.empty()) {

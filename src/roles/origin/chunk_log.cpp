@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "roles/origin/late_chunk.h"
 #include "roles/origin/log_format.h"
 #include "roles/origin/logging.h"
 
@@ -17,6 +18,15 @@ constexpr Duration write_retry_interval = 200ms;
 constexpr Duration segment_removal_delay = 20ms;
 constexpr Duration retention_margin = 1s;  // For a fetch in progress.
 constexpr Duration write_stall_timeout = 1s;
+// A catch-up delivers the oldest published chunks last.
+constexpr Duration late_retention_margin = 15s;
+
+void remove_earlier_arrivals(TrackLog& track, TimePoint arrival_time) {
+  while (!track.get_chunks().empty() &&
+         track.get_chunks().begin()->second.arrival_time < arrival_time) {
+    track.remove_chunks_before(track.get_chunks().begin()->first.get_next());
+  }
+}
 
 }  // namespace
 
@@ -213,6 +223,13 @@ void ChunkLog::remove_expired_chunks(TimePoint now) {
     track.remove_expired_chunks(config_.cluster->settings);
     track.remove_abandoned_chunks(config_.cluster->settings, now - log_retention);
     if (is_configured(track_id) || track.get_chunks().empty()) continue;
+    // Late input outlasts the published chunks around it, which do not expire without input.
+    if (const auto& published_chunks = get_track(get_published_track_id(track_id)).get_chunks();
+        is_late_track(track_id) && !published_chunks.empty()) {
+      remove_earlier_arrivals(
+          track, published_chunks.begin()->second.arrival_time - late_retention_margin);
+      continue;
+    }
     const LoggedChunk& newest_chunk = track.get_chunks().rbegin()->second;
     if (now - newest_chunk.arrival_time >= log_retention) {
       track.remove_chunks_before(newest_chunk.header.sequence.get_next());

@@ -51,6 +51,7 @@ void Chunker::add_input(TimePoint arrival_time, const InputData& input,
       draft_.first_byte_time = arrival_time;
       draft_.input_offset = input.offset + position;
     }
+    draft_.media_time = input.media_time;
     const std::size_t max_size =
         is_packing_ ? packable_packet_size : get_free_size(stored_preamble_.size());
     const ByteView part =

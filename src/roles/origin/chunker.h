@@ -23,6 +23,7 @@ struct ChunkDraft {
   // byte after a discontinuity.
   Duration duration{};
   TrackFormat format = TrackFormat::transport_stream;
+  std::optional<MediaTime> media_time;  // Of the last input.
 };
 
 // The longest preamble that fits into any chunk with one packet. It exceeds max_preamble_size.

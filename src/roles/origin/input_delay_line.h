@@ -35,14 +35,13 @@ class InputDelayLine {
   [[nodiscard]] TimePoint get_next_timeout() const {
     return runs_.empty() ? infinite_future : runs_.front().arrival_time;
   }
-
- private:
   // The other half of backlog_drain_ratio drains the backlog of the failover itself.
   [[nodiscard]] Duration get_delay(TimePoint arrival_time) const {
     const Duration decrease = scale_duration(arrival_time - start_time_, backlog_drain_ratio / 2);
     return initial_delay_ - std::clamp(decrease, 0us, initial_delay_);
   }
 
+ private:
   TimePoint start_time_;
   Duration initial_delay_{};
   std::deque<TimedInput> runs_;

@@ -1,143 +1,105 @@
 #include "roles/origin/input_history.h"
 
 #include <algorithm>
-#include <cstring>
-#include <ranges>
+
+#include "roles/origin/chunk_log.h"
 
 namespace fogrelay::origin {
 namespace {
 
-// MPEG-TS has a PCR in every interval of this length, so even a padded stream does not repeat.
-constexpr Duration min_pattern_duration = 100ms;
-// The previous leader may have received the input this much later or earlier.
-constexpr Duration max_input_skew = 4s;
-
-// Returns nullopt unless `pattern` occurs exactly once. memmem takes linear time on null packets.
-std::optional<std::size_t> find_pattern_end(ByteView bytes, ByteView pattern) {
-  const auto find_offset = [&](std::size_t start) -> std::optional<std::size_t> {
-    const void* match =
-        memmem(bytes.data() + start, bytes.size() - start, pattern.data(), pattern.size());
-    if (match == nullptr) return std::nullopt;
-    return static_cast<const std::uint8_t*>(match) - bytes.data();
-  };
-  const std::optional<std::size_t> offset = find_offset(0);
-  if (!offset || find_offset(*offset + 1)) return std::nullopt;
-  return *offset + pattern.size();
-}
+// A connection can start inside a frame, and has no media time until the next one.
+constexpr Duration first_frame_timeout = 500ms;
 
 }  // namespace
 
 void InputHistory::add_input(TimePoint now, const InputData& input) {
-  if (config_.origins.size() == 1) return;
   runs_.push_back({now, OwnedInputData{input}});
-  while (now - runs_.front().arrival_time >
-         config_.cluster->settings.playout_deadline + max_input_skew) {
-    runs_.pop_front();
-  }
+  const TimePoint min_arrival_time =
+      std::clamp(publication_time_, now - guaranteed_retention, now) -
+      get_max_chain_distance(config_);
+  while (runs_.front().arrival_time < min_arrival_time) runs_.pop_front();
 }
 
-UnpublishedInput InputHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
-                                              std::optional<TimePoint> origin_time,
-                                              bool is_input_continuous, bool allows_delay) {
-  const Duration budget = get_backlog_budget(config_.cluster->settings);
-  const ChainTail tail = read_chain_tail(chain);
-  if (const std::optional<std::size_t> offset = locate_chain_end(tail)) {
-    std::vector<TimedInput> runs = copy_runs(*offset);
-    if (runs.empty()) return {.is_contiguous = true};
-    const Duration age = now - runs.front().arrival_time;
-    Duration delay{};
-    // The shaper could mistake the silence after a delayed burst for a stall.
-    if (allows_delay && origin_time && (is_input_continuous || age > budget)) {
-      const TimePoint arrival_time =
-          copy_runs(*offset - tail.last_payload_size).front().arrival_time;
-      delay = std::max(0us, std::min(*origin_time - arrival_time, age - budget / 2));
-    }
-    if (age - delay <= budget) return {std::move(runs), true, delay};
+UnpublishedInput InputHistory::continue_chain(TimePoint now, ChainTail tail,
+                                              bool is_input_continuous) {
+  const std::optional<InputPosition> position = tail.locate_end(runs_);
+  // A lone origin has itself received all input of the chain.
+  if (!(position && position->is_exact) && config_.origins.size() > 1 &&
+      (runs_.empty() ? tail.has_media_time() : tail.covers_run(runs_.back()))) {
+    awaited_tail_.emplace(std::move(tail));
+    return {};
   }
-  if (!origin_time) return {};
-  const TimePoint chain_end_time = *origin_time + config_.cluster->settings.max_chunk_duration;
-  // Older input shortens the commit timeout, so with slow disks every new term could fail.
-  const TimePoint min_arrival_time = std::max(chain_end_time, now - budget / 2);
-  const auto keyframe = std::ranges::find_if(runs_, [&](const TimedInput& run) {
-    return run.data.fields.is_random_access && run.arrival_time > min_arrival_time;
+  return copy_input(now, tail, position,
+                    position ? get_delay(now, tail, position->offset, is_input_continuous) : 0us);
+}
+
+std::optional<UnpublishedInput> InputHistory::poll_chain_end(TimePoint now) {
+  if (!awaited_tail_ || awaited_tail_->covers_run(runs_.back()) ||
+      (!runs_.back().data.fields.media_time &&
+       now - runs_.front().arrival_time < first_frame_timeout)) {
+    return std::nullopt;
+  }
+  UnpublishedInput input = copy_input(now, *awaited_tail_, awaited_tail_->locate_end(runs_), 0us);
+  awaited_tail_.reset();
+  return input;
+}
+
+bool InputHistory::overlaps_chain(const std::vector<ChainLink>& chain) const {
+  const auto run = std::ranges::find_if(runs_, [](const TimedInput& candidate) {
+    return candidate.data.fields.media_time.has_value();
   });
-  return {{keyframe, runs_.end()}};
+  auto link = std::ranges::lower_bound(chain, min_pattern_duration, {}, &ChainLink::depth);
+  if (link != chain.end()) ++link;
+  if (run == runs_.end() || link == chain.end() || link->chunk == nullptr) {
+    return false;
+  }
+  const std::optional<MediaTime>& media_time = link->chunk->header.media_time;
+  return media_time && *media_time - run->data.fields.media_time.value() > 0us;
 }
 
-InputData InputHistory::remove_published_bytes(InputData input) {
-  const ByteView expected_bytes = ByteView{published_bytes_}.subspan(received_size_);
-  const std::size_t size = std::min(input.bytes.size(), expected_bytes.size());
-  Bytes bytes;
-  append_normalized_bytes(bytes, input.bytes.first(size));
-  if (!std::ranges::equal(bytes, expected_bytes.first(size))) {
-    received_size_ = published_bytes_.size();
-    input.is_discontinuity = true;
-    return input;
-  }
-  received_size_ += size;
-  return input.get_suffix(size);
+Duration InputHistory::get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
+                                 bool is_input_continuous) const {
+  const Duration budget = get_backlog_budget(config_.cluster->settings);
+  const Duration age = now - get_run_at(runs_, offset).arrival_time;
+  const std::optional<TimePoint> origin_time = tail.get_origin_time();
+  // The next silence of an input with gaps drains its backlog.
+  if (!origin_time || (!is_input_continuous && age <= budget)) return 0us;
+  const std::size_t chunk_offset = offset - std::min(offset, tail.get_last_payload_size());
+  const Duration skew = *origin_time - get_run_at(runs_, chunk_offset).arrival_time;
+  const Duration delay = std::max(0us, std::min(skew, age - budget / 2));
+  return age - delay <= budget ? delay : 0us;
 }
 
-InputHistory::ChainTail InputHistory::read_chain_tail(const std::vector<ChainLink>& chain) const {
-  std::vector<Bytes> payloads;
-  ChainTail tail;
-  Duration depth{};
-  Bytes buffer;
-  for (const ChainLink& link : chain) {
-    if (link.chunk == nullptr ||
-        depth >= config_.cluster->settings.playout_deadline + max_input_skew)
-      break;
-    const ChunkHeader& header = link.chunk->header;
-    const std::optional<ChunkContent> content =
-        open_chunk(link.chunk->sealed_chunk,
-                   config_.keys->derive_content_key(header.track_id, header.key_id), buffer);
-    if (!content) break;
-    payloads.emplace_back(content->payload.begin(), content->payload.end());
-    if (depth < min_pattern_duration) tail.pattern_size += content->payload.size();
-    depth = link.depth;
-  }
-  for (const Bytes& payload : std::views::reverse(payloads)) {
-    append_normalized_bytes(tail.bytes, payload);
-    tail.last_payload_size = payload.size();
-  }
-  return tail;
-}
-
-std::optional<std::size_t> InputHistory::locate_chain_end(const ChainTail& tail) {
-  published_bytes_.clear();
-  received_size_ = 0;
-  Bytes bytes;
-  for (const TimedInput& run : runs_) append_normalized_bytes(bytes, run.data.bytes);
-  if (tail.pattern_size == 0 || bytes.size() < tail.pattern_size) return std::nullopt;
-  if (const auto offset = find_pattern_end(bytes, ByteView{tail.bytes}.last(tail.pattern_size))) {
-    return *offset % config_.payload_alignment == 0 ? offset : std::nullopt;
-  }
-  const auto offset = find_pattern_end(tail.bytes, ByteView{bytes}.last(tail.pattern_size));
-  if (!offset || *offset % config_.payload_alignment != 0) return std::nullopt;
-  published_bytes_.assign(tail.bytes.begin() + static_cast<std::ptrdiff_t>(*offset),
-                          tail.bytes.end());
-  return bytes.size();
-}
-
-std::vector<TimedInput> InputHistory::copy_runs(std::size_t offset) const {
+UnpublishedInput InputHistory::copy_input(TimePoint now, const ChainTail& tail,
+                                          std::optional<InputPosition> position,
+                                          Duration delay) const {
+  const Settings& settings = config_.cluster->settings;
+  const TimePoint min_arrival_time =
+      position ? infinite_past
+               : tail.get_origin_time().value_or(infinite_future) + settings.max_chunk_duration;
   std::vector<TimedInput> runs;
+  std::size_t offset = position ? position->offset : 0;
   for (const auto& [arrival_time, data] : runs_) {
-    if (offset == 0 || offset < data.bytes.size()) {
+    if ((offset == 0 || offset < data.bytes.size()) && arrival_time > min_arrival_time) {
       runs.push_back({arrival_time, OwnedInputData{data.get_view().get_suffix(offset)}});
     }
     offset -= std::min(offset, data.bytes.size());
   }
-  return runs;
-}
+  const bool is_contiguous = position && position->is_exact && tail.is_published();
+  if (runs.empty()) return {.is_contiguous = is_contiguous};
 
-// Clears the continuity counters. Each origin numbers the tables of a multiplex from its own start.
-void InputHistory::append_normalized_bytes(Bytes& output, ByteView bytes) const {
-  const std::size_t start = output.size();
-  output.insert(output.end(), bytes.begin(), bytes.end());
-  if (config_.payload_alignment != packable_packet_size) return;
-  for (std::size_t offset = start + 3; offset < output.size(); offset += packable_packet_size) {
-    output[offset] &= 0xf0;
-  }
+  const Duration budget = get_backlog_budget(settings);
+  const auto is_recent = [&](const TimedInput& run, Duration max_age) {
+    return run.arrival_time > late_time_ && now - run.arrival_time - delay <= max_age;
+  };
+  if (is_contiguous && is_recent(runs.front(), budget)) return {std::move(runs), true, delay};
+  // Older input shortens the commit timeout, so with slow disks every new term could fail.
+  const auto first = std::ranges::find_if(runs, [&](const TimedInput& run) {
+    return is_recent(run, run.data.fields.is_random_access ? budget / 2 : 0us);
+  });
+  std::vector<TimedInput> live_runs{std::move_iterator{first}, std::move_iterator{runs.end()}};
+  runs.erase(first, runs.end());
+  return {std::move(live_runs), false, delay, std::move(runs)};
 }
 
 }  // namespace fogrelay::origin

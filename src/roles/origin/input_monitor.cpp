@@ -32,6 +32,7 @@ void InputMonitor::add_input(TimePoint now, const InputData& input) {
   if (!has_input(now)) resume_time_ = now;
   input_time_ = now;
   if (input.has_video) video_time_ = now;
+  damage_mask_ |= input.is_damaged ? 1 : 0;
   figures_.byte_count += static_cast<double>(input.bytes.size());
   if (now < window_start_time_) return;
   window_size_ += input.bytes.size();
@@ -44,13 +45,14 @@ void InputMonitor::restart_comparison() {
 }
 
 void InputMonitor::update_rates(TimePoint now) {
-  figures_.has_video = now - video_time_ < video_timeout ? 1 : 0;
+  figures_.has_video = now - video_time_ < video_timeout + segment_duration_ ? 1 : 0;
   if (now - window_start_time_ < window_duration) return;
   figures_.rate = static_cast<double>(window_size_) / to_seconds(now - window_start_time_);
   window_rates_.push_back(figures_.rate);
   if (window_rates_.size() > mean_window_count) window_rates_.pop_front();
   window_start_time_ = now;
   window_size_ = 0;
+  damage_mask_ <<= 1;
   if (++compared_window_count_ <= 0) return;
   measure_contract(now);
   update_alarm(now);
@@ -123,7 +125,8 @@ bool InputMonitor::is_input_continuous(TimePoint now) const {
 }
 
 bool InputMonitor::has_input(TimePoint now) const {
-  return now - input_time_ < input_timeout && now - video_time_ < video_timeout;
+  return now - input_time_ < input_timeout + segment_duration_ &&
+         now - video_time_ < video_timeout + segment_duration_;
 }
 
 InputFigures InputMonitor::get_figures() const {

@@ -18,6 +18,8 @@ class InputMonitor {
   // The input of the next moment was held back, so it says nothing about the stream's rate.
   void handle_stall(TimePoint now);
   void add_input(TimePoint now, const InputData& input);
+  // The latest input was a segment, so a silence of its `duration` is no loss of input.
+  void set_segment_duration(Duration duration) { segment_duration_ = duration; }
   // The alarm ignores input from before this call. Call it when the track's contract changes.
   void restart_comparison();
   // Call several times a second.
@@ -31,6 +33,8 @@ class InputMonitor {
   }
   // True if input is arriving now, and has_input has been true for longer than any input's skew.
   [[nodiscard]] bool is_input_continuous(TimePoint now) const;
+  // Bit n is set if the input lost packets about n seconds ago.
+  [[nodiscard]] std::uint32_t get_damage_mask() const { return damage_mask_; }
   [[nodiscard]] InputFigures get_figures() const;
 
  private:
@@ -46,6 +50,8 @@ class InputMonitor {
   TimePoint resume_time_ = infinite_past;  // When has_input last became true.
   TimePoint window_start_time_;            // In the future while input is held back.
   std::size_t window_size_ = 0;
+  Duration segment_duration_{};
+  std::uint32_t damage_mask_ = 0;
   std::deque<double> window_rates_;         // Bytes per second in the last windows, newest last.
   std::int64_t compared_window_count_ = 0;  // Whole windows under the current contract.
   std::optional<TimePoint> excess_time_;    // The alarm is raised while this is set.

@@ -1,7 +1,6 @@
 #include "roles/origin/input_shaper.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace fogrelay::origin {
@@ -12,36 +11,18 @@ constexpr Duration burst_duration = 50ms;
 constexpr Duration slice_duration = 5ms;
 // A backlog that lasts longer is drained, even if the contract explains it.
 constexpr Duration standing_backlog_timeout = 6s;
-constexpr Duration rate_time_constant = 4s;
-// A silence is a stall only after this much continuous input. Otherwise the sender works in
-// bursts, such as whole HLS segments, and each burst would be discarded.
-constexpr Duration min_continuous_duration = 500ms;
-constexpr Duration max_frame_interval = 200ms;
-// A new process has not measured the input, which may exceed its declared rate. Only input
-// above this multiple of that rate counts as the end of a stall.
-constexpr double unobserved_rate_ratio = 4;
-constexpr Duration max_unobserved_stall_duration = 40s;
-// A recovery lasts while the input gains on this multiple of its normal rate.
-constexpr double slow_catch_up_ratio = 1.1;
-constexpr Duration slow_catch_up_timeout = 2500ms;
-// While the input gains on this multiple, a keyframe is not yet the live one.
-constexpr double fast_catch_up_ratio = 1.5;
-constexpr Duration fast_catch_up_timeout = 100ms;
+// Input that waited in a socket during a pause is read within this time.
+constexpr Duration socket_read_timeout = 200ms;
 
 }  // namespace
 
-void InputShaper::CatchUpDetector::add_sample(TimePoint now, Duration received_duration) {
-  const TimePoint start_time = now - scale_duration(received_duration, 1 / rate_ratio);
-  if (start_time >= min_start_time) return;
-  min_start_time = start_time;
-  gain_time = now;
-}
-
 InputShaper::InputShaper(const Settings& settings, const StreamContract& contract,
-                         std::size_t payload_alignment, ReleaseHandler handle_release)
+                         std::size_t payload_alignment, ReleaseHandler handle_release,
+                         ReleaseHandler handle_late_input)
     : settings_{settings},
       payload_alignment_{payload_alignment},
-      handle_release_{std::move(handle_release)} {
+      handle_release_{std::move(handle_release)},
+      handle_late_input_{std::move(handle_late_input)} {
   set_contract(contract);
 }
 
@@ -54,25 +35,22 @@ void InputShaper::set_contract(const StreamContract& contract) {
 
 void InputShaper::add_input(TimePoint now, const InputData& input) {
   handle_timeout(now);
-  detect_stall(now, input);
-  if (recovery_) update_recovery(now, input);
-  if (is_discarding()) {
-    discarded_size_ += input.bytes.size();
-    has_discarded_ = true;
-    return;
+  stall_backlog_ = std::max(0us, stall_backlog_ + clock_.add_input(now, input));
+  if (clock_.is_recovering() &&
+      now - std::exchange(pause_end_time_, infinite_past) <= socket_read_timeout) {
+    discard_queue();
+  }
+  if (is_discarding_ && !(input.is_random_access && can_resume_at_keyframe())) {
+    return discard_input(now, input);
   }
   queue_.push_back({now, OwnedInputData{input}});
-  queue_.back().data.fields.is_discontinuity |= std::exchange(has_discarded_, false);
+  queue_.back().data.fields.is_discontinuity |= std::exchange(is_discarding_, false);
   queued_size_ += static_cast<double>(input.bytes.size());
   backlog_size_ += static_cast<double>(input.bytes.size());
   is_draining_ |= backlog_size_ > contract_backlog_size_ + get_burst_size() ||
                   now - empty_time_ > standing_backlog_timeout;
-  enforce_budget(now);
+  enforce_budget();
   release_input();
-}
-
-void InputShaper::resume_stream(TimePoint now) {
-  if (input_time_ == infinite_past) unobserved_stall_time_ = now - max_unobserved_stall_duration;
 }
 
 void InputShaper::handle_pause(TimePoint now, Duration pause_duration) {
@@ -95,13 +73,12 @@ void InputShaper::replay_input(TimePoint now, std::vector<TimedInput> runs) {
   queued_size_ = 0;
   if (runs.empty()) return;
   stall_backlog_ = std::max(stall_backlog_, now - runs.front().arrival_time);
-  gap_end_time_ = now;
   for (TimedInput& run : runs) {
     queued_size_ += static_cast<double>(run.data.bytes.size());
     queue_.push_back({run.arrival_time, std::move(run.data)});
   }
   backlog_size_ = std::max(backlog_size_, queued_size_);
-  enforce_budget(now);
+  enforce_budget();
   release_input();
 }
 
@@ -117,27 +94,31 @@ TimePoint InputShaper::get_oldest_arrival_time() const {
 }
 
 double InputShaper::get_drain_rate() const {
-  return get_rate() * (is_draining_ ? 1 + backlog_drain_ratio : 1);
+  return planning_rate_ * (is_draining_ ? 1 + backlog_drain_ratio : 1);
 }
 
 double InputShaper::get_budget_size() const {
-  return get_rate() * to_seconds(get_backlog_budget(settings_));
+  return planning_rate_ * to_seconds(get_backlog_budget(settings_));
+}
+
+double InputShaper::get_max_backlog_size() const {
+  return planning_rate_ * to_seconds(get_max_backlog(settings_));
 }
 
 double InputShaper::get_burst_size() const {
-  return std::max(get_rate() * to_seconds(burst_duration),
+  return std::max(planning_rate_ * to_seconds(burst_duration),
                   static_cast<double>(2 * payload_alignment_));
 }
 
 std::size_t InputShaper::get_slice_size() const {
-  const auto size = static_cast<std::size_t>(get_rate() * to_seconds(slice_duration));
+  const auto size = static_cast<std::size_t>(planning_rate_ * to_seconds(slice_duration));
   return std::min((size / payload_alignment_ + 1) * payload_alignment_,
                   queue_.front().data.bytes.size() - queue_.front().released_size);
 }
 
 // A recovery shapes in either variant: what has been released can no longer be discarded.
 bool InputShaper::is_shaping() const {
-  return recovery_ || (settings_.shape_input && !exceeds_contract_);
+  return (clock_.is_recovering() || settings_.shape_input) && !exceeds_contract_;
 }
 
 void InputShaper::drain_backlog(TimePoint now) {
@@ -145,85 +126,44 @@ void InputShaper::drain_backlog(TimePoint now) {
   backlog_size_ = std::max(queued_size_, backlog_size_ - get_drain_rate() * to_seconds(elapsed));
   if (is_draining_)
     stall_backlog_ = std::max(0us, stall_backlog_ - scale_duration(elapsed, backlog_drain_ratio));
+  stall_backlog_ = std::min(stall_backlog_, get_backlog());
   if (backlog_size_ > get_burst_size()) return;
-  if (now - gap_end_time_ > slow_catch_up_timeout) stall_backlog_ = 0us;
   empty_time_ = now;
   exceeds_contract_ = false;
   is_draining_ &= backlog_size_ > 0;
 }
 
-void InputShaper::detect_stall(TimePoint now, const InputData& input) {
-  const Duration silence = now - input_time_;
-  if (silence > get_backlog_budget(settings_)) {
-    recovery_.reset();
-    // After a discontinuity, the input of the silence is lost, not held back.
-    if (input_time_ - resume_time_ >= min_continuous_duration && !input.is_discontinuity) {
-      const bool is_above_rate = recent_rate_ > planning_rate_ * slow_catch_up_ratio;
-      start_recovery(now, input_time_, is_above_rate ? recent_rate_ : planning_rate_);
-      recovery_->is_discarding = now - pause_end_time_ <= max_frame_interval;
-    }
-    if (const auto stall_time = std::exchange(unobserved_stall_time_, std::nullopt)) {
-      const CatchUpDetector detector{unobserved_rate_ratio, now};
-      recovery_ = Recovery{*stall_time, planning_rate_, detector, detector, max_frame_interval};
-    }
-    resume_time_ = now;
-  }
-  if (silence > max_frame_interval) {
-    if (input_time_ - gap_end_time_ >= min_continuous_duration) {
-      stall_backlog_ = std::clamp(silence, stall_backlog_, get_backlog_budget(settings_));
-    }
-    gap_end_time_ = now;
-  }
-  input_time_ = now;
-  if (recovery_) return;
-  const double time_constant = to_seconds(rate_time_constant);
-  recent_rate_ = recent_rate_ * std::exp(-to_seconds(silence) / time_constant) +
-                 static_cast<double>(input.bytes.size()) / time_constant;
+// The part of the backlog budget that the stream's own peaks leave.
+Duration InputShaper::get_spare_backlog() const {
+  return get_backlog_budget(settings_) - get_stream_backlog_limit(settings_);
 }
 
-void InputShaper::start_recovery(TimePoint now, TimePoint stall_time, double rate) {
-  recovery_ = Recovery{stall_time,
-                       rate,
-                       {slow_catch_up_ratio, now},
-                       {fast_catch_up_ratio, now},
-                       slow_catch_up_timeout};
+// The rest of the lag becomes a backlog if the burst continues.
+bool InputShaper::can_resume_at_keyframe() const {
+  return (clock_.get_lag() <= get_spare_backlog() || !clock_.is_in_burst()) &&
+         backlog_size_ + contract_backlog_size_ <= get_max_backlog_size();
 }
 
-void InputShaper::update_recovery(TimePoint now, const InputData& input) {
-  Recovery& recovery = *recovery_;
-  if (recovery.is_discarding && input.is_random_access) {
-    // The lag becomes a backlog, which must leave room for the stream's own.
-    const Duration max_lag = get_backlog_budget(settings_) - get_stream_backlog_limit(settings_);
-    const bool is_held_back = recovery.get_lag(now) > max_lag &&
-                              now - recovery.fast_catch_up.gain_time < fast_catch_up_timeout;
-    recovery.is_discarding =
-        is_held_back || backlog_size_ + contract_backlog_size_ >
-                            get_rate() * to_seconds(get_max_backlog(settings_));
-  }
-  if (!recovery.is_discarding && (recovery.get_lag(now) <= 0us ||
-                                  now - recovery.slow_catch_up.gain_time > recovery.gain_timeout)) {
-    return recovery_.reset();
-  }
-  recovery.received_duration +=
-      from_seconds(static_cast<double>(input.bytes.size()) / recovery.rate);
-  recovery.slow_catch_up.add_sample(now, recovery.received_duration);
-  recovery.fast_catch_up.add_sample(now, recovery.received_duration);
-}
-
-void InputShaper::enforce_budget(TimePoint now) {
+void InputShaper::enforce_budget() {
   if (backlog_size_ <= get_budget_size()) return;
-  if (!recovery_) {
-    const double own_size = backlog_size_ - planning_rate_ * to_seconds(stall_backlog_);
-    exceeds_contract_ |= own_size > contract_backlog_size_ + get_burst_size();
-    if (exceeds_contract_) backlog_size_ = get_budget_size();
-    if (backlog_size_ <= get_rate() * to_seconds(get_max_backlog(settings_))) return;
-    start_recovery(now, now, planning_rate_);
-    stall_backlog_ = 0us;
-  }
-  recovery_->is_discarding = has_discarded_ = true;
-  discarded_size_ += static_cast<std::uint64_t>(queued_size_);
+  if (clock_.is_recovering() && stall_backlog_ > get_spare_backlog()) return discard_queue();
+  const double own_size = backlog_size_ - planning_rate_ * to_seconds(stall_backlog_);
+  exceeds_contract_ |= own_size > contract_backlog_size_ + get_burst_size();
+  if (exceeds_contract_) backlog_size_ = get_budget_size();
+  if (backlog_size_ > get_max_backlog_size()) discard_queue();
+}
+
+void InputShaper::discard_queue() {
+  is_discarding_ = true;
   backlog_size_ -= std::exchange(queued_size_, 0);
-  queue_.clear();
+  for (const QueuedInput& run : std::exchange(queue_, {})) {
+    discard_input(run.arrival_time, run.data.get_view().get_suffix(run.released_size));
+  }
+}
+
+void InputShaper::discard_input(TimePoint arrival_time, const InputData& input) {
+  discarded_size_ += input.bytes.size();
+  handle_late_input_(arrival_time, input);
 }
 
 void InputShaper::release_input() {

@@ -3,7 +3,7 @@
 //
 // With settings.shape_input, that queue is here, and later nodes see a constant rate. Otherwise
 // input is released at once, and the backlog is only computed. In both cases:
-// - Input that a stall held back is discarded up to a keyframe if it exceeds the backlog budget.
+// - Input that a stall held back is late, up to a keyframe, if it exceeds the backlog budget.
 // - So is the stream's own peak, if it adds to a shorter stall's backlog beyond 1.25 budgets.
 // - Any other input beyond the budget exceeds the contract, and is released at once.
 #pragma once
@@ -13,6 +13,7 @@
 
 #include "base/stream/input_data.h"
 #include "policy/capacity.h"
+#include "roles/origin/input_clock.h"
 
 namespace fogrelay::origin {
 
@@ -26,15 +27,17 @@ class InputShaper {
   // Receives the input in order, in parts whose sizes are multiples of `payload_alignment`.
   using ReleaseHandler = std::function<void(TimePoint arrival_time, const InputData& input)>;
 
-  // `settings` must outlive *this.
+  // `settings` must outlive *this. Each byte is passed to one of the two handlers.
   InputShaper(const Settings& settings, const StreamContract& contract,
-              std::size_t payload_alignment, ReleaseHandler handle_release);
+              std::size_t payload_alignment, ReleaseHandler handle_release,
+              ReleaseHandler handle_late_input);
 
   void set_contract(const StreamContract& contract);
   void add_input(TimePoint now, const InputData& input);
-  // Call before add_input if the stream has been published. The first input of this process may
-  // then end a stall that began before the process did.
-  void resume_stream(TimePoint now);
+  // The first input of this process may end a stall that began before the process did.
+  void resume_stream(TimePoint arrival_time, MediaTime media_time) {
+    clock_.resume_stream(arrival_time, media_time);
+  }
   // The process did not run, so input that follows at once may have waited in a socket for
   // `pause_duration`.
   void handle_pause(TimePoint now, Duration pause_duration);
@@ -49,10 +52,13 @@ class InputShaper {
   // The arrival time of the oldest input that is not yet released, or infinite_future.
   [[nodiscard]] TimePoint get_oldest_arrival_time() const;
   // For a stream that exceeds its contract, the backlog budget.
-  [[nodiscard]] Duration get_backlog() const { return from_seconds(backlog_size_ / get_rate()); }
+  [[nodiscard]] Duration get_backlog() const {
+    return from_seconds(backlog_size_ / planning_rate_);
+  }
   // True after a stall, while input that it held back may still arrive.
-  [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
-  [[nodiscard]] bool is_discarding() const { return recovery_ && recovery_->is_discarding; }
+  [[nodiscard]] bool is_recovering() const { return clock_.is_recovering() || is_discarding_; }
+  [[nodiscard]] bool is_discarding() const { return is_discarding_; }
+  [[nodiscard]] Duration get_segment_duration() const { return clock_.get_segment_duration(); }
   [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
 
  private:
@@ -61,44 +67,26 @@ class InputShaper {
     OwnedInputData data;
     std::size_t released_size = 0;
   };
-  // When the input last gained on a stream of `rate_ratio` times its normal rate.
-  struct CatchUpDetector {
-    double rate_ratio = 1;
-    TimePoint gain_time;
-    TimePoint min_start_time = infinite_future;
-    void add_sample(TimePoint now, Duration received_duration);
-  };
-  struct Recovery {
-    TimePoint stall_time;  // When the stall began.
-    double rate = 0;       // The stream's normal rate, in bytes per second.
-    CatchUpDetector slow_catch_up;
-    CatchUpDetector fast_catch_up;
-    Duration gain_timeout{};  // The recovery ends once slow_catch_up has not gained for this long.
-    bool is_discarding = false;
-    Duration received_duration{};  // Of the input since the stall, at `rate`.
-    // Estimates how much of the stream the sender still holds back.
-    [[nodiscard]] Duration get_lag(TimePoint now) const {
-      return now - stall_time - received_duration;
-    }
-  };
 
   // These four are in bytes per second, or in bytes.
-  [[nodiscard]] double get_rate() const { return recovery_ ? recovery_->rate : planning_rate_; }
   [[nodiscard]] double get_drain_rate() const;
   [[nodiscard]] double get_budget_size() const;
+  [[nodiscard]] double get_max_backlog_size() const;
   [[nodiscard]] double get_burst_size() const;
   [[nodiscard]] std::size_t get_slice_size() const;
+  [[nodiscard]] Duration get_spare_backlog() const;
   [[nodiscard]] bool is_shaping() const;
   void drain_backlog(TimePoint now);
-  void detect_stall(TimePoint now, const InputData& input);
-  void update_recovery(TimePoint now, const InputData& input);
-  void start_recovery(TimePoint now, TimePoint stall_time, double rate);
-  void enforce_budget(TimePoint now);
+  [[nodiscard]] bool can_resume_at_keyframe() const;
+  void enforce_budget();
+  void discard_queue();
+  void discard_input(TimePoint arrival_time, const InputData& input);
   void release_input();
 
   const Settings& settings_;
   std::size_t payload_alignment_;
   ReleaseHandler handle_release_;
+  ReleaseHandler handle_late_input_;
   double planning_rate_ = 0;
   double contract_backlog_size_ = 0;  // The most that the contract explains.
 
@@ -110,15 +98,10 @@ class InputShaper {
   bool is_draining_ = false;
   bool exceeds_contract_ = false;
 
-  TimePoint input_time_ = infinite_past;
-  TimePoint resume_time_ = infinite_past;   // The end of the last silence beyond the budget.
-  TimePoint gap_end_time_ = infinite_past;  // The same for any silence beyond a frame interval.
-  Duration stall_backlog_{};  // How much of the backlog a stall within the budget may have caused.
-  double recent_rate_ = 0;    // An exponential average, as of input_time_.
+  InputClock clock_{settings_};
+  Duration stall_backlog_{};  // The part of the backlog that stalls and failovers have caused.
   TimePoint pause_end_time_ = infinite_past;  // Of a pause beyond the budget.
-  std::optional<TimePoint> unobserved_stall_time_;
-  bool has_discarded_ = false;  // Since the last input that was queued.
-  std::optional<Recovery> recovery_;
+  bool is_discarding_ = false;
   std::uint64_t discarded_size_ = 0;
 };
 

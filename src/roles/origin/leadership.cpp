@@ -1,6 +1,7 @@
 #include "roles/origin/leadership.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 #include <utility>
 
@@ -11,6 +12,9 @@ namespace fogrelay::origin {
 namespace {
 
 constexpr Duration leader_timeout = 500ms;
+// Beyond the round trip. A chunk is already up to max_chunk_duration old when it is sealed, and the
+// failover must end within the backlog budget.
+constexpr Duration commit_stall_timeout = 400ms;
 // Each origin that is better placed gets this long to win before the next one campaigns.
 constexpr Duration campaign_stagger = 200ms;
 // A leader is replaced once a standby has had the input of more tracks for this long. It must
@@ -26,6 +30,17 @@ constexpr Duration failure_memory = 3s;
 constexpr Duration edge_report_timeout = 400ms;
 // After a start, how long a replica waits for the third origin, if the election has answered.
 constexpr Duration third_origin_timeout = 1s;
+// The encoder may not send to this origin at all.
+constexpr Duration input_join_timeout = 20s;
+// An input is damaged if it has lost packets in this many seconds of the damage mask. A standby
+// replaces the leader only with a fraction of its damage, so similar inputs do not alternate.
+constexpr int min_damaged_second_count = 3;
+constexpr int min_damage_ratio = 4;
+constexpr Duration min_damage_observation = 5s;
+// An origin with clean input may be unable to lead for another reason.
+constexpr Duration damage_preemption_backoff = 60s;
+// Loss on the origins' common path reaches a standby within this time.
+constexpr Duration damage_preemption_delay = 1s;
 
 // An origin that has not recovered its fence acknowledges nothing.
 bool can_acknowledge(const OriginLink& peer) {
@@ -81,7 +96,8 @@ void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
   if (status.epoch == epoch_ && status.role >= OriginRole::candidate) {
     has_free_successors_ |= !status.omits_reserved_epochs;
     leader_link_index_ = link_index;
-    leader_contact_time_ = now;
+    // A leader that receives no acknowledgement cannot commit.
+    leader_contact_time_ = std::max(leader_contact_time_, now - status.isolation_duration);
   } else if (leader_link_index_ == link_index) {  // It has resigned or restarted.
     leader_link_index_.reset();
     leader_contact_time_ = infinite_past;
@@ -100,6 +116,8 @@ void Leadership::update_role(TimePoint now, const LocalHealth& health) {
     handle_campaign_result(now, *result);
   }
   if (role_ == OriginRole::recovering) update_recovery(now);
+  has_joined_input_ =
+      has_joined_input_ || (role_ != OriginRole::recovering && !is_awaiting_input(now));
   if (role_ == OriginRole::candidate &&
       now - candidacy_time_ > candidacy_timeout + 2 * get_longest_round_trip(peers_)) {
     resign_epoch(now, "no other origin accepted it in time");
@@ -140,11 +158,14 @@ OriginStatus Leadership::get_status(TimePoint now) const {
           .has_failed_recently = now - failure_time_ < failure_memory,
           .is_current = role_ != OriginRole::recovering && health_.has_caught_up && has_quorum(now),
           .isolation_duration = get_isolation_duration(now),
-          .has_free_successors = has_free_successors_};
+          .has_free_successors = has_free_successors_,
+          .damage_mask = health_.damage_mask};
 }
 
 bool Leadership::has_leader(TimePoint now) const {
-  return holds_epoch() || (!peers_.empty() && now - leader_contact_time_ < leader_timeout);
+  return holds_epoch() ||
+         (!peers_.empty() && now - leader_contact_time_ < leader_timeout &&
+          health_.commit_stall_duration < commit_stall_timeout + get_longest_round_trip(peers_));
 }
 
 bool Leadership::expects_takeover(TimePoint now) const {
@@ -211,6 +232,25 @@ void Leadership::update_recovery(TimePoint now) {
   }
 }
 
+bool Leadership::is_awaiting_input(TimePoint now) const {
+  return !holds_epoch() && now - start_time_ < input_join_timeout &&
+         std::ranges::any_of(peers_, [&](const OriginLink& peer) {
+           return peer.is_serving(now) && peer.status.input_count > health_.joined_input_count;
+         });
+}
+
+// Compares only the seconds in which this origin had input.
+bool Leadership::has_cleaner_input(TimePoint now, const OriginStatus& leader) const {
+  if (leader.input_count > health_.input_count || health_.input_duration < min_damage_observation ||
+      !health_.is_storage_healthy || now - candidacy_time_ < damage_preemption_backoff) {
+    return false;
+  }
+  const std::uint64_t observed_mask =
+      (std::uint64_t{1} << std::min<std::int64_t>(health_.input_duration / 1s, 32)) - 1;
+  return std::popcount(leader.damage_mask & observed_mask) >=
+         min_damaged_second_count + min_damage_ratio * std::popcount(health_.damage_mask);
+}
+
 std::optional<Duration> Leadership::get_campaign_delay(TimePoint now) const {
   const auto healthy_peer_count = std::ranges::count_if(peers_, [&](const OriginLink& peer) {
     return peer.is_responsive(now) && peer.status.is_storage_healthy;
@@ -221,12 +261,14 @@ std::optional<Duration> Leadership::get_campaign_delay(TimePoint now) const {
   if (peers_.empty()) return 0us;
   const Duration stagger = campaign_stagger * count_preferred_peers(now);
   if (has_leader(now)) {
-    const bool should_preempt =
-        leader_link_index_ && peers_[*leader_link_index_].is_responsive(now) &&
-        peers_[*leader_link_index_].status.input_count < health_.input_count;
-    const Duration delay =
-        health_.is_input_continuous ? continuous_preemption_delay : preemption_delay;
-    return should_preempt ? std::optional{delay + stagger} : std::nullopt;
+    if (!leader_link_index_ || !peers_[*leader_link_index_].is_responsive(now)) return std::nullopt;
+    const OriginStatus& leader = peers_[*leader_link_index_].status;
+    if (leader.input_count < health_.input_count) {
+      return (health_.is_input_continuous ? continuous_preemption_delay : preemption_delay) +
+             stagger;
+    }
+    return has_cleaner_input(now, leader) ? std::optional{damage_preemption_delay + stagger}
+                                          : std::nullopt;
   }
   // An origin that alone has lost the leader must not depose it.
   const bool has_support = std::ranges::any_of(peers_, [&](const OriginLink& peer) {
@@ -238,13 +280,15 @@ std::optional<Duration> Leadership::get_campaign_delay(TimePoint now) const {
 std::size_t Leadership::count_preferred_peers(TimePoint now) const {
   const auto get_rank = [](const OriginStatus& status, std::size_t origin_index) {
     return std::tuple{-std::int64_t{status.input_count}, status.has_failed_recently,
-                      !status.is_storage_healthy, origin_index};
+                      !status.is_storage_healthy,
+                      std::popcount(status.damage_mask) >= min_damaged_second_count, origin_index};
   };
   const auto own_rank = get_rank(get_status(now), config_.origin_index);
   std::size_t preferred_count = 0;
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     const std::size_t origin_index = index < config_.origin_index ? index : index + 1;
-    if (peers_[index].is_serving(now) && get_rank(peers_[index].status, origin_index) < own_rank) {
+    if (peers_[index].is_serving(now) && peers_[index].status.role == OriginRole::standby &&
+        get_rank(peers_[index].status, origin_index) < own_rank) {
       ++preferred_count;
     }
   }

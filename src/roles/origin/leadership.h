@@ -18,8 +18,13 @@ inline constexpr Duration peer_poll_interval = 50ms;
 inline constexpr std::uint32_t reserved_epoch_count = 7;
 
 struct LocalHealth {
-  std::uint32_t input_count = 0;    // Tracks that have input.
-  bool is_input_continuous = true;  // On each of those tracks.
+  std::uint32_t input_count = 0;     // Tracks that have input.
+  bool is_input_continuous = true;   // On each of those tracks.
+  Duration input_duration{};         // For how long all of those tracks have had input.
+  std::uint32_t damage_mask = 0;     // As in OriginStatus.
+  Duration commit_stall_duration{};  // See CommitMonitor.
+  // Until has_joined_input: the tracks for which TrackPublisher::can_continue_chain holds.
+  std::uint32_t joined_input_count = 0;
   bool is_storage_healthy = false;
   bool has_caught_up = false;  // With every responsive origin.
 };
@@ -52,6 +57,8 @@ class Leadership {
   [[nodiscard]] std::size_t count_responsive_peers(TimePoint now) const;
   // True if this origin is alone by configuration, or another one that can acknowledge answers it.
   [[nodiscard]] bool has_quorum(TimePoint now) const;
+  // False after a start, until this origin could continue the leader's input without a loss.
+  [[nodiscard]] bool has_joined_input() const { return has_joined_input_; }
   // True if this origin leads, and the others cannot have timed it out yet.
   [[nodiscard]] bool is_active(TimePoint now) const;
   // When this origin sent the newest poll that its quorum has answered; `now` if it is alone.
@@ -66,6 +73,8 @@ class Leadership {
   [[nodiscard]] Duration get_isolation_duration(TimePoint now) const;
   void read_election(TimePoint now);
   void update_recovery(TimePoint now);
+  [[nodiscard]] bool is_awaiting_input(TimePoint now) const;
+  [[nodiscard]] bool has_cleaner_input(TimePoint now, const OriginStatus& leader) const;
   // How long a cause to campaign must last before this origin does; nullopt if there is none.
   [[nodiscard]] std::optional<Duration> get_campaign_delay(TimePoint now) const;
   [[nodiscard]] std::size_t count_preferred_peers(TimePoint now) const;
@@ -86,11 +95,12 @@ class Leadership {
   std::uint32_t proposed_reserved_count_ = 0;     // Of the current campaign.
   bool has_recovered_fence_ = false;
   bool has_empty_register_ = false;
+  bool has_joined_input_ = false;
   bool is_campaigning_ = false;
   bool has_election_failed_ = false;
   std::optional<std::size_t> leader_link_index_;
   TimePoint leader_contact_time_ = infinite_past;
-  TimePoint candidacy_time_;
+  TimePoint candidacy_time_ = infinite_past;
   TimePoint stall_end_time_ = infinite_past;
   TimePoint failure_time_ = infinite_past;
   std::optional<TimePoint> campaign_cause_time_;  // Since when get_campaign_delay has had a value.

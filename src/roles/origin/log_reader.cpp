@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "roles/origin/chunk_log.h"
+#include "roles/origin/late_chunk.h"
 #include "transport/origin_client.h"
 #include "wire/credentials.h"
 
@@ -67,10 +68,14 @@ class LogReader final : public Node, private OriginClientListener {
       copy_.configured_track_id = status.track_ids.front();
     if (std::ranges::count(status.track_ids, config_.track_id) == 0) {
       std::vector<std::uint16_t> ids;
-      for (const TrackId track_id : status.track_ids) ids.push_back(track_id.value);
+      for (const TrackId track_id : status.track_ids) {
+        if (!is_late_track(track_id)) ids.push_back(track_id.value);
+      }
       return finish_copy(fmt::format("it has no track with the id {}, only {}",
                                      config_.track_id.value, fmt::join(ids, ", ")));
     }
+    copy_.has_late_input =
+        std::ranges::count(status.track_ids, get_late_track_id(config_.track_id)) > 0;
     published_sequence_ = std::max(published_sequence_, status.published_sequence);
     if (!chain_end_ && status.chain_end && status.chain_end->sequence > published_sequence_) {
       confirmation_end_time_ = std::min(confirmation_end_time_, now + confirmation_timeout);

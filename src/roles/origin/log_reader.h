@@ -29,6 +29,7 @@ struct LogCopy {
   Catalog catalog;                    // Empty if the origin has sent none.
   // The origin's first configured track. Set only if its configuration omits the copied one.
   std::optional<TrackId> configured_track_id;
+  bool has_late_input = false;  // The track's late track has chunks; see late_chunk.h.
 };
 
 // Calls `handle_copy` once. `network` must outlive the result.

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/token_bucket.h"
+#include "roles/origin/commit_monitor.h"
 #include "roles/origin/ladder_monitor.h"
 #include "roles/origin/leadership.h"
 #include "roles/origin/logging.h"
@@ -77,6 +78,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       publisher.get_input().handle_pause(now, pause_duration);
     }
     leadership_.handle_stall(now);
+    commit_monitor_.handle_pause();
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
@@ -121,7 +123,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   [[nodiscard]] bool is_ready() const override {
     if (!is_replicated()) return is_active();
     return leadership_.get_role() != OriginRole::recovering && leadership_.has_quorum(now_) &&
-           log_.is_healthy(now_);
+           leadership_.has_joined_input() && log_.is_healthy(now_);
   }
   [[nodiscard]] bool is_active() const override { return leadership_.is_active(now_); }
 
@@ -217,7 +219,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     std::vector<std::vector<const TrackInput*>> inputs_by_stream;
     for (const TrackConfig& track : config_.tracks) {
       const PublisherServices services{config_, log_.open_track(track.id),     server_,
-                                       peers_,  timelines_[track.stream_name], observer};
+                                       peers_,  timelines_[track.stream_name], observer,
+                                       log_};
       const auto entry = publishers_.try_emplace(track.id, services, track, now).first;
       const std::size_t stream_index =
           stream_indices.try_emplace(track.stream_name, stream_indices.size()).first->second;
@@ -334,13 +337,22 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   void update_role(TimePoint now) {
-    LocalHealth health{.is_storage_healthy = log_.is_healthy(now),
-                       .has_caught_up = replicate_chunks(now, log_, pager_, peers_)};
+    LocalHealth health{
+        .input_duration = Duration::max(),
+        .commit_stall_duration = commit_monitor_.get_stall_duration(now, leadership_.get_epoch()),
+        .is_storage_healthy = log_.is_healthy(now),
+        .has_caught_up = replicate_chunks(now, log_, pager_, peers_)};
     bool has_expired_chunk = false;
     for (auto& [track_id, publisher] : publishers_) {
       if (publisher.get_input().has_input(now)) {
         ++health.input_count;
         health.is_input_continuous &= publisher.get_input().is_continuous(now);
+        health.input_duration =
+            std::min(health.input_duration, publisher.get_input().get_input_duration(now));
+        health.damage_mask |= publisher.get_input().get_damage_mask();
+        if (!leadership_.has_joined_input() && publisher.can_continue_chain(now)) {
+          ++health.joined_input_count;
+        }
       }
       has_expired_chunk |= publisher.has_expired_chunk(now);
     }
@@ -452,6 +464,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       unverified_epoch_ = std::max(unverified_epoch_, status.unverified_epoch);
     }
     pager_.handle_status(link_index, status, log);
+    commit_monitor_.handle_status(now, status, log);
     advance_state(now);
   }
 
@@ -571,6 +584,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   OriginClient peers_;
   ChunkServer server_;
   RangePager pager_;
+  CommitMonitor commit_monitor_;
   WallClockElection wall_clock_election_;
   Leadership leadership_;
   OverloadHistory overload_;

@@ -7,14 +7,20 @@
 
 namespace fogrelay::origin {
 
-TrackInput::TrackInput(const OriginConfig& config, TrackConfig track,
-                       InputShaper::ReleaseHandler handle_release, TimePoint now)
+TrackInput::TrackInput(const OriginConfig& config, TrackConfig track, InputListener& listener,
+                       TimePoint now)
     : config_{config},
       track_{std::move(track)},
+      listener_{listener},
       monitor_{config, track_, now},
-      shaper_{config.cluster->settings, track_.contract, config.payload_alignment, handle_release} {
+      shaper_{config.cluster->settings, track_.contract, config.payload_alignment,
+              std::bind_front(&InputListener::handle_live_input, &listener),
+              [this](TimePoint arrival_time, const InputData& input) {
+                history_.mark_late_input(arrival_time);
+                listener_.handle_late_input(input);
+              }} {
   if (config.get_format(track_) == TrackFormat::cmaf)
-    objects_.emplace(config, std::move(handle_release));
+    objects_.emplace(config, std::bind_front(&InputListener::handle_live_input, &listener));
 }
 
 void TrackInput::set_contract(const StreamContract& contract) {
@@ -35,25 +41,34 @@ void TrackInput::add_input(TimePoint now, InputData input) {
   monitor_.add_input(now, input);
   if (objects_) return objects_->add_input(now, input);
   history_.add_input(now, input);
-  const InputData unpublished_input = history_.remove_published_bytes(input);
-  if (unpublished_input.bytes.empty() && !input.bytes.empty()) return;
-  if (!delay_line_.is_delaying(now)) return shape_input(now, unpublished_input);
-  delay_line_.add_input({now, OwnedInputData{unpublished_input}});
+  if (auto unpublished_input = history_.poll_chain_end(now)) {
+    unpublished_input->delay = delay_line_.get_delay(now);
+    return replay_input(now, std::move(*unpublished_input));
+  }
+  if (history_.is_behind_chain()) return;
+  if (!delay_line_.is_delaying(now)) return shape_input(now, input);
+  delay_line_.add_input({now, OwnedInputData{input}});
 }
 
 UnpublishedInput TrackInput::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
-                                            std::optional<TimePoint> origin_time,
-                                            bool allows_delay) {
+                                            std::optional<TimePoint> origin_time) {
   if (objects_) return {.is_contiguous = objects_->continue_chain(now, chain)};
-  return history_.continue_chain(now, chain, origin_time, is_continuous(now), allows_delay);
+  return history_.continue_chain(now, {config_, chain, origin_time}, is_continuous(now));
 }
 
 void TrackInput::replay_input(TimePoint now, UnpublishedInput input) {
+  listener_.handle_continuation(input.is_contiguous);
   if (objects_) return objects_->replay_input(now);
+  for (const TimedInput& run : input.late_runs) listener_.handle_late_input(run.data.get_view());
   if (!input.is_contiguous) shaper_.clear_backlog();
   delay_line_ = {now, input.delay};
   for (TimedInput& run : input.runs) delay_line_.add_input(std::move(run));
   shaper_.replay_input(now, delay_line_.take_due_input(now));
+}
+
+void TrackInput::end_term() {
+  delay_line_ = {};
+  history_.end_term();
 }
 
 void TrackInput::handle_timeout(TimePoint now) {
@@ -65,13 +80,14 @@ void TrackInput::handle_timeout(TimePoint now) {
 void TrackInput::shape_input(TimePoint now, const InputData& input) {
   const bool was_discarding = shaper_.is_discarding();
   shaper_.add_input(now, input);
-  if (shaper_.is_discarding()) history_.clear_input();
+  monitor_.set_segment_duration(shaper_.get_segment_duration());
   if (shaper_.is_recovering()) monitor_.restart_comparison();
   if (shaper_.is_discarding() && !was_discarding) {
-    write_track_log(config_, track_, OriginLogLevel::warning,
-                    fmt::format("a stall held back more than {} s of the stream, so the origin "
-                                "discards the input up to a keyframe",
-                                to_seconds(get_backlog_budget(config_.cluster->settings))));
+    write_track_log(
+        config_, track_, OriginLogLevel::warning,
+        fmt::format("a stall held back more than {} s of the stream, so the origin "
+                    "discards the input up to a keyframe from the live stream, and stores it",
+                    to_seconds(get_backlog_budget(config_.cluster->settings))));
   }
 }
 

@@ -10,11 +10,20 @@
 
 namespace fogrelay::origin {
 
+// Receives the input of a TrackInput, in order.
+class InputListener {
+ public:
+  virtual ~InputListener() = default;
+  virtual void handle_live_input(TimePoint arrival_time, const InputData& input) = 0;
+  virtual void handle_late_input(const InputData& input) = 0;  // It is too late to send.
+  // Precedes the input of a term. `is_contiguous`: that input continues the last chunk.
+  virtual void handle_continuation(bool is_contiguous) = 0;
+};
+
 class TrackInput {
  public:
-  // `config` must outlive *this.
-  TrackInput(const OriginConfig& config, TrackConfig track,
-             InputShaper::ReleaseHandler handle_release, TimePoint now);
+  // `config` and `listener` must outlive *this.
+  TrackInput(const OriginConfig& config, TrackConfig track, InputListener& listener, TimePoint now);
   TrackInput(const TrackInput&) = delete;
   TrackInput& operator=(const TrackInput&) = delete;
 
@@ -27,11 +36,10 @@ class TrackInput {
   void handle_pause(TimePoint now, Duration pause_duration);
   // See InputHistory. A CMAF track keeps its runs for replay_input.
   [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
-                                                std::optional<TimePoint> origin_time,
-                                                bool allows_delay);
+                                                std::optional<TimePoint> origin_time);
   // Replaces the input that is not yet released.
   void replay_input(TimePoint now, UnpublishedInput input);
-  void clear_delay() { delay_line_ = {}; }
+  void end_term();
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const {
     return std::min(delay_line_.get_next_timeout(), shaper_.get_next_timeout());
@@ -40,6 +48,8 @@ class TrackInput {
   void update_rates(TimePoint now) { monitor_.update_rates(now); }
 
   [[nodiscard]] const TrackConfig& get_track() const { return track_; }
+  [[nodiscard]] InputHistory& get_history() { return history_; }
+  [[nodiscard]] const InputHistory& get_history() const { return history_; }
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
   [[nodiscard]] bool has_input(TimePoint now) const { return monitor_.has_input(now); }
@@ -49,6 +59,7 @@ class TrackInput {
   [[nodiscard]] bool is_continuous(TimePoint now) const {
     return monitor_.is_input_continuous(now);
   }
+  [[nodiscard]] std::uint32_t get_damage_mask() const { return monitor_.get_damage_mask(); }
   // The rates for the catalog and the chunk headers, before packing.
   [[nodiscard]] CatalogTrack get_catalog_entry() const;
   [[nodiscard]] InputFigures get_figures() const;
@@ -58,6 +69,7 @@ class TrackInput {
 
   const OriginConfig& config_;
   TrackConfig track_;
+  InputListener& listener_;
   InputMonitor monitor_;
   std::optional<ObjectHistory>
       objects_;  // Replaces the next three for a CMAF track, whose ingest paces it.

@@ -3,17 +3,20 @@
 namespace fogrelay::origin {
 namespace {
 
-// Input that arrives at this multiple of its declared rate is a burst, such as a whole HLS segment.
-constexpr int min_burst_ratio = 4;
-constexpr Duration max_burst_duration = 15s;
+// A longer step between two chunks is lost input, or a jump of the encoder's clock.
+constexpr Duration max_media_step = 5s;
+// Only a chunk of a burst holds more, so a longer step across a silence is lost input too.
+constexpr Duration max_live_step = 1s;
 
-// The stream time that `chunk` holds, if the `interval` to its successor shows a burst.
-Duration get_burst_duration(const LoggedChunk& chunk, Duration interval) {
-  const double rate = chunk.header.declared_mean_rate.get_bytes_per_second();
-  if (rate <= 0 || chunk.sealed_chunk.size() < chunk_overhead) return 0us;
-  const Duration duration =
-      from_seconds(static_cast<double>(chunk.sealed_chunk.size() - chunk_overhead) / rate);
-  return duration >= min_burst_ratio * interval ? duration : 0us;
+// Returns nullopt if the timestamps do not show how much of the stream `successor` holds.
+std::optional<Duration> find_media_duration(const ChunkHeader& header,
+                                            const ChunkHeader& successor) {
+  if (!header.media_time || !successor.media_time || successor.is_discontinuity)
+    return std::nullopt;
+  const Duration step = *successor.media_time - *header.media_time;
+  const bool is_gap = step > max_live_step && successor.origin_time - header.origin_time > step / 2;
+  if (step <= 0us || step > max_media_step || is_gap) return std::nullopt;
+  return step;
 }
 
 }  // namespace
@@ -164,19 +167,17 @@ SequenceSet TrackLog::find_abandoned_sequences() const {
 std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceNumber last) const {
   std::vector<ChainLink> chain;
   Duration depth{};
-  Duration burst_duration{};  // The silence before a burst is stream time, up to this much.
+  Duration elapsed{};  // Bounds `depth`, because a file can be sent faster than real time.
   const ChunkHeader* successor = nullptr;
   for (SequenceNumber sequence = last; !has_expired(sequence);) {
     const LoggedChunk* chunk = find_chunk(sequence);
     if (chunk != nullptr && successor != nullptr && successor->sequence == sequence.get_next()) {
       const Duration interval = std::max(0us, successor->origin_time - chunk->header.origin_time);
-      depth += std::min(interval, settings.max_chunk_duration + burst_duration);
-      // The remainder of one burst must not count for the silence before an earlier one.
-      if (interval > settings.max_chunk_duration) burst_duration = 0us;
-      burst_duration = std::clamp(burst_duration + get_burst_duration(*chunk, interval) - interval,
-                                  0us, max_burst_duration);
+      elapsed += interval;
+      depth += find_media_duration(chunk->header, *successor)
+                   .value_or(std::min(interval, settings.max_chunk_duration));
     }
-    chain.push_back({sequence, chunk, depth});
+    chain.push_back({sequence, chunk, std::min(depth, elapsed)});
     if (chunk == nullptr || chunk->header.predecessor >= sequence) {
       sequence = find_newest_before(sequence);
       continue;

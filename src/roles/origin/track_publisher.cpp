@@ -7,6 +7,9 @@
 namespace fogrelay::origin {
 namespace {
 
+// The input of another encoder, or of a CMAF track, shows no overlap with the chain.
+constexpr Duration max_overlap_wait = 1s;
+
 Duration get_chunk_duration_limit(const OriginConfig& config, const TrackConfig& track) {
   const bool is_lower_rendition = std::ranges::any_of(config.tracks, [&](const TrackConfig& other) {
     return other.stream_name == track.stream_name &&
@@ -35,20 +38,43 @@ TimePoint find_key_start_time(const std::vector<ChainLink>& chain, const EpochCl
 TrackPublisher::TrackPublisher(PublisherServices services, const TrackConfig& track, TimePoint now)
     : services_{services},
       settings_{services.config.cluster->settings},
-      input_{services.config, track,
-             [this](TimePoint arrival_time, const InputData& input) {
-               if (!term_) return;
-               services_.timeline.add_input(services_.config.get_wall_time(arrival_time),
-                                            input_.get_track().id, input);
-               term_->chunker.handle_timeout(arrival_time, draft_handler_);
-               term_->chunker.add_input(arrival_time, input, draft_handler_);
-             },
-             now},
+      input_{services.config, track, *this, now},
       sealer_{services.config} {}
+
+void TrackPublisher::handle_live_input(TimePoint arrival_time, const InputData& input) {
+  if (!term_) return;
+  services_.timeline.add_input(services_.config.get_wall_time(arrival_time), input_.get_track().id,
+                               input);
+  term_->chunker.handle_timeout(arrival_time, draft_handler_);
+  term_->chunker.add_input(arrival_time, input, draft_handler_);
+}
+
+void TrackPublisher::handle_late_input(const InputData& input) {
+  if (!term_) return;
+  term_->chunker.add_input(now_, {.is_discontinuity = true}, draft_handler_);
+  term_->late_input.add_input(now_, term_->predecessor, input);
+}
+
+void TrackPublisher::handle_continuation(bool is_contiguous) {
+  term_->chunker.set_contiguous(is_contiguous);
+}
+
+// A term that cannot commit must not add to the load of a slow or full disk.
+void TrackPublisher::store_late_input(TimePoint now) {
+  const LoggedChunk* chunk = services_.log.find_chunk(services_.log.get_published_sequence());
+  if (!term_ || chunk == nullptr || chunk->header.sequence < term_->first_sequence) return;
+  term_->late_input.store_chunks(now, term_->clock_zero_time, chunk->header.key_id);
+}
 
 void TrackPublisher::add_input(TimePoint now, const InputData& input) {
   now_ = now;
-  if (!services_.log.get_chunks().empty()) input_.get_shaper().resume_stream(now);
+  if (const LoggedChunk* chunk = services_.log.find_chunk(services_.log.get_published_sequence())) {
+    input_.get_history().set_publication_time(chunk->arrival_time);
+    const auto origin_time = services_.peers.get_clocks().find_origin_time(chunk->header);
+    if (origin_time && chunk->header.media_time) {
+      input_.get_shaper().resume_stream(*origin_time, *chunk->header.media_time);
+    }
+  }
   input_.add_input(now, input);
 }
 
@@ -56,6 +82,7 @@ void TrackPublisher::handle_timeout(TimePoint now) {
   now_ = now;
   input_.handle_timeout(now);
   if (now >= get_chunker_timeout()) term_->chunker.handle_timeout(now, draft_handler_);
+  store_late_input(now);
 }
 
 TimePoint TrackPublisher::get_next_timeout() const {
@@ -78,7 +105,9 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                      .predecessor = log.find_chain_end(settings_),
                      .chunker = {settings_, services_.config.payload_alignment, epoch,
                                  get_chunk_duration_limit(services_.config, input_.get_track()),
-                                 services_.config.get_format(input_.get_track())}});
+                                 services_.config.get_format(input_.get_track())},
+                     .late_input = {services_.config, services_.chunk_log, services_.server,
+                                    input_.get_track(), epoch}});
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
@@ -96,44 +125,34 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
 void TrackPublisher::replay_inputs(TimePoint now, const std::vector<TrackPublisher*>& renditions) {
   std::vector<UnpublishedInput> inputs;
   for (TrackPublisher* rendition : renditions) {
-    inputs.push_back(rendition->find_unpublished_input(/*allows_delay=*/true));
+    inputs.push_back(rendition->find_unpublished_input());
   }
   const Duration max_delay = std::ranges::max_element(inputs, {}, &UnpublishedInput::delay)->delay;
-  bool are_aligned = true;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     UnpublishedInput& input = inputs[index];
-    const TrackInput& track_input = renditions[index]->input_;
-    const Duration budget = get_backlog_budget(renditions[index]->settings_);
-    if (input.runs.empty() && !track_input.has_input(now)) input.delay = max_delay;
-    if (max_delay - input.delay <= budget) continue;
-    // The chain does not show the skew of an input that had not yet resumed at the previous leader.
-    if (track_input.get_input_duration(now) < max_delay + budget) {
+    TrackInput& track_input = renditions[index]->input_;
+    if ((input.runs.empty() && !track_input.has_input(now)) ||
+        max_delay - input.delay > get_backlog_budget(renditions[index]->settings_)) {
       input.delay = max_delay;
-    } else {
-      are_aligned = false;
     }
-  }
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    TrackPublisher& rendition = *renditions[index];
-    if (!are_aligned) inputs[index] = rendition.find_unpublished_input(/*allows_delay=*/false);
-    rendition.term_->chunker.set_contiguous(inputs[index].is_contiguous);
-    rendition.input_.replay_input(now, std::move(inputs[index]));
+    track_input.replay_input(now, std::move(input));
   }
 }
 
-UnpublishedInput TrackPublisher::find_unpublished_input(bool allows_delay) {
-  const std::vector<ChainLink> chain = services_.log.trace_chain(settings_, term_->predecessor);
+UnpublishedInput TrackPublisher::find_unpublished_input() {
+  std::vector<ChainLink> chain = term_->late_input.list_chunks_after(term_->predecessor);
+  if (chain.empty()) chain = services_.log.trace_chain(settings_, term_->predecessor);
   std::optional<TimePoint> origin_time;
   if (!chain.empty() && chain.front().chunk != nullptr) {
     origin_time = services_.peers.get_clocks().find_origin_time(chain.front().chunk->header);
   }
-  return input_.continue_chain(now_, chain, origin_time, allows_delay);
+  return input_.continue_chain(now_, chain, origin_time);
 }
 
 void TrackPublisher::end_term() {
   if (term_) services_.log.observe_epoch_end(term_->first_sequence.get_epoch());
   term_.reset();
-  input_.clear_delay();
+  input_.end_term();
 }
 
 void TrackPublisher::store_draft(const ChunkDraft& draft) {
@@ -142,7 +161,8 @@ void TrackPublisher::store_draft(const ChunkDraft& draft) {
                                .origin_time = draft.first_byte_time - term_->clock_zero_time,
                                .declared_mean_rate = track.mean_rate,
                                .planning_rate = track.planning_rate,
-                               .track_id = track.id},
+                               .track_id = track.id,
+                               .media_time = draft.media_time},
                     .wall_time = services_.config.get_wall_time(draft.first_byte_time)};
   chunk.sealed_chunk = sealer_.seal_draft(now_, draft, chunk.header);
   if (services_.observer != nullptr) {
@@ -212,6 +232,13 @@ void TrackPublisher::observe_publication(SequenceNumber sequence) {
   term_->predecessor = std::max(term_->predecessor, sequence);
   std::erase_if(term_->inherited_sequences,
                 [&](SequenceNumber inherited_sequence) { return inherited_sequence <= sequence; });
+}
+
+bool TrackPublisher::can_continue_chain(TimePoint now) const {
+  if (input_.get_input_duration(now) >= max_overlap_wait) return true;
+  const TrackLog& log = services_.log;
+  return input_.has_input(now) && input_.get_history().overlaps_chain(
+                                      log.trace_chain(settings_, log.get_published_sequence()));
 }
 
 bool TrackPublisher::has_expired_chunk(TimePoint now) const {

@@ -6,6 +6,7 @@
 
 #include "roles/origin/chunk_sealer.h"
 #include "roles/origin/chunk_server.h"
+#include "roles/origin/late_input_store.h"
 #include "roles/origin/timeline_sequencer.h"
 #include "roles/origin/track_input.h"
 
@@ -19,9 +20,10 @@ struct PublisherServices {
   const OriginClient& peers;
   TimelineSequencer& timeline;  // Of the track's stream.
   OriginObserver* observer = nullptr;
+  ChunkLog& chunk_log;  // Contains `log`.
 };
 
-class TrackPublisher {
+class TrackPublisher final : private InputListener {
  public:
   TrackPublisher(PublisherServices services, const TrackConfig& track, TimePoint now);
 
@@ -43,6 +45,8 @@ class TrackPublisher {
   void observe_key(TimePoint time, std::uint32_t key_id) { sealer_.observe_key(time, key_id); }
   void continue_match() { sealer_.continue_match(input_.get_track().id); }
 
+  // True if this origin has enough input to locate the newest published chunk in it.
+  [[nodiscard]] bool can_continue_chain(TimePoint now) const;
   // True if the term must end, because one of its chunks was not committed in time.
   [[nodiscard]] bool has_expired_chunk(TimePoint now) const;
   // The newest chunk that is published, or that this term has inherited.
@@ -72,10 +76,15 @@ class TrackPublisher {
     TimePoint clock_zero_time;
     SequenceNumber predecessor;  // Of the next chunk.
     Chunker chunker;
+    LateInputStore late_input;
     std::deque<UnpublishedChunk> queue;
     std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
-  [[nodiscard]] UnpublishedInput find_unpublished_input(bool allows_delay);
+  void handle_live_input(TimePoint arrival_time, const InputData& input) override;
+  void handle_late_input(const InputData& input) override;
+  void handle_continuation(bool is_contiguous) override;
+  void store_late_input(TimePoint now);
+  [[nodiscard]] UnpublishedInput find_unpublished_input();
   [[nodiscard]] TimePoint get_chunker_timeout() const;
   void store_draft(const ChunkDraft& draft);
   [[nodiscard]] bool is_durable_on_quorum(SequenceNumber sequence) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "base/stripes.h"
 #include "wire/coding/chunk_cipher.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr std::uint8_t format_version = 2;
 constexpr std::uint8_t zstd_format_version = 1;  // Differs only in the meaning of packed_flag.
 constexpr std::uint8_t cmaf_format_version = 3;  // Differs only in the meaning of the payload.
+constexpr std::uint8_t media_time_flag = 0x80;   // In the version.
 constexpr std::uint32_t switch_point_flag = 0x8000'0000;
 constexpr std::uint8_t random_access_flag = 1;
 constexpr std::uint8_t discontinuity_flag = 2;
@@ -27,7 +29,34 @@ namespace offsets {
 constexpr std::size_t flags = 1, sequence = 2, predecessor = 10, origin_time = 18, key_id = 26,
                       mean_rate = 30, planning_rate = 34, track_id = 38, body_size = 40,
                       random_access = 42, preamble_size = 46;
+constexpr std::array media_time_bytes{origin_time, origin_time + 1, mean_rate, planning_rate};
 }  // namespace offsets
+
+using HeaderBytes = std::array<std::uint8_t, chunk_header_size>;
+
+// Omits `time` if a field needs its high bytes, as origin_time does after 8 years.
+void insert_media_time(MediaTime time, Bytes& chunk) {
+  if (std::ranges::any_of(offsets::media_time_bytes,
+                          [&](std::size_t offset) { return chunk[offset] != 0; })) {
+    return;
+  }
+  chunk[0] |= media_time_flag;
+  for (const std::size_t offset : offsets::media_time_bytes) {
+    chunk[offset] = static_cast<std::uint8_t>(time.tick_count >> 24);
+    time.tick_count <<= 8;
+  }
+}
+
+// The inverse of insert_media_time.
+std::optional<MediaTime> extract_media_time(HeaderBytes& bytes) {
+  if ((bytes[0] & media_time_flag) == 0) return std::nullopt;
+  bytes[0] ^= media_time_flag;
+  MediaTime time;
+  for (const std::size_t offset : offsets::media_time_bytes) {
+    time.tick_count = time.tick_count << 8 | std::exchange(bytes[offset], 0);
+  }
+  return time;
+}
 
 bool is_key_of_chunk(const ContentKey& key, const ChunkHeader& header) {
   return key.track_id == header.track_id && key.id == header.key_id;
@@ -103,6 +132,7 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
                                                        ? switch_point_flag | *header.switch_point
                                                        : header.random_access_offset.value_or(0));
   write_big_endian(&chunk[offsets::preamble_size], static_cast<std::uint16_t>(preamble.size()));
+  if (header.media_time) insert_media_time(*header.media_time, chunk);
 
   std::uint8_t* body = &chunk[chunk_header_size];
   copy_bytes(payload, copy_bytes(preamble, body));
@@ -115,22 +145,25 @@ Bytes seal_chunk(const ChunkHeader& header, ByteView preamble, ByteView payload,
 }
 
 std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
-  if (sealed_chunk.size() < chunk_overhead || sealed_chunk.size() % data_stripe_count != 0 ||
-      sealed_chunk[0] < zstd_format_version || sealed_chunk[0] > cmaf_format_version) {
+  if (sealed_chunk.size() < chunk_overhead || sealed_chunk.size() % data_stripe_count != 0) {
     return std::nullopt;
   }
+  HeaderBytes bytes{};
+  copy_bytes(sealed_chunk.first(chunk_header_size), bytes.data());
+  const std::optional<MediaTime> media_time = extract_media_time(bytes);
+  if (bytes[0] < zstd_format_version || bytes[0] > cmaf_format_version) return std::nullopt;
   const auto read_32 = [&](std::size_t offset) {
-    return read_big_endian<std::uint32_t>(&sealed_chunk[offset]);
+    return read_big_endian<std::uint32_t>(&bytes[offset]);
   };
   const auto read_64 = [&](std::size_t offset) {
-    return read_big_endian<std::uint64_t>(&sealed_chunk[offset]);
+    return read_big_endian<std::uint64_t>(&bytes[offset]);
   };
-  const std::size_t body_size = read_16(sealed_chunk, offsets::body_size);
+  const std::size_t body_size = read_16(bytes, offsets::body_size);
   if (body_size > sealed_chunk.size() - chunk_overhead ||
-      read_16(sealed_chunk, offsets::preamble_size) > body_size) {
+      read_16(bytes, offsets::preamble_size) > body_size) {
     return std::nullopt;
   }
-  const std::uint8_t flags = sealed_chunk[offsets::flags];
+  const std::uint8_t flags = bytes[offsets::flags];
   ChunkHeader header{
       .sequence = {read_64(offsets::sequence)},
       .predecessor = {read_64(offsets::predecessor)},
@@ -143,13 +176,14 @@ std::optional<ChunkHeader> parse_chunk_header(ByteView sealed_chunk) {
                                   ? std::optional{read_32(offsets::random_access)}
                                   : std::nullopt,
       .is_discontinuity = (flags & discontinuity_flag) != 0,
-      .packing = read_packing(sealed_chunk),
-      .track_id = {read_16(sealed_chunk, offsets::track_id)}};
+      .packing = read_packing(bytes),
+      .track_id = {read_16(bytes, offsets::track_id)},
+      .media_time = media_time};
   if (header.random_access_offset >= switch_point_flag) {
     header.switch_point = *header.random_access_offset - switch_point_flag;
     header.random_access_offset = 0;
   }
-  if (sealed_chunk[0] == cmaf_format_version) header.format = TrackFormat::cmaf;
+  if (bytes[0] == cmaf_format_version) header.format = TrackFormat::cmaf;
   return header;
 }
 

@@ -6,13 +6,16 @@
 //   body size (2), random access offset (4), preamble size (2), body, zero padding,
 //   Ed25519 signature (64).
 // If the high bit of the random access offset is set, the offset is 0 and the rest is switch_point.
-// The body is the preamble followed by the payload, encrypted with AES-256-CTR. The padding
-// makes the total a multiple of data_stripe_count. The signature covers the SHA-256 of all
-// bytes before it. Release 0.1.0 had a body size of 4 bytes, so its chunks read as track 0.
+// If the high bit of the version is set, the two high bytes of origin_time and the high byte of
+// each rate hold media_time instead. The body is the preamble followed by the payload, encrypted
+// with AES-256-CTR. The padding makes the total a multiple of data_stripe_count. The signature
+// covers the SHA-256 of all bytes before it. Release 0.1.0 had a body size of 4 bytes, so its
+// chunks read as track 0.
 #pragma once
 
 #include <optional>
 
+#include "base/stream/media_time.h"
 #include "base/stream/track_format.h"
 #include "wire/coding/ts_packing.h"
 #include "wire/credentials.h"
@@ -48,6 +51,8 @@ struct ChunkHeader {
   // with equal values in two renditions start at the same moment.
   std::optional<std::uint32_t> switch_point;
   TrackFormat format = TrackFormat::transport_stream;  // A CMAF chunk has the version 3.
+  std::optional<MediaTime>
+      media_time;  // Of the newest frame that starts in the chunk or before it.
 };
 
 struct ChunkContent {

@@ -72,6 +72,21 @@ TEST_F(ChunkTest, OpensToWhatWasSealed) {
   EXPECT_THAT(payload, testing::ElementsAreArray(content.payload));
 }
 
+TEST_F(ChunkTest, MediaTimeChangesNoOtherField) {
+  for (const Duration origin_time : {Duration{(1LL << 48) - 1}, Duration{1LL << 48}}) {
+    ChunkHeader timed_header = header;
+    timed_header.origin_time = origin_time;
+    timed_header.media_time = MediaTime{0xfedc'ba98};
+    const Bytes chunk = seal_chunk(timed_header, preamble, payload, content_key, SigningKey{});
+    const ChunkHeader parsed = parse_chunk_header(chunk).value_or(ChunkHeader{});
+    EXPECT_EQ(parsed.media_time,
+              origin_time.count() >> 48 == 0 ? timed_header.media_time : std::nullopt);
+    EXPECT_EQ(parsed.origin_time, origin_time);
+    EXPECT_EQ(parsed.declared_mean_rate, header.declared_mean_rate);
+    EXPECT_EQ(parsed.planning_rate, header.planning_rate);
+  }
+}
+
 TEST_F(ChunkTest, NeverOverstatesThePredecessorAge) {
   for (const auto& [age, expected_age] :
        {std::pair{-9ms, 0ms}, {7ms, 0ms}, {60ms, 56ms}, {248ms, 248ms}, {5000ms, 248ms}}) {

@@ -128,7 +128,8 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        timeline, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask, omits_reserved_epochs,
-                       has_free_successors, match_end, codec_headers, is_track_removed))
+                       has_free_successors, match_end, codec_headers, is_track_removed,
+                       damage_mask))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

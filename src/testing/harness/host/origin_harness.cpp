@@ -93,10 +93,12 @@ void OriginHarness::feed_frame(origin::Origin& origin, const NodeHost& host, Tim
     const Frame frame = plan_.frames.get_frame(frame_index, id.value);
     buffer_.resize(frame.size);
     checker::fill_payload(plan_.get_scenario().seed, frame.offset, buffer_);
-    InputData input{.bytes = buffer_,
-                    .is_random_access = frame.is_keyframe,
-                    .is_discontinuity = frame_index != expected_index,
-                    .offset = frame.offset};
+    InputData input{
+        .bytes = buffer_,
+        .is_random_access = frame.is_keyframe,
+        .is_discontinuity = frame_index != expected_index,
+        .offset = frame.offset,
+        .media_time = MediaTime{static_cast<std::uint32_t>(frame_index * timestamps_per_frame)}};
     if (frame.is_keyframe) input.switch_point = frame_index * timestamps_per_frame % (1U << 31);
     origin.handle_input(now, id, input);
   }

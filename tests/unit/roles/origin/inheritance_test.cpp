@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/track_log.h"
@@ -59,7 +58,8 @@ TEST(RetentionTest, CountsTheIntervalsBetweenBurstsButNoPause) {
       const ChunkHeader header{.sequence = sequence,
                                .predecessor = std::exchange(predecessor, sequence),
                                .origin_time = index / 40 * group_interval + index % 40 * spacing,
-                               .declared_mean_rate = Bitrate::from_mbps(0.08)};
+                               .declared_mean_rate = Bitrate::from_mbps(0.08),
+                               .media_time = MediaTime{} + index * 100ms};
       log.add_chunk({}, {.header = header, .sealed_chunk = Bytes(1000 + chunk_overhead)});
     }
     log.observe_publication(predecessor);
@@ -78,7 +78,8 @@ std::size_t count_retained_chunks(double rate_ratio) {
     const ChunkHeader header{.sequence = sequence,
                              .predecessor = std::exchange(predecessor, sequence),
                              .origin_time = index / 200 * 16s + index / 20 * 2s + index % 20 * 1ms,
-                             .declared_mean_rate = Bitrate::from_mbps(0.08 / rate_ratio)};
+                             .declared_mean_rate = Bitrate::from_mbps(0.08 / rate_ratio),
+                             .media_time = MediaTime{} + index * 100ms};
     log.add_chunk({}, {.header = header, .sealed_chunk = Bytes(1000 + chunk_overhead)});
   }
   log.observe_publication(predecessor);
@@ -90,9 +91,25 @@ TEST(RetentionTest, CountsNoPauseBetweenBurstsAboveTheDeclaredRate) {
   EXPECT_GE(count_retained_chunks(2), 600U);
 }
 
-// journal/bugs/pause-counts-as-stream-time.md
-TEST(RetentionTest, OpenBugCountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_retained_chunks(8), 600U), "count_retained_chunks");
+TEST(RetentionTest, CountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate) {
+  EXPECT_GE(count_retained_chunks(8), 600U);
+}
+
+TEST(RetentionTest, WrongTimestampsNeitherShortenNorProlongTheLog) {
+  for (const Duration step : {0ms, -100ms, 900ms, 60'000ms}) {
+    TrackLog log;
+    SequenceNumber predecessor;
+    for (std::uint32_t index = 0; index < 2000; ++index) {
+      const auto sequence = SequenceNumber::from_parts(1, index);
+      log.add_chunk({}, {{.sequence = sequence,
+                          .predecessor = std::exchange(predecessor, sequence),
+                          .origin_time = index * 100ms,
+                          .media_time = MediaTime{} + index * step}});
+    }
+    log.observe_publication(predecessor);
+    log.remove_expired_chunks({});
+    EXPECT_EQ(log.get_chunks().size(), 751U) << step;
+  }
 }
 
 }  // namespace

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -38,10 +37,10 @@ class InputHistoryTest : public testing::TestWithParam<bool> {
     cluster_.kill_origin(0, fakes::DiskState::kept);
   }
 
-  std::vector<const RecordedChunk*> finish_failover() {
+  std::vector<const RecordedChunk*> finish_failover(Duration max_age = 1s) {
     cluster_.run_for(3s);
     EXPECT_NE(cluster_.get_leader_index(), 0U);
-    EXPECT_LT(cluster_.now - cluster_.get_published_chunks().back()->input_time, 1s);
+    EXPECT_LT(cluster_.now - cluster_.get_published_chunks().back()->input_time, max_age);
     cluster_.expect_unbroken_chain();
     cluster_.expect_complete_edge(0, {});
     auto discontinuities = cluster_.get_published_chunks_of_all_tracks();
@@ -181,8 +180,22 @@ TEST_P(InputHistoryTest, LeaderWithOneLateRenditionDoesNotMisalignItsSuccessor) 
   cluster_.tracks.at({1}).ignores_input_delay = true;
   start_skewed_stream(1600ms);
   shut_down_leader();
-  finish_failover();
+  finish_failover(1800ms);  // The skew, and one chunk.
   EXPECT_LT(get_publication_skew(), 500ms);
+}
+
+TEST_P(InputHistoryTest, LeaderWithOneLateRenditionLosesNoInput) {
+  cluster_.tracks.at({1}).ignores_input_delay = true;
+  start_skewed_stream(1600ms);
+  shut_down_leader();
+  EXPECT_EQ(finish_failover(1800ms).size(), 0U);
+}
+
+TEST_P(InputHistoryTest, LeaderWithOneSlightlyLateRenditionLosesNoInput) {
+  cluster_.tracks.at({1}).ignores_input_delay = true;
+  start_skewed_stream(800ms);
+  shut_down_leader();
+  EXPECT_EQ(finish_failover().size(), 0U);
 }
 
 TEST_P(InputHistoryTest, RenditionThatResumesAfterAFailoverHasTheDelayOfTheOthers) {
@@ -210,8 +223,7 @@ TEST_P(InputHistoryTest, RenditionThatResumesJustBeforeAFailoverCostsTheOthersNo
   }
 }
 
-// See journal/bugs/differing-rendition-cancels-delay.md.
-TEST_P(InputHistoryTest, OpenBugRenditionWithDifferentBytesCostsTheOthersNoInput) {
+TEST_P(InputHistoryTest, RenditionWithDifferentBytesCostsTheOthersNoInput) {
   // Only the frames of track 1 are that small.
   leader_.modify_frame = [](Bytes& frame) {
     if (frame.size() <= 2000) ++frame.back();
@@ -223,7 +235,12 @@ TEST_P(InputHistoryTest, OpenBugRenditionWithDifferentBytesCostsTheOthersNoInput
       std::ranges::count_if(cluster_.get_published_chunks(), [](const RecordedChunk* chunk) {
         return chunk->header.is_discontinuity && chunk->header.predecessor.is_set();
       });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0), "discontinuity_count");
+  EXPECT_EQ(discontinuity_count, 0);
+  const auto chunks = cluster_.get_published_chunks(TrackId{1});
+  const auto first = std::ranges::find(
+      chunks, chunks.back()->header.sequence.get_epoch(),
+      [](const RecordedChunk* chunk) { return chunk->header.sequence.get_epoch(); });
+  EXPECT_LT(first[0]->publication_time.value() - first[-1]->publication_time.value(), 1s);
 }
 
 TEST_P(InputHistoryTest, StandbyWithLaterInputRepeatsNothing) {

@@ -1,7 +1,8 @@
 #include "roles/origin/input_shaper.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include "base/random.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -29,13 +30,21 @@ class InputShaperTest : public testing::TestWithParam<bool> {
 
   void send_frame() {
     const Bytes frame(static_cast<std::size_t>(frame_packet_count * rate_ratio) * packet_size);
-    shaper.add_input(now, {.bytes = frame,
-                           .is_random_access = frame_time.time_since_epoch() % 2s == 0s,
-                           .offset = std::exchange(input_offset, input_offset + frame.size())});
+    shaper.add_input(now,
+                     {.bytes = frame,
+                      .is_random_access = frame_time.time_since_epoch() % 2s == 0s,
+                      .offset = std::exchange(input_offset, input_offset + frame.size()),
+                      .media_time = MediaTime{} + (frame_time.time_since_epoch() + clock_offset)});
     frame_time += frame_interval;
   }
 
+  // Each byte is either released or late, in the order of the input.
+  void record_output(const InputData& input) {
+    EXPECT_EQ(std::exchange(output_offset, input.offset + input.bytes.size()), input.offset);
+  }
+
   void record_release(TimePoint arrival_time, const InputData& input) {
+    record_output(input);
     EXPECT_EQ(input.bytes.size() % packet_size, 0U);
     EXPECT_EQ(input.is_discontinuity, input.offset != released_offset);
     EXPECT_TRUE(!input.is_discontinuity || input.is_random_access);
@@ -57,11 +66,14 @@ class InputShaperTest : public testing::TestWithParam<bool> {
       settings,
       {.mean_rate = Bitrate::from_bytes_per_second(declared_rate), .buffer_size = 350'000},
       packet_size,
-      [this](TimePoint time, const InputData& input) { record_release(time, input); }};
+      [this](TimePoint time, const InputData& input) { record_release(time, input); },
+      [this](TimePoint, const InputData& input) { record_output(input); }};
   TimePoint now;
   TimePoint frame_time;
   TimePoint send_time;
+  Duration clock_offset{};  // Of the encoder's timestamps.
   double rate_ratio = 1;
+  std::uint64_t output_offset = 0;
   std::uint64_t input_offset = 0;
   std::uint64_t released_offset = 0;
   int discontinuity_count = 0;
@@ -140,7 +152,7 @@ TEST_P(InputShaperTest, SlowCatchUpStaysWithinTheBudget) {
 
 TEST_P(InputShaperTest, StallThatBeganBeforeARestartIsDiscarded) {
   run_encoder(7300ms, 0);
-  shaper.resume_stream(now);
+  shaper.resume_stream(TimePoint{}, MediaTime{});
   run_encoder(5s);
   EXPECT_EQ(discontinuity_count, 1);
   EXPECT_LT(get_discarded_seconds(), 8.1);
@@ -149,7 +161,7 @@ TEST_P(InputShaperTest, StallThatBeganBeforeARestartIsDiscarded) {
 
 TEST_P(InputShaperTest, StallOfThreeSecondsThatBeganBeforeARestartIsDiscarded) {
   run_encoder(3s, 0);
-  shaper.resume_stream(now);
+  shaper.resume_stream(TimePoint{}, MediaTime{});
   run_encoder(5s);
   EXPECT_EQ(discontinuity_count, 1);
   EXPECT_LT(max_link_backlog, 0.25);
@@ -166,7 +178,7 @@ TEST_P(InputShaperTest, LiveInputLongAfterAPauseIsNotDiscarded) {
 }
 
 TEST_P(InputShaperTest, LiveInputAfterARestartIsNotDiscarded) {
-  shaper.resume_stream(now);
+  shaper.resume_stream(TimePoint{}, MediaTime{});
   run_encoder(5s);
   EXPECT_EQ(shaper.get_discarded_size(), 0U);
   EXPECT_FALSE(shaper.is_recovering());
@@ -174,7 +186,7 @@ TEST_P(InputShaperTest, LiveInputAfterARestartIsNotDiscarded) {
 
 TEST_P(InputShaperTest, InputAboveItsDeclaredRateResumesAfterARestart) {
   rate_ratio = 2;
-  shaper.resume_stream(now);
+  shaper.resume_stream(TimePoint{}, MediaTime{});
   run_encoder(5s);
   const std::uint64_t discarded_size = shaper.get_discarded_size();
   run_encoder(20s);
@@ -225,8 +237,7 @@ TEST_P(InputShaperTest, SenderOfWholeSegmentsIsNotDiscarded) {
   EXPECT_EQ(discontinuity_count, 0);
 }
 
-// Expected to fail: see journal/bugs/one-second-bursts-count-as-stalls.md.
-TEST_P(InputShaperTest, OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded) {
+TEST_P(InputShaperTest, SenderOfOneSecondSegmentsWithJitterIsNotDiscarded) {
   const auto send_segments = [this](Duration jitter) {
     for (int index = 0; index < 10; ++index) {
       rate_ratio = index % 2 == 0 ? 1.1 : 0.9;  // The mean is the declared rate.
@@ -237,7 +248,64 @@ TEST_P(InputShaperTest, OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded
   send_segments(0ms);
   ASSERT_EQ(shaper.get_discarded_size(), 0U);
   send_segments(1ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shaper.get_discarded_size(), 0U), "get_discarded_size");
+  EXPECT_EQ(shaper.get_discarded_size(), 0U);
+}
+
+TEST_P(InputShaperTest, SenderOfIrregularSegmentsWithPausesIsNotDiscarded) {
+  Random random{expand_test_seed(1)};
+  for (int index = 0; index < 60; ++index) {
+    const Duration pause = index % 10 == 9 ? 16s : 0s;
+    run_encoder(1s + scale_duration(5s, random.generate_fraction()) + pause, 0);
+    frame_time += pause;
+    clock_offset -= pause;
+    while (frame_time <= now) run_encoder(1ms, 20);
+  }
+  EXPECT_EQ(shaper.get_discarded_size(), 0U);
+}
+
+TEST_P(InputShaperTest, SenderThatChangesToSegmentsIsAcceptedAfterTheFirst) {
+  run_encoder(4s);
+  for (int index = 0; index < 10; ++index) {
+    run_encoder(1980ms, 0);
+    run_encoder(20ms);
+  }
+  EXPECT_LE(get_discarded_seconds(), 2);
+}
+
+TEST_P(InputShaperTest, EncoderWhoseClockStopsOrJumpsIsNotDiscarded) {
+  for (const double ratio : {1.0, 2.0}) {
+    rate_ratio = ratio;
+    for (const Duration jump : {-5s, -3600s, 3600s, -2s}) {
+      run_encoder(5s);
+      run_encoder(5s, 0);
+      frame_time += 5s;
+      clock_offset += jump;
+      run_encoder(5s);
+      EXPECT_EQ(shaper.get_discarded_size(), 0U);
+      EXPECT_FALSE(shaper.is_recovering());
+    }
+  }
+}
+
+TEST_P(InputShaperTest, LongStallJustAfterAShortOneIsDiscarded) {
+  run_encoder(3s);
+  run_encoder(900ms, 0);
+  run_encoder(400ms);
+  run_encoder(3s, 0);
+  run_encoder(5s);
+  EXPECT_EQ(discontinuity_count, 1);
+  EXPECT_LE(max_total_backlog, 1);
+}
+
+TEST_P(InputShaperTest, StallResumesAtTheFirstLiveKeyframeAtAnyRate) {
+  for (const double ratio : {0.5, 1.0, 3.0}) {
+    rate_ratio = ratio;
+    run_encoder(12'100ms);
+    const double previous_seconds = get_discarded_seconds();
+    run_encoder(6s, 0);
+    run_encoder(1900ms);
+    EXPECT_NEAR(get_discarded_seconds() - previous_seconds, 5.8, 0.15) << ratio;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Variants, InputShaperTest, testing::Bool());

@@ -22,23 +22,6 @@ TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(host.get_metric("origin_epoch"), old_epoch), "old_epoch");
 }
 
-// journal/bugs/fetch-refused-without-input.md
-TEST(OpenOriginBugTest, CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown) {
-  TestCluster cluster{{.origin_count = 3}};
-  cluster.run_for(4s);
-  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
-  cluster.run_for(3s);
-  ASSERT_EQ(cluster.read_log(0).error, "");
-  ASSERT_EQ(cluster.get_leader_index(), 0U);
-  cluster.kill_origin(0, fakes::DiskState::kept);
-  cluster.kill_origin(1, fakes::DiskState::empty);
-  cluster.run_for(3s);
-  cluster.start_node(1);
-  cluster.run_for(100s);
-  const std::string copy_error = cluster.read_log(2).error;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_error, ""), "caught up");
-}
-
 // Origin 0 receives its input `delay` later than the others. Steps of 100 ms cause no failover.
 void delay_leader_input(TestCluster& cluster, Duration delay) {
   TestHost& leader = cluster.get_host(0);
@@ -60,19 +43,6 @@ std::ptrdiff_t run_failover(TestCluster& cluster) {
       cluster.get_published_chunks_of_all_tracks(), [](const RecordedChunk* chunk) {
         return chunk->header.is_discontinuity && chunk->header.predecessor.is_set();
       });
-}
-
-// journal/bugs/late-rendition-loses-skew-at-failover.md
-TEST(OpenOriginBugTest, OpenBugLeaderWithOneLateRenditionLosesNoInput) {
-  const auto count_discontinuities = [](Duration delay) {
-    TestCluster cluster{{.origin_count = 3, .other_tracks = {{{1}, {Bitrate::from_mbps(0.4)}}}}};
-    cluster.tracks.at({1}).ignores_input_delay = true;
-    delay_leader_input(cluster, delay);
-    return run_failover(cluster);
-  };
-  ASSERT_EQ(count_discontinuities(800ms), 0);
-  const auto discontinuity_count = count_discontinuities(1600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discontinuity_count, 0), "discontinuity_count");
 }
 
 // journal/bugs/hls-timestamps-decrease-at-skewed-failover.md

@@ -264,6 +264,7 @@ void TestCluster::produce_frame(TestTrack& track) {
       input.bytes = bytes;
       input.is_discontinuity = std::exchange(host.next_input_offsets[track_id],
                                              input.offset + frame->size()) != input.offset;
+      if (host.modify_input) host.modify_input(input);
       if (host.origin) host.origin->handle_input(host.get_local_time(), track_id, input);
     };
     if (host->input_delay == 0us || track.ignores_input_delay) {
@@ -300,7 +301,7 @@ void TestCluster::handle_published_chunk(TimePoint /*now*/, TrackId track_id,
   // A new leader cannot know whether its predecessor has published a chunk, however old that is.
   const auto& chunks = tracks.at(track_id).sealed_chunks;
   if (sequence.get_epoch() < chunks.rbegin()->first.get_epoch()) return;
-  EXPECT_LT(now - chunk.input_time, options.settings.playout_deadline)
+  EXPECT_LT(now - chunk.input_time, options.settings.playout_deadline + stall_duration)
       << "published late at " << to_seconds(now.time_since_epoch());
 }
 

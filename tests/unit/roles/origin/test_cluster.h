@@ -99,9 +99,10 @@ class TestHost final : public Network, public edge::ChunkListener {
   Duration downlink_queue_duration{};
   TimePoint downlink_idle_time;
   Duration input_delay{};
-  std::function<void(Bytes& frame)> modify_frame;  // May be empty.
-  std::size_t max_send_size = max_datagram_size;   // Larger datagrams are dropped.
-  std::optional<TokenBucket> stripe_limit;         // In bytes. Stripes beyond it are dropped.
+  std::function<void(Bytes& frame)> modify_frame;      // May be empty.
+  std::function<void(InputData& input)> modify_input;  // The same.
+  std::size_t max_send_size = max_datagram_size;       // Larger datagrams are dropped.
+  std::optional<TokenBucket> stripe_limit;             // In bytes. Stripes beyond it are dropped.
   std::map<TrackId, std::uint64_t> next_input_offsets;
   std::set<TrackId> omitted_track_ids;  // Left out of the configuration at the next start.
   std::vector<std::function<void()>> paused_events;
@@ -168,7 +169,8 @@ class TestCluster final : public OriginObserver {
   double loss_probability = 0;
   Duration latency = 2ms;
   Duration jitter{};
-  double input_ratio = 1;  // Scales the encoder's rate, but not the declared rate.
+  Duration stall_duration{};  // The start of a stall's burst is published this much later.
+  double input_ratio = 1;     // Scales the encoder's rate, but not the declared rate.
   std::set<std::pair<std::size_t, std::size_t>> blocked_paths;  // (source, destination)
   std::map<TrackId, TestTrack> tracks;
   std::map<SequenceNumber, RecordedChunk>& sealed_chunks = tracks[options.track_id].sealed_chunks;

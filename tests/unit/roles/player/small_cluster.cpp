@@ -242,7 +242,8 @@ void SmallCluster::send_frames(const OriginHost& target) {
     const bool has_video = track.id != track_id_without_video_;
     InputData input{.bytes = frame,
                     .is_random_access = has_video && time % keyframe_interval_ == 0us,
-                    .has_video = has_video};
+                    .has_video = has_video,
+                    .media_time = MediaTime{frame_index * 1800}};
     if (input.is_random_access) input.switch_point = frame_index * 1800;
     target.origin->handle_input(now_, track.id, input);
   }

@@ -1,0 +1,156 @@
+#include "roles/origin/chain_tail.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "roles/origin/late_chunk.h"
+
+namespace fogrelay::origin {
+namespace {
+
+// Two origins divide the same input into different runs.
+constexpr Duration media_time_tolerance = 100ms;
+constexpr std::size_t clock_sample_count = 16;
+constexpr Duration max_clock_sample_error = 500ms;
+
+// At most the first two offsets of `pattern`. memmem takes linear time on null packets.
+std::vector<std::size_t> find_matches(ByteView bytes, ByteView pattern) {
+  std::vector<std::size_t> offsets;
+  for (std::size_t start = 0; offsets.size() < 2 && start < bytes.size();) {
+    const void* match =
+        memmem(bytes.data() + start, bytes.size() - start, pattern.data(), pattern.size());
+    if (match == nullptr) break;
+    start = offsets.emplace_back(static_cast<const std::uint8_t*>(match) - bytes.data()) + 1;
+  }
+  return offsets;
+}
+
+}  // namespace
+
+const TimedInput& get_run_at(const std::deque<TimedInput>& runs, std::size_t offset) {
+  for (const TimedInput& run : runs) {
+    if (offset < run.data.bytes.size()) return run;
+    offset -= run.data.bytes.size();
+  }
+  return runs.back();
+}
+
+ChainTail::ChainTail(const OriginConfig& config, const std::vector<ChainLink>& chain,
+                     std::optional<TimePoint> origin_time)
+    : config_{config}, origin_time_{origin_time} {
+  Duration depth{};
+  Bytes buffer;
+  for (const ChainLink& link : chain) {
+    if (link.chunk == nullptr || depth >= get_max_chain_distance(config)) break;
+    const ChunkHeader& header = link.chunk->header;
+    const std::optional<ChunkContent> content =
+        open_chunk(link.chunk->sealed_chunk,
+                   config.keys->derive_content_key(header.track_id, header.key_id), buffer);
+    if (!content) break;
+    is_published_ = !is_late_track(header.track_id);
+    Bytes& payload = parts_.emplace_back(Part{.media_time = header.media_time}).payload;
+    append_normalized_bytes(payload, content->payload);
+    if (depth < min_pattern_duration) {
+      pattern_.insert(pattern_.begin(), payload.begin(), payload.end());
+      ++pattern_part_count_;
+    }
+    if (header.is_discontinuity) break;
+    depth = link.depth;
+  }
+}
+
+std::optional<InputPosition> ChainTail::locate_end(const std::deque<TimedInput>& runs) {
+  if (pattern_.empty()) return std::nullopt;
+  Bytes input;
+  for (const TimedInput& run : runs) append_normalized_bytes(input, run.data.bytes);
+  const std::vector<std::size_t> matches = find_matches(input, pattern_);
+  if (matches.size() == 1 && matches.front() % config_.payload_alignment == 0) {
+    return InputPosition{matches.front() + pattern_.size(), true};
+  }
+  clock_offset_ += measure_clock_offset(runs, input);
+  if (const auto offset = matches.empty() ? match_damaged_pattern(runs, input) : std::nullopt) {
+    return InputPosition{*offset, true};
+  }
+  std::optional<InputPosition> position;
+  std::size_t offset = 0;
+  for (const TimedInput& run : runs) {
+    offset += run.data.bytes.size();
+    if (covers_run(run)) position = {offset, false};
+  }
+  return position;
+}
+
+// A restarted encoder repeats its timestamps, but much later than any skew explains.
+bool ChainTail::covers_run(const TimedInput& run) const {
+  if (parts_.empty() || !origin_time_) return false;
+  const std::optional<Duration> distance = find_distance(run, parts_.front());
+  return distance && *distance <= 0us &&
+         std::chrono::abs(run.arrival_time - *distance - *origin_time_) <=
+             get_max_chain_distance(config_);
+}
+
+// Clears the continuity counters. Each origin numbers the tables of a multiplex from its own start.
+void ChainTail::append_normalized_bytes(Bytes& output, ByteView bytes) const {
+  const std::size_t start = output.size();
+  output.insert(output.end(), bytes.begin(), bytes.end());
+  if (config_.payload_alignment != packable_packet_size) return;
+  for (std::size_t offset = start + 3; offset < output.size(); offset += packable_packet_size) {
+    output[offset] &= 0xf0;
+  }
+}
+
+// An RTMP encoder may start the timestamps of each connection at zero. Most packets have no
+// timestamp, so they show the offset. The result errs towards omitting a frame.
+Duration ChainTail::measure_clock_offset(const std::deque<TimedInput>& runs, ByteView input) const {
+  std::vector<Duration> offsets;
+  for (std::size_t index = 0; index + 1 < parts_.size();
+       index += 1 + parts_.size() / clock_sample_count) {
+    const ByteView payload = parts_[index].payload;
+    if (payload.size() < packable_packet_size) continue;
+    const std::vector<std::size_t> matches =
+        find_matches(input, payload.first(packable_packet_size));
+    if (matches.size() != 1) continue;
+    const auto offset = find_distance(get_run_at(runs, matches.front()), parts_[index + 1]);
+    if (!offset) continue;
+    if (std::chrono::abs(*offset) <= media_time_tolerance) return 0us;
+    offsets.push_back(*offset);
+  }
+  // A single match may be a packet that the stream repeats.
+  std::ranges::sort(offsets, std::greater{});
+  const auto offset = std::ranges::adjacent_find(offsets, [](Duration first, Duration second) {
+    return first - second < max_clock_sample_error;
+  });
+  return offset == offsets.end() ? 0us : *offset;
+}
+
+// If the previous leader's input lost packets, pattern_ is a subsequence of this origin's packets.
+std::optional<std::size_t> ChainTail::match_damaged_pattern(const std::deque<TimedInput>& runs,
+                                                            ByteView input) const {
+  if (config_.payload_alignment != packable_packet_size || pattern_part_count_ == parts_.size()) {
+    return std::nullopt;
+  }
+  ByteView pattern = pattern_;
+  std::size_t end_offset = 0;
+  for (const TimedInput& run : runs) {
+    std::size_t offset = std::exchange(end_offset, end_offset + run.data.bytes.size());
+    if (find_distance(run, parts_[pattern_part_count_]) < -media_time_tolerance ||
+        find_distance(run, parts_.front()) > media_time_tolerance) {
+      continue;
+    }
+    for (; offset < end_offset; offset += packable_packet_size) {
+      const ByteView packet = pattern.first(std::min(pattern.size(), packable_packet_size));
+      if (!std::ranges::equal(input.subspan(offset, packable_packet_size), packet)) continue;
+      pattern = pattern.subspan(packet.size());
+      if (pattern.empty()) return offset + packable_packet_size;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Duration> ChainTail::find_distance(const TimedInput& run, const Part& part) const {
+  const std::optional<MediaTime>& media_time = run.data.fields.media_time;
+  if (!media_time || !part.media_time) return std::nullopt;
+  return *media_time - *part.media_time - clock_offset_;
+}
+
+}  // namespace fogrelay::origin

@@ -1,0 +1,43 @@
+// Seals and logs one term's input that was too late to send; see late_chunk.h.
+#pragma once
+
+#include <deque>
+
+#include "base/token_bucket.h"
+#include "roles/origin/chunk_server.h"
+#include "roles/origin/late_chunk.h"
+
+namespace fogrelay::origin {
+
+class LateInputStore {
+ public:
+  // `config`, `log` and `server` must outlive *this.
+  LateInputStore(const OriginConfig& config, ChunkLog& log, ChunkServer& server,
+                 const TrackConfig& track, std::uint32_t epoch);
+
+  // `input` follows the chunk `anchor`, and any earlier late input with that anchor.
+  void add_input(TimePoint now, SequenceNumber anchor, const InputData& input);
+  // Stores the queued input at a rate that does not delay commits. Call it several times a second.
+  void store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
+  // The stored chunks of any term with this anchor, newest first.
+  [[nodiscard]] std::vector<ChainLink> list_chunks_after(SequenceNumber anchor) const;
+
+ private:
+  struct Draft {
+    SequenceNumber anchor;
+    TimePoint creation_time;
+    Bytes payload;
+    std::optional<MediaTime> media_time;
+  };
+
+  const OriginConfig& config_;
+  ChunkLog& log_;
+  ChunkServer& server_;
+  TrackId track_id_;
+  SequenceNumber next_sequence_;
+  std::size_t max_payload_size_;
+  TokenBucket rate_limit_;  // In bytes.
+  std::deque<Draft> drafts_;
+};
+
+}  // namespace fogrelay::origin

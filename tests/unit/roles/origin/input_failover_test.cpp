@@ -1,0 +1,265 @@
+// No input that an origin has received is lost or repeated.
+#include <gmock/gmock.h>
+
+#include "roles/origin/late_chunk.h"
+#include "test_cluster.h"
+
+namespace fogrelay::origin {
+namespace {
+
+// Origin 0 leads first.
+class InputFailoverTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.run_for(6300ms);
+    ASSERT_EQ(cluster.get_leader_index(), 0U);
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_discontinuities() const {
+    cluster.expect_unbroken_chain();
+    const auto chunks = cluster.get_published_chunks();
+    EXPECT_LT(cluster.now - chunks.back()->input_time, 2s);
+    return std::count_if(chunks.begin() + 1, chunks.end(),
+                         [](const RecordedChunk* chunk) { return chunk->header.is_discontinuity; });
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_failovers() const {
+    return std::ranges::count_if(cluster.get_published_chunks(), [](const RecordedChunk* chunk) {
+      return chunk->header.sequence.get_index() == 0 && chunk->header.predecessor.is_set();
+    });
+  }
+
+  // The origin's late chunks have the size of each gap between two published chunks.
+  void expect_stored_input(std::size_t origin_index) {
+    const LogCopy copy = cluster.read_log(origin_index, get_late_track_id({}), true);
+    ASSERT_EQ(copy.error + copy.warning, "");
+    std::map<SequenceNumber, std::size_t> late_sizes;
+    Bytes buffer;
+    for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
+      const ChunkHeader header = parse_chunk_header(sealed_chunk).value();
+      const ContentKey key = cluster.keys->derive_content_key(header.track_id, header.key_id);
+      const LateContent content = open_late_chunk(sealed_chunk, key, buffer).value();
+      late_sizes[content.anchor] += content.payload.size();
+    }
+    ASSERT_FALSE(late_sizes.empty());
+    const auto chunks = cluster.get_published_chunks();
+    for (std::size_t index = 0; index + 1 < chunks.size(); ++index) {
+      const RecordedChunk& chunk = *chunks[index];
+      ASSERT_EQ(chunk.input_offset + chunk.payload.size() + late_sizes[chunk.header.sequence],
+                chunks[index + 1]->input_offset);
+    }
+  }
+
+  // The input of each origin is held back for `duration`, and then arrives at once.
+  void stall_input(Duration duration) {
+    cluster.stall_duration = duration;
+    cluster.schedule_event(duration + 100ms, [this] { cluster.stall_duration = 0us; });
+    for (; duration >= 0us; duration -= 1ms) {
+      for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).input_delay = duration;
+      cluster.run_for(1ms);
+    }
+  }
+
+  // Drops the second packet of every `frame_interval`-th frame.
+  void damage_input(std::size_t origin_index, int frame_interval) {
+    cluster.get_host(origin_index).modify_input = [frame_interval, frame_count = 0,
+                                                   bytes = Bytes{}](InputData& input) mutable {
+      if (++frame_count % frame_interval != 0) return;
+      bytes.assign(input.bytes.begin(), input.bytes.end());
+      bytes.erase(bytes.begin() + packable_packet_size, bytes.begin() + 2 * packable_packet_size);
+      input.bytes = bytes;
+      input.is_damaged = true;
+    };
+  }
+
+  void restart_origin(std::size_t index) {
+    TestHost& host = cluster.get_host(index);
+    host.origin->shut_down(host.get_local_time());
+    cluster.kill_origin(index, fakes::DiskState::kept);
+    cluster.start_node(index);
+  }
+
+  TestCluster cluster{{.origin_count = 3,
+                       .input_rate = Bitrate::from_mbps(1),
+                       .payload_alignment = packable_packet_size}};
+};
+
+TEST_F(InputFailoverTest, InputOfALongStallIsStoredButNotSent) {
+  stall_input(3s);
+  cluster.run_for(3s);
+  EXPECT_EQ(count_discontinuities(), 1);
+  EXPECT_EQ(count_failovers(), 0);
+  for (const std::size_t index : {0, 1, 2}) expect_stored_input(index);
+}
+
+TEST_F(InputFailoverTest, LateInputOutlastsRestartsAndExpiresWithThePublishedChunks) {
+  stall_input(3s);
+  cluster.run_for(3s);
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
+  cluster.run_for(120s);
+  cluster.kill_origin(1, fakes::DiskState::empty);
+  cluster.start_node(1);
+  for (const std::size_t index : {0, 2}) restart_origin(index);
+  cluster.run_for(5s);
+  expect_stored_input(1);
+
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = true;
+  cluster.run_for(100s);
+  EXPECT_FALSE(cluster.read_log(1).has_late_input);
+}
+
+TEST_F(InputFailoverTest, FailoverDuringAStallStoresEachByteOnce) {
+  stall_input(3s);
+  cluster.run_for(150ms);
+  cluster.kill_origin(0, fakes::DiskState::empty);
+  cluster.run_for(4s);
+  EXPECT_EQ(count_discontinuities(), 1);
+  expect_stored_input(1);
+}
+
+TEST_F(InputFailoverTest, InputOfALongFailoverIsStored) {
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);
+  cluster.kill_origin(0, fakes::DiskState::empty);
+  cluster.run_for(20s);
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(true);
+  cluster.run_for(10s);
+  EXPECT_EQ(count_discontinuities(), 1);
+  expect_stored_input(2);
+}
+
+TEST_F(InputFailoverTest, LeaderThatReceivesNothingLosesNoInput) {
+  cluster.blocked_paths = {{1, 0}, {2, 0}, {3, 0}, {4, 0}};
+  cluster.run_for(4s);
+  EXPECT_EQ(count_discontinuities(), 0);
+  EXPECT_EQ(count_failovers(), 1);
+}
+
+TEST_F(InputFailoverTest, LeaderWhoseLargePacketsAreDroppedLosesNoInput) {
+  for (int index = 0; index < 10; ++index) {
+    TestHost& leader = cluster.get_host(cluster.get_leader_index());
+    leader.max_send_size = 1000;
+    cluster.run_for(4s);
+    leader.max_send_size = max_datagram_size;
+    cluster.run_for(5023ms);
+  }
+  EXPECT_EQ(count_discontinuities(), 0);
+  EXPECT_EQ(count_failovers(), 10);
+}
+
+TEST_F(InputFailoverTest, RollingRestartLosesNoInputIfTheEncoderReconnectsSlowly) {
+  for (const std::size_t index : {1, 2, 0}) {
+    TestHost& host = cluster.get_host(index);
+    restart_origin(index);
+    host.receives_input = false;
+    cluster.schedule_event(3s, [&host] { host.receives_input = true; });
+    for (int count = 0; count < 500 && !host.origin->is_ready(); ++count) cluster.run_for(10ms);
+    ASSERT_TRUE(host.origin->is_ready());
+  }
+  EXPECT_EQ(count_discontinuities(), 0);
+}
+
+TEST_F(InputFailoverTest, NewLeaderDoesNotRepeatTheQueueOfAReconnectingEncoder) {
+  for (const std::size_t index : {1, 2}) {
+    restart_origin(index);
+    cluster.get_host(index).input_delay = 1500ms;
+    cluster.run_for(500ms);
+  }
+  cluster.get_host(0).receives_input = false;
+  restart_origin(0);
+  cluster.run_for(4s);
+  EXPECT_EQ(count_discontinuities(), 0);
+  EXPECT_EQ(count_failovers(), 1);
+}
+
+TEST_F(InputFailoverTest, StandbyWithOtherTimestampsForTheSameFramesRepeatsNothing) {
+  for (const Duration offset : {2s, -2s}) {
+    const std::size_t leader_index = cluster.get_leader_index();
+    for (const std::size_t index : {0, 1, 2}) {
+      TestHost& host = cluster.get_host(index);
+      host.modify_frame = [index](Bytes& frame) {
+        frame.back() = static_cast<std::uint8_t>(index);
+      };
+      host.modify_input = [=](InputData& input) {
+        if (index != leader_index) input.media_time = input.media_time.value() + offset;
+      };
+    }
+    cluster.run_for(10s);
+    restart_origin(leader_index);
+    cluster.run_for(4s);
+  }
+  const auto chunks = cluster.get_published_chunks();
+  EXPECT_TRUE(std::ranges::is_sorted(chunks, {}, &RecordedChunk::input_offset));
+  EXPECT_LT(cluster.get_longest_gap(), 1s);
+}
+
+TEST_F(InputFailoverTest, LeaderWithDamagedInputIsReplacedOnceWithoutLoss) {
+  damage_input(0, 3);
+  cluster.run_for(6s);
+  EXPECT_EQ(cluster.get_leader_index(), 1U);
+  cluster.get_host(0).modify_input = nullptr;
+  cluster.run_for(70s);
+  EXPECT_EQ(count_failovers(), 1);
+  const auto chunks = cluster.get_published_chunks();
+  for (std::size_t index = 1; index < chunks.size(); ++index) {
+    const RecordedChunk& previous = *chunks[index - 1];
+    ASSERT_FALSE(chunks[index]->header.is_discontinuity);
+    // The difference is the packets that the leader never received.
+    ASSERT_LE(chunks[index]->input_offset - previous.input_offset - previous.payload.size(),
+              5 * packable_packet_size);
+  }
+}
+
+TEST_F(InputFailoverTest, OnlyTheStandbyWithCleanInputTakesOver) {
+  for (const std::size_t index : {0, 1}) damage_input(index, 10);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_leader_index(), 2U);
+  EXPECT_EQ(count_failovers(), 1);
+}
+
+TEST_F(InputFailoverTest, RareOrSimilarDamageCausesNoFailover) {
+  damage_input(0, 1000);
+  cluster.run_for(70s);
+  for (const int index : {0, 1, 2}) damage_input(index, 50 + 40 * index);
+  cluster.run_for(40s);
+  restart_origin(1);
+  cluster.run_for(40s);
+  EXPECT_EQ(count_failovers(), 0);
+}
+
+TEST_F(InputFailoverTest, SegmentsThatReachTheOriginsAtDifferentTimesCauseNoFailover) {
+  const auto send_segments = [&](Duration duration) {
+    for (const TimePoint end_time = cluster.now + duration; cluster.now < end_time;) {
+      for (const int index : {0, 1, 2}) {
+        const Duration phase = (cluster.now.time_since_epoch() + index * 530ms) % 1600ms;
+        cluster.get_host(index).input_delay = 1600ms - phase;
+      }
+      cluster.run_for(1ms);
+    }
+  };
+  send_segments(10s);
+  const std::ptrdiff_t failover_count = count_failovers();
+  send_segments(20s);
+  EXPECT_EQ(count_failovers(), failover_count);
+}
+
+// Origin 0 may have published further chunks together with origin 1, for all that origin 2 knows.
+TEST_F(InputFailoverTest, CopyIsRefusedAfterAReplacementWhileTheLastLeaderIsDown) {
+  for (const std::size_t index : {0, 1, 2}) cluster.get_host(index).receives_input = false;
+  cluster.run_for(3s);
+  const LogCopy expected = cluster.read_log(0);
+  ASSERT_FALSE(expected.sealed_chunks.empty());
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.kill_origin(1, fakes::DiskState::empty);
+  cluster.run_for(3s);
+  cluster.start_node(1);
+  cluster.run_for(100s);
+  EXPECT_THAT(cluster.read_log(2).error, testing::HasSubstr("caught up"));
+  EXPECT_TRUE(cluster.read_log(2, {}, true).sealed_chunks == expected.sealed_chunks);
+
+  cluster.start_node(0);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.read_log(2).sealed_chunks == expected.sealed_chunks);
+}
+
+}  // namespace
+}  // namespace fogrelay::origin
