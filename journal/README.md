@@ -630,7 +630,10 @@ model testers and a code review made at that commit.
 - [second-language-freezes-after-pause](bugs/second-language-freezes-after-pause.md): With HLS and several languages, the pages froze for 1 to 4 s, above all after a pause of the encoder.
 - [skipped-splice-in-reopens-break](bugs/skipped-splice-in-reopens-break.md): A packager that had skipped a splice in made every later packager list the break as open.
 - [stalled-packager-decides-signature-checks](bugs/stalled-packager-decides-signature-checks.md): One stalled packager decided the signature checks of all viewers, although the other was healthy.
-- [switch-loses-metadata](bugs/switch-loses-metadata.md): A rendition switch can lose an ID3 tag that lies just before the keyframe. *Open.*
+- [switch-loses-metadata](bugs/switch-loses-metadata.md): A rendition switch can lose an ID3 tag that lies just before the keyframe.
+- [cancelled-break-stays-listed](bugs/cancelled-break-stays-listed.md): HLS kept announcing a cancelled or moved SCTE-35 break.
+- [paused-page-promises-a-start](bugs/paused-page-promises-a-start.md): A paused page promised to start by itself, and menus changed nothing during a replay.
+- [library-drops-partial-packets](bugs/library-drops-partial-packets.md): The `player` benchmark failed, because the library dropped the end of a chunk that was no whole packet.
 - [time-signal-ends-break-early](bugs/time-signal-ends-break-early.md): A `time_signal` with several segmentation descriptors ended a break after its first advertisement.
 - [tls-key-of-other-type-accepted](bugs/tls-key-of-other-type-accepted.md): A server started with a TLS key of another type than its certificate.
 - [undecodable-rendition-is-a-ceiling](bugs/undecodable-rendition-is-a-ceiling.md): A rendition that the browser could not decode also excluded the higher ones.

@@ -35,6 +35,7 @@ with create_veth_pair(1, polls_receive_queues=False) as topology:
         ),
         ("half_cpu --fog-count 2", ["cores_before"]),
         ("fog --webrtc 1 --client-count 5", ["payload_gbps"]),
+        ("player --fog-count 24", ["cores"]),
         ("scheduler --fog-count 40 --join-rate 20", ["joins_per_s"]),
     ],
 )

@@ -192,6 +192,20 @@ def test_replay_stays_behind_until_the_live_button(cluster, browser):
     assert call_player(browser, "getStatistics().skippedCount") <= count_excused_chunks()
 
 
+def test_choice_during_a_replay_gets_a_note_until_the_live_position(cluster, browser):
+    start_playback(browser, cluster.url)
+    span = "currentTime - document.querySelector('video').seekable.start(0)"
+    wait_until(lambda: evaluate_on_video(browser, span) > 6, "6 s of playback")
+    browser.find_element("id", "rewind").click()
+    wait_until(lambda: not call_player(browser, "isLive()"), "the replay")
+    select_option(browser, "German")
+    assert "Press Live" in get_text(browser, "selection-note")
+    browser.find_element("id", "live").click()
+    wait_until(lambda: not get_text(browser, "selection-note"), "the removal of the note")
+    select_option(browser, "English")
+    assert get_text(browser, "selection-note") == ""
+
+
 def test_reload_keeps_the_admission_and_the_video_fills_a_phone(cluster, browser):
     start_playback(browser, cluster.url)
     wait_for_frames(browser, 50)

@@ -334,3 +334,21 @@ def test_last_frames_of_a_match_precede_the_notice_of_its_end(site, browser):
     time.sleep(2.5)  # A pause of the input flushes the retained frames after 2 s.
     names = browser.execute_script("return window.messageNames")
     assert "segment" in names and "segment" not in names[names.index("ended") :]
+
+
+@only_chromium
+def test_paused_page_promises_no_start_and_reports_the_live_match(site, browser):
+    play_overflow(site, browser)
+    evaluate_on_video(browser, "pause()")
+    wait_for_text(browser, "message", "Press play, and it starts")
+    send_control(site.cluster, "resume-joins")
+    wait_for_text(browser, "message", "The match is live, and the video is paused")
+    evaluate_on_video(browser, "play()")
+    wait_for_state(browser, "playing")
+    evaluate_on_video(browser, "pause()")
+    wait_for_state(browser, "paused")
+    assert call_player(browser, "getState().message") == ""
+    send_control(site.cluster, "end-match")
+    wait_for_state(browser, "ended")
+    send_control(site.cluster, "start-match")
+    wait_for_text(browser, "message", "The match is live, and the video is paused")

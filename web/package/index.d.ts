@@ -24,7 +24,7 @@ export type StateName =
   | "paused"
   /** Playback resumes by itself. */
   | "interrupted"
-  /** The match is over. The next one on this stream plays by itself. */
+  /** The match is over. The next one on this stream plays by itself, unless the video is paused. */
   | "ended"
   /** There is no viewer token, or edges refuse it. */
   | "denied"

@@ -110,3 +110,25 @@ export function connectReplayButtons(player, video) {
   video.addEventListener("timeupdate", updateButtons);
   player.addEventListener("statechange", updateButtons);
 }
+
+/**
+ * The replay has only the quality and the language that were selected at the time.
+ * @param {FogrelayPlayer} player
+ * @param {HTMLVideoElement} video
+ */
+export function connectSelectionNote(player, video) {
+  let changeSeconds = -Infinity;
+  const updateNote = () => {
+    if (player.isLive() || video.currentTime >= changeSeconds) changeSeconds = -Infinity;
+    const note = "The replay keeps the earlier choice, and yours follows later. Press Live to get it now.";
+    setText("selection-note", changeSeconds > -Infinity ? note : "");
+  };
+  for (const id of ["quality", "audio"]) {
+    getMenu(id).addEventListener("change", () => {
+      const { seekable } = video;
+      if (seekable.length > 0) changeSeconds = seekable.end(seekable.length - 1);
+      updateNote();
+    });
+  }
+  video.addEventListener("timeupdate", updateNote);
+}

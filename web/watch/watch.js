@@ -6,6 +6,7 @@ import {
   connectMatchMenu,
   connectQualityMenu,
   connectReplayButtons,
+  connectSelectionNote,
   connectTrackMenus,
 } from "./controls.js";
 import { connectStatisticsPanel } from "./statistics_panel.js";
@@ -69,6 +70,7 @@ function startPlayer() {
   connectQualityMenu(player, maxBitrateKbps);
   connectTrackMenus(player, video);
   connectReplayButtons(player, video);
+  connectSelectionNote(player, video);
   connectStatisticsPanel(player);
   addEventListener("hashchange", () => player.refreshToken());
 }

@@ -260,7 +260,7 @@ export class FogrelayPlayer extends EventTarget {
       this.#emitEvent("streams", { streams: this.getStreams() });
     }
     this.#setState(
-      this.#avoidUndecodableRendition(states.deriveState(status, this.#media, this.#streamName)),
+      this.#avoidUndecodableRendition(states.deriveState(status, this.#media, this.#streamName, this.#state)),
     );
   }
 

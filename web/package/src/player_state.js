@@ -6,6 +6,7 @@
 
 const MAX_DECODING_ERROR_COUNT = 2;
 const WAITING_ADVICE = "Keep this page open, and the video starts by itself.";
+const PAUSED_ADVICE = "The video is paused. Press play, and it starts as soon as it can.";
 const PROVIDER_ADVICE = "Please tell the stream's provider.";
 const BROWSER_ADVICE = "Try another browser or device.";
 
@@ -138,13 +139,21 @@ function explainInterruption({ interruption, interruptionCause: cause, streams }
  * @param {Status} status
  * @param {MediaElement} media
  * @param {string} streamName As requested.
+ * @param {PlayerState} previousState
  */
-export function deriveState(status, media, streamName) {
+export function deriveState(status, media, streamName, previousState) {
   const unsupportedState = explainUnsupportedMedia(status, media);
   const hasFinished = status.interruptionCause === "ended" && media.isAtEnd;
   if (media.isAdvancing && !media.isPaused && !hasFinished) return unsupportedState ?? explainPlayback(status, media);
-  if (status.interruption) return explainInterruption(status, streamName);
+  if (status.interruption) {
+    const { name, message, detail } = explainInterruption(status, streamName);
+    return createState(name, media.isPaused ? message.replace(WAITING_ADVICE, PAUSED_ADVICE) : message, detail);
+  }
   if (unsupportedState) return unsupportedState;
+  // A pause of a playing video needs no message, which would cover the picture.
+  if (media.isPaused && previousState.name !== "playing" && previousState.message) {
+    return createState("paused", "The match is live, and the video is paused. Press play to watch.");
+  }
   if (media.isPaused || (media.hasPlayed && media.isSuspended)) return createState("paused");
   return media.hasPlayed
     ? createState("interrupted", `Waiting for video. ${WAITING_ADVICE}`)

@@ -15,7 +15,10 @@ constexpr std::int64_t min_audio_lag = ticks_per_second / 100;  // Less is times
 
 InputData AudioOverlap::extend_preamble(std::size_t rendition_id, InputData input) {
   Rendition& rendition = renditions_[rendition_id];
-  if (input.is_discontinuity) rendition.streams = {};
+  if (input.is_discontinuity) {
+    rendition.streams = {};
+    rendition.metadata = {};
+  }
   if (input.switch_point) {
     preamble_.assign(input.preamble.begin(), input.preamble.end());
     for (std::size_t index = 0; index < rendition.streams.size(); ++index) {
@@ -25,6 +28,7 @@ InputData AudioOverlap::extend_preamble(std::size_t rendition_id, InputData inpu
       if (stream.positions.size() > max_position_count) stream.positions.pop_back();
       append_missing_audio(rendition, index);
     }
+    if (renditions_.size() > 1) rendition.metadata.append_packets(preamble_, max_preamble_size_);
     input.preamble = preamble_;
   }
   for_each_packet(input.bytes, [&](ByteView bytes) { read_packet(rendition, bytes); });
@@ -61,6 +65,7 @@ void AudioOverlap::read_packet(Rendition& rendition, ByteView bytes) const {
   rendition.tracker.handle_packet(packet);
   std::size_t index = 0;
   for (const ElementaryStream& description : rendition.tracker.get_streams()) {
+    if (description.pid == packet.pid) rendition.metadata.add_packet(description, bytes);
     if (description.kind != StreamKind::audio || index == rendition.streams.size()) continue;
     if (description.pid == packet.pid)
       rendition.streams[index].add_packet(bytes, max_preamble_size_);

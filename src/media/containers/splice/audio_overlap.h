@@ -1,10 +1,11 @@
-// Adds to a keyframe's preamble the audio that a viewer would miss by switching to its rendition.
+// Adds to a keyframe's preamble what a viewer would miss by switching to its rendition.
 #pragma once
 
 #include <deque>
 
 #include "base/stream/input_data.h"
 #include "media/containers/splice/audio_pes_buffer.h"
+#include "media/containers/splice/recent_metadata.h"
 #include "media/containers/ts/program_tracker.h"
 
 namespace fogrelay::containers {
@@ -44,6 +45,7 @@ class AudioOverlap {
   };
   struct Rendition {
     ProgramTracker tracker;
+    RecentMetadata metadata;
     std::array<AudioStream, max_carried_audio_stream_count> streams;  // In the order of the PMT.
   };
 

@@ -74,6 +74,7 @@ void DecoderFeed::add_packets(ByteView packets) {
     }
     append_bytes(packets_, packet);
   });
+  append_bytes(packets_, packets.last(packets.size() % ts_packet_size));
   if (!deviating_dts_) deliver_packets();
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "media/containers/splice/audio_splicer.h"
+#include "media/containers/splice/metadata_splicer.h"
 #include "media/containers/splice/video_splicer.h"
 
 namespace fogrelay::containers {
@@ -138,6 +139,8 @@ void RenditionSplicer::update_streams() {
       streams_[description.pid] = {description, std::make_unique<VideoSplicer>(description)};
     } else if (description.kind == StreamKind::audio) {
       streams_[description.pid] = {description, std::make_unique<AudioSplicer>()};
+    } else if (description.codec == Codec::timed_metadata) {
+      streams_[description.pid] = {description, std::make_unique<MetadataSplicer>()};
     }
   }
 }

@@ -19,10 +19,10 @@ constexpr std::uint64_t cue_index_stride = 10'000'000'000'000;
 // A cue's arrival time is that of the next frame.
 constexpr Duration max_arrival_error = 1s;
 
-std::string format_section(const containers::SpliceCue& cue) {
+std::string format_section(containers::SpliceCue::Kind kind, ByteView section) {
   constexpr std::array<std::string_view, 3> kind_names = {"OUT", "IN", "CMD"};
-  return fmt::format(",SCTE35-{}=0x{:02X}\n", kind_names.at(static_cast<std::size_t>(cue.kind)),
-                     fmt::join(cue.section, ""));
+  return fmt::format(",SCTE35-{}=0x{:02X}\n", kind_names.at(static_cast<std::size_t>(kind)),
+                     fmt::join(section, ""));
 }
 
 std::size_t find_cue_index(const containers::SpliceCue& cue) {
@@ -65,8 +65,9 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
                          : nullptr) {
     range->splice_in = cue;
     range->end_time = wall_time;
-    range->tags += fmt::format("{},DURATION={:.3f}{}", range->common_attributes,
-                               (wall_time - range->start_time) / 1.0s, format_section(cue));
+    range->tags +=
+        fmt::format("{},DURATION={:.3f}{}", range->common_attributes,
+                    (wall_time - range->start_time) / 1.0s, format_section(cue.kind, cue.section));
     return;
   }
   std::erase_if(ranges_, [&](const Range& range) {
@@ -124,14 +125,16 @@ std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const
   return splice_outs;
 }
 
-// RFC 8216 forbids removing or changing a listed tag, so a second tag ends the range.
+// RFC 8216 forbids removing or changing a listed tag, so a second tag ends the range. It has the
+// superseding section, for clients that read only those.
 void DateRanges::cancel_pending_ranges(const containers::SpliceCue& cue, Duration arrival_time) {
   for (Range& range : ranges_) {
     if (!range.is_open() || range.start_time <= arrival_time || !supersedes_cue(cue, range.cue))
       continue;
     range.is_cancelled = true;
     range.end_time = range.start_time;
-    range.tags += range.common_attributes + ",DURATION=0.000\n";
+    range.tags += range.common_attributes + ",DURATION=0.000" +
+                  format_section(containers::SpliceCue::Kind::other, cue.section);
   }
 }
 
@@ -152,7 +155,7 @@ void DateRanges::add_range(const containers::SpliceCue& cue, std::uint64_t seria
   } else if (cue.kind == containers::SpliceCue::Kind::splice_out) {
     range.end_time += max_break_duration;
   }
-  range.tags += format_section(cue);
+  range.tags += format_section(cue.kind, cue.section);
   if (ranges_.size() == max_range_count) {
     ranges_.pop_front();
   }

@@ -1,7 +1,6 @@
 #include "media/containers/splice/audio_overlap.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/media/containers/ts_builder.h"
 
@@ -68,17 +67,19 @@ TEST_F(AudioOverlapTest, RepeatsTheStartOfAPesPacketThatSpansTheKeyframe) {
   EXPECT_THAT(send_keyframe(0, 1, 50, packets), ElementsAre(50));
 }
 
-// Expected to fail: see journal/bugs/switch-loses-metadata.md.
-TEST_F(AudioOverlapTest, OpenBugRepeatsAnId3TagThatTheOtherRenditionLacks) {
+TEST_F(AudioOverlapTest, RepeatsAnId3TagThatTheOtherRenditionLacks) {
   const Bytes pmt_body{0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x15, 0xe2, 0, 0xf0, 0};
   for (const std::size_t id : {0, 1}) {
     std::ignore = overlap.extend_preamble(id, {.bytes = builders.at(id).build_tables(pmt_body)});
   }
   std::ignore = overlap.extend_preamble(1, {.switch_point = 1});
-  std::ignore =
-      overlap.extend_preamble(0, {.bytes = builders[0].build_metadata(0x200, 0, {'I', 'D', '3'})});
-  const ByteView preamble = overlap.extend_preamble(0, {.switch_point = 1}).preamble;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(preamble.empty()), "preamble.empty()");
+  const Bytes tag = builders[0].build_metadata(0x200, 0, Bytes(200));
+  std::ignore = overlap.extend_preamble(0, {.bytes = tag});
+  EXPECT_THAT(overlap.extend_preamble(0, {.switch_point = 1}).preamble,
+              testing::ElementsAreArray(tag));
+  std::ignore = overlap.extend_preamble(
+      0, {.bytes = builders[0].build_video(ticks_per_second, h264_keyframe)});
+  EXPECT_THAT(overlap.extend_preamble(0, {.switch_point = 2}).preamble, IsEmpty());
 }
 
 }  // namespace

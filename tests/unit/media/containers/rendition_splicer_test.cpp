@@ -72,6 +72,26 @@ TEST_F(RenditionSplicerTest, PassesOneRenditionThroughWithoutDelayEvenAfterASkip
   EXPECT_EQ(output, join_bytes({frame, frame}));
 }
 
+TEST_F(RenditionSplicerTest, OutputsEachId3TagOnceAcrossASwitch) {
+  const Bytes pmt_body{0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x15, 0xe2, 0, 0xf0, 0};
+  TsBuilder other;
+  const auto build_tag = [](TsBuilder& builder, std::int64_t pts) {
+    return builder.build_metadata(0x200, pts, Bytes(200));
+  };
+  add_chunk(0, first.build_video(0, h264_keyframe), first.build_tables(pmt_body));
+  add_chunk(0, build_tag(first, 3000));
+  Bytes truncated_tag = build_tag(first, 6000);
+  truncated_tag.resize(ts_packet_size);
+  add_chunk(0, truncated_tag);
+  Bytes preamble = other.build_tables(pmt_body);
+  for (const std::int64_t pts : {3001, 6001, 9001}) append_bytes(preamble, build_tag(other, pts));
+  add_chunk(1, other.build_video(12000, h264_keyframe), preamble);
+  add_chunk(1, build_tag(other, 9001));  // The encoder's own repetition.
+  splicer.flush_packets();
+  EXPECT_THAT(get_timestamps(0x200), ElementsAre(3000, 6001, 9001, 9001));
+  EXPECT_EQ(get_packets(0x200).size(), 8);
+}
+
 TEST_F(RenditionSplicerTest, HoldsOnlyTheLatestFrameAndChangesNoByteBeforeASwitch) {
   const Bytes start = join_bytes({first.build_video(0, h264_keyframe), first.build_audio(0)});
   const Bytes end = first.build_video(3000, h264_predicted_slice);

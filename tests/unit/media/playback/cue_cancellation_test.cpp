@@ -15,7 +15,7 @@ constexpr const char* moved_splice_out = "05000000077fcffe0000200000000000";
 constexpr const char* splice_cancellation = "0500000007ff";
 constexpr const char* break_start = "06fe000010000011020f43554549000000077fbf0000220000";
 constexpr const char* break_cancellation = "067f000b02094355454900000007ff";
-constexpr const char* cancelled_range = R"(00:00:16.000Z",DURATION=0.000)";
+constexpr const char* cancelled_range = R"(00:00:16.000Z",DURATION=0.000,SCTE35-CMD=0xFC)";
 
 class CueCancellationTest : public testing::Test {
  protected:

@@ -90,7 +90,8 @@ TEST(DateRangesTest, ReportsOnlyTheLatestBreakThatOutlastsItsPlannedDuration) {
 TEST(DateRangesTest, ConsecutivePollsReportEveryOpenRange) {
   DateRanges ranges;
   for (std::uint8_t index = 0; index < 4; ++index) {
-    ranges.add_cue({.section = Bytes(200, index), .kind = splice_out}, index * 1s, 0s);
+    ranges.add_cue({.section = Bytes(200, index), .kind = splice_out, .event_id = index},
+                   index * 1s, 0s);
   }
   std::set<std::uint64_t> serials;
   for (std::size_t poll_index = 0; poll_index < 4; ++poll_index) {
