@@ -1,9 +1,10 @@
 # Faulty peers for the end-to-end tests.
-foreach(program faulty_fog repair_flooder stolen_site)
+foreach(program faulty_fog modified_player repair_flooder stolen_site)
   add_executable(${program} ${program}.cpp)
   target_compile_definitions(${program} PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${program} PRIVATE fogrelay_fog_service fogrelay_player_host)
 endforeach()
+target_link_libraries(modified_player PRIVATE fogrelay_fakes)
 target_link_libraries(stolen_site PRIVATE fogrelay_control)
 
 add_executable(offline_relay offline_relay.cpp)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
+#include <utility>
 
 #include "base/map_lookup.h"
 
@@ -24,11 +26,12 @@ constexpr double restoration_share = 0.3;
 // In a pool with idle slots a demoted node gets no players, and so no votes that could restore it.
 constexpr Duration vote_lifetime = 60s;
 
-constexpr Duration accusation_lifetime = 60s;
-constexpr Duration ban_duration = 10min;
-constexpr double min_ban_weight = 2.5;
-constexpr double ban_subscriber_share = 0.1;
-constexpr std::size_t max_accusation_count = 4096;
+constexpr Duration ban_duration = 10min;  // Also the lifetime of a corruption report.
+constexpr double min_corrupt_weight = 2.5;
+constexpr double min_corrupt_subscriber_share = 0.1;
+// Nothing proves a corruption report, so a ban takes more accounts than are assumed to collude.
+constexpr double min_ban_viewer_share = 0.02;
+constexpr std::size_t max_reporter_count = 16'384;
 
 // Returns nullopt if the report has too few sources to compare them.
 std::optional<double> find_median_loss(const ReceiverReport& report) {
@@ -60,7 +63,7 @@ void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
   for (const SourceReport& source : report.sources) {
     Record* record =
         source.expected_count > 0 || source.has_failed ? find_record(source.node_id) : nullptr;
-    if (record == nullptr) continue;
+    if (record == nullptr || !verify_receipt_(now, viewer_id, source)) continue;
     if (source.has_failed) {
       count_loss_vote(now, viewer_id, true, *record);
       continue;
@@ -70,7 +73,7 @@ void Reputation::handle_report(TimePoint now, std::uint64_t viewer_id,
         source.expected_count >= min_expected_count)
       count_loss_vote(now, viewer_id, has_excess_loss(source, *median_loss), *record);
   }
-  count_accusations(now, viewer_id, report);
+  count_corruption_reports(now, viewer_id, report);
 }
 
 Reputation::Record* Reputation::find_record(std::uint64_t node_id) {
@@ -98,24 +101,28 @@ void Reputation::count_loss_vote(TimePoint now, std::uint64_t viewer_id, bool is
   record.is_demoted = record.lossy_share > (record.is_demoted ? restoration_share : demotion_share);
 }
 
-// A report has one unit of weight, divided among the nodes that it accuses. Players who accuse
-// all their nodes therefore add at most 1/20 each, which stays below the ban threshold even if
+// A report has one unit of weight, divided among the nodes that it marks as corrupt. Players who
+// mark all their nodes therefore add at most 1/20 each, which stays below the threshold even if
 // every player does so.
-void Reputation::count_accusations(TimePoint now, std::uint64_t viewer_id,
-                                   const ReceiverReport& report) {
-  const auto accused_count = std::ranges::count(report.sources, true, &SourceReport::is_corrupt);
+void Reputation::count_corruption_reports(TimePoint now, std::uint64_t viewer_id,
+                                          const ReceiverReport& report) {
+  const auto corrupt_count = std::ranges::count(report.sources, true, &SourceReport::is_corrupt);
   for (const SourceReport& source : report.sources) {
     FogEntry* entry = source.is_corrupt ? pool_.find_node(source.node_id) : nullptr;
-    if (entry == nullptr || is_banned(source.node_id)) continue;
-    auto& accusations = accusations_[source.node_id];
-    if (accusations.size() >= max_accusation_count) continue;
-    accusations[viewer_id] = {.weight = 1 / static_cast<double>(accused_count), .time = now};
-    double weight = 0;
-    for (const auto& [accuser_id, accusation] : accusations) weight += accusation.weight;
-    // Accusers leave the node, so they count among its subscribers here.
+    if (entry == nullptr || is_banned(source.node_id) || !verify_receipt_(now, viewer_id, source))
+      continue;
+    CorruptionRecord& record = corruption_records_[source.node_id];
+    if (record.reports.size() >= max_reporter_count) continue;
+    const CorruptionReport latest{.weight = 1 / static_cast<double>(corrupt_count), .time = now};
+    record.weight += latest.weight - std::exchange(record.reports[viewer_id], latest).weight;
+    // Reporters leave the node, so they count among its subscribers here.
     const auto subscriber_count = static_cast<double>(
-        std::max<std::size_t>(entry->needed_count + entry->revocable_count, accusations.size()));
-    if (weight >= std::max(min_ban_weight, ban_subscriber_share * subscriber_count)) {
+        std::max<std::size_t>(entry->needed_count + entry->revocable_count, record.reports.size()));
+    record.is_demoted = record.weight >= std::max(min_corrupt_weight,
+                                                  min_corrupt_subscriber_share * subscriber_count);
+    if (record.is_demoted &&
+        record.weight >= min_ban_viewer_share * static_cast<double>(viewer_count_)) {
+      corruption_records_.erase(source.node_id);
       bans_[source.node_id] = now + ban_duration;
       pool_.withdraw_node(*entry);
     }
@@ -134,16 +141,21 @@ void Reputation::remove_expired(TimePoint now) {
       record.lossy_share = std::min(record.lossy_share, restoration_share);
     }
   }
-  std::erase_if(accusations_, has_left);
-  for (auto& [node_id, accusations] : accusations_) {
-    std::erase_if(accusations,
-                  [&](const auto& entry) { return now - entry.second.time > accusation_lifetime; });
+  std::erase_if(corruption_records_, has_left);
+  for (auto& [node_id, record] : corruption_records_) {
+    std::erase_if(record.reports,
+                  [&](const auto& entry) { return now - entry.second.time > ban_duration; });
+    record.weight = 0;
+    for (const auto& [viewer_id, report] : record.reports) record.weight += report.weight;
+    record.is_demoted &= record.weight >= min_corrupt_weight;
   }
 }
 
 bool Reputation::is_demoted(std::uint64_t node_id) const {
-  const auto record = records_.find(node_id);
-  return record != records_.end() && record->second.is_demoted;
+  const Record* record = find_value(records_, node_id);
+  const CorruptionRecord* corruption = find_value(corruption_records_, node_id);
+  return (record != nullptr && record->is_demoted) ||
+         (corruption != nullptr && corruption->is_demoted);
 }
 
 std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
@@ -152,12 +164,14 @@ std::vector<std::uint64_t> Reputation::get_banned_nodes() const {
 }
 
 std::vector<std::uint64_t> Reputation::get_demoted_nodes() const {
-  std::vector<std::uint64_t> node_ids;
+  std::set<std::uint64_t> node_ids;
   for (const auto& [node_id, record] : records_) {
-    if (record.is_demoted) node_ids.push_back(node_id);
+    if (record.is_demoted) node_ids.insert(node_id);
   }
-  std::ranges::sort(node_ids);
-  return node_ids;
+  for (const auto& [node_id, record] : corruption_records_) {
+    if (record.is_demoted) node_ids.insert(node_id);
+  }
+  return {node_ids.begin(), node_ids.end()};
 }
 
 }  // namespace fogrelay::scheduler

@@ -1,6 +1,7 @@
 // Judges fog nodes from players' reports, so that no single player can condemn one.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -8,14 +9,22 @@
 
 namespace fogrelay::scheduler {
 
-// A demoted node is lossy: it is assigned last, but still used. A banned node is corrupt: it gets
-// no new player.
+// A demoted node is reported as lossy or corrupt: it is assigned last, but still used. A banned
+// node is reported as corrupt by many accounts: it gets no new player. See
+// journal/modified-players.md.
 class Reputation {
  public:
+  // Returns true if `source` proves that this scheduler has given its node to `viewer_id`.
+  using ReceiptVerifier =
+      std::function<bool(TimePoint now, std::uint64_t viewer_id, const SourceReport& source)>;
+
   // `pool` must outlive *this.
-  explicit Reputation(FogPool& pool) : pool_(pool) {}
+  Reputation(FogPool& pool, ReceiptVerifier verify_receipt)
+      : pool_(pool), verify_receipt_(std::move(verify_receipt)) {}
 
   void handle_report(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
+  // The number of players that are connected to the scheduler.
+  void set_viewer_count(std::size_t count) { viewer_count_ = count; }
   // Call about every second.
   void remove_expired(TimePoint now);
 
@@ -28,9 +37,14 @@ class Reputation {
   [[nodiscard]] double get_lost_stripe_count() const { return lost_stripe_count_; }
 
  private:
-  struct Accusation {
+  struct CorruptionReport {
     double weight = 0;
     TimePoint time;
+  };
+  struct CorruptionRecord {
+    std::map<std::uint64_t, CorruptionReport> reports;  // By viewer id.
+    double weight = 0;                                  // The sum over `reports`.
+    bool is_demoted = false;
   };
   // With its key, it has the size of a cache line.
   struct Record {
@@ -46,13 +60,15 @@ class Reputation {
   void count_stripes(const SourceReport& source);
   static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, bool is_lossy,
                               Record& record);
-  void count_accusations(TimePoint now, std::uint64_t viewer_id, const ReceiverReport& report);
+  void count_corruption_reports(TimePoint now, std::uint64_t viewer_id,
+                                const ReceiverReport& report);
 
   FogPool& pool_;
+  ReceiptVerifier verify_receipt_;
   boost::unordered_flat_map<std::uint64_t, Record> records_;
-  // By node id, and then by viewer id.
-  std::map<std::uint64_t, std::map<std::uint64_t, Accusation>> accusations_;
+  std::map<std::uint64_t, CorruptionRecord> corruption_records_;
   std::map<std::uint64_t, TimePoint> bans_;  // The time at which each ends.
+  std::size_t viewer_count_ = 0;
   double expected_stripe_count_ = 0;
   double lost_stripe_count_ = 0;
 };

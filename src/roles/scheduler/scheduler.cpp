@@ -6,6 +6,7 @@
 #include "policy/stream_counter.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
+#include "roles/scheduler/grant_receipts.h"
 #include "roles/scheduler/introduction_tokens.h"
 #include "roles/scheduler/matcher.h"
 #include "roles/scheduler/pool_exchange.h"
@@ -49,7 +50,10 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
         random_(config_.random_seed),
         server_(config_, make_server_options(settings_), network, *this, random_),
         pool_(settings_, random_),
-        reputation_(pool_),
+        reputation_(pool_,
+                    [this](TimePoint time, std::uint64_t id, const SourceReport& source) {
+                      return receipts_.verify_receipt(config_.get_wall_time(time), id, source);
+                    }),
         disclosure_limiter_({}, std::bind_front(&SchedulerImpl::find_live_node, this)),
         ledger_({.receipt_key = config_.receipt_key,
                  // Receipts outlast rotations, as viewer ids do.
@@ -117,7 +121,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                    pool_.count_free_slots(Reachability::symmetric));
     sink.add_count("scheduler_banned_nodes", "Nodes banned as corrupt.",
                    reputation_.get_banned_nodes().size());
-    sink.add_count("scheduler_demoted_nodes", "Nodes demoted as lossy.",
+    sink.add_count("scheduler_demoted_nodes", "Nodes demoted as lossy or corrupt.",
                    reputation_.get_demoted_nodes().size());
     sink.add_metric("scheduler_expected_stripes_total",
                     "Stripes that players expected from fog nodes.",
@@ -176,6 +180,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   void handle_open(TimePoint /*now*/, PeerIndex peer) override {
     if (peer >= viewer_limits_.size()) viewer_limits_.resize(peer + 1);
     viewer_limits_[peer] = {};
+    if (server_.get_peer(peer).role == PeerRole::viewer)
+      reputation_.set_viewer_count(++viewer_count_);
   }
 
   void handle_message(TimePoint now, PeerIndex peer, ByteView bytes) override {
@@ -200,7 +206,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
       if (try_consume_report(now, peer)) {
         reputation_.handle_report(now, sender.id, *report);
-        ledger_.handle_report(now, config_.get_wall_time(now), sender.id, *report);
         const Location listed = config_.prefix_table->find_location(sender.address);
         traffic_.handle_report(
             locate_home(sender.address, listed, {.site_id = report->site_id}).location, *report,
@@ -233,6 +238,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   void handle_close(TimePoint /*now*/, PeerIndex peer) override {
     const Peer& sender = server_.get_peer(peer);
     if (sender.role == PeerRole::fog) pool_.remove_node(sender.id, peer);
+    if (sender.role == PeerRole::viewer) reputation_.set_viewer_count(--viewer_count_);
   }
 
   void handle_poll(PeerIndex peer, const PoolReport& poll) {
@@ -422,7 +428,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
            .path_class = match.path_class,
            .introduction_token = std::move(introduction_token),
            .replaced_node_id = match.replaced_node_id,
-           .receipt = ledger_.issue_receipt(config_.get_wall_time(now), player.id, node.id),
+           .receipt = receipts_.issue_receipt(config_.get_wall_time(now), player.id, node.id),
            .cluster_receipt =
                ledger_.issue_cluster_receipt(config_.get_wall_time(now), player.id, node.id)});
     }
@@ -438,6 +444,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   Random random_;
   ChannelServer server_;
   FogPool pool_;
+  GrantReceipts receipts_{config_.receipt_key, config_.site_id};
   Reputation reputation_;
   DisclosureLimiter disclosure_limiter_;
   SiteListServer site_list_{*config_.cluster, {}};
@@ -458,6 +465,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   DeliveryLedger ledger_;
   bool is_draining_ = false;
   std::optional<TimePoint> handover_end_time_;  // See credit_handover_duration.
+  std::size_t viewer_count_ = 0;                // Of open channels.
   std::uint64_t assignment_count_ = 0;
   std::uint64_t ticket_count_ = 0;
   std::uint64_t referral_count_ = 0;

@@ -1,1 +1,1 @@
-add_fogrelay_library(fakes fogrelay_base)
+add_fogrelay_library(fakes fogrelay_transport)

@@ -9,14 +9,15 @@ namespace {
 constexpr std::size_t max_exclusion_count = 48;
 constexpr Duration corrupt_exclusion = 10min;
 constexpr std::array<Duration, 3> exclusion_durations{6s, 60s, corrupt_exclusion};  // By NodeFault.
-constexpr Duration accusation_duration = 20s;
+constexpr Duration fault_report_duration = 20s;
 
 }  // namespace
 
 void FogHistory::exclude_node(TimePoint now, const FogSource& source, NodeFault fault) {
   Exclusion exclusion{.node_id = source.grant.node_id,
-                      .end_time = now + exclusion_durations.at(static_cast<std::size_t>(fault))};
-  if (fault == NodeFault::corrupt) exclusion.accused_scheduler_index = source.scheduler_index;
+                      .end_time = now + exclusion_durations.at(static_cast<std::size_t>(fault)),
+                      .receipt = source.grant.receipt};
+  if (fault == NodeFault::corrupt) exclusion.report_scheduler_index = source.scheduler_index;
   const auto existing = std::ranges::find(exclusions_, exclusion.node_id, &Exclusion::node_id);
   if (existing != exclusions_.end()) {
     if (exclusion.end_time > existing->end_time) *existing = exclusion;
@@ -28,20 +29,14 @@ void FogHistory::exclude_node(TimePoint now, const FogSource& source, NodeFault 
 }
 
 void FogHistory::record_failure(TimePoint now, const FogSource& source) {
-  failures_[source.grant.node_id] = {now, source.scheduler_index};
+  failures_[source.grant.node_id] = {now, source.scheduler_index, source.grant.receipt};
 }
 
 SourceReport FogHistory::take_bytes(FogSource& source) {
   const std::uint32_t byte_count = std::exchange(source.byte_count, 0);
-  // Each byte is reported with one of the two receipts, so that it cannot count twice.
-  const bool uses_issuer_receipt =
-      source.grant.cluster_receipt == 0 || (source.scheduler_site_id == source.issuer_site_id &&
-                                            credits.ignores_requests(source.issuer_site_id));
-  credits.add_bytes(source.grant, source.scheduler_site_id, uses_issuer_receipt ? 0 : byte_count);
-  const bool needs_receipt = byte_count > 0 && uses_issuer_receipt;
-  return {.node_id = source.grant.node_id,
-          .byte_count = byte_count,
-          .receipt = needs_receipt ? source.grant.receipt : 0};
+  credits.add_bytes(source.grant, source.scheduler_site_id, byte_count);
+  return {
+      .node_id = source.grant.node_id, .byte_count = byte_count, .receipt = source.grant.receipt};
 }
 
 void FogHistory::record_removal(FogSource& source) {
@@ -80,10 +75,11 @@ void FogHistory::fill_request(TimePoint now, AssignmentRequest& request) {
 
 void FogHistory::fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask) {
   for (const Exclusion& exclusion : exclusions_) {
-    if (exclusion.accused_scheduler_index &&
-        now < exclusion.end_time - corrupt_exclusion + accusation_duration) {
-      report.sources.push_back({.node_id = exclusion.node_id, .is_corrupt = true});
-      scheduler_mask |= 1U << *exclusion.accused_scheduler_index;
+    if (exclusion.report_scheduler_index &&
+        now < exclusion.end_time - corrupt_exclusion + fault_report_duration) {
+      report.sources.push_back(
+          {.node_id = exclusion.node_id, .is_corrupt = true, .receipt = exclusion.receipt});
+      scheduler_mask |= 1U << *exclusion.report_scheduler_index;
     }
   }
   for (; !unreported_bytes_.empty() && report.sources.size() < max_source_count;
@@ -92,10 +88,10 @@ void FogHistory::fill_report(TimePoint now, ReceiverReport& report, std::uint32_
     scheduler_mask |= 1U << unreported_bytes_.back().second;
   }
   std::erase_if(failures_,
-                [&](const auto& entry) { return now - entry.second.time > accusation_duration; });
+                [&](const auto& entry) { return now - entry.second.time > fault_report_duration; });
   for (const auto& [node_id, failure] : failures_) {
     if (report.sources.size() >= max_source_count) break;
-    report.sources.push_back({.node_id = node_id, .has_failed = true});
+    report.sources.push_back({.node_id = node_id, .receipt = failure.receipt, .has_failed = true});
     scheduler_mask |= 1U << failure.scheduler_index;
   }
 }

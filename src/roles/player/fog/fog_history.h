@@ -40,7 +40,7 @@ class FogHistory {
   // Call for a stripe of no source. Its leave message was lost, or overtook the subscription.
   void handle_stray_stripe(TimePoint now, std::uint8_t session_id);
   void fill_request(TimePoint now, AssignmentRequest& request);
-  // Adds accusations and removed sources, and the bits of their schedulers to `scheduler_mask`.
+  // Adds faulty and removed sources, and the bits of their schedulers to `scheduler_mask`.
   void fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask);
 
   PathHistory paths;
@@ -51,11 +51,13 @@ class FogHistory {
   struct Exclusion {
     std::uint64_t node_id = 0;
     TimePoint end_time;
-    std::optional<std::size_t> accused_scheduler_index;
+    std::optional<std::size_t> report_scheduler_index;  // Set if the node is corrupt.
+    std::uint32_t receipt = 0;
   };
   struct Failure {
     TimePoint time;
     std::size_t scheduler_index = 0;
+    std::uint32_t receipt = 0;
   };
 
   Duration hold_duration_;

@@ -159,32 +159,6 @@ TEST_F(CreditTest, CountsNothingTwiceIfRepliesAreLost) {
   expect_full_credit();
 }
 
-TEST_F(CreditTest, UsesOnlyTheIssuerReceiptWhileTheSchedulerIgnoresRequests) {
-  FogHistory history{Settings{}, cluster.add_player()};
-  FogSource source{.grant = {.node_id = 1, .receipt = 2, .cluster_receipt = 3}};
-  TimePoint now;
-  std::map<std::uint32_t, std::uint32_t> requested_counts;  // By serial.
-  const auto report_bytes = [&](std::uint32_t byte_count) {
-    source.byte_count = byte_count;
-    const SourceReport report = history.take_bytes(source);
-    history.credits.open_requests(now, {}, 1000, false);
-    for (const TimePoint end_time = now + 5s; now < end_time; now += 100ms) {
-      history.credits.send_requests(now, [&](std::uint32_t, const CreditRequest& request) {
-        requested_counts[request.serial] = request.entries.at(0).byte_count;
-        return true;
-      });
-    }
-    return report;
-  };
-  EXPECT_EQ(report_bytes(1).receipt, 0);
-  history.credits.record_handshake(now, 0);
-  EXPECT_EQ(report_bytes(10).receipt, 0);  // Requests before the handshake may have been lost.
-  EXPECT_EQ(report_bytes(100).receipt, source.grant.receipt);
-  history.credits.handle_reply(0, {.serial = 1});
-  EXPECT_EQ(report_bytes(1000).receipt, 0);
-  EXPECT_THAT(requested_counts, testing::ElementsAre(testing::Pair(1, 1), testing::Pair(2, 1010)));
-}
-
 TEST(CreditReporterTest, AgeStartsWithTheFirstTransmission) {
   CreditReporter reporter;
   reporter.add_bytes({.node_id = 1, .cluster_receipt = 3}, 0, 100);

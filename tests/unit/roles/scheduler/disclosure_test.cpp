@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "roles/scheduler/disclosure_limiter.h"
+#include "roles/scheduler/grant_receipts.h"
+#include "roles/scheduler/reputation.h"
 #include "roles/scheduler/scheduler.h"
 #include "support/recording_network.h"
 #include "transport/channel.h"
@@ -124,6 +126,28 @@ TEST_F(DisclosureTest, ReplacesTheFailedNodesOfAnAccountAtItsLimit) {
   for (const std::uint64_t node_id : join_players("shared", 20)) {
     EXPECT_FALSE(failed_node_ids.contains(node_id));
   }
+}
+
+TEST_F(DisclosureTest, CountsReportsOnlyWithAReceiptForTheAccountAndTheNode) {
+  constexpr std::uint64_t node_id = 7;
+  const auto send_reports = [&](const auto& get_receipt, bool is_valid) {
+    for (int index = 0; index < 100; ++index) {
+      const std::string account = std::to_string(index);
+      Client player{*this, PeerRole::viewer, account};
+      const SourceReport source{.node_id = node_id,
+                                .is_corrupt = true,
+                                .receipt = get_receipt(derive_viewer_id({}, account)),
+                                .has_failed = true};
+      send_request<Assignment>(player, ReceiverReport{.sources = {source}});
+    }
+    EXPECT_EQ(scheduler->get_reputation().is_banned(node_id), is_valid);
+    EXPECT_EQ(scheduler->get_reputation().is_demoted(node_id), is_valid);
+  };
+  const GrantReceipts receipts{{}, 0};
+  send_reports([](auto) { return 0U; }, false);
+  send_reports([&](auto id) { return receipts.issue_receipt(0h, id + 1, node_id); }, false);
+  send_reports([&](auto id) { return receipts.issue_receipt(0h, id, node_id + 1); }, false);
+  send_reports([&](auto id) { return receipts.issue_receipt(0h, id, node_id); }, true);
 }
 
 std::optional<std::uint64_t> find_live_node(TimePoint /*now*/, PeerIndex peer) { return peer; }

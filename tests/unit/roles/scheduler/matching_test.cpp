@@ -51,7 +51,7 @@ class PoolTest : public testing::Test {
   Settings settings;
   Random random{expand_test_seed(1)};
   FogPool pool{settings, random};
-  Reputation reputation{pool};
+  Reputation reputation{pool, [](const auto&...) { return true; }};
   TimePoint now{10s};
   std::mt19937 generator{1};
   bool sends_ice_checks = false;
@@ -175,6 +175,24 @@ TEST_F(PoolTest, BansANodeThatManyPlayersSingleOutButNotForOneAccuser) {
   });
   EXPECT_THAT(reputation.get_banned_nodes(), ElementsAre(5));
   for (const Match& match : request_stripes()) EXPECT_NE(match.entry->node_id, 5);
+}
+
+TEST_F(PoolTest, ReportsOfUnderTwoPercentOfTheViewersDemoteANodeButDoNotBanIt) {
+  add_nodes(0, 20);
+  const auto report_node = [](std::uint64_t, std::uint64_t node_id) {
+    return SourceReport{node_id, 92, 0, node_id == 5};
+  };
+  reputation.set_viewer_count(5001);
+  send_reports(report_node);
+  EXPECT_THAT(reputation.get_banned_nodes(), IsEmpty());
+  EXPECT_THAT(reputation.get_demoted_nodes(), ElementsAre(5));
+  reputation.remove_expired(now + 10min);
+  EXPECT_TRUE(reputation.is_demoted(5));
+  reputation.remove_expired(now + 11min);
+  EXPECT_FALSE(reputation.is_demoted(5));
+  reputation.set_viewer_count(4999);
+  send_reports(report_node);
+  EXPECT_THAT(reputation.get_banned_nodes(), ElementsAre(5));
 }
 
 TEST_F(PoolTest, RestoresADemotedNodeThatNoPlayerReportsOn) {

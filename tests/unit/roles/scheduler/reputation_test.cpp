@@ -9,7 +9,7 @@ TEST(ReputationTest, CountsLostStripesOfOwnNodesAndBoundsFalseReports) {
   const Settings settings;
   Random random{expand_test_seed(1)};
   FogPool pool{settings, random};
-  Reputation reputation{pool};
+  Reputation reputation{pool, [](const auto&...) { return true; }};
   const TimePoint now{10s};
   constexpr std::uint64_t own_node_id = 7;
   pool.handle_heartbeat(now, 0, own_node_id, {.slot_count = 100}, true, false);
