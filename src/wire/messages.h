@@ -14,6 +14,8 @@
 #include "base/bytes.h"
 #include "base/stripes.h"
 #include "base/units.h"
+#include "wire/credentials.h"
+#include "wire/index_messages.h"
 #include "wire/track.h"
 
 namespace fogrelay::inline wire {
@@ -104,6 +106,8 @@ struct PlayerUpdate {
   // Set while an earlier update with counts is unanswered. It includes this update's counts.
   std::optional<PlaybackTotals> totals;
   std::optional<RenditionExclusion> exclusion;
+  std::vector<IndexRequest> index_requests;  // At most max_index_request_count, for any tracks.
+  std::optional<MatchId> match;              // EdgeStatus::match at the session's admission.
 };
 
 struct EpochStart {
@@ -159,6 +163,8 @@ struct EdgeStatus {
   Duration start_age{};                // Since start_sequence reached the origin. Zero: unknown.
   // Since the edge gave this player's admission to another player of its account.
   std::optional<Duration> takeover_age;
+  std::vector<IndexUpdate> index_updates;  // They answer PlayerUpdate::index_requests.
+  std::optional<MatchId> match;            // The current one. Set with `lease`, and with `ended`.
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track
@@ -240,6 +246,7 @@ struct FeedUpdate {
   std::vector<TrackFeed> other_tracks;  // Each is fed the same stripe indices.
   std::uint32_t needed_count = 0;       // The slots that players rely on.
   std::uint32_t unreported_count = 0;   // The part of needed_count whose players reach no edge.
+  std::vector<IndexRequest> index_requests;  // At most max_index_request_count.
 };
 
 struct FeedStatus {
@@ -254,6 +261,7 @@ struct FeedStatus {
   std::vector<TrackStatus> other_tracks;  // All others in the catalog, fed or not.
   // In thousandths: the share of its stripes that a node with a backlog may leave to the edges.
   std::uint32_t drain_share = 0;
+  std::vector<IndexUpdate> index_updates;  // They answer FeedUpdate::index_requests.
 };
 
 // An edge's part of the audience and of the supply. All rates are wire rates.
@@ -449,6 +457,7 @@ struct SubscriptionUpdate {
   // The node's scheduler, as far as the player knows. The node answers if it has another.
   std::optional<std::uint32_t> scheduler_site_id;
   bool is_unreported = false;  // No edge has answered the player for the grace period.
+  std::optional<IndexRequest> index_request;
 };
 
 enum class SubscriptionState : std::uint8_t {
@@ -466,6 +475,7 @@ struct SubscriptionStatus {
   SequenceNumber first_sequence;  // The first chunk that the node will send.
   std::uint8_t session_id = 0;
   std::optional<std::uint32_t> scheduler_site_id;  // Where a CreditRequest for the node must go.
+  std::vector<Bytes> index_records;  // Signed. They answer SubscriptionUpdate::index_request.
 };
 
 // From an edge to one of its clients, which returns it at once.

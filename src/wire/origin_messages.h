@@ -45,6 +45,8 @@ struct OriginPoll {
   std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
   std::vector<TimelinePeriod> timeline_periods;   // From a packager: the leader's latest list.
   std::vector<SpliceOut> splice_outs;             // From a packager: its open ones.
+  std::vector<IndexRequest> index_requests;  // An IndexUpdate precedes the reply if it has records.
+  RecordId head_id;  // From an origin: PendingRecords precede the reply if it lacks any.
 };
 
 struct SequenceRange {
@@ -128,6 +130,10 @@ struct OriginStatus {
   Bytes codec_headers;            // For another origin, if it fits. See Origin::set_codec_headers.
   bool is_track_removed = false;  // For a reader: the origin's configuration omits track_id.
   std::uint32_t damage_mask = 0;  // Bit n: a track's input lost packets about n seconds ago.
+  std::vector<IndexCheckpoint> checkpoints;  // Indexed by ChainKind.
+  // For another origin: the newest span record, committed or not, and the newest durable one.
+  RecordId head_id;
+  RecordId durable_head_id;
 };
 
 // Client to origin: asks for data stripes of one chunk.
@@ -148,8 +154,13 @@ struct CatalogUpdate {
   Bytes signed_catalog;
 };
 
-using OriginMessage =
-    std::variant<OriginPoll, OriginStatus, ChunkFetch, FetchRefusal, CatalogUpdate>;
+// Origin to origin: span records that are not known to be committed, oldest first.
+struct PendingRecords {
+  std::vector<Bytes> signed_records;
+};
+
+using OriginMessage = std::variant<OriginPoll, OriginStatus, ChunkFetch, FetchRefusal,
+                                   CatalogUpdate, IndexUpdate, PendingRecords>;
 
 // The message is nested in field 100, so that it is never taken for a ControlMessage. The result
 // is valid until the thread's next call.

@@ -4,6 +4,7 @@
 #include <boost/describe.hpp>
 
 #include "wire/catalog.h"
+#include "wire/index_record.h"
 #include "wire/origin_messages.h"
 #include "wire/trusted_keys.h"
 
@@ -28,7 +29,8 @@ BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                        is_rejoining, nat_type, playback_epoch, player_id, is_leaving, track_id,
                        catalog_version, stream_name, max_rate, playback_sequence, refused_count,
                        corrupt_count, is_downlink_slow, switch_reason, downlink_rate, session_age,
-                       running_duration, may_restart, queue_lease, totals, exclusion))
+                       running_duration, may_restart, queue_lease, totals, exclusion,
+                       index_requests, match))
 BOOST_DESCRIBE_STRUCT(EpochStart, (), (epoch, predecessor))
 BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                       (echoed_send_time, is_admitted, retry_after, is_unavailable, lease,
@@ -37,7 +39,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age,
-                       takeover_age))
+                       takeover_age, index_updates, match))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))
@@ -53,11 +55,12 @@ BOOST_DESCRIBE_STRUCT(AuditRequest, (), (sequence, stripe_indices, hashes, lease
 BOOST_DESCRIBE_STRUCT(AuditReply, (), (sequence, stripe_indices, hashes, track_id))
 BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
                       (send_time, stripe_indices, resume_sequence, missing_stripes, track_id,
-                       site_list, slot_count, other_tracks, needed_count, unreported_count))
+                       site_list, slot_count, other_tracks, needed_count, unreported_count,
+                       index_requests))
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
-                       drain_share))
+                       drain_share, index_updates))
 BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
@@ -94,10 +97,11 @@ BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
                        retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
-                       scheduler_site_id, is_unreported))
+                       scheduler_site_id, is_unreported, index_request))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
-                      (state, challenge, first_sequence, session_id, scheduler_site_id))
+                      (state, challenge, first_sequence, session_id, scheduler_site_id,
+                       index_records))
 BOOST_DESCRIBE_STRUCT(CreditEntry, (), (node_id, receipt, byte_count))
 BOOST_DESCRIBE_STRUCT(CreditRequest, (), (reporter_id, serial, age, stream_name, entries))
 BOOST_DESCRIBE_STRUCT(CreditReply, (), (serial, entries))
@@ -107,7 +111,7 @@ BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, overload, track_id, timeline_cursor, committed_rate,
-                       timeline_periods, splice_outs))
+                       timeline_periods, splice_outs, index_requests, head_id))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
@@ -128,8 +132,17 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        timeline, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
                        previous_commitment_age, ended_range_mask, omits_reserved_epochs,
-                       has_free_successors, match_end, codec_headers, is_track_removed,
-                       damage_mask))
+                       has_free_successors, match_end, codec_headers, is_track_removed, damage_mask,
+                       checkpoints, head_id, durable_head_id))
+BOOST_DESCRIBE_STRUCT(MatchId, (), (stream_id, serial))
+BOOST_DESCRIBE_ENUM(ChainKind, span, period, cue)
+BOOST_DESCRIBE_STRUCT(IndexRequest, (), (track_id, kind, newest_id, missing_id, position))
+BOOST_DESCRIBE_STRUCT(IndexCheckpoint, (), (record_id, sequence))
+BOOST_DESCRIBE_STRUCT(IndexUpdate, (), (track_id, kind, checkpoint, signed_records))
+BOOST_DESCRIBE_STRUCT(IndexRecord, (),
+                      (track_id, kind, id, previous_id, first_sequence, predecessor, wall_time,
+                       match, key_id, is_stopped, recovered_sequence, period, cue_section))
+BOOST_DESCRIBE_STRUCT(PendingRecords, (), (signed_records))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
 BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))

@@ -209,6 +209,14 @@ TEST_F(SchemaTest, KeyMessagesMatchTheProtoFile) {
   expect_same_encoding<KeyMessage>("KeyMessage", encode, decode_message<KeyMessage>);
 }
 
+TEST_F(SchemaTest, IndexRecordMatchesTheProtoFile) {
+  const auto encode = [](const IndexRecordMessage& message) {
+    return encode_message<IndexRecordMessage>(std::get<IndexRecord>(message));
+  };
+  expect_same_encoding<IndexRecordMessage>("IndexRecordMessage", encode,
+                                           decode_message<IndexRecordMessage>);
+}
+
 TEST_F(SchemaTest, CatalogMatchesTheProtoFile) {
   const auto encode = [](const CatalogMessage& message) {
     return encode_message<CatalogMessage>(std::get<Catalog>(message));

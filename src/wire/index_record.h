@@ -1,0 +1,54 @@
+// One record of the stream index; see stream_index.h.
+//
+// A signed record is an encoded IndexRecordMessage, followed by an Ed25519 signature (64). The
+// order of the members is the wire and storage format: only append, here and in messages.proto.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <variant>
+
+#include "wire/credentials.h"
+#include "wire/index_messages.h"
+#include "wire/stream_timeline.h"
+
+namespace fogrelay::inline wire {
+
+// An IndexUpdate with one such record fits into max_message_size.
+inline constexpr std::size_t max_signed_record_size = 1100;
+
+struct IndexRecord {
+  TrackId track_id;
+  ChainKind kind{};
+  RecordId id;
+  RecordId previous_id;  // In the same chain. Not set if the leader knew no earlier record.
+  // The record applies from this chunk up to the next record. The chunk need not ever exist.
+  SequenceNumber first_sequence;
+  // The track's last chunk before the record. Not set if there is none, or if no server knew it.
+  SequenceNumber predecessor;
+  Duration wall_time{};  // Of the boundary, on the leader's clock, since the Unix epoch.
+
+  // These four describe a span: consecutive chunks of one epoch, one match and one content key.
+  MatchId match;             // An odd serial marks the break after a match.
+  std::uint32_t key_id = 0;  // In a span without chunks, the newest that the leader knew.
+  bool is_stopped = false;   // The rendition has stopped.
+  // The leader has learned that this chunk of an earlier epoch was published, although an earlier
+  // record names a lower predecessor. That requires the loss of an origin's disk.
+  SequenceNumber recovered_sequence;
+
+  std::optional<TimelinePeriod> period;  // Of a period: it starts in the chunk first_sequence.
+  Bytes cue_section;                     // Of a cue: an SCTE-35 section in that chunk.
+};
+using IndexRecordMessage = std::variant<IndexRecord>;
+
+struct SignedRecord : IndexRecord {
+  Bytes signed_bytes;
+};
+
+[[nodiscard]] SignedRecord sign_record(IndexRecord record, const SigningKey& signing_key);
+// Checks the encoding, the size and the order of the ids and sequences, but not the signature.
+[[nodiscard]] std::optional<SignedRecord> parse_record(ByteView signed_bytes);
+// True if any of `origin_keys` has signed `record`. The last key is tried first.
+[[nodiscard]] bool verify_record(const SignedRecord& record, std::span<const Key256> origin_keys);
+
+}  // namespace fogrelay::inline wire

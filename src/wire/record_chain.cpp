@@ -1,0 +1,78 @@
+#include "wire/record_chain.h"
+
+namespace fogrelay::inline wire {
+
+bool try_append_record(IndexUpdate& update, const SignedRecord& record, std::size_t max_size) {
+  constexpr std::size_t max_update_overhead = 40;  // The other fields, and the enclosing tags.
+  constexpr std::size_t max_record_overhead = 3;
+  std::size_t size = max_update_overhead + record.signed_bytes.size() + max_record_overhead;
+  for (const Bytes& signed_bytes : update.signed_records)
+    size += signed_bytes.size() + max_record_overhead;
+  if (size > max_size) return false;
+  update.signed_records.push_back(record.signed_bytes);
+  return true;
+}
+
+bool RecordChain::add_record(SignedRecord record) {
+  const RecordId id = record.id;
+  const std::size_t max_count = get_max_record_count(record.kind);
+  if (!records_.try_emplace(id, std::move(record)).second) return false;
+  committed_id_ = std::max(committed_id_, id);
+  if (records_.size() > max_count) records_.erase(records_.begin());
+  hole_count_ = 0;
+  for (auto entry = records_.begin(); std::next(entry) != records_.end(); ++entry)
+    hole_count_ += is_linked(entry) ? 0 : 1;
+  return records_.contains(id);
+}
+
+void RecordChain::add_checkpoint(const IndexCheckpoint& checkpoint) {
+  committed_id_ = std::max(committed_id_, checkpoint.record_id);
+  if (checkpoint.record_id.is_set() && checkpoint.record_id <= get_checkpoint().record_id)
+    indexed_sequence_ = std::max(indexed_sequence_, checkpoint.sequence);
+}
+
+RecordId RecordChain::find_missing_id(SequenceNumber position) const {
+  if (committed_id_ > get_checkpoint().record_id || records_.empty()) return committed_id_;
+  for (auto entry = std::prev(records_.end()); hole_count_ > 0 && entry != records_.begin();
+       --entry) {
+    if (entry->second.first_sequence <= position) return {};
+    if (!is_linked(std::prev(entry))) return entry->second.previous_id;
+  }
+  const IndexRecord& oldest = records_.begin()->second;
+  const bool is_full = records_.size() == get_max_record_count(oldest.kind);
+  return is_full || oldest.first_sequence <= position ? RecordId{} : oldest.previous_id;
+}
+
+RecordMap::const_iterator RecordChain::find_entry(SequenceNumber sequence) const {
+  for (auto entry = records_.end(); entry != records_.begin();) {
+    if ((--entry)->second.first_sequence <= sequence) return entry;
+  }
+  return records_.end();
+}
+
+const IndexRecord* RecordChain::find_record(SequenceNumber sequence) const {
+  const auto entry = find_entry(sequence);
+  if (entry == records_.end()) return nullptr;
+  const bool is_certain =
+      std::next(entry) == records_.end() ? sequence <= indexed_sequence_ : is_linked(entry);
+  return is_certain ? &entry->second : nullptr;
+}
+
+void RecordChain::append_records(const IndexRequest& request, IndexUpdate& update,
+                                 std::size_t max_size) const {
+  // Appends the records in (known_id, last_id].
+  const auto append_range = [&](RecordId known_id, RecordId last_id) {
+    for (auto entry = records_.upper_bound(last_id); entry != records_.begin();) {
+      const SignedRecord& record = (--entry)->second;
+      if (record.id <= known_id || !try_append_record(update, record, max_size) ||
+          record.first_sequence <= request.position) {
+        return;
+      }
+    }
+  };
+  append_range(request.newest_id, committed_id_);
+  if (request.missing_id <= request.newest_id && records_.contains(request.missing_id))
+    append_range({}, request.missing_id);
+}
+
+}  // namespace fogrelay::inline wire

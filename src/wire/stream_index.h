@@ -1,0 +1,79 @@
+// The stream index: signed records of where each epoch, match, rendition, timeline period and cue
+// of a track starts and ends. See journal/stream-index.md.
+//
+// The leader commits a record on two origins after all earlier chunks, and before any later one. It
+// does so without input too. Edges, packagers and players receive only committed records, so what
+// one edge reports is final.
+//
+// A span record starts at each new epoch, at `end-match`, at `start-match`, when the track moves to
+// another stream, when the rendition stops or resumes, and when the content key changes.
+#pragma once
+
+#include "wire/record_chain.h"
+
+namespace fogrelay::inline wire {
+
+// As IndexRequest::position, it asks for the newest record alone.
+inline constexpr SequenceNumber live_position{UINT64_MAX};
+
+// Consecutive published chunks of one epoch.
+struct ChunkRange {
+  SequenceNumber first;
+  SequenceNumber last;
+
+  bool operator==(const ChunkRange&) const = default;
+};
+
+struct RangeResolution {
+  std::vector<ChunkRange> ranges;  // The chunks that exist before open_sequence, in order.
+  // The index does not yet describe the requested range from here on. Not set if it describes all.
+  std::optional<SequenceNumber> open_sequence;
+  // No server knew where an epoch ended, so chunks may exist that `ranges` omits.
+  bool has_unknown_chunks = false;
+};
+
+using ChainMap = std::map<std::pair<TrackId, ChainKind>, RecordChain>;
+
+// A returned pointer is valid until the next non-const call.
+class StreamIndex {
+ public:
+  // Adds the records of `update` that any of `origin_keys` has signed, and then its checkpoint.
+  // Returns true if a record was new.
+  bool apply_update(const IndexUpdate& update, std::span<const Key256> origin_keys);
+  // `record` must be authentic and committed. Returns true if it was new.
+  bool add_record(SignedRecord record) {
+    return chains_[{record.track_id, record.kind}].add_record(std::move(record));
+  }
+  void add_checkpoint(TrackId track_id, ChainKind kind, const IndexCheckpoint& checkpoint) {
+    chains_[{track_id, kind}].add_checkpoint(checkpoint);
+  }
+  // Extends the checkpoint to a published chunk if it has the epoch and the key of the newest span.
+  void add_chunk(TrackId track_id, SequenceNumber sequence, std::uint32_t key_id);
+  // Asks for the records that apply to the chunk `position` and to all later ones.
+  [[nodiscard]] IndexRequest make_request(TrackId track_id, SequenceNumber position,
+                                          ChainKind kind = ChainKind::span) const;
+  // Adds at most `max_size` bytes to a message, but always has the checkpoint.
+  [[nodiscard]] IndexUpdate make_update(const IndexRequest& request, std::size_t max_size) const;
+
+  // The chunks of `match` in [first, end). It stops at the end of `match`. `first` may be the
+  // successor of a span's last chunk, and need not exist.
+  [[nodiscard]] RangeResolution resolve_range(TrackId track_id, const MatchId& match,
+                                              SequenceNumber first, SequenceNumber end) const;
+  // Each of these three returns the first such boundary after the chunk `position`, or nullptr if
+  // the index has none. Its `predecessor` is the last chunk of the match, the epoch or the run.
+  [[nodiscard]] const IndexRecord* find_match_end(TrackId track_id, const MatchId& match,
+                                                  SequenceNumber position) const;
+  [[nodiscard]] const IndexRecord* find_epoch_end(TrackId track_id, SequenceNumber position) const;
+  [[nodiscard]] const IndexRecord* find_rendition_stop(TrackId track_id,
+                                                       SequenceNumber position) const;
+
+  // An unknown track has empty chains.
+  [[nodiscard]] const RecordChain& get_chain(TrackId track_id,
+                                             ChainKind kind = ChainKind::span) const;
+  [[nodiscard]] const ChainMap& get_chains() const { return chains_; }
+
+ private:
+  ChainMap chains_;
+};
+
+}  // namespace fogrelay::inline wire
