@@ -17,7 +17,13 @@ bool is_token_authentic(DenialCause cause) {
 std::optional<Principal> authenticate_lease(const ServerConfig& config, TimePoint now,
                                             ByteView bytes) {
   const Duration wall_time = config.get_wall_time(now);
-  const std::optional<Lease> lease = config.keys->open_lease(bytes);
+  Generation generation = config.keys->get_phase().first_accepted;
+  std::optional<Lease> lease;
+  for (const KeyGeneration& keys : config.keys->get_accepted_generations()) {
+    lease = open_lease(keys.secret, bytes);
+    if (lease) break;
+    ++generation;
+  }
   if (!lease || lease->access_expiry <= wall_time ||
       lease->access_expiry > wall_time + lease_access_duration + max_clock_error) {
     return std::nullopt;
@@ -26,7 +32,8 @@ std::optional<Principal> authenticate_lease(const ServerConfig& config, TimePoin
       .id = lease->viewer_id,
       .access_expiry = now + std::min(lease->access_expiry - wall_time, lease_access_duration),
       .token_expiry = Duration::min(),
-      .match = lease->match};
+      .match = lease->match,
+      .claim_generation = generation};
 }
 
 Authentication authenticate_viewer(const ServerConfig& config, TimePoint now,
@@ -99,6 +106,11 @@ bool is_lease_dated_in_match(const ServerConfig& config, const MatchId& lease_ma
          access_expiry - lease_access_duration >= start->second;
 }
 
+bool has_retired_claim(const ServerConfig& config, const Principal& viewer) {
+  return viewer.claim_generation &&
+         *viewer.claim_generation < config.keys->get_phase().first_accepted;
+}
+
 void infer_lease_match(const ServerConfig& config, Principal& holder, const MatchId& match) {
   if (holder.token_expiry == Duration::min() && holder.match &&
       is_lease_dated_in_match(config, *holder.match, config.get_wall_time(holder.access_expiry),
@@ -137,7 +149,8 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
                              std::uint64_t stream_id, ByteView lease) {
   const MatchId match = config.get_current_match(stream_id);
   const auto has_joined = [&](const Principal& principal) {
-    return principal.match && principal.match->covers_match(match);
+    return principal.match && principal.match->covers_match(match) &&
+           !has_retired_claim(config, principal);
   };
   infer_lease_match(config, viewer, match);
   if (!has_joined(viewer)) {
@@ -145,6 +158,7 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
     if (holder) infer_lease_match(config, *holder, match);
     if (holder && holder->id == viewer.id && (has_joined(*holder) || !viewer.match)) {
       viewer.match = holder->match;
+      viewer.claim_generation = holder->claim_generation;
       // A token for other streams does not extend the lease.
       viewer.access_expiry = viewer.stream_access.allows_stream(holder->match->stream_id)
                                  ? std::max(viewer.access_expiry, holder->access_expiry)
@@ -153,6 +167,7 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
   }
   if (has_joined(viewer)) {
     viewer.match->stream_id = stream_id;
+    if (stream_id != 0 && viewer.match == match) viewer.claim_generation.reset();
     return MatchAccess::granted;
   }
   if (viewer.token_expiry <= config.get_wall_time(now) ||
@@ -160,7 +175,10 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
     return MatchAccess::needs_token;
   }
   if (!viewer.stream_access.allows_stream(stream_id)) return MatchAccess::forbidden;
-  if (stream_id != 0) viewer.match = match;
+  if (stream_id != 0 || has_retired_claim(config, viewer)) {
+    viewer.match = stream_id != 0 ? std::optional{match} : std::nullopt;
+    viewer.claim_generation.reset();
+  }
   viewer.access_expiry = now + lease_access_duration;
   return MatchAccess::granted;
 }

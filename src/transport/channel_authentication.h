@@ -30,6 +30,9 @@ struct Principal {
   std::uint64_t login_key_version = 0;      // When the token was verified.
   // The match that the viewer has joined, and may watch whatever becomes of its token.
   std::optional<MatchId> match;
+  // Set while `match` is only the claim of a lease of this generation: the server has not yet seen
+  // that match run. A stolen site can forge the claim, so it ends with the generation.
+  std::optional<Generation> claim_generation;
   Generation token_generation = 0;  // Of a fog node or a server.
   bool is_origin = false;           // A server that has proved that it has the signing seed.
   std::shared_ptr<FogTokenRenewal> fog_renewal;

@@ -425,9 +425,13 @@ void ChannelServer::renew_access(TimePoint now, Channel& channel, const Credenti
   const auto* principal = std::get_if<Principal>(&authentication);
   if (principal != nullptr && principal->id == channel.peer.id) {
     const std::optional<MatchId> match = channel.peer.match;
+    const std::optional<Generation> claim_generation = channel.peer.claim_generation;
     const TimePoint access_expiry = channel.peer.access_expiry;
     static_cast<Principal&>(channel.peer) = *principal;
-    if (match) channel.peer.match = match;
+    if (match) {
+      channel.peer.match = match;
+      channel.peer.claim_generation = claim_generation;
+    }
     // A token for other streams does not extend the lease.
     if (match && !principal->stream_access.allows_stream(match->stream_id))
       channel.peer.access_expiry = access_expiry;

@@ -20,6 +20,11 @@ Lease describe_access(const ServerConfig& config, TimePoint now, const Peer& vie
           .match = viewer.match.value_or(MatchId{})};
 }
 
+// A renewal does not move an unconfirmed claim to a later generation.
+const Key256& select_secret(const KeyRing& keys, const Peer& viewer) {
+  return keys.get_generations()[viewer.claim_generation.value_or(keys.get_phase().active)].secret;
+}
+
 }  // namespace
 
 Bytes issue_queue_lease(const ServerConfig& config, TimePoint now, const Peer& viewer) {
@@ -28,7 +33,7 @@ Bytes issue_queue_lease(const ServerConfig& config, TimePoint now, const Peer& v
                         viewer.stream_access.allows_stream(viewer.match->stream_id))) {
     return {};
   }
-  return issue_lease(config.keys->get_secret(), lease);
+  return issue_lease(select_secret(*config.keys, viewer), lease);
 }
 
 Bytes LeaseIssuer::refresh_lease(const ServerConfig& config, TimePoint now, const Peer& viewer,
@@ -53,7 +58,7 @@ Bytes LeaseIssuer::refresh_lease(const ServerConfig& config, TimePoint now, cons
   issue_time_ = now;
   lease.expiry = wall_time + lease_lifetime;
   lease.track_id = track_id;
-  return issue_lease(config.keys->get_secret(), lease);
+  return issue_lease(select_secret(*config.keys, viewer), lease);
 }
 
 }  // namespace fogrelay::inline transport

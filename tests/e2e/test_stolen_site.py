@@ -113,6 +113,25 @@ def test_site_derives_no_content_key_and_gets_no_chunk_after_a_rotation(cluster,
     wait_for_playback([cluster.start_player()], 1)
 
 
+def test_forged_lease_opens_no_match_after_a_rotation(cluster, site):
+    operator = Operator(cluster)
+    command = [BUILD_DIRECTORY / "bin/lease_forger", "--config", site.config_path]
+    forgers = [
+        cluster.pool.start_process(f"forger-{index}", [*command, "--viewer-id", index, *options])
+        for index, options in enumerate([[], ["--reconnect"]], start=1)
+    ]
+    for forger in forgers:
+        wait_for_log(forger, "content key")
+    rotate_cluster_keys(cluster, operator, "--skip-unreachable")
+    operator.send_control("end-match", check=False)
+    time.sleep(2)  # The edge takes a second to load the last key file.
+    key_counts = [forger.log_path.read_text().count("content key") for forger in forgers]
+    operator.send_control("start-match", check=False)
+    wait_for_playback([cluster.start_player()], 3)
+    assert all(forger.poll() is None for forger in forgers)
+    assert [forger.log_path.read_text().count("content key") for forger in forgers] == key_counts
+
+
 def test_fleet_documents_need_a_credential(cluster):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     for path in ("boxes", "deliveries?period=2027-01", "match_deliveries", "full_status"):

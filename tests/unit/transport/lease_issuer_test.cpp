@@ -66,6 +66,36 @@ TEST_F(LeaseIssuerTest, LeaseOpensChannelsOnlyForItsMatch) {
   }
 }
 
+TEST_F(LeaseIssuerTest, RotationRenewsOnlyALeaseOfARunningMatch) {
+  const std::uint64_t stream_id = derive_stream_id("final");
+  const std::uint64_t later_stream_id = derive_stream_id("derby");
+  const KeyRing activated = config.keys->stage_generation({1}, {2}).activate_generation();
+  for (const MatchId claim : {MatchId{stream_id, 2}, MatchId{stream_id, 4}, MatchId{0, 4},
+                              MatchId{0, 0}, MatchId{later_stream_id, 0}}) {
+    SCOPED_TRACE(testing::Message() << claim.stream_id << " " << claim.serial);
+    const bool is_running = claim == MatchId{stream_id, 2};
+    *config.match_serials = {{stream_id, 2}};
+    config.keys = std::make_shared<KeyRing>(activated);
+    const Bytes lease = issue_lease(
+        {}, {.viewer_id = 7, .access_expiry = config.get_wall_time(now) + 1h, .match = claim});
+    Peer holder{
+        {},
+        std::get<Principal>(authenticate_peer(config, now, PeerRole::viewer,
+                                              {.kind = CredentialKind::lease, .bytes = lease}))};
+    std::ignore = authorize_viewer(config, now, holder, stream_id);
+    const Bytes renewed_lease = issuer.refresh_lease(config, now, holder, true);
+    EXPECT_TRUE(can_open_channel(renewed_lease));
+
+    config.keys = std::make_shared<KeyRing>(activated.retire_generations());
+    EXPECT_EQ(can_open_channel(renewed_lease), is_running);
+    EXPECT_EQ(authorize_viewer(config, now, holder, stream_id) == MatchAccess::granted, is_running);
+    *config.match_serials = {{stream_id, 4}};
+    for (const std::uint64_t id : {stream_id, later_stream_id}) {
+      EXPECT_EQ(authorize_viewer(config, now, holder, id, renewed_lease), MatchAccess::needs_token);
+    }
+  }
+}
+
 TEST_F(LeaseIssuerTest, QueueLeaseProvesNoAdmission) {
   viewer.token_expiry = config.get_wall_time(now) + 1min;
   EXPECT_TRUE(issue_queue_lease(config, now, viewer).empty());
