@@ -1,5 +1,6 @@
 """Deploys examples/deployment as docs/deployment.md describes, with a namespace per machine."""
 
+import base64
 import json
 import os
 import re
@@ -11,6 +12,7 @@ import pytest
 from cluster import Player, wait_for_log, wait_for_playback
 from namespaces import Internet, Namespace
 from processes import FOGRELAY, REPOSITORY, ProcessPool, run_command, run_fogrelay, wait_until
+from viewer_tokens import sign_token
 
 EXAMPLE_TEXT = (REPOSITORY / "examples" / "deployment" / "deployment.toml").read_text()
 NEW_SITE_TEXT = """
@@ -123,7 +125,7 @@ def test_example_plays_and_gains_a_site(pool, internet, tmp_path, stream_path) -
     machines.deploy_description(EXAMPLE_TEXT)
     cluster, run_locally = machines.cluster_directory, machines.run_in_cluster_directory
     edge_keys = {path.name: path.stat() for path in tmp_path.glob("etc/10.0.1.10/fogrelay/keys/*")}
-    assert set(edge_keys) == {"cluster_secret", "operators", "viewer_token_secret"}
+    assert set(edge_keys) == {"cluster_secret", "operators", "viewer_token_public_key"}
     for status in edge_keys.values():
         assert (status.st_uid, status.st_mode & 0o777) == (990, 0o600)
 
@@ -148,6 +150,15 @@ def test_example_plays_and_gains_a_site(pool, internet, tmp_path, stream_path) -
     player = Player(pool.start_process("player", command), *paths)
     wait_for_playback([player], 1)
 
+    # No file of a site signs a token that the servers accept.
+    for path in tmp_path.glob("etc/10.0.1.10/fogrelay/keys/*"):
+        assert "PRIVATE" not in path.read_text()
+        token = sign_token(path.read_bytes().strip(), sub="thief")
+        command = [*internet.prefix, FOGRELAY, "play", "--config", tmp_path / f"{path.name}.toml"]
+        command[-1].write_text(f'cluster_file = "{cluster}/cluster.toml"\ntoken = "{token}"\n')
+        thief = pool.start_process(f"thief-{path.name}", [*command, "--output", "/dev/null"])
+        wait_for_log(thief, "wrong key")
+
     rotate_options = "--key-dir keys --sync-command ./copy-keys --overlap-s 3"
     run_locally(FOGRELAY, "rotate", *rotate_options.split())
     machines.deploy_description(EXAMPLE_TEXT + NEW_SITE_TEXT)
@@ -155,6 +166,30 @@ def test_example_plays_and_gains_a_site(pool, internet, tmp_path, stream_path) -
     sites_options = "--cluster-file cluster.toml --signing-seed-file keys/signing_seed"
     assert "6 of 6" in run_locally(FOGRELAY, "control", "set-sites", *sites_options.split())
     wait_for_playback([player], 1)
+
+
+def test_cluster_with_a_shared_login_secret_must_select_an_algorithm(tmp_path) -> None:
+    path, cluster = tmp_path / "deployment.toml", tmp_path / "cluster"
+
+    def configure_algorithm(algorithm):
+        """Returns the algorithm of a new token, and the login keys that a site gets."""
+        path.write_text(f'{EXAMPLE_TEXT}\n[viewer_tokens]\nalgorithm = "{algorithm}"\n')
+        run_fogrelay("configure", path, "--output-dir", cluster)
+        token = run_fogrelay("token", "viewer", "--key-dir", cluster / "keys", "--subject", "a")
+        header = json.loads(base64.urlsafe_b64decode(token.stdout.split(".")[0] + "=="))
+        return header["alg"], [key.name for key in cluster.glob("machines/10.0.1.10/keys/viewer*")]
+
+    assert configure_algorithm("HS256") == ("HS256", ["viewer_token_secret"])
+    path.write_text(EXAMPLE_TEXT)
+    result = run_fogrelay("configure", path, "--output-dir", cluster, check=False)
+    assert result.returncode == 1 and "viewer_tokens.algorithm is required" in result.stderr
+    assert configure_algorithm("ES256") == ("ES256", ["viewer_token_public_key"])
+    public_key = (cluster / "keys/viewer_token_public_key").read_text()
+    assert configure_algorithm("HS256") == ("HS256", ["viewer_token_secret"])
+    configure_algorithm("ES256")
+    (cluster / "keys/viewer_token_private_key").unlink()  # Only the login service needs it.
+    run_fogrelay("configure", path, "--output-dir", cluster)
+    assert (cluster / "keys/viewer_token_public_key").read_text() == public_key
 
 
 def test_tables_are_passed_on_to_the_roles(tmp_path) -> None:

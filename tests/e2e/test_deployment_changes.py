@@ -13,7 +13,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mount namespaces need
 
 SITE_IPS = ("10.0.1.1", "10.0.1.2")
 ORIGIN_IPS = ("10.0.0.1", "10.0.0.2", "10.0.0.3")
-SITE_KEY_NAMES = {"cluster_secret", "operators", "viewer_token_secret"}
+SITE_KEY_NAMES = {"cluster_secret", "operators", "viewer_token_public_key"}
 
 
 class Deployment:
@@ -180,7 +180,7 @@ def test_only_the_first_of_two_rotations_reaches_the_machines(deployment, tmp_pa
         assert installed_text == (deployment.cluster / "keys" / "cluster_secret").read_text()
 
 
-@pytest.mark.parametrize("name", ["viewer_token_secret", "operators", "input_passphrase"])
+@pytest.mark.parametrize("name", ["viewer_token_public_key", "operators", "input_passphrase"])
 def test_backup_does_not_replace_a_key_file_that_has_changed_since(deployment, tmp_path, name):
     deployment.deploy_machines(origin_ips=SITE_IPS[:1])
     backup = shutil.copytree(deployment.cluster, tmp_path / "backup", symlinks=True)

@@ -46,10 +46,9 @@ tokens::ViewerTokenPolicy make_token_policy(const TokenOptions& options) {
   if (!options.claim.empty() && (separator_index == 0 || separator_index == std::string::npos)) {
     throw CLI::ValidationError("--claim", "expected NAME=VALUE");
   }
-  return {.keys = {posix::read_secret_file(options.private_key_path.empty()
-                                               ? options.key_directory /
-                                                     launcher::viewer_token_secret_file_name
-                                               : options.private_key_path)},
+  return {.keys = options.private_key_path.empty()
+                      ? launcher::read_viewer_token_policy(options.key_directory).keys
+                      : std::vector{posix::read_secret_file(options.private_key_path)},
           .issuer = options.issuer,
           .audience = options.audience,
           .required_claim = options.claim.substr(0, separator_index),
@@ -118,9 +117,8 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
 
   CLI::App* viewer = add_token_kind(*command, "viewer", "Sign a viewer token", *options);
   viewer
-      ->add_option(
-          "--private-key-file", options->private_key_path,
-          "Signs with this PEM key (RS256 or ES256), in place of the HS256 secret of --key-dir")
+      ->add_option("--private-key-file", options->private_key_path,
+                   "Signs with this PEM key (RS256 or ES256), in place of the key of --key-dir")
       ->type_name("FILE")
       ->excludes(viewer->get_option("--key-dir")->required(false));
   viewer->add_option("--kid", options->key_id, "The id of that key in the JSON Web Key Set");

@@ -34,6 +34,16 @@ std::string copy_table(const ConfigTable& parent, std::string_view key) {
   return table ? table->format_entries() : "";
 }
 
+LoginKeySource read_login_key_source(const ConfigTable& tokens) {
+  if (tokens.has_key("jwks_url") || tokens.has_key("jwks_file") || tokens.has_key("key_file")) {
+    return LoginKeySource::operator_keys;
+  }
+  const auto algorithm_index = tokens.find_choice("algorithm", {"hs256", "es256"});
+  if (!algorithm_index) return LoginKeySource::unset;
+  return *algorithm_index == 0 ? LoginKeySource::generated_secret
+                               : LoginKeySource::generated_key_pair;
+}
+
 }  // namespace
 
 Deployment read_deployment(const ConfigTable& table) {
@@ -44,8 +54,7 @@ Deployment read_deployment(const ConfigTable& table) {
                         .viewer_tokens_text = copy_table(table, "viewer_tokens"),
                         .has_input = table.get_table("origin").has_key("input")};
   if (const std::optional<ConfigTable> tokens = table.find_table("viewer_tokens")) {
-    deployment.has_login_keys =
-        tokens->has_key("jwks_url") || tokens->has_key("jwks_file") || tokens->has_key("key_file");
+    deployment.login_key_source = read_login_key_source(*tokens);
   }
   std::set<Address> origin_ips;
   for (const ConfigTable& origin : table.get_tables("origins")) {

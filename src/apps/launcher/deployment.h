@@ -16,6 +16,14 @@ struct DeployedSite {
   double egress_mbps = 0;
 };
 
+// What the table [viewer_tokens] says about the keys that verify viewer tokens.
+enum class LoginKeySource : std::uint8_t {
+  unset,
+  generated_secret,    // It has only algorithm = "HS256".
+  generated_key_pair,  // It has only algorithm = "ES256".
+  operator_keys,       // It names a file or a URL.
+};
+
 struct Deployment {
   std::vector<Machine> origins;
   std::vector<DeployedSite> sites;
@@ -29,7 +37,7 @@ struct Deployment {
   std::string packager_text;
   std::string viewer_tokens_text;  // The entries of [viewer_tokens].
   bool has_input = false;          // origin_text sets the key "input".
-  bool has_login_keys = false;     // viewer_tokens_text names a source of keys.
+  LoginKeySource login_key_source = LoginKeySource::unset;
 };
 
 // Throws ConfigError, also for an unknown key. Only the roles check the text that is passed on.

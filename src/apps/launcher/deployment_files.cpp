@@ -104,6 +104,7 @@ class DeploymentWriter {
     const bool had_keys = fs::exists(key_directory_ / cluster_secret_file_name);
     const bool had_cluster_file = fs::exists(cluster_path_);
     if (had_cluster_file) check_keys();
+    check_login_keys();
     write_scripts();
     if (!fs::exists(incomplete_path_)) write_plain_file(incomplete_path_, "");
     write_keys();
@@ -146,6 +147,21 @@ class DeploymentWriter {
           "delete that file to use these",
           key_directory_.string(), cluster_path_.string()));
     }
+  }
+
+  // A new key pair would invalidate every token of a login service that signs with another key.
+  void check_login_keys() const {
+    if (deployment_.login_key_source != LoginKeySource::unset ||
+        !fs::exists(key_directory_ / "machines.txt") ||
+        fs::exists(key_directory_ / viewer_token_public_key_file_name)) {
+      return;
+    }
+    throw std::runtime_error(
+        "viewer_tokens.algorithm is required, because this cluster was configured without an ES256 "
+        "key pair. Set \"ES256\", and sign viewer tokens with keys/viewer_token_private_key, which "
+        "this command then creates. \"HS256\" keeps keys/viewer_token_secret, with which every "
+        "site "
+        "can issue tokens");
   }
 
   [[nodiscard]] ClusterInfo read_previous_cluster() const {
@@ -193,6 +209,7 @@ class DeploymentWriter {
       for (const std::string_view name : generated_key_file_names) remove_link(machine, name);
       for (const char* name : {"etcd-ca.crt", "etcd.crt", "etcd.key"}) remove_link(machine, name);
       remove_link(machine, admin::operators_file_name);
+      remove_link(machine, viewer_token_public_key_file_name);
     }
   }
 
@@ -204,6 +221,14 @@ class DeploymentWriter {
   void write_keys() const {
     generate_missing_keys(key_directory_);
     write_control_secret(key_directory_);
+    const std::string tokens_text = format_viewer_tokens_table();
+    if (uses_key_pair()) {
+      write_viewer_token_key_pair(key_directory_);
+    } else if (tokens_text.find(viewer_token_public_key_file_name) == std::string::npos &&
+               fs::exists(key_directory_ / viewer_token_private_key_file_name)) {
+      // `fogrelay token viewer` then signs with the secret again.
+      fs::remove(key_directory_ / viewer_token_public_key_file_name);
+    }
     const fs::path operators_path = key_directory_ / admin::operators_file_name;
     if (!fs::exists(operators_path))
       posix::write_text_file(operators_path, "", posix::FileAccess::owner_only);
@@ -370,11 +395,25 @@ class DeploymentWriter {
                            fmt::arg("peer", format_admin_address(machine, etcd_peer_port))));
   }
 
+  [[nodiscard]] bool uses_key_pair() const {
+    return deployment_.login_key_source == LoginKeySource::unset ||
+           deployment_.login_key_source == LoginKeySource::generated_key_pair;
+  }
+
+  [[nodiscard]] std::string format_viewer_tokens_table() const {
+    const LoginKeySource source = deployment_.login_key_source;
+    std::string text = "\n[viewer_tokens]\n";
+    if (source == LoginKeySource::unset) text += "algorithm = \"ES256\"\n";
+    if (source != LoginKeySource::operator_keys) {
+      text += fmt::format("key_file = \"keys/{}\"\n", uses_key_pair()
+                                                          ? viewer_token_public_key_file_name
+                                                          : viewer_token_secret_file_name);
+    }
+    return text + deployment_.viewer_tokens_text;
+  }
+
   void add_site(const DeployedSite& site) {
-    const std::string tokens_text =
-        fmt::format("\n[viewer_tokens]\n{}{}",
-                    deployment_.has_login_keys ? "" : "key_file = \"keys/viewer_token_secret\"\n",
-                    deployment_.viewer_tokens_text);
+    const std::string tokens_text = format_viewer_tokens_table();
     const ConfigTable edge = add_server(
         site.machine, {Role::edge, site.id},
         fmt::format("site_id = {}\n{}egress_mbps = {}\n{}{}", site.id, format_origins_line(),
@@ -382,11 +421,13 @@ class DeploymentWriter {
     const ConfigTable scheduler = add_server(
         site.machine, {Role::scheduler, site.id},
         fmt::format("site_id = {}\n{}{}", site.id, deployment_.scheduler_text, tokens_text));
-    const fs::path secret_path = fs::path{"keys"} / viewer_token_secret_file_name;
-    if (tokens_text.find(secret_path.string()) != std::string::npos &&
-        (!deployment_.has_login_keys ||
-         !fs::exists(get_machine_directory(site.machine) / secret_path))) {
-      link_key(site.machine, viewer_token_secret_file_name);
+    for (const auto name : {viewer_token_secret_file_name, viewer_token_public_key_file_name}) {
+      const fs::path path = fs::path{"keys"} / name;
+      if (tokens_text.find(path.string()) != std::string::npos &&
+          (deployment_.login_key_source != LoginKeySource::operator_keys ||
+           !fs::exists(get_machine_directory(site.machine) / path))) {
+        link_key(site.machine, name);
+      }
     }
     std::ignore = server::read_edge_config(edge, {});
     std::ignore = server::read_scheduler_config(scheduler, {});

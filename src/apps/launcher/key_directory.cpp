@@ -99,8 +99,24 @@ ClusterInfo derive_public_keys(const std::filesystem::path& directory) {
               derive_server_public_key(read_key_file(directory / cluster_secret_file_name))};
 }
 
+void write_viewer_token_key_pair(const std::filesystem::path& directory) {
+  const std::filesystem::path private_path = directory / viewer_token_private_key_file_name;
+  const std::filesystem::path public_path = directory / viewer_token_public_key_file_name;
+  if (!std::filesystem::exists(private_path)) {
+    // The operator may have moved the private key to the login service.
+    if (std::filesystem::exists(public_path)) return;
+    posix::write_text_file(private_path, tokens::generate_private_key(),
+                           posix::FileAccess::owner_only);
+  }
+  posix::write_text_file(public_path, parse_key_file(private_path, tokens::derive_public_key),
+                         posix::FileAccess::owner_only);
+}
+
 tokens::ViewerTokenPolicy read_viewer_token_policy(const std::filesystem::path& directory) {
-  return {.keys = {posix::read_secret_file(directory / viewer_token_secret_file_name)}};
+  const bool has_key_pair = std::filesystem::exists(directory / viewer_token_public_key_file_name);
+  return {.keys = {
+              posix::read_secret_file(directory / (has_key_pair ? viewer_token_private_key_file_name
+                                                                : viewer_token_secret_file_name))}};
 }
 
 }  // namespace fogrelay::launcher

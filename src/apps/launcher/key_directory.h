@@ -14,6 +14,9 @@ inline constexpr std::string_view input_passphrase_file_name = "input_passphrase
 inline constexpr std::string_view control_secret_file_name = "control_secret";  // Optional.
 inline constexpr std::string_view pull_secret_file_name = "pull_secret";
 inline constexpr std::string_view enrolment_secret_file_name = "enrolment_secret";
+// An ES256 key pair that replaces viewer_token_secret while the public key's file exists.
+inline constexpr std::string_view viewer_token_private_key_file_name = "viewer_token_private_key";
+inline constexpr std::string_view viewer_token_public_key_file_name = "viewer_token_public_key";
 inline constexpr std::array generated_key_file_names{
     cluster_secret_file_name,   signing_seed_file_name, viewer_token_secret_file_name,
     input_passphrase_file_name, pull_secret_file_name,  enrolment_secret_file_name};
@@ -35,6 +38,9 @@ void write_key_ring(const std::filesystem::path& directory, const KeyRing& ring)
                                           std::uint64_t node_id);
 // Returns a ClusterInfo that has only its public keys.
 [[nodiscard]] ClusterInfo derive_public_keys(const std::filesystem::path& directory);
+// Writes the public key of viewer tokens, and first creates the private key if both are absent.
+void write_viewer_token_key_pair(const std::filesystem::path& directory);
+// The result has the key that signs viewer tokens.
 [[nodiscard]] tokens::ViewerTokenPolicy read_viewer_token_policy(
     const std::filesystem::path& directory);
 

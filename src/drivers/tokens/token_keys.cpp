@@ -66,6 +66,14 @@ AsymmetricKey read_pem(const std::string& pem, decltype(PEM_read_bio_PUBKEY) rea
   return {read_key(input.get(), nullptr, nullptr, nullptr), EVP_PKEY_free};
 }
 
+std::string format_pem(const auto& write_key) {
+  const auto output = own_object(BIO_new(BIO_s_mem()), BIO_free);
+  if (write_key(output.get()) != 1) throw std::runtime_error("OpenSSL cannot write the key");
+  std::string pem(BIO_ctrl_pending(output.get()), 0);
+  BIO_read(output.get(), pem.data(), static_cast<int>(pem.size()));
+  return pem;
+}
+
 std::optional<TokenAlgorithm> find_algorithm(const AsymmetricKey& key) {
   if (!key) return std::nullopt;
   const int bit_count = EVP_PKEY_get_bits(key.get());
@@ -225,6 +233,21 @@ TokenSigner create_token_signer(const std::string& key) {
     return algorithm == TokenAlgorithm::es256 ? decode_der_signature(signature) : signature;
   };
   return {*algorithm, sign_message};
+}
+
+std::string generate_private_key() {
+  const AsymmetricKey key{EVP_EC_gen("P-256"), EVP_PKEY_free};
+  return format_pem([&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
+std::string derive_public_key(const std::string& private_key) {
+  const AsymmetricKey key = read_pem(private_key, PEM_read_bio_PrivateKey);
+  if (find_algorithm(key) != TokenAlgorithm::es256) {
+    throw std::invalid_argument("expected a P-256 private key in PEM");
+  }
+  return format_pem([&](BIO* output) { return PEM_write_bio_PUBKEY(output, key.get()); });
 }
 
 }  // namespace fogrelay::tokens

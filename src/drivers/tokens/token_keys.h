@@ -36,4 +36,9 @@ struct TokenSigner {
 // `key` is an HS256 secret, or a private key in PEM.
 [[nodiscard]] TokenSigner create_token_signer(const std::string& key);
 
+// Returns a new private key for ES256, in PEM.
+[[nodiscard]] std::string generate_private_key();
+// Both keys are in PEM. Throws std::invalid_argument unless `private_key` is one for ES256.
+[[nodiscard]] std::string derive_public_key(const std::string& private_key);
+
 }  // namespace fogrelay::tokens
