@@ -129,6 +129,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [control-authentication](control-authentication.md): Authenticating and storing operators' controls. *Replaced in part* by [control-replication](control-replication.md).
 - [control-replication](control-replication.md): Replicating controls among all servers.
 - [signed-controls](signed-controls.md): Controls that a site cannot forge or replay.
+- [forged-leases](forged-leases.md): Why a rotation renews a lease only for a running match.
+- [login-key-pair](login-key-pair.md): ES256 by default, so that sites cannot issue viewer tokens.
 - [site-keys](site-keys.md): Keeping content keys and the origins' identity from sites.
 - [fog-token-renewal](fog-token-renewal.md): Renewing only the fog tokens of enrolled nodes.
 - [site-list](site-list.md): Adding and removing sites during a match.
@@ -488,7 +490,7 @@ model testers and a code review made at that commit.
 
 ### Ingest and players
 
-- [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input becomes the backup, and a local proxy needs no SRT passphrase.
+- [any-udp-sender-becomes-backup](bugs/any-udp-sender-becomes-backup.md): Any sender to a UDP input became the backup.
 - [audio-first-ends-hls-client](bugs/audio-first-ends-hls-client.md): A period without video ended FFmpeg clients of HLS.
 - [audio-frame-that-spans-pes-packets-is-cut](bugs/audio-frame-that-spans-pes-packets-is-cut.md): An AAC frame that spanned PES packets was cut at a rendition switch or a skip.
 - [backup-gets-primary-headers](bugs/backup-gets-primary-headers.md): After a takeover, the backup's video had the primary's codec headers.

@@ -25,6 +25,3 @@ Channels to an origin use the X25519 form of the signing key.
 
 - An origin cannot tell an edge from a packager, so a site can fetch the whole log of 75 s, where an edge needs 3 s.
 - An origin believes the epoch, key id and sequence number in an edge's poll. It needs signed proof of them.
-- With HS256, a site holds the login key. `configure` should generate an ES256 key, and give sites only its public half.
-- A forged lease can name a later match, and is renewed during a rotation. Servers should lower the serial of a lease from
-  an earlier generation to the current match.
