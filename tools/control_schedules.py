@@ -32,7 +32,9 @@ def generate_match_end(generator: random.Random, events: list[Table]) -> Table:
     }
 
 
-def generate_access_event(generator: random.Random, events: list[Table], schedule_class: str) -> Table:
+def generate_access_event(
+    generator: random.Random, events: list[Table], schedule_class: str
+) -> Table:
     """A transient schedule is full, so it has no supply to drain or to revoke."""
     supply_weight = 0 if schedule_class == "transient" else 1
     max_supply_fraction = 0.7 if schedule_class == "severe" else 0.05

@@ -10,6 +10,7 @@ and rerun with the roles of that commit and the corrected checker.
 | Seeds | False report | Correction | Still a violation |
 |---|---|---|---|
 | 9601611, 9602333, 9609083 | `wait_not_reported` counted another edge's delayed answer to the join | Rejections of requests from before the admission are ignored | A request 1 ms after it |
+| 15004431 (found later) | `wait_not_reported` for two rejections that edges sent 20 ms apart; the second waited 6 s in the socket of a frozen player | Both the requests and the answers must span over 2 s | Requests 2.001 s apart (`TimeInAFrozenPlayersSocket…`) |
 | 9605377, 9609290 | `skip_logged_twice` and `skip_not_logged` for chunks of the gap that were released once, just after the readmission | Both sessions of a rejoin count | A duplicate, an omission, or a log entry over 1 s later |
 | 9600150, 9602358 | `skip_not_logged` for fog stripes on connections that a browser closes after a suspension of 20 s | They name no chunk | A native player, a shorter pause, or a later stripe |
 | 9605858 | `skip_not_logged` before the first chunk. The offered track had stopped, but an encoder stall put its gap 2.3 s before the outage | `is_track_stopped` allows for the stall | An outage after the stall |

@@ -4,7 +4,6 @@
 
 #include <span>
 
-#include "base/map_lookup.h"
 #include "testing/checker/control_history.h"
 #include "testing/checker/fit_model.h"
 #include "testing/checker/run_checks.h"
@@ -56,14 +55,9 @@ class AccessChecker {
     return {sessions.begin(), sessions.end()};
   }
 
-  [[nodiscard]] RunTime get_token_expiry_time(Account account) const {
-    const RunTime* time = find_value(description_.token_expiry_times, account);
-    return time == nullptr ? never : *time;
-  }
-
   // True if the origins have, by `time`, ended the last match for which the token was valid.
   [[nodiscard]] bool is_after_last_match(Account account, RunTime time) const {
-    const RunTime expiry_time = get_token_expiry_time(account);
+    const RunTime expiry_time = description_.get_token_expiry_time(account);
     return expiry_time != never &&
            std::ranges::any_of(
                controls_.list_periods({end_match}), [&](const ControlPeriod& period) {
@@ -103,7 +97,7 @@ class AccessChecker {
 
   // An admitted player needs no valid token until its match ends.
   [[nodiscard]] bool has_needed_expired_token(const SessionRecord& session) const {
-    return get_token_expiry_time(session.get_account()) <= session.end_time &&
+    return description_.get_token_expiry_time(session.get_account()) <= session.end_time &&
            (!session.admission_time ||
             controls_.may_be_in_force(Control{end_match}, {session.join_time, session.end_time}));
   }
@@ -178,7 +172,7 @@ class AccessChecker {
   // True if no fault and no control but freeze-joins keeps the player from a join in `period`.
   [[nodiscard]] bool can_join(const SessionRecord& session, Period period) const {
     const Account account = session.get_account();
-    return period.end < std::min(session.end_time, get_token_expiry_time(account)) &&
+    return period.end < std::min(session.end_time, description_.get_token_expiry_time(account)) &&
            !controls_.may_be_in_force(Control{end_match}, period) &&
            !controls_.may_be_in_force({revoke_accounts, account}, period) &&
            is_link_sufficient(description_, session,

@@ -68,8 +68,6 @@ class AdmissionChecker {
 
   // Judges each part of `period` that lies between two impairments and exceeds answer_timeout.
   void check_join(const SessionRecord& session, Period period) {
-    // The player reports only the first of its denials, which check_access confirms.
-    if (session.previous_end_cause == SessionEnd::denial) return;
     bool is_due = false;
     bool is_lost = true;
     for (RunTime start = period.start; start + answer_timeout < period.end;) {

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "wire/channel_packet.h"
+#include "wire/denial.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::checker {
@@ -18,6 +20,13 @@ namespace fogrelay::checker {
                              PacketType::sealed,      PacketType::reset,  PacketType::denial,
                              PacketType::sealed_reply};
   return std::ranges::any_of(types, [&](PacketType type) { return has_packet_type(prefix, type); });
+}
+
+[[nodiscard]] inline std::optional<DenialCause> read_denial_cause(ByteView datagram) {
+  if (!has_packet_type(datagram, PacketType::denial) ||
+      datagram.size() <= channel_packet::prefix_size)
+    return std::nullopt;
+  return static_cast<DenialCause>(datagram[channel_packet::prefix_size]);
 }
 
 // The end of a sealed packet's MAC, which distinguishes it from others sent at the same time.

@@ -52,9 +52,10 @@ struct Process {
   TrackId track;  // Of the chunks and skips that it releases now.
   std::vector<std::pair<NodeIndex, std::uint32_t>> tickets;  // For fog nodes with outages.
   std::optional<RunTime> unanswered_time;  // The oldest join request without an answer.
-  RunTime rejection_time = never;          // Since then, every EdgeStatus has said to wait.
-  RunTime shortage_time = -never;          // See Segment::shortage_time.
-  TrackId played_track;                    // These two are of the last played byte.
+  // The round trip of the first of the EdgeStatus messages that have all said to wait.
+  std::optional<Period> first_rejection;
+  RunTime shortage_time = -never;  // See Segment::shortage_time.
+  TrackId played_track;            // These two are of the last played byte.
   std::optional<std::uint64_t> last_played_offset;
   RunTime previous_t0 = -never;
   bool has_reported_gap = false;  // Since the last play.
@@ -108,6 +109,7 @@ class PlayerRecorder final : public SenderRecorder {
     trace_event(
         {.time = now, .event = is_handshake ? "receive_cookie" : "receive", .peer = source});
     if (!stripe) add_packet({now, source, false, is_handshake});
+    if (const auto cause = read_denial_cause(datagram)) record_denial_packet(now, *cause);
   }
 
   void record_message(RunTime now, Direction /*direction*/, const Address& peer,
@@ -242,7 +244,7 @@ class PlayerRecorder final : public SenderRecorder {
         .account_index = has_new_token ? account_index_ : process_->session.account_index,
         .previous_end_cause = previous_end_cause};
     process_->unanswered_time = now;
-    process_->rejection_time = never;
+    process_->first_rejection.reset();
     ++shard_.progress.waiting_count;
   }
 
@@ -279,6 +281,18 @@ class PlayerRecorder final : public SenderRecorder {
     if (cause == SessionEnd::absence) return;
     trace_event({.time = now, .event = "end_session", .value = static_cast<std::uint64_t>(cause)});
     process_->unanswered_time.reset();  // Until the player asks again.
+  }
+
+  // A denial with a true cause answers a join, whether or not the player reports it.
+  void record_denial_packet(RunTime now, DenialCause cause) {
+    trace_event({.time = now, .event = "denial", .value = static_cast<std::uint64_t>(cause)});
+    const Account account{node_, account_index_};
+    if ((cause == DenialCause::expired &&
+         shard_.description.get_token_expiry_time(account) <= now) ||
+        (cause == DenialCause::revoked_account &&
+         has_command(shard_.description, {ControlKind::revoke_accounts, account}, now))) {
+      close_join_request(now);
+    }
   }
 
   void record_denial(RunTime now) {
@@ -534,16 +548,22 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   void check_rejection(RunTime now, const EdgeStatus& status) {
-    RunTime& rejection_time = process_->rejection_time;
+    std::optional<Period>& first = process_->first_rejection;
     const std::optional<RunTime> admission_time = process_->session.admission_time;
     const bool is_rejected = !status.is_admitted && admission_time &&
                              (status.stream_error != StreamError::ended ||
                               !has_command(shard_.description, {ControlKind::end_match}, now));
+    if (!is_rejected) return first.reset();
+    const RunTime request_time = std::min(now, process_->contacts.get_request_time(status));
     // A delayed answer to the join says nothing about the session that has begun since.
-    if (is_rejected && process_->contacts.get_request_time(status) < admission_time) return;
-    rejection_time = is_rejected ? std::min(rejection_time, now) : never;
-    if (now - rejection_time <= shard_.description.playout_deadline) return;
-    rejection_time = never;
+    if (request_time < admission_time) return;
+    if (!first) first = Period{request_time, now};
+    // A request or its answer may have been delayed, such as in the socket of a frozen player.
+    if (std::min(request_time - first->start, now - first->end) <=
+        shard_.description.playout_deadline) {
+      return;
+    }
+    first.reset();
     add_eviction(now, "wait_not_reported", "edges queue an admitted player, which does not say so");
   }
 

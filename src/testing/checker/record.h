@@ -218,6 +218,7 @@ struct ExcuseCounts {
   std::uint64_t late_admission_skip_count = 0;
   std::uint64_t expired_session_skip_count = 0;
   std::uint64_t impaired_skip_count = 0;
+  std::uint64_t account_change_skip_count = 0;
   // These three rest on Record::losses.
   std::uint64_t lost_join_count = 0;
   std::uint64_t lost_handshake_skip_count = 0;

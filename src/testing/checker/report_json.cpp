@@ -308,6 +308,7 @@ Json create_excuse_json(const ExcuseCounts& excuses) {
           {"skips_with_unknown_t0", excuses.unlocated_skip_count},
           {"skips_of_late_chunks", excuses.late_chunk_skip_count},
           {"skips_at_admission", excuses.late_admission_skip_count},
+          {"skips_between_accounts", excuses.account_change_skip_count},
           {"skips_after_session_end", excuses.expired_session_skip_count},
           {"skips_while_impaired", excuses.impaired_skip_count},
           {"skips_after_lost_handshake", excuses.lost_handshake_skip_count},

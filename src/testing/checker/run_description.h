@@ -111,6 +111,10 @@ struct ControlCommand {
 };
 
 struct RunDescription {
+  [[nodiscard]] RunTime get_token_expiry_time(Account account) const {
+    const auto entry = token_expiry_times.find(account);
+    return entry == token_expiry_times.end() ? never : entry->second;
+  }
   // Track n is the rendition with the n-th highest rate.
   [[nodiscard]] std::size_t get_track_count() const { return 1 + lower_rendition_rates.size(); }
   [[nodiscard]] TrackId get_lowest_track() const {

@@ -209,12 +209,12 @@ class SessionChecker {
         index = catalog.find_index(range->last.get_next());
         gap_ = {};
       } else if (skip != segment_->skips.end() && skip->sequence == chunk.sequence) {
-        count_skip(session, chunk);
-        const LoggedSkip logged_skip{session, segment_->track, chunk, *skip++};
-        if (!has_access_until_deadline(session, chunk)) {
-          ++record_.excuses.expired_session_skip_count;
+        const LoggedSkip logged_skip{session, segment_->track, chunk, *skip};
+        if (is_between_accounts(session, chunk, skip++->time)) {
+          ++record_.excuses.account_change_skip_count;
           continue;
         }
+        count_skip(session, chunk);
         results_.checked_skip_count += check_skip(description_, record_, logged_skip) ? 1 : 0;
       } else if (!is_due(session, chunk, precedes_release)) {
         continue;
@@ -236,25 +236,24 @@ class SessionChecker {
            controls_.is_in_force({ControlKind::end_match}, Role::edge, period);
   }
 
-  // False if edges may have stopped to serve the player, or had not begun to serve its new account.
-  [[nodiscard]] bool has_access_until_deadline(const SessionRecord& session,
-                                               const CatalogChunk& chunk) const {
-    const auto may_end_access = [&](const ControlPeriod& period) {
-      return session.admission_time < period.undo_time &&
-             controls_.may_be_in_force(period, {chunk.t0, get_deadline(chunk)});
-    };
-    return !(session.end_cause == SessionEnd::account_change &&
-             get_deadline(chunk) > session.end_time) &&
-           !(session.previous_end_cause == SessionEnd::account_change &&
-             chunk.t0 < session.admission_time) &&
-           std::ranges::none_of(controls_.list_periods({ControlKind::end_match}), may_end_access) &&
-           std::ranges::none_of(
-               controls_.list_periods({ControlKind::revoke_accounts, session.get_account()}),
-               may_end_access);
+  // True if `chunk` follows the session of one account and precedes the first chunk of the next
+  // one. It is due to neither viewer, although the player must log it.
+  [[nodiscard]] bool is_between_accounts(const SessionRecord& session, const CatalogChunk& chunk,
+                                         RunTime log_time) const {
+    if (session.end_cause == SessionEnd::account_change && log_time >= session.end_time &&
+        get_deadline(chunk) > session.end_time) {
+      return true;
+    }
+    return session.previous_end_cause == SessionEnd::account_change &&
+           segment_ == session.segments.data() &&
+           (segment_->played_ranges.empty() ||
+            chunk.sequence < segment_->played_ranges.front().first) &&
+           get_catalog().find_index(chunk.sequence) <
+               find_first_due_chunk(session, session.admission_time.value_or(never));
   }
 
   // False if the player need not release `chunk` in this session: another session of its process
-  // has, or the chunk may follow the end of its match or of its access.
+  // has, or the chunk may follow the end of its match.
   [[nodiscard]] bool is_due(const SessionRecord& session, const CatalogChunk& chunk,
                             bool precedes_release) const {
     for (const SessionRecord& other : list_process_sessions(session)) {
@@ -277,9 +276,7 @@ class SessionChecker {
         return false;
       }
     }
-    return precedes_release || session.end_cause != SessionEnd::denial ||
-           !has_command(description_, {ControlKind::revoke_accounts, session.get_account()},
-                        get_deadline(chunk) + skip_logging_timeout);
+    return true;
   }
 
   [[nodiscard]] bool has_released_since(RunTime time) const {

@@ -105,6 +105,7 @@ void OriginHarness::feed_frame(origin::Origin& origin, const NodeHost& host, Tim
 }
 
 void OriginHarness::handle_sealed_chunk(TimePoint /*now*/, const origin::SealedChunk& chunk) {
+  recorder_.record_key_use({chunk.header.track_id, chunk.header.key_id, frame_time_});
   auto& payloads = sealed_payloads_[chunk.header.track_id];
   payloads[chunk.header.sequence].assign(chunk.payload.begin(), chunk.payload.end());
   if (payloads.size() > max_sealed_payload_count) payloads.erase(payloads.begin());

@@ -51,6 +51,7 @@ Config create_server_config(const RunPlan& plan, Incarnation incarnation) {
   const Duration offset = launch_wall_time - get_clock_origin(plan, incarnation);
   config.get_wall_clock_offset = [offset] { return offset; };
   config.verify_viewer_token = tokens::create_viewer_token_verifier(create_token_policy(plan));
+  config.read_token_claims = tokens::read_token_claims;
   return config;
 }
 

@@ -44,6 +44,14 @@ class AccessTest : public ScriptedRun {
       get_node(player).record_skip(now, get_sequence(index), SkipReason::deadline);
     }
   }
+  void refuse_chunks(std::uint32_t first, std::uint32_t end) {
+    for (std::uint32_t index = first; index < end; ++index) {
+      for (const NodeIndex peer : {edge, second_edge}) {
+        trace_message(player, 5s, Direction::received, peer,
+                      RepairRefusal{.retry_after = 3s, .sequences = {get_sequence(index)}});
+      }
+    }
+  }
   // Chunk 48 is the last that is published by then.
   void end_match_at_5_s() {
     execute_command({5s, end_match});
@@ -75,6 +83,7 @@ TEST_F(AccessTest, NoChunkIsDueBetweenMatches) {
 
 TEST_F(AccessTest, LastChunksOfAMatchMustBeLogged) {
   execute_command({5s, end_match});
+  refuse_chunks(45, 49);
   skip_chunks(7s, 45, 47);
   report_notice(7s, PlayerNotice::ended);
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_not_logged", 2}}));
@@ -82,10 +91,18 @@ TEST_F(AccessTest, LastChunksOfAMatchMustBeLogged) {
 
 TEST_F(AccessTest, LastChunksOfAMatchMayBeLoggedAfterItsEndButOnlyOnce) {
   execute_command({5s, end_match});
+  refuse_chunks(45, 49);
   skip_chunks(7s, 45, 47);
   report_notice(7s, PlayerNotice::ended);
   skip_chunks(7500ms, 46, 49);
   EXPECT_EQ(finish_at(8s), (RuleCounts{{"skip_logged_twice", 1}}));
+}
+
+TEST_F(AccessTest, LastChunksOfAMatchMustBeRequested) {
+  execute_command({5s, end_match});
+  skip_chunks(7s, 45, 49);
+  report_notice(7s, PlayerNotice::ended);
+  EXPECT_EQ(finish_at(8s), (RuleCounts{{"no_edge_asked", 4}}));
 }
 
 TEST_F(AccessTest, NextMatchMustNotLogAChunkOfThePreviousOneAgain) {
@@ -222,6 +239,15 @@ TEST_F(AccessTest, ChunksBetweenTwoAccountsMayBeSkipped) {
   skip_chunks(5200ms, 45, 50);
   play_chunks(player, 50, 60);
   EXPECT_THAT(finish_at(6200ms), IsEmpty());
+  EXPECT_EQ(json["excused"]["skips_between_accounts"], 5);
+}
+
+TEST_F(AccessTest, NewAccountMustNotSkipEarlyAfterItsFirstChunk) {
+  change_account_at_5_s();
+  skip_chunks(5200ms, 45, 50);
+  play_chunks(player, 50, 51);
+  skip_chunks(5300ms, 51, 52);
+  EXPECT_EQ(finish_at(5400ms)["skip_before_deadline"], 1);
 }
 
 TEST_F(AccessTest, ChunksBetweenTwoAccountsMustBeLogged) {

@@ -1,5 +1,7 @@
 // Players that are out of contact: unanswered joins, the grace period, and liveness.
 #include "scripted_run.h"
+#include "wire/channel_packet.h"
+#include "wire/denial.h"
 
 namespace fogrelay::checker {
 namespace {
@@ -24,6 +26,20 @@ TEST_F(JoinTest, DetectsAnUnansweredJoinDespiteAShortOutage) {
   description.nodes[player].outages = {{3s, 4s, OutageKind::partition}};
   EXPECT_EQ(request_admission(19s, 0), unanswered);
   EXPECT_TRUE(json["join_ms"]["answer_p99"].is_null());
+}
+
+TEST_F(JoinTest, OnlyADenialWithATrueCauseIsAnAnswer) {
+  for (const DenialCause cause : {DenialCause::expired, DenialCause::revoked_account}) {
+    for (const RunTime expiry_time : {1s, 2s}) {
+      description.token_expiry_times[{player}] = expiry_time;
+      Bytes denial(channel_packet::prefix_size, static_cast<std::uint8_t>(PacketType::denial));
+      denial.push_back(static_cast<std::uint8_t>(cause));
+      get_node(player).record_join(1s);
+      get_node(player).record_receive(1100ms, edge, denial);
+      const bool is_true = cause == DenialCause::expired && expiry_time == 1s;
+      EXPECT_EQ(find_violations(), is_true ? RuleCounts{} : unanswered);
+    }
+  }
 }
 
 TEST_F(JoinTest, NeedsNoAnswerWhileEveryEdgeIsDown) {
@@ -214,6 +230,16 @@ TEST_F(GracePeriodTest, AReturningPlayerMustSayThatItWaits) {
   exchange_update(11s, false);
   exchange_update(14s, false);
   EXPECT_EQ(find_violations("admission"), (RuleCounts{{"wait_not_reported", 1}}));
+}
+
+TEST_F(GracePeriodTest, TimeInAFrozenPlayersSocketDoesNotExtendARejection) {
+  for (const Duration request_interval : {2000ms, 2001ms}) {
+    freeze_player(11s);
+    trace_message(player, 3s, Direction::received, edge, EdgeStatus{.echoed_send_time = 1s + 1h});
+    trace_message(player, 11s, Direction::received, second_edge,
+                  EdgeStatus{.echoed_send_time = 1s + request_interval + 1h});
+    EXPECT_EQ(find_violations("admission")["wait_not_reported"], request_interval > 2s ? 1 : 0);
+  }
 }
 
 TEST_F(GracePeriodTest, OnlyRejectionsOfRequestsAfterTheAdmissionMustBeReported) {
