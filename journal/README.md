@@ -137,6 +137,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [match-end](match-end.md): Ending a match for players and fog nodes.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
 - [session-records](session-records.md): Recording what each account saw.
+- [match-history](match-history.md): Past problems and long charts on the operations page, and `fogrelay preflight`.
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
 - [demo-audience](demo-audience.md): Running the demo's audience on two cores.
 - [first-use](first-use.md): Following the manual on fresh machines.

@@ -1,14 +1,16 @@
 """The operations page and the demo, in a real browser."""
 
 import http.client
+import json
 import os
 import signal
 import socket
 import time
+import urllib.request
 from urllib.parse import urlsplit
 
 from browser import start_browser
-from cluster import wait_for_log
+from cluster import wait_for_log, wait_for_playback
 from host_stalls import count_excused_chunks
 from operations_page import OperationsPage
 from operator_commands import Operator, find_free_address, find_free_port
@@ -22,6 +24,11 @@ def post_event(url, headers):
     connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=5)
     connection.request("POST", "/api/demo/surge", headers=headers)
     return connection.getresponse().status
+
+
+def is_listening(url):
+    with socket.socket() as client:
+        return client.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
 
 
 def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
@@ -48,6 +55,7 @@ def test_demo_absorbs_a_surge_a_power_cut_and_lossy_nodes(start_cluster):
         assert page.get_count("share") > 70
 
         page.start_event("power-cut")
+        page.wait_for_text("figures", "lost in the last 30 s")
         operator.wait_for_summary(fog_nodes=57)
         page.start_event("lossy-nodes")
         time.sleep(6)  # The playout deadline, a player's report and the page's poll.
@@ -133,3 +141,41 @@ def test_page_shows_controls_and_failures_and_has_no_buttons(start_cluster, stre
         page.wait_for_text("headline", "1 of 5 servers not ready: site 1")
         cluster.kill_member(cluster.get_members("dashboard")[0])
         page.wait_for_text("headline", "No contact with the dashboard")
+
+
+def test_past_outage_is_listed_after_a_restart_of_the_dashboard(start_cluster):
+    cluster = start_cluster("--site-count", 2, "--fog-count", 0)
+    url = cluster.description["operations_url"]
+    wait_for_playback([cluster.start_player() for _ in range(3)], 1)
+    (origin,), (dashboard,) = cluster.get_members("origin"), cluster.get_members("dashboard")
+    Operator(cluster).wait_for_summary(playing=4)  # One is the player of `up`.
+    time.sleep(5)  # Separates the problems of the start from those of the outage.
+    start_time = time.time()
+    os.kill(origin.pid, signal.SIGSTOP)
+    time.sleep(9)
+    os.kill(origin.pid, signal.SIGCONT)
+
+    def list_critical_incidents():
+        with urllib.request.urlopen(url + "api/history") as response:
+            return [
+                item for item in json.load(response)["incidents"] if item["severity"] == "critical"
+            ]
+
+    wait_until(
+        lambda: all(item["end_time_s"] for item in list_critical_incidents()), "the recovery"
+    )
+    incidents = list_critical_incidents()
+    outage = [item for item in incidents if item["kind"] == "The stream has stopped"][-1]
+    assert outage["viewers"] == 4
+    assert 0 < outage["start_time_s"] - start_time < 8
+    assert 9 <= outage["end_time_s"] - start_time < 16
+    cluster.kill_member(dashboard)
+    cluster.restart_member(dashboard)
+    wait_until(lambda: is_listening(url), "the dashboard")
+    assert list_critical_incidents()[: len(incidents)] == incidents
+    with start_browser() as browser:
+        page = OperationsPage(browser, url)
+        page.wait_for_text("incidents", outage["kind"])
+        assert time.strftime("%H:%M:%S", time.localtime(outage["start_time_s"])) in page.get_text(
+            "incidents"
+        )

@@ -56,6 +56,30 @@
  * @property {string} title
  * @property {string} detail
  * @property {number[]} sites
+ * @property {Figure} viewers That it affects.
+ */
+
+/**
+ * See src/apps/dashboard/match_history.h. Times are Unix times.
+ * @typedef {object} Incident
+ * @property {string} kind
+ * @property {string} first_title
+ * @property {"critical" | "warning"} severity
+ * @property {number} start_time_s
+ * @property {number} last_time_s
+ * @property {Figure} end_time_s
+ * @property {boolean} is_open
+ * @property {number[]} sites In ascending order.
+ * @property {Figure} viewers
+ */
+
+/**
+ * @typedef {Pick<Sample, "time_s" | "playing" | "waiting" | "delay_p99_ms" | "edge_sent_mbps"
+ *   | "egress_cap_mbps" | "fog_nodes" | "fog_share" | "demoted_nodes" | "fog_loss" | "repairs_per_s"
+ *   | "skips_per_s">} ChartSample
+ * @typedef {object} History Oldest first.
+ * @property {ChartSample[]} samples The worst values of each 10 s. Their time_s is a Unix time.
+ * @property {Incident[]} incidents
  */
 
 /**
@@ -70,6 +94,7 @@
  * @typedef {object} Cluster
  * @property {Sample[]} samples Oldest first, and never empty.
  * @property {number} wall_clock_offset_s Converts a time_s to Unix time.
+ * @property {number} history_version Changes with the History.
  * @property {Problem[]} problems Critical ones first.
  * @property {string[]} controls
  * @property {Track[]} tracks Empty if no active origin answers.
@@ -98,6 +123,11 @@ async function sendRequest(path, method) {
 /** @returns {Promise<Cluster>} */
 export async function fetchCluster() {
   return (await sendRequest("/api/cluster", "GET")).json();
+}
+
+/** @returns {Promise<History>} */
+export async function fetchHistory() {
+  return (await sendRequest("/api/history", "GET")).json();
 }
 
 /**

@@ -1,7 +1,8 @@
-// A time series chart of the last two minutes, in SVG.
+// A time series chart in SVG.
 import { createElement } from "./dom.js";
+import { formatDuration, formatWallTime } from "./format.js";
 
-/** @typedef {import("./api.js").Sample} Sample */
+/** @typedef {import("./api.js").ChartSample} Sample */
 /**
  * @typedef {object} Series
  * @property {string} label
@@ -15,7 +16,8 @@ import { createElement } from "./dom.js";
  * @property {(value: number) => string} formatValue
  */
 
-const WINDOW_S = 120;
+const WIDTH = 1000;
+const MAX_SAMPLE_DISTANCE_S = 25;
 const HEIGHT = 100;
 
 /**
@@ -40,7 +42,7 @@ function getAxisMaximum(value) {
 }
 
 /**
- * Splits `samples` at unknown values, so that these are gaps in the line.
+ * Splits `samples` at unknown values and missing polls, so that these are gaps in the line.
  * @param {Series} series
  * @param {Sample[]} samples
  * @returns {{time: number, value: number}[][]}
@@ -50,8 +52,9 @@ function getSegments(series, samples) {
   const segments = [[]];
   for (const sample of samples) {
     const value = series.getValue(sample);
-    if (value === null) segments.push([]);
-    else segments.at(-1)?.push({ time: sample.time_s, value });
+    const distance = sample.time_s - (segments.at(-1)?.at(-1)?.time ?? sample.time_s);
+    if (value === null || distance > MAX_SAMPLE_DISTANCE_S) segments.push([]);
+    if (value !== null) segments.at(-1)?.push({ time: sample.time_s, value });
   }
   return segments.filter((segment) => segment.length > 0);
 }
@@ -59,28 +62,29 @@ function getSegments(series, samples) {
 /**
  * @param {Chart} chart
  * @param {Sample[]} allSamples
- * @param {string} endLabel The time of the last sample.
+ * @param {number} windowS
  * @returns {HTMLElement}
  */
-export function createChart(chart, allSamples, endLabel) {
-  const startTime = (allSamples.at(-1)?.time_s ?? 0) - WINDOW_S;
+export function createChart(chart, allSamples, windowS) {
+  const endTime = allSamples.at(-1)?.time_s ?? 0;
+  const startTime = endTime - windowS;
   const samples = allSamples.filter((sample) => sample.time_s >= startTime);
   const values = chart.series.flatMap((series) => samples.map(series.getValue));
   const maximum = getAxisMaximum(Math.max(...values.map((value) => value ?? 0)));
   const svg = createSvgElement("svg", {
-    viewBox: `0 0 ${WINDOW_S} ${HEIGHT}`,
+    viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
     preserveAspectRatio: "none",
     role: "img",
-    "aria-label": `${chart.title} over the last ${WINDOW_S} seconds`,
+    "aria-label": `${chart.title} over the last ${formatDuration(windowS)}`,
   });
-  const gridPath = [0, HEIGHT / 2, HEIGHT].map((y) => `M0 ${y}H${WINDOW_S}`).join("");
+  const gridPath = [0, HEIGHT / 2, HEIGHT].map((y) => `M0 ${y}H${WIDTH}`).join("");
   svg.append(createSvgElement("path", { class: "grid", d: gridPath }));
   chart.series.forEach((series, index) => {
     let linePath = "";
     let areaPath = "";
     for (const segment of getSegments(series, samples)) {
       const points = segment.map(({ time, value }) => [
-        (time - startTime).toFixed(1),
+        ((WIDTH * (time - startTime)) / windowS).toFixed(1),
         (HEIGHT * (1 - value / maximum)).toFixed(1),
       ]);
       linePath += `M${points.join(" ")}h0`;
@@ -103,8 +107,8 @@ export function createChart(chart, allSamples, endLabel) {
     createElement(
       "div",
       "axis time-axis",
-      createElement("span", "", "2 min earlier"),
-      createElement("span", "", endLabel),
+      createElement("span", "", formatWallTime(startTime)),
+      createElement("span", "", formatWallTime(endTime)),
     ),
   );
 }

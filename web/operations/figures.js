@@ -24,6 +24,9 @@ import { groupServers } from "./servers.js";
  * @property {(sample: Sample) => HTMLElement} [createBar]
  */
 
+const NODE_LOSS_WINDOW_S = 30;
+const MAX_CHURN_FRACTION = 0.03;
+
 /**
  * @param {Sample} sample
  * @returns {string}
@@ -136,6 +139,17 @@ function createPanel({ id, title }, { value, detail, severity = "", bar }) {
 }
 
 /**
+ * Returns 0 unless the recent loss exceeds ordinary churn.
+ * @param {Cluster} cluster
+ */
+function countLostNodes({ samples }) {
+  const startTime = (samples.at(-1)?.time_s ?? 0) - NODE_LOSS_WINDOW_S;
+  const counts = samples.filter((sample) => sample.time_s >= startTime).map((sample) => sample.fog_nodes ?? 0);
+  const lostCount = Math.max(...counts) - (counts.at(-1) ?? 0);
+  return lostCount > MAX_CHURN_FRACTION * Math.max(...counts) ? lostCount : 0;
+}
+
+/**
  * @param {Panel} panel
  * @param {Cluster} cluster
  * @returns {HTMLElement}
@@ -152,11 +166,14 @@ function createFigure(panel, cluster) {
   if (panel.role !== "origin" && answerCount < servers.length) {
     detail += ` (${answerCount} of ${servers.length} ${panel.role}s)`;
   }
+  const lostNodeCount = panel.id === "fog" && answerCount === servers.length ? countLostNodes(cluster) : 0;
+  if (lostNodeCount > 0) detail = `${formatCount(lostNodeCount)} lost in the last ${NODE_LOSS_WINDOW_S} s`;
   const severity =
     panel.id === "playing" && sample.stalled
       ? "critical"
       : cluster.problems.find((problem) => problem.topic === panel.id)?.severity;
-  return createPanel(panel, { value, detail, severity, bar: panel.createBar?.(sample) });
+  const lossSeverity = lostNodeCount > 0 ? "warning" : undefined;
+  return createPanel(panel, { value, detail, severity: severity ?? lossSeverity, bar: panel.createBar?.(sample) });
 }
 
 /** @param {Cluster} cluster */

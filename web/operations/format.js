@@ -22,14 +22,28 @@ export const formatRate = createFormatter((mbps) => {
   return `${mbps.toFixed(mbps < 100 ? 1 : 0)} Mbps`;
 });
 
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
 /**
- * Returns the local time, with the date unless that is today.
  * @param {import("./api.js").Cluster} cluster
  * @param {number} timeS On the dashboard's monotonic clock.
  * @returns {string}
  */
 export function formatTime(cluster, timeS) {
-  const date = new Date((timeS + cluster.wall_clock_offset_s) * 1000);
+  return formatWallTime(timeS + cluster.wall_clock_offset_s);
+}
+
+/**
+ * Returns the local time, with the date unless that is today.
+ * @param {number} unixTimeS
+ * @returns {string}
+ */
+export function formatWallTime(unixTimeS) {
+  const date = new Date(unixTimeS * 1000);
   const isToday = date.toDateString() === new Date().toDateString();
   const dateStyle = isToday ? undefined : "medium";
   return date.toLocaleString("en-GB", { dateStyle, timeStyle: "medium" });

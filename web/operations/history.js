@@ -1,7 +1,10 @@
 // The charts of the cluster's totals.
 import { createChart } from "./chart.js";
-import { formatCount, formatDelay, formatRate, formatTime } from "./format.js";
+import { getElement } from "./dom.js";
+import { formatCount, formatDelay, formatRate } from "./format.js";
 import { updateChildren } from "./patch.js";
+
+const MIN_WINDOW_S = 120;
 
 /** @type {import("./chart.js").Chart[]} */
 const CHARTS = [
@@ -55,11 +58,22 @@ const CHARTS = [
   },
 ];
 
-/** @param {import("./api.js").Cluster} cluster */
-export function showHistory(cluster) {
-  const endLabel = formatTime(cluster, cluster.samples.at(-1)?.time_s ?? 0);
+/**
+ * @param {import("./api.js").Cluster} cluster
+ * @param {import("./api.js").History} history
+ */
+export function showHistory(cluster, history) {
+  const recentSamples = cluster.samples.map((sample) => ({
+    ...sample,
+    time_s: sample.time_s + cluster.wall_clock_offset_s,
+  }));
+  const recentTime = recentSamples[0]?.time_s ?? 0;
+  const samples = [...history.samples.filter((sample) => sample.time_s < recentTime), ...recentSamples];
+  const spanS = (samples.at(-1)?.time_s ?? 0) - (samples[0]?.time_s ?? 0);
+  const rangeS = Number(/** @type {HTMLSelectElement} */ (getElement("range")).value);
+  const windowS = Math.max(MIN_WINDOW_S, Math.min(rangeS, spanS));
   updateChildren(
     "charts",
-    CHARTS.map((chart) => createChart(chart, cluster.samples, endLabel)),
+    CHARTS.map((chart) => createChart(chart, samples, windowS)),
   );
 }

@@ -1,21 +1,27 @@
 // The operations page: polls the dashboard, and shows its answer and the demo's buttons.
-import { fetchCluster, startDemoEvent } from "./api.js";
+import { fetchCluster, fetchHistory, startDemoEvent } from "./api.js";
 import { createElement, getElement } from "./dom.js";
 import { showFigures, showUnknownFigures } from "./figures.js";
 import { showClusterState, showProblems } from "./headline.js";
 import { showHistory } from "./history.js";
+import { showIncidents } from "./incidents.js";
 import { updateChildren } from "./patch.js";
-import { showServers } from "./servers.js";
+import { showServers, showUnknownSites } from "./servers.js";
 import { showTracks } from "./tracks.js";
 import { showVideo } from "./video.js";
 
 const POLL_INTERVAL_MS = 1000;
+
+/** @type {import("./api.js").History} */
+let history = { samples: [], incidents: [] };
+let historyVersion = NaN;
 
 /** @param {unknown} error */
 function showError(error) {
   document.body.classList.add("stale");
   const detail = error instanceof Error ? error.message : String(error);
   showProblems([{ severity: "critical", title: "No contact with the dashboard", detail }]);
+  showUnknownSites();
   showUnknownFigures("the dashboard does not answer");
 }
 
@@ -42,11 +48,16 @@ function showDemoEvent(event) {
 async function refreshPage() {
   try {
     const cluster = await fetchCluster();
+    if (cluster.history_version !== historyVersion) {
+      history = await fetchHistory();
+      historyVersion = cluster.history_version;
+      showIncidents(history.incidents);
+    }
     document.body.classList.remove("stale");
     void showVideo(cluster.video_url);
     showClusterState(cluster);
     showFigures(cluster);
-    showHistory(cluster);
+    showHistory(cluster, history);
     showTracks(cluster);
     showServers(cluster);
     cluster.demo_events.forEach(showDemoEvent);
@@ -60,5 +71,6 @@ async function pollCluster() {
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }
 
+getElement("range").addEventListener("change", refreshPage);
 showUnknownFigures("connecting");
 void pollCluster();

@@ -144,3 +144,11 @@ export function showServers(cluster) {
     sortSites(cluster).map((site) => createSiteRow(cluster, site)),
   );
 }
+
+/** The rows stay for their figures, but no server is known to be ready. */
+export function showUnknownSites() {
+  for (const element of document.querySelectorAll("#sites .health")) {
+    element.className = "health neutral";
+    element.replaceChildren("stale");
+  }
+}

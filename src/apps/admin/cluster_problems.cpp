@@ -122,9 +122,16 @@ class ProblemFinder {
     return ids;
   }
 
+  [[nodiscard]] Figure sum_metric(std::string_view name) const {
+    Figure sum;
+    for (const ServerReply& reply : replies_) add_figure(sum, find_metric(reply, name));
+    return sum;
+  }
+
   // Appends the sites to the title. No effect if there are none.
   void add_site_problem(Problem problem) {
     if (problem.site_ids.empty()) return;
+    problem.general_title = problem.title;
     problem.title += " at " + format_ids("site", problem.site_ids);
     problems_.push_back(std::move(problem));
   }
@@ -134,10 +141,14 @@ class ProblemFinder {
         summary_.stream_state == StreamState::no_input && matches_.have_all_ended();
     if (summary_.stream_state == StreamState::live || is_between_matches) return;
     const bool is_stopped = is_stream_stopped(summary_.stream_state);
-    problems_.push_back({is_stopped ? critical : warning, "stream",
+    problems_.push_back({is_stopped ? critical : warning,
+                         "stream",
                          std::string{describe_stream_state(summary_.stream_state)},
                          is_stopped ? "The stream has stopped for every viewer."
-                                    : "The state of the input is unknown."});
+                                    : "The state of the input is unknown.",
+                         {},
+                         is_stopped ? sum_metric("edge_players_admitted") : Figure{},
+                         is_stopped ? "The stream has stopped" : ""});
   }
 
   // True if no track of the stream has video at the active origin.
@@ -168,15 +179,17 @@ class ProblemFinder {
     }
     if (is_stream_stopped(summary_.stream_state)) return;
     add_site_problem({critical, "playing", "Viewers are stalled",
-                      "They are admitted, but report no played chunk.", summary_.stalled_site_ids});
+                      "They are admitted, but report no played chunk.", summary_.stalled_site_ids,
+                      summary_.stalled_count});
     const auto is_starved = [](const ServerReply& reply) {
       return find_metric(reply, "edge_players_starved") > 0;
     };
     add_site_problem({critical, "playing", "Viewers lack stripes",
-                      "The loss of supply exceeds the reserve.",
-                      select_ids(Role::edge, is_starved)});
+                      "The loss of supply exceeds the reserve.", select_ids(Role::edge, is_starved),
+                      summary_.starved_count});
     add_site_problem({skip_severity, "skips", "Viewers skip chunks",
-                      "Chunks have missed the playout deadline.", skipping_site_ids});
+                      "Chunks have missed the playout deadline.", skipping_site_ids,
+                      sum_metric("edge_players_skipping")});
     const auto is_late = [](const ServerReply& reply) {
       return find_delay_p99(reply) > promised_delay_seconds;
     };
@@ -230,10 +243,14 @@ class ProblemFinder {
     }
     if (names.empty()) return;
     problems_.push_back(
-        {warning, "servers",
+        {warning,
+         "servers",
          fmt::format("{} of {} servers not ready: {}", std::ranges::count_if(replies_, is_unready),
                      replies_.size(), fmt::join(names, "; ")),
-         describe_unready_servers(), std::move(site_ids)});
+         describe_unready_servers(),
+         std::move(site_ids),
+         {},
+         "Servers are not ready"});
   }
 
   void check_operator_file() {
@@ -255,8 +272,13 @@ class ProblemFinder {
       if (role == Role::edge || role == Role::scheduler) site_ids.insert(ids.begin(), ids.end());
     }
     if (names.empty()) return;
-    problems_.push_back({warning, "servers", fmt::format("{} at {}", title, fmt::join(names, "; ")),
-                         std::move(detail), std::move(site_ids)});
+    problems_.push_back({warning,
+                         "servers",
+                         fmt::format("{} at {}", title, fmt::join(names, "; ")),
+                         std::move(detail),
+                         std::move(site_ids),
+                         {},
+                         std::string{title}});
   }
 
   void check_server_state() {
@@ -297,9 +319,13 @@ class ProblemFinder {
         return find_metric(reply, metric_name) == failure_value;
       });
       if (ids.empty()) return;
-      problems_.push_back({warning, "servers",
+      problems_.push_back({warning,
+                           "servers",
                            fmt::format("{} at {}", title, format_ids("origin", ids)),
-                           std::move(detail)});
+                           std::move(detail),
+                           {},
+                           {},
+                           std::string{title}});
     };
     check_flag("origin_storage_healthy", 0, "Storage fails", "Log writes fail or stall.");
     check_flag("origin_etcd_failing", 1, "No access to etcd", "Failover needs etcd.");
@@ -363,7 +389,12 @@ class ProblemFinder {
       problems_.push_back({warning, "fog", "Fog nodes banned", "They sent corrupt stripes."});
     }
     if (summary_.waiting_count > 0) {
-      problems_.push_back({warning, "waiting", "New viewers wait", "No edge admits them now."});
+      problems_.push_back({warning,
+                           "waiting",
+                           "New viewers wait",
+                           "No edge admits them now.",
+                           {},
+                           summary_.waiting_count});
     }
   }
 
@@ -391,7 +422,7 @@ class ProblemFinder {
       }));
     }
     add_site_problem({warning, "access", "Incompatible peers",
-                      "Boxes or players speak protocol version 1, and need an upgrade. The "
+                      "Boxes or players speak an earlier protocol, and need an upgrade. The "
                       "servers' logs have their addresses.",
                       std::move(site_ids)});
     const auto has_many_denials = [](const ServerReply& reply) {
@@ -400,7 +431,7 @@ class ProblemFinder {
     };
     add_site_problem({warning, "access", "Clients are refused",
                       "The metrics edge_denied_*_total count each cause.",
-                      select_ids(Role::edge, has_many_denials)});
+                      select_ids(Role::edge, has_many_denials), summary_.denied_count});
   }
 
   void check_controls() {
@@ -408,9 +439,13 @@ class ProblemFinder {
       const IdSet ids = find_servers_with_other_controls(replies_, role);
       if (ids.empty()) continue;
       problems_.push_back(
-          {critical, "access", "Controls differ at " + format_ids(get_role_name(role), ids),
+          {critical,
+           "access",
+           "Controls differ at " + format_ids(get_role_name(role), ids),
            "They cannot reach the other servers, or run an earlier release. Repeat the control.",
-           role == Role::origin ? IdSet{} : ids});
+           role == Role::origin ? IdSet{} : ids,
+           {},
+           "Controls differ"});
     }
   }
 
@@ -466,7 +501,8 @@ void to_json(nlohmann::json& json, const Problem& problem) {
           {"topic", problem.topic},
           {"title", problem.title},
           {"detail", problem.detail},
-          {"sites", problem.site_ids}};
+          {"sites", problem.site_ids},
+          {"viewers", encode_figure(problem.viewer_count)}};
 }
 
 }  // namespace fogrelay::admin

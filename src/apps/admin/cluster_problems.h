@@ -14,6 +14,13 @@ struct Problem {
   std::string title;
   std::string detail;
   std::set<std::uint32_t> site_ids;  // Complete, even if `title` abbreviates the list.
+  Figure viewer_count;               // That it affects.
+  std::string general_title;         // Without servers and counts. Empty if `title` has none.
+
+  // Equal for the same problem in successive polls.
+  [[nodiscard]] const std::string& get_kind() const {
+    return general_title.empty() ? title : general_title;
+  }
 };
 
 [[nodiscard]] std::string_view describe_stream_state(StreamState state);

@@ -32,6 +32,7 @@ OperatorConfig read_operator_config(const config_file::ConfigTable& table) {
   };
   config.dashboard_address =
       table.find_address("dashboard_listen").value_or(config.dashboard_address);
+  config.dashboard_state_directory = table.find_path("dashboard_state_directory").value_or("");
   config.video_url = table.find_string("video_url").value_or("");
   if (table.has_key("video_url") && !config.video_url.starts_with("http://") &&
       !config.video_url.starts_with("https://")) {

@@ -25,6 +25,7 @@ struct OperatorConfig {
   // secret.
   std::function<OperatorCredential()> read_control_secret;
   Address dashboard_address = Address::from_ipv4(0x7f000001, 8090);
+  std::filesystem::path dashboard_state_directory;
   std::string video_url;  // Empty if the operations page shows no video.
 };
 

@@ -19,6 +19,7 @@ struct DashboardOptions {
   std::filesystem::path config_path;
   std::string listen_address;
   std::string video_url;
+  std::filesystem::path state_directory;
   std::filesystem::path demo_path;
 };
 
@@ -51,14 +52,17 @@ void run_dashboard(const DashboardOptions& options, bool is_check) {
                               ? config.dashboard_address
                               : parse_listen_flag("--listen", options.listen_address);
   if (is_check) return;
+  std::filesystem::path state_directory = options.state_directory;
+  if (state_directory.empty()) state_directory = config.dashboard_state_directory;
+  if (state_directory.empty()) state_directory = options.config_path.parent_path() / "dashboard";
 
   posix::block_stop_signals();
   std::unique_ptr<dashboard::DemoAudience> demo;
   if (!options.demo_path.empty()) {
     demo = std::make_unique<dashboard::DemoAudience>(read_demo_config(options.demo_path));
   }
-  const dashboard::DashboardServer server{{address, config.endpoints, config.video_url},
-                                          demo.get()};
+  const dashboard::DashboardServer server{
+      {address, config.endpoints, config.video_url, state_directory}, demo.get()};
   fmt::print("operations page: http://{}/\n", format_address(server.get_local_address()));
   std::fflush(stdout);
   bool has_notified = false;
@@ -76,6 +80,8 @@ void add_dashboard_command(CLI::App& app, int& /*exit_code*/) {
   add_operator_config_option(*command, options->config_path);
   command->add_option("--listen", options->listen_address, "Replaces dashboard_listen")
       ->type_name("IP:PORT");
+  command->add_option("--state-dir", options->state_directory, "Replaces dashboard_state_directory")
+      ->type_name("DIRECTORY");
   command->add_option("--video-url", options->video_url, "Page of `fogrelay web` or `play`")
       ->type_name("URL");
   command

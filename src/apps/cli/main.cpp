@@ -30,6 +30,7 @@ void add_commands(CLI::App& app, int& exit_code) {
 
   // Operations.
   add_status_command(app, exit_code);
+  add_preflight_command(app, exit_code);
   add_control_command(app, exit_code);
   add_drain_command(app, exit_code);
   add_sessions_command(app, exit_code);

@@ -14,6 +14,7 @@ namespace {
 struct StatusOptions {
   std::filesystem::path config_path;
   bool is_json = false;
+  bool fails_on_critical = false;
 };
 
 std::string format_figure(admin::Figure figure, double factor = 1, int decimal_count = 0) {
@@ -147,7 +148,11 @@ int run_status(const StatusOptions& options) {
     print_status(replies);
   }
   std::fflush(stdout);
-  return print_failures(replies) == 0 ? 0 : 1;
+  if (print_failures(replies) > 0) return 1;
+  const auto problems = admin::find_problems(replies, admin::summarize_cluster(replies));
+  const bool is_critical =
+      std::ranges::count(problems, admin::ProblemSeverity::critical, &admin::Problem::severity) > 0;
+  return options.fails_on_critical && is_critical ? 1 : 0;
 }
 
 }  // namespace
@@ -158,6 +163,8 @@ void add_status_command(CLI::App& app, int& exit_code) {
       "status", "Show the audience and every server's health; exit with 1 if one does not answer");
   add_operator_config_option(*command, options->config_path);
   command->add_flag("--json", options->is_json, "Print JSON, with every metric");
+  command->add_flag("--fail-on-critical", options->fails_on_critical,
+                    "Also exit with 1 during a critical problem");
   command->callback([options, &exit_code] { exit_code = run_status(*options); });
 }
 

@@ -111,9 +111,10 @@ json ClusterHistory::add_replies(TimePoint now, const std::vector<admin::ServerR
   samples_.push_back(create_sample(now, summary));
   if (samples_.size() > max_sample_count) samples_.pop_front();
 
+  problems_ =
+      admin::find_problems(replies, summary, skipping_site_ids, update_skip_severity(now, replies));
   json document{{"samples", samples_},
-                {"problems", admin::find_problems(replies, summary, skipping_site_ids,
-                                                  update_skip_severity(now, replies))},
+                {"problems", problems_},
                 {"controls", summary.control_notes},
                 {"tracks", summary.tracks},
                 {"origins", std::move(origins)},

@@ -18,6 +18,8 @@ class ClusterHistory {
   // web/operations/api.js describes the result.
   [[nodiscard]] nlohmann::json add_replies(TimePoint now,
                                            const std::vector<admin::ServerReply>& replies);
+  // Of the latest replies.
+  [[nodiscard]] const std::vector<admin::Problem>& get_problems() const { return problems_; }
 
  private:
   [[nodiscard]] nlohmann::json create_sample(TimePoint now, const admin::ClusterSummary& summary);
@@ -26,6 +28,7 @@ class ClusterHistory {
 
   std::map<Role, std::vector<ServerHistory>> servers_;  // In the order of `replies`.
   std::deque<nlohmann::json> samples_;
+  std::vector<admin::Problem> problems_;
   TimePoint widespread_skip_time_ = infinite_past;
 };
 

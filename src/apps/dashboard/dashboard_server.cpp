@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "apps/dashboard/history_file.h"
 #include "drivers/http/web_assets.h"
 #include "drivers/posix/clock.h"
 
@@ -32,7 +33,10 @@ http::HttpResponse get_page_response() {
 }  // namespace
 
 DashboardServer::DashboardServer(DashboardConfig config, DemoAudience* demo)
-    : config_(std::move(config)), demo_(demo), server_({.address = config_.listen_address}) {
+    : config_(std::move(config)),
+      demo_(demo),
+      match_history_(read_history(config_.state_directory)),
+      server_({.address = config_.listen_address}) {
   for (const char* path : {"/", "/assets/operations/index.html"}) {
     server_.add_route("GET", path, [](const http::HttpRequest&) { return get_page_response(); });
   }
@@ -41,6 +45,10 @@ DashboardServer::DashboardServer(DashboardConfig config, DemoAudience* demo)
                     [](const http::HttpRequest&) { return http::HttpResponse{.body = "ok\n"}; });
   server_.add_route("GET", "/api/cluster",
                     [this](const http::HttpRequest&) { return handle_cluster_request(); });
+  server_.add_route("GET", "/api/history", [this](const http::HttpRequest&) {
+    const std::lock_guard lock{mutex_};
+    return http::HttpResponse{.content_type = "application/json", .body = history_text_};
+  });
   if (demo_ != nullptr) {
     server_.add_route(
         "POST", std::string{demo_path_prefix} + "*",
@@ -61,8 +69,34 @@ void DashboardServer::update_document() {
   const TimePoint now = posix::get_monotonic_time();
   nlohmann::json document =
       history_.add_replies(now, admin::fetch_statuses(config_.endpoints, poll_timeout));
+  // A paused server can answer at the end of the poll.
+  const double wall_time_s = to_seconds(posix::get_wall_time());
+  std::optional<std::string> history_text;
+  if (match_history_.add_poll(wall_time_s, document["samples"].back(), history_.get_problems())) {
+    history_text = match_history_.create_document().dump();
+    store_history(*history_text);
+  }
+  if (!storage_error_.empty()) {
+    document["problems"].push_back(admin::Problem{
+        admin::ProblemSeverity::warning, "servers", "The dashboard cannot store its history",
+        storage_error_ + ". Set dashboard_state_directory to a writable directory."});
+  }
   const std::lock_guard lock{mutex_};
+  if (history_text) {
+    history_text_ = std::move(*history_text);
+    history_version_ = static_cast<std::uint64_t>(wall_time_s * 1000);
+  }
   document_ = std::move(document);
+  document_["history_version"] = history_version_;
+}
+
+void DashboardServer::store_history(const std::string& text) {
+  try {
+    write_history(config_.state_directory, text);
+    storage_error_.clear();
+  } catch (const std::system_error& error) {
+    storage_error_ = error.what();
+  }
 }
 
 http::HttpResponse DashboardServer::handle_cluster_request() {

@@ -1,0 +1,151 @@
+#include "apps/admin/kickoff_checks.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "apps/admin/cluster_problems.h"
+#include "policy/audience_model.h"
+#include "policy/fog_model.h"
+
+namespace fogrelay::admin {
+namespace {
+
+using enum CheckResult;
+
+constexpr double max_uplink_mbps = 100'000;
+
+bool has_control(const std::vector<ServerReply>& replies, const auto& predicate) {
+  return std::ranges::any_of(replies, [&](const ServerReply& reply) {
+    return reply.status && predicate(reply.status->controls);
+  });
+}
+
+void check_controls(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
+                    std::vector<KickoffCheck>& checks) {
+  if (has_control(replies, std::mem_fn(&Controls::are_joins_frozen)))
+    checks.push_back({failed, "Joins are frozen. Run `fogrelay control resume-joins`."});
+  if (has_control(replies, std::mem_fn(&Controls::is_fleet_idle)))
+    checks.push_back({failed, "The fleet is idle. Run `fogrelay control wake-fleet`."});
+  if (has_control(replies,
+                  [](const Controls& controls) { return !controls.excluded_site_ids.empty(); }))
+    checks.push_back({failed, "Sites are excluded. Run `fogrelay control include-sites`."});
+  if (has_control(replies,
+                  [](const Controls& controls) { return !controls.ended_streams.empty(); }))
+    checks.push_back(
+        {note, "A match has ended. Viewers join after `fogrelay control start-match`."});
+  for (const std::string& text : summary.control_notes)
+    checks.push_back({note, "Control in force: " + text + "."});
+}
+
+void check_origins(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
+                   std::vector<KickoffCheck>& checks) {
+  const auto active_count = std::ranges::count_if(
+      replies, [](const ServerReply& reply) { return reply.status && reply.status->is_active; });
+  checks.push_back({active_count == 1 ? passed : failed,
+                    fmt::format("Active origins: {}, of exactly 1.", active_count)});
+  checks.push_back({summary.stream_state == StreamState::live ? passed : failed,
+                    fmt::format("Stream: {}.", describe_stream_state(summary.stream_state))});
+  for (const TrackSummary& track : summary.tracks) {
+    checks.push_back({track.exceeds_contract || track.input_kbps == 0 ? failed : passed,
+                      "Track " + describe_track(track) + "."});
+  }
+}
+
+// The planning rates of the stream with the highest one, in descending order.
+std::vector<double> list_costliest_ladder(const std::vector<TrackSummary>& tracks) {
+  std::map<std::string, std::set<double, std::greater<>>> ladders;
+  for (const TrackSummary& track : tracks)
+    ladders[track.name.substr(0, track.name.find('/'))].insert(track.planning_kbps);
+  const auto& rates = std::ranges::max_element(ladders, {}, [](const auto& entry) {
+                        return *entry.second.begin();
+                      })->second;
+  return {rates.begin(), rates.end()};
+}
+
+// Treats the fog nodes as equal, each with the mean number of slots.
+Supply describe_live_supply(const std::vector<ServerReply>& replies,
+                            const ClusterSummary& summary) {
+  const std::vector<double> rates_kbps = list_costliest_ladder(summary.tracks);
+  Supply supply{.bitrate_kbps = rates_kbps.front(),
+                .edge_gbps = summary.egress_cap.value_or(0) / 1e9,
+                .fog_count = summary.fog_node_count.value_or(0),
+                .peak_ratio = 1,
+                .site_count = 0,
+                .lower_rates_kbps = {rates_kbps.begin() + 1, rates_kbps.end()}};
+  for (const ServerReply& reply : replies) {
+    if (!reply.status || reply.status->name.role != Role::edge) continue;
+    ++supply.site_count;
+    supply.settings.fog_loss_reserve =
+        reply.status->controls.fog_loss_reserve.value_or(supply.settings.fog_loss_reserve);
+    supply.settings.expected_viewers =
+        static_cast<std::uint32_t>(reply.status->get_metric("edge_expected_viewers"));
+  }
+  const double slot_count =
+      std::floor(summary.slot_count.value_or(0) / std::max(1.0, supply.fog_count));
+  const double stripe_rate = get_planned_cost(supply, supply.bitrate_kbps).rate.bytes_per_second;
+  supply.fog_uplink_mbps = find_boundary(0, max_uplink_mbps, [&](double uplink_mbps) {
+    return get_slot_count(get_link_rate(uplink_mbps).bytes_per_second, stripe_rate) < slot_count;
+  });
+  return supply;
+}
+
+KickoffCheck check_capacity(const std::vector<ServerReply>& replies, const ClusterSummary& summary,
+                            const ExpectedAudience& audience) {
+  if (summary.tracks.empty() || summary.egress_cap.value_or(0) == 0 ||
+      std::ranges::any_of(summary.tracks,
+                          [](const auto& track) { return track.planning_kbps <= 0; }))
+    return {failed, "The capacity is unknown without an active origin and an edge."};
+  Supply supply = describe_live_supply(replies, summary);
+  const std::uint32_t viewer_count =
+      audience.viewer_count.value_or(supply.settings.expected_viewers);
+  supply.viewer_count = std::max(1U, viewer_count);
+  supply.viewer_classes = {{1 - audience.edge_only_fraction},
+                           {audience.edge_only_fraction, ViewerPath::edge_only}};
+  const std::string supply_text =
+      fmt::format("{:.0f} fog nodes and {:.3f} Gbps of edges", supply.fog_count, supply.edge_gbps);
+  if (viewer_count == 0) {
+    return {note, fmt::format("{} carry {} viewers at the highest rendition. There is no forecast "
+                              "to compare: pass --viewers.",
+                              supply_text, predict_audience(supply).capacity_count)};
+  }
+  const std::vector<std::uint64_t> mix = predict_rendition_mix(supply);
+  const std::uint64_t carried_count = std::reduce(mix.begin(), mix.end());
+  std::string text = fmt::format("{} carry {} of {} expected viewers, {} at the highest rendition.",
+                                 supply_text, carried_count, viewer_count, mix.front());
+  if (carried_count >= viewer_count) return {passed, std::move(text)};
+  const std::optional<std::uint32_t> forecast = find_sufficient_forecast(supply);
+  return {
+      failed,
+      text + (forecast ? fmt::format(" All fit after `fogrelay control set-expected-viewers {}`.",
+                                     *forecast)
+                       : " `fogrelay plan` shows what would close the gap.")};
+}
+
+}  // namespace
+
+std::vector<KickoffCheck> run_kickoff_checks(const std::vector<ServerReply>& replies,
+                                             const ExpectedAudience& audience) {
+  const ClusterSummary summary = summarize_cluster(replies);
+  std::vector<KickoffCheck> checks;
+  const auto ready_count = std::ranges::count(replies, Health::ready, get_health);
+  checks.push_back({ready_count == std::ssize(replies) ? passed : failed,
+                    fmt::format("Ready servers: {} of {}.", ready_count, replies.size())});
+  check_origins(replies, summary, checks);
+  check_controls(replies, summary, checks);
+  checks.push_back(check_capacity(replies, summary, audience));
+  for (const Problem& problem : find_problems(replies, summary)) {
+    // Any large fleet has some banned nodes, and any audience some refused or slow clients.
+    const bool concerns_clients = problem.topic == "fog" || problem.topic == "access" ||
+                                  problem.topic == "skips" || problem.topic == "delay" ||
+                                  problem.topic == "waiting";
+    checks.push_back(
+        {concerns_clients && problem.severity == ProblemSeverity::warning ? note : failed,
+         fmt::format("{}. {}", problem.title, problem.detail)});
+  }
+  return checks;
+}
+
+}  // namespace fogrelay::admin

@@ -1,0 +1,135 @@
+#include "apps/dashboard/match_history.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace fogrelay::dashboard {
+namespace {
+
+using nlohmann::json;
+
+constexpr int format_version = 1;
+// A problem that returns within this time continues its incident.
+constexpr double max_incident_pause_s = 3;
+
+struct SampleKey {
+  const char* name;
+  bool is_lower_worse;
+};
+constexpr std::array<SampleKey, 11> sample_keys{{{"playing", true},
+                                                 {"waiting", false},
+                                                 {"delay_p99_ms", false},
+                                                 {"edge_sent_mbps", false},
+                                                 {"egress_cap_mbps", true},
+                                                 {"fog_nodes", true},
+                                                 {"fog_share", true},
+                                                 {"demoted_nodes", false},
+                                                 {"fog_loss", false},
+                                                 {"repairs_per_s", false},
+                                                 {"skips_per_s", false}}};
+
+admin::Figure read_figure(const json& object, const char* key) {
+  const json& value = object.at(key);
+  return value.is_null() ? admin::Figure{} : value.get<double>();
+}
+
+}  // namespace
+
+MatchHistory::MatchHistory(const json& document) {
+  if (document.at("version") != format_version)
+    throw std::invalid_argument{"its version is " + document.at("version").dump()};
+  for (const json& item : document.at("samples")) {
+    json& sample = samples_.emplace_back(json{{"time_s", item.at("time_s").get<double>()}});
+    for (const SampleKey& key : sample_keys)
+      sample[key.name] = admin::encode_figure(read_figure(item, key.name));
+  }
+  for (const json& item : document.at("incidents")) {
+    incidents_.push_back({.kind = item.at("kind"),
+                          .first_title = item.at("first_title"),
+                          .is_critical = item.at("severity") == "critical",
+                          .start_time_s = item.at("start_time_s"),
+                          .last_time_s = item.at("last_time_s"),
+                          .end_time_s = read_figure(item, "end_time_s"),
+                          .site_ids = item.at("sites"),
+                          .max_viewer_count = read_figure(item, "viewers")});
+  }
+}
+
+bool MatchHistory::add_poll(double time_s, const json& sample,
+                            const std::vector<admin::Problem>& problems) {
+  bool has_changed = add_sample(time_s, sample) || !poll_time_s_;
+  for (const admin::Problem& problem : problems) has_changed |= add_problem(time_s, problem);
+  for (Incident& incident : incidents_) {
+    if (incident.end_time_s || incident.last_time_s != poll_time_s_) continue;
+    incident.end_time_s = std::max(time_s, incident.last_time_s);
+    has_changed = true;
+  }
+  poll_time_s_ = time_s;
+  remove_old_entries(time_s);
+  return has_changed;
+}
+
+bool MatchHistory::add_sample(double time_s, const json& sample) {
+  const double start_time_s = std::floor(time_s / sample_interval_s) * sample_interval_s;
+  // After a backward step of the wall clock, the samples must stay in order.
+  while (!samples_.empty() && samples_.back()["time_s"] > start_time_s) samples_.pop_back();
+  const bool is_new = samples_.empty() || samples_.back()["time_s"] < start_time_s;
+  if (is_new) samples_.push_back({{"time_s", start_time_s}});
+  for (const auto& [name, is_lower_worse] : sample_keys) {
+    json& worst = samples_.back()[name];
+    const json value = sample.value(name, json{});
+    if (!value.is_null() && (worst.is_null() || (value < worst) == is_lower_worse)) worst = value;
+  }
+  return is_new;
+}
+
+bool MatchHistory::add_problem(double time_s, const admin::Problem& problem) {
+  const auto latest = std::ranges::find(incidents_.rbegin(), incidents_.rend(), problem.get_kind(),
+                                        &Incident::kind);
+  const bool continues =
+      latest != incidents_.rend() && time_s >= latest->last_time_s &&
+      (latest->last_time_s == poll_time_s_ || time_s - latest->last_time_s <= max_incident_pause_s);
+  Incident& incident =
+      continues
+          ? *latest
+          : incidents_.emplace_back(Incident{
+                .kind = problem.get_kind(), .first_title = problem.title, .start_time_s = time_s});
+  const bool has_resumed = std::exchange(incident.end_time_s, std::nullopt).has_value();
+  incident.last_time_s = time_s;
+  incident.is_critical |= problem.severity == admin::ProblemSeverity::critical;
+  incident.site_ids.insert(problem.site_ids.begin(), problem.site_ids.end());
+  incident.max_viewer_count = std::max(incident.max_viewer_count, problem.viewer_count);
+  return !continues || has_resumed;
+}
+
+void MatchHistory::remove_old_entries(double time_s) {
+  while (samples_.front()["time_s"] < time_s - retention_s) samples_.pop_front();
+  std::erase_if(incidents_, [&](const Incident& incident) {
+    return incident.last_time_s < time_s - retention_s;
+  });
+  // Warnings must not displace a critical incident, and a past incident no present one.
+  while (incidents_.size() > max_incident_count) {
+    incidents_.erase(std::ranges::min_element(incidents_, {}, [&](const Incident& incident) {
+      return std::pair{incident.last_time_s == time_s, incident.is_critical};
+    }));
+  }
+}
+
+json MatchHistory::create_document() const {
+  json incidents = json::array();
+  for (const Incident& incident : incidents_) {
+    incidents.push_back({{"kind", incident.kind},
+                         {"first_title", incident.first_title},
+                         {"severity", incident.is_critical ? "critical" : "warning"},
+                         {"start_time_s", incident.start_time_s},
+                         {"last_time_s", incident.last_time_s},
+                         {"end_time_s", admin::encode_figure(incident.end_time_s)},
+                         {"is_open", incident.last_time_s == poll_time_s_},
+                         {"sites", incident.site_ids},
+                         {"viewers", admin::encode_figure(incident.max_viewer_count)}});
+  }
+  return {{"version", format_version}, {"samples", samples_}, {"incidents", std::move(incidents)}};
+}
+
+}  // namespace fogrelay::dashboard
