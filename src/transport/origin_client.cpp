@@ -63,6 +63,10 @@ bool OriginClient::handle_datagram(TimePoint now, const Address& source, ByteVie
     if (entry != downloads_.end()) handle_refusal(now, link_index, entry->second);
   } else if (const auto* update = std::get_if<CatalogUpdate>(&*message)) {
     catalog_.update_catalog(update->signed_catalog, keys_);
+  } else if (const auto* index_update = std::get_if<IndexUpdate>(&*message)) {
+    listener_.handle_index_update(now, *index_update);
+  } else if (const auto* records = std::get_if<PendingRecords>(&*message)) {
+    listener_.handle_pending_records(now, *records);
   }
   return true;
 }
@@ -83,6 +87,10 @@ void OriginClient::send_poll(TimePoint now, std::size_t link_index, OriginPoll p
   links_[link_index].tracks.try_emplace(poll.track_id,
                                         OriginLink::Track{StripeReceiver{poll.track_id}});
   links_[link_index].channel.send_message(now, encode_origin_message(poll));
+}
+
+void OriginClient::send_records(TimePoint now, std::size_t link_index, IndexUpdate update) {
+  links_[link_index].channel.send_message(now, encode_origin_message(std::move(update)));
 }
 
 void OriginClient::request_chunk(TimePoint now, const ChunkRequest& request) {

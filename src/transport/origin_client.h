@@ -32,6 +32,9 @@ class OriginClientListener {
   virtual void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) = 0;
   [[nodiscard]] virtual bool needs_chunk(ChunkId chunk_id) const = 0;
   virtual void handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) = 0;
+  // The records of these two are not verified.
+  virtual void handle_index_update(TimePoint /*now*/, const IndexUpdate& /*update*/) {}
+  virtual void handle_pending_records(TimePoint /*now*/, const PendingRecords& /*records*/) {}
 };
 
 // What a client knows about one origin.
@@ -81,6 +84,7 @@ class OriginClient {
 
   // Sets poll.send_time and poll.catalog_version.
   void send_poll(TimePoint now, std::size_t link_index, OriginPoll poll);
+  void send_records(TimePoint now, std::size_t link_index, IndexUpdate update);
   // No effect if the chunk is not needed or is being downloaded.
   void request_chunk(TimePoint now, const ChunkRequest& request);
   void close_channels();

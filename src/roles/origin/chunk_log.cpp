@@ -32,17 +32,20 @@ void remove_earlier_arrivals(TrackLog& track, TimePoint arrival_time) {
 
 ChunkLog::ChunkLog(const OriginConfig& config, Storage& storage, TimePoint now)
     : config_{config}, storage_{storage} {
+  RecoveredRecords index_records;
   for (Segment& segment : storage.read_segments()) {
-    recover_segment(now, segment);
+    recover_segment(now, segment, index_records);
     segment.contents = Bytes{};
   }
+  recover_index(std::move(index_records));
   // A catch-up can have stored a chunk after the record of its expiry.
   for (auto& [track_id, track] : tracks_) track.remove_chunks_before({});
   for (auto& [track_id, track] : tracks_) track.estimate_arrival_times();
   remove_expired_chunks(now);
 }
 
-void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
+void ChunkLog::recover_segment(TimePoint now, const Segment& segment,
+                               RecoveredRecords& index_records) {
   // A start always opens a new segment, so nothing is ever appended after a torn write.
   segment_id_ = segment.id + 1;
   const ParsedSegment parsed = parse_segment(segment.contents);
@@ -56,10 +59,14 @@ void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
               segment.id, parsed.damaged_size, parsed.records.size());
   }
   // One process writes a whole segment, so one signature identifies its stream.
-  if (!parsed.records.empty() &&
-      !verify_chunk(parsed.records.front().sealed_chunk,
-                    config_.keys->get_chunk_generation(parsed.records.front().header.key_id)
-                        .certificate.origin_public_key)) {
+  const bool is_authentic =
+      parsed.records.empty()
+          ? parsed.index_records.empty() ||
+                verify_record(parsed.index_records.front().record, config_.keys->list_origin_keys())
+          : verify_chunk(parsed.records.front().sealed_chunk,
+                         config_.keys->get_chunk_generation(parsed.records.front().header.key_id)
+                             .certificate.origin_public_key);
+  if (!is_authentic) {
     throw std::runtime_error{
         fmt::format("log segment {} does not match origin_public_key: it belongs to another "
                     "stream; configure an empty log directory",
@@ -78,6 +85,39 @@ void ChunkLog::recover_segment(TimePoint now, const Segment& segment) {
     track.observe_epoch_end(record.ended_epoch);
     for (const EpochStart& start : record.epoch_starts) track.observe_epoch_start(start);
   }
+  for (const LoggedRecord& logged : parsed.index_records)
+    index_records.emplace_back(logged, segment.id);
+}
+
+// Records move between segments, and a pending one needs its ancestors first.
+void ChunkLog::recover_index(RecoveredRecords records) {
+  std::ranges::sort(records, {}, [](const auto& entry) {
+    return std::tuple{entry.first.state == RecordState::pending, entry.first.record.id,
+                      ~entry.second};
+  });
+  for (const auto& [logged, segment_id] : records) {
+    index_log_.recover_record(logged, segment_id);
+    open_track(logged.record.track_id);
+  }
+  for (const auto& [track_id, track] : tracks_) update_open_spans(track_id);
+}
+
+bool ChunkLog::add_record(SignedRecord record, RecordState state) {
+  const TrackId track_id = record.track_id;
+  if (!index_log_.add_record(std::move(record), state)) return false;
+  update_open_spans(track_id);
+  return true;
+}
+
+void ChunkLog::update_open_spans(TrackId track_id) {
+  TrackLog& track = open_track(track_id);
+  std::vector<IndexRecord> spans;
+  for (const IndexRecord* span : index_log_.list_pending_records(track_id)) spans.push_back(*span);
+  if (const IndexRecord* span = index_log_.get_index().get_chain(track_id).find_newest_record()) {
+    spans.push_back(*span);
+    track.observe_publication(span->predecessor);
+  }
+  track.set_open_spans(std::move(spans));
 }
 
 void ChunkLog::record_durable_chunk(SegmentId segment_id, ChunkId chunk_id) {
@@ -88,6 +128,8 @@ void ChunkLog::record_durable_chunk(SegmentId segment_id, ChunkId chunk_id) {
 std::set<TrackId> ChunkLog::process_writes(TimePoint now) {
   std::set<TrackId> stored_track_ids;
   if (const std::optional<WriteResult> result = storage_.poll_write_result(now)) {
+    stored_track_ids =
+        index_log_.finish_write(result->error.empty() ? std::optional{segment_id_} : std::nullopt);
     for (const ChunkId chunk_id : writing_chunk_ids_) {
       if (result->error.empty()) stored_track_ids.insert(chunk_id.track_id);
     }
@@ -112,7 +154,7 @@ bool ChunkLog::has_unwritten_chunks() const {
 }
 
 bool ChunkLog::needs_write() const {
-  return has_unwritten_chunks() || std::ranges::any_of(tracks_, [](const auto& entry) {
+  return has_unwritten_entries() || std::ranges::any_of(tracks_, [](const auto& entry) {
            return entry.second.has_unwritten_epoch_ends();
          });
 }
@@ -153,6 +195,7 @@ void ChunkLog::start_write(TimePoint now) {
                     ended_epoch, track.list_epoch_starts(start_count)});
     }
   }
+  for (const LoggedRecord& logged : index_log_.start_write()) append_index_record(records, logged);
   is_writing_ = true;
   segment_size_ += records.size();
   write_start_time_ = now;
@@ -180,16 +223,16 @@ void ChunkLog::finish_write(TimePoint now, const WriteResult& result) {
   // After a failed sync, a later sync of the same file can succeed without the lost pages.
   start_segment();
   ++error_count_;
-  remove_expired_segments();
+  remove_expired_segments(result.is_out_of_space);
   if (result.is_out_of_space && reclaim_segment(now)) {
     retry_time_ = now + segment_removal_delay;
     // If the unwritten chunks have expired too, no retry would clear has_failed_.
-    has_failed_ &= has_unwritten_chunks();
+    has_failed_ &= has_unwritten_entries();
     return;
   }
   retry_time_ = now + write_retry_interval;
-  // Only the retry of a chunk can clear has_failed_.
-  if (has_unwritten_chunks() && !std::exchange(has_failed_, true)) {
+  // Only a retry can clear has_failed_.
+  if (has_unwritten_entries() && !std::exchange(has_failed_, true)) {
     write_log(config_, OriginLogLevel::error,
               "cannot store chunks, and publishes none that is not durable: {}", result.error);
   }
@@ -214,7 +257,7 @@ bool ChunkLog::reclaim_segment(TimePoint now) {
     tracks_.at(track_id).remove_chunks_before({boost::icl::last(sequences) + 1});
   }
   unreadable_segment_ids_.erase(segment->first);
-  remove_expired_segments();
+  remove_expired_segments(/*needs_space=*/true);
   return true;
 }
 
@@ -238,14 +281,15 @@ void ChunkLog::remove_expired_chunks(TimePoint now) {
   remove_expired_segments();
 }
 
-void ChunkLog::remove_expired_segments() {
+void ChunkLog::remove_expired_segments(bool needs_space) {
   const auto has_expired = [this](const auto& entry) {
     return tracks_.at(entry.first).has_removed(entry.second);
   };
   std::erase_if(segments_, [&](const auto& segment) {
     const bool is_expired = segment.first != segment_id_ &&
                             !unreadable_segment_ids_.contains(segment.first) &&
-                            std::ranges::all_of(segment.second, has_expired);
+                            std::ranges::all_of(segment.second, has_expired) &&
+                            (index_log_.vacate_segment(segment.first) || needs_space);
     if (is_expired && !segment.second.empty()) {
       unreadable_segment_ids_.erase(unreadable_segment_ids_.begin(),
                                     unreadable_segment_ids_.lower_bound(segment.first));

@@ -1,6 +1,7 @@
-// Stores the logs of all tracks. They share segments, so one sync commits chunks of every track.
+// Stores the logs of all tracks and the stream index. They share segments, so one sync commits all.
 #pragma once
 
+#include "roles/origin/index_log.h"
 #include "roles/origin/origin.h"
 #include "roles/origin/track_log.h"
 #include "transport/origin_client.h"
@@ -19,7 +20,12 @@ class ChunkLog {
 
   // Creates the track's log if necessary. The result is valid as long as *this.
   TrackLog& open_track(TrackId track_id) { return tracks_[track_id]; }
-  // Polls the storage and starts the next write. Returns the tracks with newly durable chunks.
+  // See IndexLog. A committed record also proves the publication of its predecessor.
+  bool add_record(SignedRecord record, RecordState state);
+  void add_checkpoint(TrackId track_id, ChainKind kind, const IndexCheckpoint& checkpoint) {
+    index_log_.add_checkpoint(track_id, kind, checkpoint);
+  }
+  // Polls the storage and starts the next write. Returns the tracks with newly durable entries.
   std::set<TrackId> process_writes(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
   void remove_expired_chunks(TimePoint now);
@@ -27,6 +33,7 @@ class ChunkLog {
   // An unknown track has an empty log.
   [[nodiscard]] const TrackLog& get_track(TrackId track_id) const;
   [[nodiscard]] const std::map<TrackId, TrackLog>& get_tracks() const { return tracks_; }
+  [[nodiscard]] const IndexLog& get_index_log() const { return index_log_; }
   [[nodiscard]] bool is_configured(TrackId track_id) const;
   // The configured tracks, then the others that have chunks; at most max_status_track_count.
   [[nodiscard]] std::vector<TrackId> list_track_ids() const;
@@ -36,21 +43,29 @@ class ChunkLog {
 
  private:
   using SegmentContents = std::map<TrackId, SequenceSet>;
+  using RecoveredRecords = std::vector<std::pair<LoggedRecord, SegmentId>>;
 
-  void recover_segment(TimePoint now, const Segment& segment);
+  void recover_segment(TimePoint now, const Segment& segment, RecoveredRecords& index_records);
+  void recover_index(RecoveredRecords records);
+  void update_open_spans(TrackId track_id);
   void record_durable_chunk(SegmentId segment_id, ChunkId chunk_id);
   [[nodiscard]] bool has_unwritten_chunks() const;
+  [[nodiscard]] bool has_unwritten_entries() const {
+    return has_unwritten_chunks() || index_log_.has_unwritten_records();
+  }
   [[nodiscard]] bool needs_write() const;
   void start_segment();
   void start_write(TimePoint now);
   void finish_write(TimePoint now, const WriteResult& result);
   // Removes an old segment if guaranteed_retention allows it, and returns true if it did.
   bool reclaim_segment(TimePoint now);
-  void remove_expired_segments();
+  // With `needs_space`, it does not wait for another copy of the index records in them.
+  void remove_expired_segments(bool needs_space = false);
 
   const OriginConfig& config_;
   Storage& storage_;
   std::map<TrackId, TrackLog> tracks_;
+  IndexLog index_log_;
   std::vector<ChunkId> writing_chunk_ids_;
   std::map<SegmentId, SegmentContents> segments_;
   // A read error may be transient, so these stay until a later segment expires.

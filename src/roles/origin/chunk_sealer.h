@@ -23,6 +23,9 @@ class ChunkSealer {
   // Completes `header`, in which the caller has set the predecessor, the origin time, the track and
   // the unpacked rates.
   [[nodiscard]] Bytes seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeader& header);
+  [[nodiscard]] MatchId get_current_match(TrackId track_id) const;
+  // The newest key that this or another origin has used. Zero if none is known.
+  [[nodiscard]] std::uint32_t get_key_id() const { return key_id_.value_or(0); }
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const { return packing_monitor_; }
   [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
     return last_match_chunk_;
@@ -32,7 +35,6 @@ class ChunkSealer {
                                                                TrackId track_id) const;
 
  private:
-  [[nodiscard]] MatchId get_current_match(TrackId track_id) const;
   [[nodiscard]] std::uint32_t rotate_key(TimePoint now, TrackId track_id);
 
   const OriginConfig& config_;

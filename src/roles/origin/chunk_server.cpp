@@ -58,6 +58,25 @@ void ChunkServer::push_chunks(TimePoint now, Audience audience,
   });
 }
 
+void ChunkServer::push_records(TimePoint now, const IndexRequest& request) {
+  for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
+    const Subscription* subscription = find_value(clients_[peer], request.track_id);
+    if (subscription != nullptr && now - subscription->poll_time <= subscription_timeout &&
+        std::ranges::count(subscription->poll.index_requests, request.kind, &IndexRequest::kind) >
+            0) {
+      send_records(peer, request);
+    }
+  }
+}
+
+void ChunkServer::push_pending_records(TimePoint now, TrackId track_id) {
+  for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
+    const Subscription* subscription = find_value(clients_[peer], track_id);
+    if (subscription != nullptr && subscription->is_in_audience(now, Audience::origins))
+      send_pending_records(peer, subscription->poll);
+  }
+}
+
 void ChunkServer::announce_status(TimePoint now, Audience audience,
                                   std::optional<TrackId> track_id) {
   for (PeerIndex peer = 0; peer < clients_.size(); ++peer) {
@@ -97,6 +116,7 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
   if (!decoded) return;
   if (const auto* poll = std::get_if<OriginPoll>(&*decoded)) {
     if (poll->kind != OriginClientKind::edge && !channels_.get_peer(peer).is_origin) return;
+    if (poll->index_requests.size() > chain_kinds.size()) return;
     Client& client = clients_[peer];
     std::erase_if(client, [&](const auto& entry) {
       return now - entry.second.poll_time > subscription_timeout;
@@ -107,7 +127,11 @@ void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message
     if (poll->committed_rate)
       commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
     send_catalog(peer, *poll);
+    for (const IndexRequest& request : poll->index_requests) send_records(peer, request);
+    if (poll->kind == OriginClientKind::origin) send_pending_records(peer, *poll);
     send_status(now, peer, *poll, true);
+  } else if (const auto* update = std::get_if<IndexUpdate>(&*decoded)) {
+    owner_.handle_edge_records(now, *update);
   } else if (const auto* fetch = std::get_if<ChunkFetch>(&*decoded)) {
     handle_fetch(now, peer, *fetch);
   }
@@ -148,6 +172,27 @@ void ChunkServer::send_catalog(PeerIndex peer, const OriginPoll& poll) {
   channels_.send_message(peer, encode_origin_message(std::move(update)));
 }
 
+void ChunkServer::send_records(PeerIndex peer, const IndexRequest& request) {
+  IndexUpdate update = log_.get_index_log().get_index().make_update(
+      request, channels_.get_peer(peer).get_message_limit());
+  if (!update.signed_records.empty())
+    channels_.send_message(peer, encode_origin_message(std::move(update)));
+}
+
+// The peer's head can be on another branch, so only an equal id shows that it has the ancestors.
+void ChunkServer::send_pending_records(PeerIndex peer, const OriginPoll& poll) {
+  std::vector<const SignedRecord*> records =
+      log_.get_index_log().list_pending_records(poll.track_id);
+  if (records.empty() || records.front()->id <= poll.head_id) return;
+  records.erase(std::ranges::find(records, poll.head_id, &SignedRecord::id), records.end());
+  while (!records.empty()) {
+    IndexUpdate batch;
+    while (!records.empty() && try_append_record(batch, *records.back(), max_message_size))
+      records.pop_back();
+    channels_.send_message(peer, encode_origin_message(PendingRecords{batch.signed_records}));
+  }
+}
+
 void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& poll,
                               bool is_reply) {
   OriginStatus status = poll.kind == OriginClientKind::reader
@@ -163,12 +208,19 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
     status.previous_commitment_age = now - commitment->report_time;
   }
   if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
+  const IndexLog& index_log = log_.get_index_log();
+  for (const IndexRequest& request : poll.index_requests) {
+    status.checkpoints.push_back(
+        index_log.get_index().get_chain(poll.track_id, request.kind).get_checkpoint());
+  }
   const TrackLog& log = log_.get_track(poll.track_id);
   if (poll.kind != OriginClientKind::edge) {
     status.track_ids = log_.list_track_ids();
     status.match_end.reset();  // stored_ranges can fill the message.
   }
   if (poll.kind == OriginClientKind::origin) {
+    status.head_id = index_log.get_head_id(poll.track_id);
+    status.durable_head_id = index_log.get_durable_head_id(poll.track_id);
     status.omits_reserved_epochs = true;
     status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);
     for (std::size_t index = 0; index < status.stored_ranges.size(); ++index) {

@@ -11,6 +11,7 @@ class ChunkServerOwner {
  public:
   virtual ~ChunkServerOwner() = default;
   virtual void handle_edge_poll(TimePoint now, const OriginPoll& poll) = 0;
+  virtual void handle_edge_records(TimePoint now, const IndexUpdate& update) = 0;
   // Without the fields that depend on the client: the echo, the stored ranges and the track ids.
   [[nodiscard]] virtual OriginStatus get_status(TimePoint now, TrackId track_id) const = 0;
   // Like get_status, but is_current and chain_end tell whether and up to where the log is complete.
@@ -30,6 +31,9 @@ class ChunkServer final : private ChannelListener {
   // `chunks` belong to one track. One client's chunks are sent in a row, so that they share GSO
   // buffers.
   void push_chunks(TimePoint now, Audience audience, const std::vector<const LoggedChunk*>& chunks);
+  // Sends the committed records that `request` asks for to the edges and the other origins.
+  void push_records(TimePoint now, const IndexRequest& request);
+  void push_pending_records(TimePoint now, TrackId track_id);
   // Without `track_id`, for each track that a client follows.
   void announce_status(TimePoint now, Audience audience,
                        std::optional<TrackId> track_id = std::nullopt);
@@ -55,6 +59,8 @@ class ChunkServer final : private ChannelListener {
   void handle_fetch(TimePoint now, PeerIndex peer, const ChunkFetch& fetch);
   void send_content_keys(PeerIndex peer, const ChunkHeader& header);
   void send_catalog(PeerIndex peer, const OriginPoll& poll);
+  void send_records(PeerIndex peer, const IndexRequest& request);
+  void send_pending_records(PeerIndex peer, const OriginPoll& poll);
   void send_status(TimePoint now, PeerIndex peer, const OriginPoll& poll, bool is_reply);
   void send_stripes(Network& network, PeerIndex peer, const LoggedChunk& chunk, StripeMask mask,
                     bool is_repair) const;

@@ -6,12 +6,15 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/byte_writer.h"
+
 namespace fogrelay::origin {
 namespace {
 
 constexpr std::string_view magic_prefix = "FR";
 constexpr std::string_view chunk_magic = "FRL";
 constexpr std::string_view publication_magic = "FRP";
+constexpr std::string_view index_magic = "FRI";
 constexpr std::uint8_t record_version = 1;
 constexpr std::size_t version_offset = 3;
 constexpr std::size_t size_offset = 4;
@@ -75,14 +78,22 @@ bool add_publication_record(ByteView body, ParsedSegment& result) {
   return true;
 }
 
+bool add_index_record(ByteView body, ParsedSegment& result) {
+  if (body.empty() || RecordState{body[0]} > RecordState::committed) return false;
+  std::optional<SignedRecord> record = parse_record(body.subspan(1));
+  if (record) result.index_records.push_back({std::move(*record), RecordState{body[0]}});
+  return record.has_value();
+}
+
 // Adds the record at the start of `bytes` to `result`. Returns its size, or 0 if there is none.
 std::size_t add_record(ByteView bytes, ParsedSegment& result) {
-  const bool is_chunk = to_string_view(bytes).starts_with(chunk_magic);
-  if (!is_chunk && !to_string_view(bytes).starts_with(publication_magic)) return 0;
+  const std::string_view magic = to_string_view(bytes).substr(0, version_offset);
+  if (magic != chunk_magic && magic != publication_magic && magic != index_magic) return 0;
   const std::optional<ByteView> body = parse_frame(bytes);
   if (!body) return 0;
-  const bool is_valid =
-      is_chunk ? add_chunk_record(bytes, *body, result) : add_publication_record(*body, result);
+  const bool is_valid = magic == chunk_magic   ? add_chunk_record(bytes, *body, result)
+                        : magic == index_magic ? add_index_record(*body, result)
+                                               : add_publication_record(*body, result);
   return is_valid ? log_record_overhead + body->size() : 0;
 }
 
@@ -118,6 +129,12 @@ void append_publication_record(Bytes& segment, const PublicationRecord& record) 
     offset += epoch_start_size;
   }
   append_frame(segment, publication_magic, 0us, body);
+}
+
+void append_index_record(Bytes& segment, const LoggedRecord& logged) {
+  Bytes body{static_cast<std::uint8_t>(logged.state)};
+  append_bytes(body, logged.record.signed_bytes);
+  append_frame(segment, index_magic, 0us, body);
 }
 
 ParsedSegment parse_segment(ByteView segment) {

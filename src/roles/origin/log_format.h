@@ -7,10 +7,14 @@
 // chunk, it holds the track (2), the published sequence (8), the retained sequence (8), an ended
 // epoch (4), and any number of epoch starts: the epoch (4) and its predecessor (8). Earlier
 // releases skip it.
+//
+// An index record has the same frame, with "FRI" and a wall time of zero. In place of the chunk, it
+// holds a RecordState (1) and a signed record of wire/index_record.h.
 #pragma once
 
 #include <vector>
 
+#include "roles/origin/index_log.h"
 #include "wire/coding/chunk.h"
 #include "wire/messages.h"
 
@@ -36,11 +40,13 @@ struct PublicationRecord {
 struct ParsedSegment {
   std::vector<LogRecord> records;  // They reference the segment.
   std::vector<PublicationRecord> publications;
+  std::vector<LoggedRecord> index_records;
   std::size_t damaged_size = 0;  // Bytes outside any intact record.
 };
 
 void append_log_record(Bytes& segment, Duration wall_time, ByteView sealed_chunk);
 void append_publication_record(Bytes& segment, const PublicationRecord& record);
+void append_index_record(Bytes& segment, const LoggedRecord& logged);
 // Skips damaged bytes and continues at the next intact record. Throws std::runtime_error for an
 // intact record of an unknown version.
 [[nodiscard]] ParsedSegment parse_segment(ByteView segment);

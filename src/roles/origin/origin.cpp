@@ -201,6 +201,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
  private:
   [[nodiscard]] bool is_replicated() const { return config_.origins.size() > 1; }
 
+  [[nodiscard]] const StreamIndex& get_index() const { return log_.get_index_log().get_index(); }
+
   [[nodiscard]] InputFigures get_figures(TrackId track_id) const {
     InputFigures figures = ladders_[ladder_indices_.at(track_id)].get_figures(track_id);
     const PackingMonitor& packing = publishers_.at(track_id).get_packing_monitor();
@@ -247,6 +249,11 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         ++chunk_count;
       }
     }
+    for (const auto& [track_id, log] : log_.get_tracks()) {
+      leadership_.observe_epoch(now, log_.get_index_log().get_head_id(track_id).get_epoch());
+      if (const IndexRecord* span = get_index().get_chain(track_id).find_newest_record())
+        observe_key(now, track_id, span->key_id);
+    }
     has_lost_disk_ = is_replicated() && chunk_count == 0;
     if (has_lost_disk_) unverified_epoch_ = 0;
     write_log(config_, OriginLogLevel::info, "recovered {} chunks from the log", chunk_count);
@@ -264,7 +271,8 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
   }
 
   void observe_key(TimePoint time, TrackId track_id, std::uint32_t key_id) {
-    if (TrackPublisher* publisher = find_value(publishers_, track_id))
+    if (TrackPublisher* publisher = find_value(publishers_, track_id);
+        publisher != nullptr && key_id != 0)
       publisher->observe_key(time, key_id);
   }
 
@@ -280,7 +288,9 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
         peers_.send_poll(now, index,
                          {.kind = OriginClientKind::origin,
                           .range_cursor = pager_.get_cursor(index, track_id),
-                          .track_id = track_id});
+                          .track_id = track_id,
+                          .index_requests = {get_index().make_request(track_id, {})},
+                          .head_id = log_.get_index_log().get_head_id(track_id)});
       }
     }
     if (term_) announce_term(now);
@@ -395,12 +405,15 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     }
   }
 
-  // True once one other origin refuses earlier epochs, and its unpublished chunks are copied.
+  // True once one other origin refuses earlier epochs, and its unpublished entries are copied.
   [[nodiscard]] bool has_fenced_earlier_epochs() const {
     const auto has_fenced = [this](const OriginLink& peer) {
       return std::ranges::all_of(config_.tracks, [&](const TrackConfig& track) {
         const OriginStatus* status = peer.find_track_status(track.id);
-        if (status == nullptr || !leadership_.has_voted(*status)) return false;
+        if (status == nullptr || !leadership_.has_voted(*status) ||
+            status->head_id > log_.get_index_log().get_head_id(track.id)) {
+          return false;
+        }
         const TrackLog& log = log_.get_track(track.id);
         const SequenceSet missing_set = find_missing_chunks(log, *status);
         return missing_set.empty() ||
@@ -463,9 +476,49 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (status.role != OriginRole::recovering) {
       unverified_epoch_ = std::max(unverified_epoch_, status.unverified_epoch);
     }
+    for (std::size_t index = 0; index < std::min(status.checkpoints.size(), chain_kinds.size());
+         ++index)
+      log_.add_checkpoint(status.track_id, chain_kinds[index], status.checkpoints[index]);
     pager_.handle_status(link_index, status, log);
     commit_monitor_.handle_status(now, status, log);
     advance_state(now);
+  }
+
+  void add_records(TimePoint now, const std::vector<Bytes>& signed_records, RecordState state,
+                   std::span<const Key256> origin_keys) {
+    for (const Bytes& signed_bytes : signed_records) {
+      const std::optional<SignedRecord> record = parse_record(signed_bytes);
+      if (!record ||
+          get_index()
+              .get_chain(record->track_id, record->kind)
+              .get_records()
+              .contains(record->id) ||
+          !verify_record(*record, origin_keys)) {
+        continue;
+      }
+      leadership_.observe_epoch(now, record->id.get_epoch());
+      observe_key(now, record->track_id, record->key_id);
+      if (state == RecordState::committed)
+        observe_publication(now, record->track_id, record->predecessor);
+      log_.add_record(*record, state);
+    }
+    advance_state(now);
+  }
+
+  void handle_index_update(TimePoint now, const IndexUpdate& update) override {
+    add_records(now, update.signed_records, RecordState::committed,
+                identity_.keys.get_origin_keys());
+  }
+
+  void handle_pending_records(TimePoint now, const PendingRecords& records) override {
+    add_records(now, records.signed_records, RecordState::pending,
+                identity_.keys.get_origin_keys());
+  }
+
+  // Edges outlive an origin's disk. Only origins get pending records, so these are committed.
+  void handle_edge_records(TimePoint now, const IndexUpdate& update) override {
+    add_records(now, update.signed_records, RecordState::committed,
+                identity_.keys.get_accepted_origin_keys());
   }
 
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override {

@@ -24,18 +24,24 @@ std::optional<Duration> find_media_duration(const ChunkHeader& header,
 void TrackLog::add_chunk(TimePoint now, LoggedChunk chunk) {
   chunk.arrival_time = now;
   const SequenceNumber sequence = chunk.header.sequence;
-  // A leader that did not know of an epoch's end can inherit its chunks, so they are needed again.
-  if (const SequenceNumber predecessor = chunk.header.predecessor;
-      boost::icl::contains(abandoned_set_, predecessor.value)) {
-    const SequenceNumber first = SequenceNumber::from_parts(predecessor.get_epoch(), 0);
-    const SequenceSet needed_set =
-        abandoned_set_ & SequenceInterval{first.value, predecessor.value + 1};
-    abandoned_set_ -= needed_set;
-    unneeded_set_ -= needed_set;
-  }
+  restore_abandoned_chunks(chunk.header.predecessor);
   chunks_.emplace(sequence, std::move(chunk));
   unneeded_set_ += sequence.value;
   unwritten_sequences_.insert(sequence);
+}
+
+void TrackLog::set_open_spans(std::vector<IndexRecord> spans) {
+  open_spans_ = std::move(spans);
+  for (const IndexRecord& span : open_spans_) restore_abandoned_chunks(span.predecessor);
+}
+
+// A leader that did not know of an epoch's end can inherit its chunks, so they are needed again.
+void TrackLog::restore_abandoned_chunks(SequenceNumber last) {
+  if (!boost::icl::contains(abandoned_set_, last.value)) return;
+  const SequenceNumber first = SequenceNumber::from_parts(last.get_epoch(), 0);
+  const SequenceSet needed_set = abandoned_set_ & SequenceInterval{first.value, last.value + 1};
+  abandoned_set_ -= needed_set;
+  unneeded_set_ -= needed_set;
 }
 
 const LoggedChunk* TrackLog::take_unwritten_chunk() {
@@ -154,6 +160,12 @@ SequenceSet TrackLog::find_abandoned_sequences() const {
     sequences -= SequenceInterval{SequenceNumber::from_parts(predecessor.get_epoch(), 0).value,
                                   predecessor.value + 1};
   }
+  for (const IndexRecord& span : open_spans_) {
+    const std::uint32_t epoch = span.predecessor.get_epoch();
+    if (epoch == span.id.get_epoch()) continue;
+    sequences -=
+        SequenceInterval{SequenceNumber::from_parts(epoch, 0).value, span.predecessor.value + 1};
+  }
   // Each published epoch passes over everything after its predecessor.
   for (SequenceNumber sequence = published_sequence_; sequence.is_set();) {
     const LoggedChunk* first = find_chunk(SequenceNumber::from_parts(sequence.get_epoch(), 0));
@@ -188,28 +200,54 @@ std::vector<ChainLink> TrackLog::trace_chain(const Settings& settings, SequenceN
   return chain;
 }
 
+// A crash can lose one of the last writes and keep later ones, which were never published.
+SequenceNumber TrackLog::find_hole(const Settings& settings, SequenceNumber last) const {
+  const std::vector<ChainLink> chain = trace_chain(settings, last);
+  const auto hole = std::ranges::find(chain, nullptr, &ChainLink::chunk);
+  const bool is_intact =
+      hole == chain.end() || is_certainly_published(settings, *hole) ||
+      (!published_sequence_.is_set() && hole != chain.begin() && hole + 1 == chain.end());
+  return is_intact ? SequenceNumber{} : hole->sequence;
+}
+
+// A record is committed only after its predecessor.
+const IndexRecord* TrackLog::find_last_span(const Settings& settings) const {
+  const auto span = std::ranges::find_if(open_spans_, [&](const IndexRecord& candidate) {
+    return candidate.predecessor <= published_sequence_ ||
+           (!has_epoch_ended(candidate.id.get_epoch()) &&
+            !find_hole(settings, candidate.predecessor).is_set());
+  });
+  return span != open_spans_.end() ? &*span : nullptr;
+}
+
 // Every chunk after the newest published one follows it, so any of them is a safe result. The
 // search only avoids those that cannot have been published.
 SequenceNumber TrackLog::find_chain_end(const Settings& settings) const {
+  const IndexRecord* span = find_last_span(settings);
+  const LoggedChunk* published = find_chunk(published_sequence_);
+  // A chunk is published only after the record of its span, which a log of 0.3.0 lacks.
+  const auto is_indexed = [&](const ChunkHeader& header) {
+    const std::pair key{header.sequence.get_epoch(), header.key_id};
+    return span == nullptr || key == std::pair{span->id.get_epoch(), span->key_id} ||
+           (published != nullptr && key.first >= span->id.get_epoch() &&
+            key == std::pair{published_sequence_.get_epoch(), published->header.key_id});
+  };
+  const SequenceNumber min_end =
+      span != nullptr ? std::max(span->predecessor, published_sequence_) : published_sequence_;
   SequenceNumber last = find_newest_before({UINT64_MAX});
-  while (last > published_sequence_) {
+  while (last > min_end) {
     const LoggedChunk* chunk = find_chunk(last);
-    if (chunk == nullptr || chunk->header.predecessor >= last) {
+    if (chunk == nullptr || chunk->header.predecessor >= last || !is_indexed(chunk->header)) {
       last = find_newest_before(last);
     } else if (ended_epochs_.contains(last.get_epoch())) {
       last = chunk->header.predecessor;
+    } else if (const SequenceNumber hole = find_hole(settings, last); hole.is_set()) {
+      last = hole;
     } else {
-      // A crash can lose one of the last writes and keep later ones, which were never published.
-      const std::vector<ChainLink> chain = trace_chain(settings, last);
-      const auto hole = std::ranges::find(chain, nullptr, &ChainLink::chunk);
-      if (hole == chain.end() || is_certainly_published(settings, *hole) ||
-          (!published_sequence_.is_set() && hole + 1 == chain.end())) {
-        return last;
-      }
-      last = hole->sequence;
+      return last;
     }
   }
-  return published_sequence_;
+  return min_end;
 }
 
 // A leader resigns before it has sealed a playout deadline of input after an unpublished chunk.

@@ -14,6 +14,7 @@
 #include "roles/origin/sequence_set.h"
 #include "wire/coding/chunk.h"
 #include "wire/epoch_history.h"
+#include "wire/index_record.h"
 
 namespace fogrelay::origin {
 
@@ -62,7 +63,15 @@ class TrackLog {
   [[nodiscard]] bool has_unwritten_epoch_ends() const { return !unwritten_epoch_ends_.empty(); }
   // The first chunk of start.epoch has been published.
   void observe_epoch_start(const EpochStart& start) { history_.add_start(start); }
+  // The pending span records of the head, newest first, and then the newest committed one.
+  void set_open_spans(std::vector<IndexRecord> spans);
 
+  // The newest span that may be committed, or nullptr. A new term continues it.
+  [[nodiscard]] const IndexRecord* find_last_span(const Settings& settings) const;
+  // The highest published chunk of the epochs before `epoch`.
+  [[nodiscard]] SequenceNumber find_last_before(std::uint32_t epoch) const {
+    return history_.find_last_before(epoch);
+  }
   // The chain that ends at `last`, newest first, as far as it has not expired. After a missing
   // chunk, it continues at the newest one before that.
   [[nodiscard]] std::vector<ChainLink> trace_chain(const Settings& settings,
@@ -102,6 +111,9 @@ class TrackLog {
 
  private:
   [[nodiscard]] SequenceNumber find_newest_before(SequenceNumber sequence) const;
+  void restore_abandoned_chunks(SequenceNumber last);
+  // The newest missing chunk that shows that `last` was never published. Not set if there is none.
+  [[nodiscard]] SequenceNumber find_hole(const Settings& settings, SequenceNumber last) const;
   [[nodiscard]] SequenceNumber get_predecessor(const ChunkHeader& header) const;
 
   std::map<SequenceNumber, LoggedChunk> chunks_;
@@ -109,6 +121,7 @@ class TrackLog {
   SequenceSet durable_set_;
   SequenceSet abandoned_set_;  // Removed before their expiry.
   SequenceNumber retained_sequence_{1};
+  std::vector<IndexRecord> open_spans_;
   EpochHistory history_;  // Of published chunks.
   std::set<std::uint32_t> ended_epochs_;
   std::set<std::uint32_t> unwritten_epoch_ends_;

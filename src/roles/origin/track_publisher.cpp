@@ -107,7 +107,9 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                                  get_chunk_duration_limit(services_.config, input_.get_track()),
                                  services_.config.get_format(input_.get_track())},
                      .late_input = {services_.config, services_.chunk_log, services_.server,
-                                    input_.get_track(), epoch}});
+                                    input_.get_track(), epoch},
+                     .index_writer = {services_.config, services_.chunk_log, services_.server,
+                                      services_.peers, input_.get_track().id, epoch}});
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
@@ -155,9 +157,15 @@ void TrackPublisher::end_term() {
   input_.end_term();
 }
 
+void TrackPublisher::update_span() {
+  term_->index_writer.update_span(now_, term_->predecessor,
+                                  sealer_.get_current_match(input_.get_track().id),
+                                  sealer_.get_key_id());
+}
+
 void TrackPublisher::store_draft(const ChunkDraft& draft) {
   const CatalogTrack track = input_.get_catalog_entry();
-  LoggedChunk chunk{.header = {.predecessor = std::exchange(term_->predecessor, draft.sequence),
+  LoggedChunk chunk{.header = {.predecessor = term_->predecessor,
                                .origin_time = draft.first_byte_time - term_->clock_zero_time,
                                .declared_mean_rate = track.mean_rate,
                                .planning_rate = track.planning_rate,
@@ -165,6 +173,8 @@ void TrackPublisher::store_draft(const ChunkDraft& draft) {
                                .media_time = draft.media_time},
                     .wall_time = services_.config.get_wall_time(draft.first_byte_time)};
   chunk.sealed_chunk = sealer_.seal_draft(now_, draft, chunk.header);
+  update_span();
+  term_->predecessor = draft.sequence;
   if (services_.observer != nullptr) {
     services_.observer->handle_sealed_chunk(
         now_, {chunk.header, chunk.sealed_chunk, draft.payload, draft.input_offset});
@@ -198,6 +208,9 @@ bool TrackPublisher::is_playable(TimePoint now, const ChunkHeader& header) const
 }
 
 std::vector<const LoggedChunk*> TrackPublisher::publish_chunks(TimePoint now) {
+  if (!term_) return {};
+  now_ = now;
+  update_span();
   std::vector<const LoggedChunk*> chunks;
   const auto is_committed = [this](SequenceNumber sequence) {
     return is_durable_on_quorum(sequence);
@@ -214,13 +227,25 @@ std::vector<const LoggedChunk*> TrackPublisher::publish_chunks(TimePoint now) {
       chunks.push_back(chunk);
     }
   };
-  // The inherited chunks are committed together with this epoch's first chunk. Until all of them
-  // are on two origins, a later leader could follow an epoch in between, which omits them.
-  while (term_ && !term_->queue.empty() && is_committed(term_->queue.front().sequence) &&
-         std::ranges::all_of(term_->inherited_sequences, is_committed)) {
-    std::ranges::for_each(std::exchange(term_->inherited_sequences, {}), publish_chunk);
-    publish_chunk(term_->queue.front().sequence);
-    term_->queue.pop_front();
+  IndexWriter& writer = term_->index_writer;
+  while (true) {
+    if (writer.has_pending_span(term_->queue.empty() ? live_position
+                                                     : term_->queue.front().sequence)) {
+      // The inherited chunks are committed together with this epoch's first record. Until all of
+      // them are on two origins, a later leader could follow an epoch in between, which omits them.
+      if (!writer.is_span_durable_on_quorum() ||
+          !std::ranges::all_of(term_->inherited_sequences, is_committed)) {
+        break;
+      }
+      std::ranges::for_each(std::exchange(term_->inherited_sequences, {}), publish_chunk);
+      writer.commit_span(now);
+    } else if (!term_->queue.empty() && is_committed(term_->queue.front().sequence)) {
+      publish_chunk(term_->queue.front().sequence);
+      writer.add_publication(term_->queue.front().sequence);
+      term_->queue.pop_front();
+    } else {
+      break;
+    }
   }
   if (!chunks.empty()) services_.server.push_chunks(now, Audience::edges, chunks);
   return chunks;

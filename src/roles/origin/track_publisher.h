@@ -6,6 +6,7 @@
 
 #include "roles/origin/chunk_sealer.h"
 #include "roles/origin/chunk_server.h"
+#include "roles/origin/index_writer.h"
 #include "roles/origin/late_input_store.h"
 #include "roles/origin/timeline_sequencer.h"
 #include "roles/origin/track_input.h"
@@ -38,7 +39,7 @@ class TrackPublisher final : private InputListener {
   // Seals the input that arrived since the inherited chunks. `renditions` are all of one stream.
   static void replay_inputs(TimePoint now, const std::vector<TrackPublisher*>& renditions);
   void end_term();
-  // Sends the committed chunks to the edges, and returns them.
+  // Sends the committed chunks and index records to the edges, and returns the chunks.
   std::vector<const LoggedChunk*> publish_chunks(TimePoint now);
   // Another origin has published `sequence`.
   void observe_publication(SequenceNumber sequence);
@@ -77,6 +78,7 @@ class TrackPublisher final : private InputListener {
     SequenceNumber predecessor;  // Of the next chunk.
     Chunker chunker;
     LateInputStore late_input;
+    IndexWriter index_writer;
     std::deque<UnpublishedChunk> queue;
     std::vector<SequenceNumber> inherited_sequences;  // Until they are published; oldest first.
   };
@@ -86,6 +88,8 @@ class TrackPublisher final : private InputListener {
   void store_late_input(TimePoint now);
   [[nodiscard]] UnpublishedInput find_unpublished_input();
   [[nodiscard]] TimePoint get_chunker_timeout() const;
+  // The next chunk follows term_->predecessor.
+  void update_span();
   void store_draft(const ChunkDraft& draft);
   [[nodiscard]] bool is_durable_on_quorum(SequenceNumber sequence) const;
   [[nodiscard]] bool is_playable(TimePoint now, const ChunkHeader& header) const;

@@ -40,7 +40,11 @@ std::vector<Segment> VirtualDisk::read_segments() {
 }
 
 void VirtualDisk::append_and_sync(TimePoint now, SegmentId segment_id, Bytes bytes) {
-  pending_write_ = Write{segment_id, std::move(bytes), now + random_.add_jitter(sync_latency_)};
+  // The latencies of the chunks of a seed do not depend on the number of index writes between them.
+  const bool has_only_index_records = to_string_view(bytes).starts_with("FRI");
+  const Duration latency =
+      has_only_index_records ? sync_latency_ : random_.add_jitter(sync_latency_);
+  pending_write_ = Write{segment_id, std::move(bytes), now + latency};
 }
 
 std::optional<WriteResult> VirtualDisk::poll_write_result(TimePoint now) {

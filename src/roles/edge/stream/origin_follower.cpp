@@ -29,6 +29,7 @@ OriginFollower::OriginFollower(const ClusterInfo& cluster, const std::vector<Add
                                ChunkListener& listener, TimePoint now)
     : history_duration_{std::max(min_history_duration, cluster.settings.playout_deadline + 1s)},
       listener_{listener},
+      keys_{identity.keys},
       client_{origins, identity, network, *this},
       poll_time_{now},
       tracks_{{cluster.initial_track_id, {}}} {}
@@ -82,7 +83,8 @@ void OriginFollower::send_polls(TimePoint now) {
                       .latest_sequence = track.latest_header.sequence,
                       .key_id = track.latest_header.key_id,
                       .overload = local_overload_.get_ages(now),
-                      .track_id = track_id};
+                      .track_id = track_id,
+                      .index_requests = {index_.make_request(track_id, {})}};
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
     }
@@ -100,8 +102,25 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
   }
 }
 
+void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {
+  if (index_.apply_update(update, keys_.get_origin_keys())) listener_.handle_index_change(now);
+}
+
+void OriginFollower::exchange_index(TimePoint now, std::size_t link_index,
+                                    const OriginStatus& status) {
+  for (std::size_t index = 0; index < std::min(status.checkpoints.size(), chain_kinds.size());
+       ++index) {
+    const IndexRequest request{status.track_id, chain_kinds[index],
+                               status.checkpoints[index].record_id};
+    index_.add_checkpoint(request.track_id, request.kind, status.checkpoints[index]);
+    IndexUpdate update = index_.make_update(request, max_message_size);
+    if (!update.signed_records.empty()) client_.send_records(now, link_index, std::move(update));
+  }
+}
+
 void OriginFollower::handle_status(TimePoint now, std::size_t link_index,
                                    const OriginStatus& status) {
+  exchange_index(now, link_index, status);
   if (status.role == OriginRole::recovering) return;
   if (status.epoch > epoch_) epoch_time_ = now;
   epoch_ = std::max(epoch_, status.epoch);
@@ -161,6 +180,7 @@ void OriginFollower::handle_chunk(TimePoint now, const ChunkHeader& header, Byte
     track.forgotten_sequence =
         track.received_sequences.extract(track.received_sequences.begin()).value();
   }
+  index_.add_chunk(header.track_id, header.sequence, header.key_id);
   const bool is_latest = header.sequence > track.latest_header.sequence;
   const std::uint32_t epoch = header.sequence.get_epoch();
   if (header.sequence.get_index() == 0) {

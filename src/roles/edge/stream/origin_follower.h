@@ -7,6 +7,7 @@
 #include "transport/origin_client.h"
 #include "wire/catalog.h"
 #include "wire/overload_history.h"
+#include "wire/stream_index.h"
 
 namespace fogrelay::edge {
 
@@ -23,6 +24,8 @@ class ChunkListener {
   virtual void handle_epoch_start(const ChunkHeader& /*header*/) {}
   // Called instead of handle_chunk for a chunk that fills a gap, but is too old for it.
   virtual void handle_expired_chunk(const ChunkHeader& /*header*/) {}
+  // Called when the stream index has a new record.
+  virtual void handle_index_change(TimePoint /*now*/) {}
   virtual void prepare_poll(OriginPoll& /*poll*/) {}
   // Called for each status of an origin that serves.
   virtual void handle_status(TimePoint /*now*/, const OriginStatus& /*status*/) {}
@@ -39,6 +42,8 @@ class OriginFollower final : private OriginClientListener {
 
   // Missing chunks up to this age are fetched. By default it just exceeds the playout deadline.
   void set_history_duration(Duration duration) { history_duration_ = duration; }
+  // `index` is that of a previous process. Call it before any other method.
+  void restore_index(StreamIndex index) { index_ = std::move(index); }
   // Returns false, with no effect, if `source` is no origin.
   bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
   void handle_timeout(TimePoint now);
@@ -66,6 +71,7 @@ class OriginFollower final : private OriginClientListener {
   [[nodiscard]] const ContentKeyCache& get_content_keys() const {
     return client_.get_content_keys();
   }
+  [[nodiscard]] const StreamIndex& get_index() const { return index_; }
   [[nodiscard]] const CatalogStore& get_catalog_store() const {
     return client_.get_catalog_store();
   }
@@ -81,6 +87,9 @@ class OriginFollower final : private OriginClientListener {
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override;
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override;
   void handle_chunk(TimePoint now, const ChunkHeader& header, Bytes sealed_chunk) override;
+  void handle_index_update(TimePoint now, const IndexUpdate& update) override;
+  // Takes the checkpoints of `status`, and sends its origin the records that it lacks.
+  void exchange_index(TimePoint now, std::size_t link_index, const OriginStatus& status);
   void add_catalog_tracks(TimePoint now);
   void send_polls(TimePoint now);
   void request_epoch_start(TimePoint now, TrackId track_id, std::uint32_t epoch);
@@ -88,7 +97,9 @@ class OriginFollower final : private OriginClientListener {
 
   Duration history_duration_;
   ChunkListener& listener_;
+  const TrustedKeys& keys_;
   OriginClient client_;
+  StreamIndex index_;
   TimePoint poll_time_;
   TimePoint answered_time_ = infinite_past;
   TimePoint confirmation_time_ = infinite_past;

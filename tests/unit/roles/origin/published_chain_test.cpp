@@ -1,6 +1,5 @@
 // Which chunks belong to the published stream, after faults that hide that from a new leader.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "test_cluster.h"
 
@@ -273,24 +272,24 @@ TEST_F(PublishedChainTest, CopySucceedsWithoutInputAfterAllServersRestart) {
 }
 
 // journal/bugs/fetch-during-failover-lists-abandoned-chunks.md
-TEST_F(PublishedChainTest, OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACrashedLeader) {
+TEST_F(PublishedChainTest, CopyWithoutInputHasExactlyThePublishedChunksAfterALeadersCrash) {
   cluster_.blocked_paths = {{standby_, leader_}, {other_standby_, leader_}};
   cluster_.run_for(200ms);
   set_input_enabled(false);
   cluster_.run_for(400ms);
   cluster_.kill_origin(leader_, fakes::DiskState::kept);
   cluster_.run_for(3s);
-  for (const std::size_t index : {standby_, other_standby_}) {
-    EXPECT_NE(cluster_.read_log(index).error.find("were published"), std::string::npos);
-    EXPECT_GT(cluster_.read_log(index, {}, true).unconfirmed_count, 0U);
-  }
+  const auto expect_exact_copy = [this](std::size_t index) {
+    const LogCopy copy = cluster_.read_log(index);
+    EXPECT_EQ(copy.unconfirmed_count, 0U);
+    EXPECT_EQ(copy.sealed_chunks.size(), cluster_.get_published_chunks().size());
+    expect_copy_has(copy, list_received_sequences(cluster_));
+  };
+  for (const std::size_t index : {standby_, other_standby_}) expect_exact_copy(index);
   cluster_.blocked_paths.clear();
   cluster_.start_node(leader_);
   cluster_.run_for(3s);
-  const LogCopy copy = cluster_.read_log(standby_);
-  const std::size_t published_count = cluster_.get_published_chunks().size();
-  ASSERT_EQ(copy.sealed_chunks.size() - copy.unconfirmed_count, published_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy.sealed_chunks.size(), published_count), "published_count");
+  for (const std::size_t index : {leader_, standby_}) expect_exact_copy(index);
 }
 
 // No edge remembers the chunks that only the stopped leader still has.

@@ -1,0 +1,45 @@
+// Writes the stream index of one track during one term; see wire/stream_index.h.
+#pragma once
+
+#include <deque>
+
+#include "roles/origin/chunk_server.h"
+
+namespace fogrelay::origin {
+
+class IndexWriter {
+ public:
+  // Continues the span records of `log`. The references must outlive *this.
+  IndexWriter(const OriginConfig& config, ChunkLog& log, ChunkServer& server,
+              const OriginClient& peers, TrackId track_id, std::uint32_t epoch);
+
+  // Starts a pending span after the chunk `predecessor`, unless the current span has the same
+  // properties. The first call always starts one.
+  void update_span(TimePoint now, SequenceNumber predecessor, const MatchId& match,
+                   std::uint32_t key_id);
+  // True if a pending span starts at or before the chunk `sequence`.
+  [[nodiscard]] bool has_pending_span(SequenceNumber sequence) const {
+    return !pending_spans_.empty() && pending_spans_.front().first_sequence <= sequence;
+  }
+  // Requires a pending span. These two concern the oldest one.
+  [[nodiscard]] bool is_span_durable_on_quorum() const;
+  void commit_span(TimePoint now);
+  // Call it once the chunk `sequence` is published.
+  void add_publication(SequenceNumber sequence);
+
+ private:
+  [[nodiscard]] SignedRecord create_record(TimePoint now, IndexRecord record);
+
+  const OriginConfig& config_;
+  ChunkLog& log_;
+  ChunkServer& server_;
+  const OriginClient& peers_;
+  TrackId track_id_;
+  RecordId last_id_;                // This term's newest record, or its epoch alone.
+  IndexRecord span_;                // The newest one.
+  Generation span_generation_ = 0;  // Of the key that has signed span_.
+  SequenceNumber inherited_end_;    // The last chunk of earlier epochs that the index names.
+  std::deque<SignedRecord> pending_spans_;
+};
+
+}  // namespace fogrelay::origin
