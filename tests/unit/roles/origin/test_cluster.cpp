@@ -145,6 +145,8 @@ void TestCluster::start_node(std::size_t index) {
   config.payload_alignment = options.payload_alignment;
   for (const auto& [track_id, track] : tracks) {
     if (!host.omitted_track_ids.contains(track_id)) config.tracks.push_back(track.config);
+    if (options.format == TrackFormat::cmaf)
+      config.cmaf_stream_names.insert(track.config.stream_name);
   }
   config.write_log = [this, &host](OriginLogLevel, std::string_view message) {
     host.log_messages.push_back(std::to_string(to_seconds(now.time_since_epoch())) + " " +
@@ -233,6 +235,7 @@ void TestCluster::deliver_event(TestHost& host, std::function<void()> event) {
 }
 
 void TestCluster::produce_frames() {
+  if (options.format == TrackFormat::cmaf) return;
   for (auto& [track_id, track] : tracks) produce_frame(track);
   schedule_event(frame_interval, [this] { produce_frames(); });
 }
@@ -282,7 +285,9 @@ void TestCluster::handle_sealed_chunk(TimePoint /*now*/, const SealedChunk& chun
       .header = chunk.header,
       .sealed_chunk = {chunk.sealed_bytes.begin(), chunk.sealed_bytes.end()},
       .payload = {chunk.payload.begin(), chunk.payload.end()},
-      .input_time = std::prev(track.frame_times.upper_bound(chunk.input_offset))->second,
+      .input_time = track.frame_times.empty()
+                        ? now
+                        : std::prev(track.frame_times.upper_bound(chunk.input_offset))->second,
       .input_offset = chunk.input_offset};
   const Duration id_duration = std::max<Duration>(options.settings.key_rotation_interval / 4, 2s);
   record.has_clock_key_id = std::ranges::any_of(hosts_, [&](const auto& host) {

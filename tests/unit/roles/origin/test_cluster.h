@@ -26,6 +26,7 @@ struct ClusterOptions {
   std::optional<std::uint64_t> buffer_size;  // Of that track.
   std::vector<TrackConfig> other_tracks;
   std::size_t payload_alignment = 1;
+  TrackFormat format = TrackFormat::transport_stream;  // For CMAF, the test supplies the input.
 };
 
 struct RecordedChunk {
