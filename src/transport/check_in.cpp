@@ -1,7 +1,6 @@
 #include "transport/check_in.h"
 
 #include "wire/catalog.h"
-#include "wire/channel_packet.h"
 #include "wire/codec.h"
 #include "wire/fog_token.h"
 #include "wire/stripe_packet.h"
@@ -44,14 +43,13 @@ bool verify_packet(ByteView packet, std::string_view token, ByteView request) {
 
 }  // namespace
 
-Bytes write_check_in(CheckIn check_in, std::string_view token) {
-  check_in.protocol_version = protocol_version;
+Bytes write_check_in(CheckIn check_in, std::string_view token, std::uint32_t version) {
+  check_in.protocol_version = version;
   return write_packet(PacketType::check_in, check_in, token, {});
 }
 
 std::optional<CheckIn> parse_check_in(ByteView packet) {
   std::optional<CheckIn> check_in = parse_packet<CheckIn>(PacketType::check_in, packet);
-  if (check_in && check_in->protocol_version != protocol_version) return std::nullopt;
   // The version becomes a metric's label, so it has the characters of a track's name.
   if (check_in && check_in->state < BoxState::offline && is_valid_track_name(check_in->version)) {
     return check_in;

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/units.h"
+#include "wire/channel_packet.h"
 
 namespace fogrelay::inline transport {
 
@@ -39,8 +40,9 @@ struct CheckInReply {
   bool needs_update = false;  // The box's token or site list is outdated.
 };
 
-[[nodiscard]] Bytes write_check_in(CheckIn check_in, std::string_view token);
-// Returns nullopt if `packet` is malformed or of another protocol version. Does not verify it.
+[[nodiscard]] Bytes write_check_in(CheckIn check_in, std::string_view token,
+                                   std::uint32_t version = protocol_version);
+// Returns nullopt if `packet` is malformed. Verifies neither the MAC nor the protocol version.
 [[nodiscard]] std::optional<CheckIn> parse_check_in(ByteView packet);
 [[nodiscard]] bool verify_check_in(ByteView packet, std::string_view token);
 

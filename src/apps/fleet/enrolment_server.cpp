@@ -59,11 +59,15 @@ http::HttpResponse EnrolmentServer::handle_request(const http::HttpRequest& requ
             .body = "expected a node_id, and a challenge of 64 hexadecimal digits\n"};
   }
   const std::scoped_lock lock{mutex_};
+  std::string token =
+      issue_renewable_fog_token(config_.cluster_secret, config_.enrolment_secret, node_id);
+  // A node of 0.3.0 or earlier would report such a token as another node's, and never reach the
+  // server that names its protocol version as the cause.
+  if (!request.get_query_parameter("renewable")) token = std::string{get_fog_access_token(token)};
   return {.content_type = "application/octet-stream",
           .body = config::seal_enrolment(
               config::derive_enrolment_code(config_.enrolment_secret, node_id),
-              {issue_renewable_fog_token(config_.cluster_secret, config_.enrolment_secret, node_id),
-               config_.cluster_file, challenge})};
+              {token, config_.cluster_file, challenge})};
 }
 
 }  // namespace fogrelay::fleet

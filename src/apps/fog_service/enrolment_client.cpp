@@ -45,8 +45,9 @@ EnrolmentClient::EnrolmentClient(EnrolmentOptions options) : options_(std::move(
 
 bool EnrolmentClient::fetch_identity() {
   const std::string challenge = format_key(generate_system_seed());
-  const std::string document = download_document(fmt::format(
-      "{}/enrolment?node_id={}&challenge={}", options_.url, options_.code.node_id, challenge));
+  const std::string document =
+      download_document(fmt::format("{}/enrolment?node_id={}&challenge={}&renewable=1",
+                                    options_.url, options_.code.node_id, challenge));
   const std::optional<config::Enrolment> enrolment =
       config::open_enrolment(options_.code, document);
   if (!enrolment) throw std::runtime_error("enrolment_code was not issued by this service");

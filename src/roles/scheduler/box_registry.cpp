@@ -24,12 +24,21 @@ void BoxRegistry::handle_check_in(TimePoint now, const Address& source, ByteView
   if (!check_in) return;
   const std::vector<std::string> tokens = list_tokens_(check_in->node_id);
   const auto token = std::ranges::find_if(tokens, std::bind_front(verify_check_in, packet));
-  if (token == tokens.end()) return record_refused_check_in(*check_in, packet);
-  const CheckInReply reply{
-      .is_fleet_idle = is_fleet_idle_,
-      .is_revoked = revoked_node_ids_.contains(check_in->node_id),
-      .is_duplicate = record_check_in(*check_in),
-      .needs_update = token != tokens.begin() || check_in->site_list_version < site_list_version};
+  const bool is_compatible = check_in->protocol_version == protocol_version;
+  if (token == tokens.end()) {
+    if (is_compatible) record_refused_check_in(*check_in, packet);
+    return;
+  }
+  // A node of another version is no supply. The default reply ends its idle state, so it opens a
+  // channel, whose denial names the cause to both sides.
+  CheckInReply reply;
+  if (is_compatible) {
+    reply = {
+        .is_fleet_idle = is_fleet_idle_,
+        .is_revoked = revoked_node_ids_.contains(check_in->node_id),
+        .is_duplicate = record_check_in(*check_in),
+        .needs_update = token != tokens.begin() || check_in->site_list_version < site_list_version};
+  }
   // The source address is not validated.
   const Bytes reply_packet = write_check_in_reply(reply, *token, packet);
   if (reply_packet.size() <= packet.size()) network_.send(source, reply_packet, {});

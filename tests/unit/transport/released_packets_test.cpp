@@ -109,8 +109,9 @@ TEST_F(ReleasedPacketsTest, SubscriptionsAndProbes) {
   EXPECT_EQ(parse_path_probe_reply(replay_datagram()), 77);
 }
 
-TEST(ReleasedCheckInTest, IsRejectedSoThatTheNodeIsNotCountedAsSupply) {
-  EXPECT_FALSE(parse_check_in(RecordedRelease{"CheckIns"}.get_messages().at(0)));
+TEST(ReleasedCheckInTest, HasNoProtocolVersion) {
+  EXPECT_EQ(
+      parse_check_in(RecordedRelease{"CheckIns"}.get_messages().at(0)).value().protocol_version, 0);
 }
 
 TEST_F(ReleasedPacketsTest, SignedDocuments) {

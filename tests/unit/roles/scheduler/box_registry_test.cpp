@@ -47,6 +47,18 @@ TEST_F(BoxRegistryTest, RestartIsNoDuplicateButOverlappingProcessesAre) {
   EXPECT_FALSE(is_reported_as_duplicate(210s, 2, 109500ms));
 }
 
+TEST_F(BoxRegistryTest, NodeOfAnEarlierProtocolIsNeitherListedNorToldToIdle) {
+  registry.set_fleet_idle(true);
+  const CheckIn message{.node_id = 7, .state = BoxState::idle, .version = "0.3.0"};
+  registry.handle_check_in({}, {}, write_check_in(message, "retired", /*version=*/0), 0);
+  const Bytes request = write_check_in(message, "current", /*version=*/0);
+  registry.handle_check_in({}, {}, request, 0);
+  const std::vector<SentDatagram> replies = network.take_datagrams();
+  ASSERT_EQ(replies.size(), 1);
+  EXPECT_FALSE(open_check_in_reply(replies[0].bytes, "current", request).value().is_fleet_idle);
+  EXPECT_TRUE(registry.list_boxes().empty());
+}
+
 TEST_F(BoxRegistryTest, FallbackSchedulerListsABoxOnlyWhileThatChecksInThere) {
   check_in(0s, {.node_id = 8, .state = BoxState::ready, .version = "1.0"});
   registry.remove_expired(TimePoint{60s}, is_first_scheduler);
