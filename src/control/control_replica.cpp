@@ -36,7 +36,7 @@ std::shared_ptr<PreparedControls> prepare_controls(SignedState own, Role role,
   result->role_controls = select_role_controls(result->state.controls, role);
   result->role_digest = hash_shared_controls(result->role_controls);
   result->snapshot = format_snapshot(result->entries);
-  result->has_unsigned_controls = has_unsigned_controls(*result);
+  result->has_unsigned_controls = has_unsigned_controls(*result, keys.get_phase().active);
   return result;
 }
 
@@ -44,7 +44,8 @@ std::shared_ptr<PreparedControls> prepare_controls(SignedState own, Role role,
 SharedControls prepare_successor(const SharedControls& previous,
                                  const std::shared_ptr<PreparedControls>& controls, TimePoint now) {
   if (controls->state == previous->state && controls->snapshot == previous->snapshot &&
-      controls->drain_version == previous->drain_version) {
+      controls->drain_version == previous->drain_version &&
+      controls->has_unsigned_controls == previous->has_unsigned_controls) {
     return previous;
   }
   controls->change_times = previous->change_times;
@@ -215,6 +216,7 @@ void ControlReplica::adopt_controls(const SharedControls& controls, bool is_requ
   const bool has_new_sites =
       controls->state.controls.site_list != controls_->state.controls.site_list;
   apply_controls(*controls, is_request);
+  if (!controls_->has_unsigned_controls) signed_time_ = now_;
   controls_ = controls;
   gossip_.set_snapshot(controls_->snapshot);
   if (has_new_sites) update_peers();
@@ -324,8 +326,11 @@ void ControlReplica::collect_replica_metrics(MetricSink& sink) const {
                  gossip_.is_isolated(now_));
   sink.add_count("controls_catching_up", "1 while this server may lack the cluster's controls.",
                  gossip_.is_catching_up());
-  sink.add_count("controls_unsigned", "1 while this server has controls that it cannot pass on.",
+  sink.add_count("controls_unsigned",
+                 "1 while no origin has signed the controls with the active key.",
                  controls_->has_unsigned_controls);
+  sink.add_metric("controls_unsigned_seconds", "For how long that has been so.",
+                  controls_->has_unsigned_controls ? to_seconds(now_ - signed_time_) : 0);
   sink.add_count("controls_refused_total", "Other servers' controls that failed verification.",
                  refused_snapshot_count_);
   sink.add_count("controls_write_failed", "1 while the controls in force are not stored.",

@@ -120,6 +120,7 @@ class ControlReplica final : public NodeProxy {
   TimePoint now_;  // Of the latest gossip packet, tick, request or completion.
   TimePoint tick_time_ = now_;
   TimePoint change_time_ = now_;
+  TimePoint signed_time_ = now_;  // When has_unsigned_controls last became true.
   SharedControls controls_;
   Gossip gossip_;
   std::deque<Update> updates_;  // The first one's task is running.

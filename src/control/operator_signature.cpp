@@ -38,8 +38,15 @@ std::optional<std::string> verify_operator_signature(std::string_view signature,
   const Bytes bytes = decode_base64url(signature.substr(0, colon_index));
   if (colon_index != std::string_view::npos) {
     std::string name{signature.substr(colon_index + 1)};
-    const std::optional<Key256> public_key = find_operator_key(name);
-    if (!public_key || !verify_signature(bytes, digest, *public_key)) return std::nullopt;
+    const std::optional<OperatorKey> key = find_operator_key(name);
+    const auto has_signed = [&](const OperatorKey::Predecessor& predecessor) {
+      return predecessor.last_generation >= keys.get_phase().first_accepted &&
+             verify_signature(bytes, digest, predecessor.public_key);
+    };
+    if (!key || (!verify_signature(bytes, digest, key->public_key) &&
+                 std::ranges::none_of(key->predecessors, has_signed))) {
+      return std::nullopt;
+    }
     return name;
   }
   if (bytes.size() != certified_signature_size) return std::nullopt;

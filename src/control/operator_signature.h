@@ -13,8 +13,17 @@ struct OperatorCredential {
   Signature certificate{};  // Of the shared control secret's public key, by the signing key.
 };
 
-// Returns the public key of a named operator.
-using OperatorKeyFinder = std::function<std::optional<Key256>(const std::string& name)>;
+// The public key of a named operator.
+struct OperatorKey {
+  struct Predecessor {
+    Key256 public_key{};
+    Generation last_generation = 0;  // It is valid until this generation is retired.
+  };
+  Key256 public_key{};
+  // Of replaced credentials. They still verify the controls that no origin has signed yet.
+  std::vector<Predecessor> predecessors;
+};
+using OperatorKeyFinder = std::function<std::optional<OperatorKey>(const std::string& name)>;
 
 // It authorizes only controls and queries, until the generation of `signing_seed` is retired.
 [[nodiscard]] OperatorCredential derive_control_secret(const Key256& signing_seed);

@@ -181,9 +181,12 @@ ControlEntries sign_checkpoint(const ControlState& state, const KeyRing& keys) {
   return {make_entry(std::move(control), std::move(shared_state))};
 }
 
-bool has_unsigned_controls(const SignedState& own) {
+bool has_unsigned_controls(const SignedState& own, Generation generation) {
   ControlState covered;
-  for (const auto& entry : own.entries) raise_versions(covered, entry->state);
+  for (const auto& entry : own.entries) {
+    if (entry->signed_control.checkpoint_generation >= generation)
+      raise_versions(covered, entry->state);
+  }
   return raise_versions(covered, own.state);
 }
 

@@ -50,8 +50,9 @@ struct SnapshotMerge {
 
 // The entries of an origin. `keys` must have the active signing seed.
 [[nodiscard]] ControlEntries sign_checkpoint(const ControlState& state, const KeyRing& keys);
-// True if own.state has a version that own.entries cannot prove to another server.
-[[nodiscard]] bool has_unsigned_controls(const SignedState& own);
+// True if own.state has a version that no checkpoint of `generation` or a later one covers. Another
+// server accepts that version at most until a key that has signed it is retired.
+[[nodiscard]] bool has_unsigned_controls(const SignedState& own, Generation generation);
 
 [[nodiscard]] std::string format_snapshot(const ControlEntries& entries);
 // Verifies no signature. Throws std::invalid_argument or nlohmann::json::exception.

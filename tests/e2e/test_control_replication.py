@@ -3,7 +3,9 @@
 import shutil
 import time
 
+import pytest
 from cluster import Cluster, Member, Player, wait_for_log, wait_for_playback
+from key_rotation import add_operator, rotate_cluster_keys
 from operator_commands import Operator, find_free_address
 from processes import wait_until
 from test_site_list import read_sites, start_server, write_sites
@@ -103,3 +105,39 @@ def test_next_match_needs_a_token_that_has_not_expired(start_cluster, tmp_path) 
     wait_until(lambda: edge.get_metrics()["edge_denied_expired_total"], "the denial")
     wait_for_playback([renewing_player], 0.2)
     assert expired_player.read_events("play") == []
+
+
+@pytest.mark.parametrize("replaced_key", ["credential", "signing_seed"])
+def test_control_that_the_origin_missed_outlasts_the_key_that_signed_it(
+    start_cluster, replaced_key
+) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER, "--site-count", 1)
+    operator = Operator(cluster)
+    (origin,), (edge,) = cluster.get_members("origin"), cluster.get_members("edge")
+    signer = add_operator(operator, "alice") if replaced_key == "credential" else operator
+    wait_until(lambda: edge.get_metrics()["controls_catching_up"] == 0, "the edge's controls")
+    cluster.kill_member(origin)
+    signer.send_control("revoke-accounts", "unpaid")
+    if replaced_key == "credential":
+        path = cluster.directory / "keys" / "alice_credential"
+        old_credential = path.read_text()
+        add_operator(operator, "alice")
+        path.write_text(old_credential)
+        assert signer.send_control("freeze-joins", check=False).returncode == 1
+    else:
+        result = rotate_cluster_keys(cluster, operator, "--skip-unreachable", check=False)
+        assert result.returncode == 1 and "Start an origin" in result.stderr
+        assert "No origin has signed" in operator.run_command("status", check=False).stdout
+    cluster.restart_member(origin)
+    wait_until(lambda: edge.get_metrics()["controls_unsigned"] == 0, "the origin's checkpoint")
+    if replaced_key == "signing_seed":
+        rotate_cluster_keys(cluster, operator)
+
+    for role in ("edge", "scheduler"):
+        cluster.kill_member(cluster.get_members(role)[0])
+        shutil.rmtree(cluster.directory / "data" / cluster.get_members(role)[0].name)
+    for role in ("edge", "scheduler"):
+        cluster.restart_member(cluster.get_members(role)[0])
+    revoked_player, other_player = start_viewers(cluster, "cluster.toml")
+    wait_for_playback([other_player], 0.2)
+    wait_for_log(revoked_player.process, "revoked account")

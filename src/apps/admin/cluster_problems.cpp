@@ -435,6 +435,13 @@ class ProblemFinder {
   }
 
   void check_controls() {
+    add_server_problem("No origin has signed the controls",
+                       "A new server can miss them. Start an origin or, if one is running, repeat "
+                       "the controls.",
+                       [](const ServerReply& reply) {
+                         return find_metric(reply, "controls_unsigned_seconds") >
+                                to_seconds(control_propagation_time);
+                       });
     for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
       const IdSet ids = find_servers_with_other_controls(replies_, role);
       if (ids.empty()) continue;

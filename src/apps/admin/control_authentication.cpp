@@ -54,9 +54,14 @@ Authentication ControlAuthenticator::authenticate_request(
     std::string_view authorization, std::string_view body) {
   if (!authorization.starts_with(scheme_prefix) || authorization.size() < proof_offset) return {};
   const std::string_view challenge = authorization.substr(scheme_prefix.size(), challenge_size);
-  const std::optional<std::string> signer = verify_operator_signature(
-      authorization.substr(proof_offset), hash_request(recipient_, challenge, body), keys,
-      std::bind_front(find_operator_key, operators_path_));
+  const auto find_current_key = [this](const std::string& name) {
+    std::optional<OperatorKey> key = find_operator_key(operators_path_, name);
+    if (key) key->predecessors.clear();
+    return key;
+  };
+  const std::optional<std::string> signer =
+      verify_operator_signature(authorization.substr(proof_offset),
+                                hash_request(recipient_, challenge, body), keys, find_current_key);
   if (!signer) return {};
   const std::string& name = *signer;
   if (revoked_names.contains(name)) return {AuthenticationResult::revoked, name};

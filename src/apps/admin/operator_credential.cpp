@@ -14,17 +14,23 @@
 namespace fogrelay::admin {
 namespace {
 
-std::map<std::string, Key256> read_operators(const std::filesystem::path& path) {
+std::map<std::string, OperatorKey> read_operators(const std::filesystem::path& path) {
   constexpr std::size_t max_file_size = 1 << 20;
-  std::map<std::string, Key256> keys;
+  std::map<std::string, OperatorKey> keys;
   if (!std::filesystem::exists(path)) return keys;
   std::istringstream lines{posix::read_text_file(path, max_file_size)};
   for (std::string line; std::getline(lines, line);) {
     std::string name;
     std::string key_text;
-    std::istringstream{line} >> name >> key_text;
+    std::istringstream fields{line};
+    fields >> name >> key_text;
     const std::optional<Key256> key = parse_key(key_text);
-    if (key && is_valid_operator_name(name)) keys[name] = *key;
+    if (!key || !is_valid_operator_name(name)) continue;
+    keys[name] = {*key};
+    for (Generation generation = 0; fields >> key_text >> generation;) {
+      if (const std::optional<Key256> replaced_key = parse_key(key_text))
+        keys[name].predecessors.push_back({*replaced_key, generation});
+    }
   }
   return keys;
 }
@@ -52,21 +58,29 @@ std::optional<OperatorCredential> parse_operator_credential(std::string_view tex
 }
 
 std::string add_operator(const std::filesystem::path& operators_path, const std::string& name,
+                         Generation generation,
                          const std::function<void(const std::string&)>& save_credential) {
   const Key256 seed = generate_system_seed();
-  std::map<std::string, Key256> keys = read_operators(operators_path);
-  keys[validate_operator_name(name)] = derive_origin_public_key(seed);
+  std::map<std::string, OperatorKey> keys = read_operators(operators_path);
+  const auto [entry, is_new] = keys.try_emplace(validate_operator_name(name));
+  if (!is_new) entry->second.predecessors.push_back({entry->second.public_key, generation});
+  entry->second.public_key = derive_origin_public_key(seed);
   std::string text;
-  for (const auto& [key_name, key] : keys)
-    text += fmt::format("{} {}\n", key_name, format_key(key));
+  for (const auto& [key_name, key] : keys) {
+    text += fmt::format("{} {}", key_name, format_key(key.public_key));
+    for (const auto& [public_key, last_generation] : key.predecessors) {
+      text += fmt::format(" {} {}", format_key(public_key), last_generation);
+    }
+    text += '\n';
+  }
   std::string credential = fmt::format("{}:{}", name, format_key(seed));
   if (save_credential) save_credential(credential);
   posix::write_text_file(operators_path, text, posix::FileAccess::everyone);
   return credential;
 }
 
-std::optional<Key256> find_operator_key(const std::filesystem::path& operators_path,
-                                        const std::string& name) {
+std::optional<OperatorKey> find_operator_key(const std::filesystem::path& operators_path,
+                                             const std::string& name) {
   const auto entry = read_operators(operators_path).extract(name);
   return entry ? std::optional{entry.mapped()} : std::nullopt;
 }

@@ -19,12 +19,14 @@ inline constexpr std::string_view operators_file_name = "operators";
 [[nodiscard]] std::optional<OperatorCredential> parse_operator_credential(std::string_view text);
 
 // Creates a credential and returns its text. Its public key replaces that of `name` in the file at
-// `operators_path`, which has one line "NAME KEY" per operator. If `save_credential` throws, the
-// operator's previous credential stays valid.
+// `operators_path`, which has one line "NAME KEY [REPLACED_KEY LAST_GENERATION]..." per operator.
+// `generation` is the cluster's newest. If `save_credential` throws, the operator's previous
+// credential stays valid.
 std::string add_operator(const std::filesystem::path& operators_path, const std::string& name,
+                         Generation generation = 0,
                          const std::function<void(const std::string&)>& save_credential = {});
 // Returns nullopt if the file or the name is absent. Throws std::runtime_error if it is unreadable.
-[[nodiscard]] std::optional<Key256> find_operator_key(const std::filesystem::path& operators_path,
-                                                      const std::string& name);
+[[nodiscard]] std::optional<OperatorKey> find_operator_key(
+    const std::filesystem::path& operators_path, const std::string& name);
 
 }  // namespace fogrelay::admin

@@ -107,7 +107,9 @@ void add_token_command(CLI::App& app, int& /*exit_code*/) {
     if (!name->empty()) {
       const posix::FileDescriptor lock = posix::lock_directory(options->key_directory);
       admin::add_operator(options->key_directory / admin::operators_file_name,
-                          options->operator_name, std::bind_front(write_token, *options));
+                          options->operator_name,
+                          launcher::read_key_ring(options->key_directory).get_newest_generation(),
+                          std::bind_front(write_token, *options));
       return;
     }
     const Key256 seed =

@@ -84,6 +84,27 @@ class Rotation {
     std::this_thread::sleep_for(from_seconds(options_.overlap_seconds));
   }
 
+  // After the retirement, no server could pass on a control that only the previous keys prove.
+  void check_signed_controls() const {
+    const TimePoint deadline = posix::get_monotonic_time() + admin::control_propagation_time;
+    for (;; std::this_thread::sleep_for(500ms)) {
+      std::vector<admin::ServerReply> failures;
+      for (const admin::ServerReply& reply :
+           admin::fetch_statuses(config_.endpoints, admin_request_timeout)) {
+        if (!reply.status || reply.status->get_metric("controls_unsigned") == 0) continue;
+        failures.push_back({.endpoint = reply.endpoint,
+                            .error = "no origin has signed its controls with the new key"});
+      }
+      if (failures.empty()) return;
+      if (posix::get_monotonic_time() < deadline) continue;
+      print_failures(failures);
+      throw std::runtime_error(
+          "the previous keys are still accepted, because their retirement would lose controls. "
+          "Start an origin or, if one is running, repeat the controls that `fogrelay status` "
+          "names. Then repeat this command");
+    }
+  }
+
   void complete_rotation() {
     if (ring_.get_phase().active < ring_.get_newest_generation()) {
       wait_for_overlap();
@@ -92,6 +113,7 @@ class Rotation {
     }
     if (ring_.get_phase().first_accepted < ring_.get_phase().active) {
       wait_for_overlap();
+      check_signed_controls();
       run_step("retired the previous keys", ring_.retire_generations());
     }
   }

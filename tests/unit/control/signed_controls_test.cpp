@@ -32,9 +32,9 @@ class SignedControlsTest : public testing::Test {
   Duration time = 1000s;
   OperatorCredential control_secret = derive_control_secret(expand_test_seed(2));
   OperatorCredential alice{expand_test_seed(3), "alice"};
-  ControlVerifier verifier{
-      *make_key_ring(expand_test_seed(1), expand_test_seed(2)),
-      [this](const std::string&) { return derive_origin_public_key(alice.secret); }};
+  OperatorKey alice_key{derive_origin_public_key(alice.secret)};
+  ControlVerifier verifier{*make_key_ring(expand_test_seed(1), expand_test_seed(2)),
+                           [this](const std::string&) { return alice_key; }};
 };
 
 TEST_F(SignedControlsTest, SitesPassOnAllControlsWithoutAnOriginAndACheckpointReplacesThem) {
@@ -103,11 +103,25 @@ TEST_F(SignedControlsTest, UnsignedControlsStayInForceAndSpreadOnceAnOriginSigns
   const SignedState stored{record_request({}, {.action = revoke_nodes, .ids = {7}, .time = 1s})};
   const SignedState site = execute_request(stored, {freeze_joins});
   EXPECT_THAT(site.state.controls.revoked_node_ids, ElementsAre(7));
-  EXPECT_TRUE(has_unsigned_controls(site));
+  EXPECT_TRUE(has_unsigned_controls(site, 0));
   const SignedState updated =
       merge_entries(site, sign_checkpoint(stored.state, verifier.keys)).result;
-  EXPECT_FALSE(has_unsigned_controls(updated));
   EXPECT_EQ(merge_entries({}, updated.entries).result.state, site.state);
+  EXPECT_TRUE(has_unsigned_controls(updated, 0));  // Only the operator has signed freeze_joins.
+  const SignedState confirmed =
+      merge_entries(updated, sign_checkpoint(site.state, verifier.keys)).result;
+  EXPECT_FALSE(has_unsigned_controls(confirmed, 0));
+  EXPECT_TRUE(has_unsigned_controls(confirmed, 1));
+}
+
+TEST_F(SignedControlsTest, ControlOfAReplacedCredentialSpreadsUntilTheNextRotation) {
+  const SignedState frozen = execute_request({}, {freeze_joins}, alice);
+  alice_key = {derive_origin_public_key(expand_test_seed(6)), {{alice_key.public_key, 0}}};
+  verifier.keys = verifier.keys.stage_generation(expand_test_seed(4), expand_test_seed(5))
+                      .activate_generation();
+  EXPECT_EQ(merge_entries({}, frozen.entries).result.state, frozen.state);
+  verifier.keys = verifier.keys.retire_generations();
+  EXPECT_THAT(merge_entries({}, frozen.entries).refusal, HasSubstr("not signed"));
 }
 
 TEST_F(SignedControlsTest, StolenCredentialExhaustsNeitherVersionsNorSerials) {
