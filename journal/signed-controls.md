@@ -39,6 +39,22 @@ Signatures alone did not prevent suppression. The digest was an unchecked SipHas
 the digest of the real state, which the victim then never downloaded. One session id let any peer answer for an origin.
 The digest is now a checked BLAKE2b, each request has its own tag, and a site whose transfer fails is ignored for 5 s or more.
 
+## A key that ends before the checkpoint
+
+A tester stopped the lone origin, revoked an account, and then replaced the operator's credential, or rotated with
+`--skip-unreachable`. The sites kept the control, but its signature no longer verified. The origin refused it on its return, a
+site with an empty disk played the revoked account, and nothing reported it.
+
+| Option | Verdict |
+|---|---|
+| An origin accepts any old key while it catches up | It may return before the sites do, and each restart would revive leaked keys |
+| A server that refuses an entry stays unready | One stolen site could keep every new server out |
+| The operators file keeps a replaced key until the next rotation, for gossip only | Chosen for credentials, because `token operator` reaches no server |
+| `rotate` retires nothing until every server has a checkpoint of the new key | Chosen for rotations. A cluster with controls now needs a running origin to complete one |
+
+The second rule also ends the first one safely. `controls_unsigned` used to count any entry as proof. It now counts only
+checkpoints of the active key, so it also shows an operator whose line was deleted by hand.
+
 ## Not measured
 
 The added round trip at 600 servers, and the time to sign a checkpoint with 60,000 versions.
