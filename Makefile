@@ -7,6 +7,9 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / $(JOB_MEMORY_
 # A real-time test uses half a core on average, and a simulation two cores.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 FUZZ_RUNS ?= 20000
+# Schedules from this seed on include controls.
+FIRST_SEED ?= 100000000
+SCHEDULE_COUNT ?= 10000
 export JOBS
 # Lets another checkout, such as the copy in tests/e2e/test_installation.py, share the cache.
 export CCACHE_BASEDIR = $(CURDIR)
@@ -27,7 +30,7 @@ LOW_PRIORITY = $(HIGH_PRIORITY) nice -n 19
 SANITIZERS = -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS
 
 .PHONY: bench build test demo demo-cmaf package lint sanitize fuzz routers test-routers clean
-.PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound
+.PHONY: build-sanitize build-fuzz build-tests test-real-time test-unit test-cpu-bound test-schedules
 .PHONY: configure packages etcd test-packages ci-packages
 
 build: etcd configure
@@ -49,6 +52,11 @@ test-unit:
 
 test-cpu-bound:
 	$(LOW_PRIORITY) $(PYTEST) -m 'not real_time'
+
+# Random fault schedules in the simulator, at about 5 CPU-seconds each; see docs/bench.md.
+test-schedules: configure
+	ninja -C build -j $(JOBS) fogrelay
+	$(LOW_PRIORITY) tools/random_scenarios.py --first-seed $(FIRST_SEED) --count $(SCHEDULE_COUNT)
 
 demo: configure
 	ninja -C build -j $(JOBS) fogrelay

@@ -164,6 +164,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [swarm-speed](swarm-speed.md): Fitting match day on one machine in real time.
 - [national-match-day](national-match-day.md): Why match day falls short at a tenth of the bitrate, and on many sites.
 - [promise-checker](promise-checker.md): How the checker observes a run without trusting the roles.
+- [controls-in-the-simulator](controls-in-the-simulator.md): Random schedules end matches, revoke accounts and drain sites, and the checker judges access.
 - [checker-exceptions](checker-exceptions.md): Confirming each exception that the promises allow.
 - [checking-renditions](checking-renditions.md): Checking the promises across renditions and encoder stalls.
 - [stricter-checker](stricter-checker.md): Tightening the checker's rules, and adding faults seen on real processes.

@@ -2,37 +2,34 @@
 """Prints a schedule without the events, groups and nodes that it does not need to break a rule."""
 
 import argparse
-import copy
 import sys
 import tomllib
-from collections.abc import Iterator
 from pathlib import Path
 
 from mixed_schedules import Table
 from random_scenarios import format_scenario, run_scenario
 
 
-def generate_reductions(scenario: Table) -> Iterator[Table]:
-    for key in ("events", "fog", "players"):
-        for index in range(len(scenario[key])):
-            yield scenario | {key: scenario[key][:index] + scenario[key][index + 1 :]}
-    for key in ("players", "fog"):
-        for index, group in enumerate(scenario[key]):
-            if group["count"] > 1:
-                reduction = copy.deepcopy(scenario)
-                reduction[key][index]["count"] //= 2
-                yield reduction
-
-
 def minimize_scenario(binary: Path, scenario: Table, rule: str) -> Table:
-    """No single reduction of the result breaks `rule`."""
-    while True:
-        for reduction in generate_reductions(scenario):
-            if rule in run_scenario(binary, format_scenario(reduction)).failures:
-                scenario = reduction
-                break
-        else:
-            return scenario
+    """One pass over the groups and events. Fewer nodes make each later run cheaper."""
+
+    def try_replace(key: str, index: int, tables: list[Table]) -> bool:
+        nonlocal scenario
+        reduction = scenario | {key: scenario[key][:index] + tables + scenario[key][index + 1 :]}
+        if rule not in run_scenario(binary, format_scenario(reduction)).failures:
+            return False
+        scenario = reduction
+        return True
+
+    for key in ("fog", "players", "events"):
+        for index in reversed(range(len(scenario[key]))):
+            table = scenario[key][index]
+            if try_replace(key, index, []):
+                continue
+            count = table.get("count", 0) // 2
+            while count > 0 and try_replace(key, index, [table | {"count": count}]):
+                count //= 2
+    return scenario
 
 
 def main() -> int:
