@@ -112,6 +112,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [dtls-handshake](dtls-handshake.md): Reducing the CPU time of a browser's handshake and encryption.
 - [browser-joins](browser-joins.md): Shortening a browser's join and reconnection.
 - [browsers-behind-nats](browsers-behind-nats.md): Detecting a browser's NAT type, and reaching symmetric NATs.
+- [remote-control](remote-control.md): The page with only the arrows and Enter.
 
 ## Security and accounts
 

@@ -59,6 +59,7 @@ def shared_browser(request):
 def browser(shared_browser):
     """Runs a test once in each browser."""
     yield shared_browser
+    shared_browser.execute_script("try { localStorage.clear(); } catch {}")  # The page's language.
     shared_browser.get("about:blank")
     shared_browser.take_console_errors()
 

@@ -19,13 +19,15 @@ export class AudioMenu {
   /** @type {string[]} */
   #languages = [];
   /** @type {{index: number, language?: string}} */
-  #preference = { index: 0 };
+  #preference;
 
   /**
    * @param {HTMLSelectElement} menu
    * @param {(index: number) => void} selectTrack
+   * @param {string} [language] The viewer's earlier choice.
    */
-  constructor(menu, selectTrack) {
+  constructor(menu, selectTrack, language) {
+    this.#preference = { index: 0, language };
     this.#menu = menu;
     this.#selectTrack = selectTrack;
     menu.addEventListener("change", () => {
@@ -33,6 +35,10 @@ export class AudioMenu {
       this.#preference = { index, language: this.#languages[index] };
       selectTrack(index);
     });
+  }
+
+  get preferredLanguage() {
+    return this.#preference.language;
   }
 
   /**

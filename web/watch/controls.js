@@ -9,6 +9,8 @@ import { formatBitrate } from "./statistics_panel.js";
 const REWIND_SECONDS = 10;
 const DEFAULT_STREAM_NAME = "main"; // An origin's default, which tells a viewer nothing.
 
+const LANGUAGE_KEY = "fogrelay-language";
+
 const getMenu = (/** @type {string} */ id) => /** @type {HTMLSelectElement} */ (getElement(id));
 
 /**
@@ -22,6 +24,23 @@ function setOptions(menu, options, value) {
   if (JSON.stringify(options) === JSON.stringify(currentOptions)) return;
   menu.replaceChildren(...options.map((option) => new Option(...option)));
   menu.value = value;
+}
+
+// A browser that blocks site data throws on any access to the storage.
+function readLanguage() {
+  try {
+    return localStorage.getItem(LANGUAGE_KEY) ?? undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function storeLanguage(language = "") {
+  try {
+    localStorage.setItem(LANGUAGE_KEY, language);
+  } catch (error) {
+    console.warn(`fogrelay: a reload will forget the language: ${error}`);
+  }
 }
 
 /** @param {string} streamName Such as "cup_final". */
@@ -44,11 +63,9 @@ export function connectMatchMenu(player, requestedName) {
   player.addEventListener("streams", ({ detail: { streams } }) => {
     const names = streams.map(({ name }) => name);
     const name = requestedName || (names[0] ?? "");
-    setOptions(
-      menu,
-      names.map((item) => [formatMatchName(item), item]),
-      name,
-    );
+    /** @type {[string, string][]} */
+    const options = names.map((item) => [formatMatchName(item), item]);
+    setOptions(menu, names.includes(name) ? options : [["Choose a match", name], ...options], name);
     menu.hidden = names.every((item) => item === name);
     if (!names.includes(name) || name === DEFAULT_STREAM_NAME) return;
     setText("title", (document.title = formatMatchName(name)));
@@ -87,11 +104,12 @@ export function connectQualityMenu(player, maxBitrateKbps) {
  * @param {HTMLVideoElement} video
  */
 export function connectTrackMenus(player, video) {
-  const audioMenu = new AudioMenu(getMenu("audio"), (index) => player.selectAudioTrack(index));
+  const audioMenu = new AudioMenu(getMenu("audio"), (index) => player.selectAudioTrack(index), readLanguage());
+  getMenu("audio").addEventListener("change", () => storeLanguage(audioMenu.preferredLanguage));
   player.addEventListener("audiotracks", ({ detail }) => audioMenu.setLanguages(detail.languages));
   connectCaptionMenu(video, getMenu("captions"));
   getElement("unmute").onclick = () => (video.muted = false);
-  video.onvolumechange = () => (getElement("unmute").hidden ||= !video.muted);
+  video.onvolumechange = () => (getElement("unmute").hidden = !video.muted);
 }
 
 /**

@@ -1,6 +1,7 @@
 // The page of `fogrelay web`. docs/browser.md lists its parameters.
 import { FogrelayPlayer } from "../package/src/index.js";
 import { describeError, fetchResource } from "../package/src/resource_loading.js";
+import { isToken } from "../package/src/token_renewal.js";
 import { getElement, setText, updateMessageLayer } from "../player/status_view.js";
 import {
   connectMatchMenu,
@@ -9,6 +10,7 @@ import {
   connectSelectionNote,
   connectTrackMenus,
 } from "./controls.js";
+import { connectRemoteControl } from "./remote_control.js";
 import { connectStatisticsPanel } from "./statistics_panel.js";
 
 /** @import * as api from "../package/index.js" */
@@ -36,9 +38,10 @@ function takeViewerId() {
   return id;
 }
 
+const getLinkToken = () => new URLSearchParams(location.hash.slice(1)).get("token");
+
 async function getToken() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  return token ?? (await fetchResource(`token?viewer=${viewerId}`)).text();
+  return getLinkToken() ?? (await fetchResource(`token?viewer=${viewerId}`)).text();
 }
 
 /** @param {api.FogrelayPlayer} player */
@@ -48,6 +51,7 @@ function connectMessage(player) {
     const { name, message } = player.getState();
     document.body.classList.toggle("is-moving", name === "playing" || name === "overflow");
     document.body.classList.toggle("has-audio", hasAudioTrack || name === "overflow");
+    document.body.classList.toggle("has-ended", name === "ended");
     setText("message", message);
   };
   player.addEventListener("statechange", showState);
@@ -59,6 +63,8 @@ function connectMessage(player) {
 }
 
 function startPlayer() {
+  const token = getLinkToken();
+  if (token !== null && !isToken(token)) throw new Error("The link's token is cut off or damaged");
   const stream = parameters.get("stream") ?? "";
   const maxBitrateKbps = Number(parameters.get("max_bitrate_kbps"));
   const edgeOnly = parameters.has("edge_only");
@@ -77,9 +83,11 @@ function startPlayer() {
 
 document.body.classList.toggle("embedded", parameters.has("embed"));
 document.addEventListener("fullscreenchange", updateMessageLayer);
+connectRemoteControl(video);
 try {
   startPlayer();
 } catch (error) {
   setText("message", "This link is invalid. Ask the stream's provider for a new one.");
   setText("cause", describeError(error));
+  addEventListener("hashchange", () => location.reload());
 }

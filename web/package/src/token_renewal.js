@@ -6,6 +6,9 @@ const TOKEN_PATTERN = /^[\w=-]+\.[\w=-]+\.[\w=-]*$/;
 const LIFETIME_FRACTION = 0.75;
 const MIN_RENEWAL_INTERVAL_MS = 15000; // Also limits the rate if this device's clock is wrong.
 
+/** @param {string} text */
+export const isToken = (text) => text.trim().length <= MAX_TOKEN_LENGTH && TOKEN_PATTERN.test(text.trim());
+
 /** Returns milliseconds since the Unix epoch, or Infinity. */
 function readExpiryTime(/** @type {string} */ token) {
   try {
@@ -31,7 +34,7 @@ export class TokenRenewal {
     const token = await this.#getToken.call(undefined);
     if (typeof token !== "string" || !token.trim()) throw new Error("getToken returned no text");
     // An expired login session often answers with a sign-in form, which must not replace the token.
-    if (token.trim().length > MAX_TOKEN_LENGTH || !TOKEN_PATTERN.test(token.trim())) {
+    if (!isToken(token)) {
       throw new Error(`getToken returned no JSON Web Token of at most ${MAX_TOKEN_LENGTH} characters`);
     }
     const lifetimeMs = readExpiryTime(token) - Date.now();
