@@ -1,5 +1,4 @@
 // Viewers have the current content key and the next one. Neither may decrypt a later match.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/origin/chunk_sealer.h"
@@ -93,15 +92,6 @@ TEST_F(ContentKeyTest, OriginThatMovesBackUsesNoKeyOfItsReplacement) {
   sealer.emplace(config);
   sealer->observe_key(TimePoint{1h}, logged_id);
   EXPECT_GT(seal_chunk_at(3h), replacement_id + 1);
-}
-
-// journal/bugs/moved-origin-reuses-recent-content-key.md
-TEST_F(ContentKeyTest, OpenBugOriginWithoutStateUsesNoKeyOfARecentStart) {
-  const std::uint32_t previous_id = seal_chunk_at(1h);
-  (*config.match_serials)[derive_stream_id("main")] = 2;
-  sealer.emplace(config);
-  const std::uint32_t key_id = seal_chunk_at(1h + 1min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(key_id, previous_id + 1), "previous_id");
 }
 
 }  // namespace

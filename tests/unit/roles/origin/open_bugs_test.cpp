@@ -6,22 +6,6 @@
 namespace fogrelay::origin {
 namespace {
 
-// journal/bugs/lone-origin-repeats-an-epoch.md
-TEST(OpenOriginBugTest, LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch) {
-  TestCluster cluster{{.edge_count = 1}};
-  TestHost& host = cluster.get_host(0);
-  cluster.run_for(10s);
-  const double old_epoch = host.get_metric("origin_epoch");
-  cluster.kill_origin(0, fakes::DiskState::empty);
-  host.wall_clock_error = -10s;
-  host.receives_input = false;
-  cluster.start_node(0);
-  cluster.start_node(1);
-  cluster.run_for(3s);
-  ASSERT_TRUE(host.origin->is_active());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(host.get_metric("origin_epoch"), old_epoch), "old_epoch");
-}
-
 // Origin 0 receives its input `delay` later than the others. Steps of 100 ms cause no failover.
 void delay_leader_input(TestCluster& cluster, Duration delay) {
   TestHost& leader = cluster.get_host(0);

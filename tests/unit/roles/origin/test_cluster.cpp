@@ -138,6 +138,7 @@ void TestCluster::start_node(std::size_t index) {
   config.cluster = cluster_info_;
   config.random_seed = random.generate_key<Key256>();
   config.keys = keys;
+  config.match_serials = match_serials;
   const Duration offset = initial_wall_time + host.wall_clock_error - host.clock_offset;
   config.get_wall_clock_offset = [offset] { return offset; };
   config.origins = origin_addresses_;
@@ -154,6 +155,13 @@ void TestCluster::start_node(std::size_t index) {
   };
   host.origin = create_origin(std::move(config), {host, host.disk, &host.election, this},
                               host.get_local_time());
+}
+
+void TestCluster::restart_edge(std::size_t edge_index) {
+  TestHost& host = get_edge(edge_index);
+  StreamIndex index = host.follower->get_index();
+  start_node(host.index);
+  host.follower->restore_index(std::move(index));
 }
 
 void TestCluster::kill_origin(std::size_t index, fakes::DiskState state) {
@@ -349,7 +357,10 @@ Duration TestCluster::get_longest_gap(std::optional<TrackId> track_id) const {
 }
 
 void TestCluster::expect_unbroken_chain() const {
-  for (const auto& [track_id, track] : tracks) expect_unbroken_chain(track_id);
+  for (const auto& [track_id, track] : tracks) {
+    expect_unbroken_chain(track_id);
+    expect_exact_index(track_id);
+  }
 }
 
 void TestCluster::expect_unbroken_chain(TrackId track_id) const {
@@ -372,6 +383,32 @@ void TestCluster::expect_unbroken_chain(TrackId track_id) const {
       continue;
     }
     ASSERT_LE(header.key_id - previous.key_id, header.sequence.get_index() == 0 ? 2U : 1U);
+  }
+}
+
+void TestCluster::expect_exact_index(TrackId track_id) const {
+  for (const auto& host : hosts_) {
+    if (!host->follower) continue;
+    const StreamIndex& index = host->follower->get_index();
+    const RecordChain& chain = index.get_chain(track_id);
+    if (chain.get_records().empty()) continue;
+    const SequenceNumber first = chain.get_records().begin()->second.first_sequence;
+    const RangeResolution resolution =
+        index.resolve_range(track_id, {0, UINT32_MAX}, first, live_position);
+    std::vector<std::uint64_t> indexed_sequences;
+    for (const ChunkRange& range : resolution.ranges) {
+      for (std::uint64_t value = range.first.value; value <= range.last.value; ++value)
+        indexed_sequences.push_back(value);
+    }
+    std::vector<std::uint64_t> published_sequences;
+    for (const RecordedChunk* chunk : get_published_chunks(track_id)) {
+      const SequenceNumber sequence = chunk->header.sequence;
+      if (sequence < first || sequence >= resolution.open_sequence) continue;
+      published_sequences.push_back(sequence.value);
+      const IndexRecord* span = chain.find_record(sequence);
+      ASSERT_TRUE(span != nullptr && span->key_id == chunk->header.key_id) << sequence.value;
+    }
+    ASSERT_EQ(indexed_sequences, published_sequences) << "host " << host->index;
   }
 }
 

@@ -131,6 +131,8 @@ class TestCluster final : public OriginObserver {
   void run_for(Duration duration);
   void schedule_event(Duration delay, std::function<void()> event);
   void start_node(std::size_t index);
+  // Unlike start_node, it keeps the stream index, which an edge has on disk.
+  void restart_edge(std::size_t edge_index);
   void kill_origin(std::size_t index, fakes::DiskState state);
   void set_paused(std::size_t index, bool is_paused);
   // Runs a log reader, on a new host, until it ends.
@@ -152,8 +154,10 @@ class TestCluster final : public OriginObserver {
   [[nodiscard]] Duration get_longest_gap(std::optional<TrackId> track_id = std::nullopt) const;
   // The next three cover all tracks.
   // Each published chunk names the previous one, and key ids never decrease. It continues that
-  // chunk's input unless it marks a discontinuity.
+  // chunk's input unless it marks a discontinuity. It includes expect_exact_index.
   void expect_unbroken_chain() const;
+  // As far as an edge's index reaches, it names exactly the published chunks, and their keys.
+  void expect_exact_index(TrackId track_id) const;
   // The origin stores every chunk that was published from 60 s to 1 s ago, unchanged.
   void expect_complete_log(std::size_t index) const;
   // The edge has every chunk that was published from `start_time` to 1 s ago.
@@ -165,6 +169,7 @@ class TestCluster final : public OriginObserver {
   ClusterOptions options;
   TimePoint now{};
   std::shared_ptr<KeyRing> keys = make_key_ring(expand_test_seed(1), expand_test_seed(2));
+  std::shared_ptr<MatchSerials> match_serials = std::make_shared<MatchSerials>();
   fakes::SimulatedEtcd etcd;
   Random random;
   double loss_probability = 0;
