@@ -173,6 +173,7 @@ int run_fetch(const FetchOptions& options) {
     } else if (!options.output_path.empty()) {
       if (!object_writer) object_writer.emplace(options.output_path);
       object_writer->add_payload(sequence, *payload);
+      object_writer->add_payload(sequence, to_byte_view(late_input[sequence]));
     }
     manifest += format_manifest_line(header, *payload);
   }

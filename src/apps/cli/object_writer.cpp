@@ -9,14 +9,16 @@
 namespace fogrelay::cli {
 
 void ObjectWriter::add_payload(SequenceNumber sequence, ByteView payload) {
-  // A reset starts a chunk. The source may then reuse names.
-  ByteView records = payload;
-  if (const auto record = read_object_record(records);
-      record && record->kind == RecordKind::reset) {
-    write_store(output_directory_ / fmt::format("before-restart-{}", ++restart_count_));
-  }
-  if (!store_.add_chunk({}, {.sequence = sequence, .payload = payload})) {
-    throw std::runtime_error{fmt::format("chunk {} has a malformed record", sequence.value)};
+  for (ByteView rest = payload; !rest.empty(); payload = rest) {
+    const std::optional<ObjectRecord> record = read_object_record(rest);
+    // The source may reuse names after a reset.
+    if (record && record->kind == RecordKind::reset)
+      write_store(output_directory_ / fmt::format("before-restart-{}", ++restart_count_));
+    if (!record ||
+        !store_.add_chunk(
+            {}, {.sequence = sequence, .payload = payload.first(payload.size() - rest.size())})) {
+      throw std::runtime_error{fmt::format("chunk {} has a malformed record", sequence.value)};
+    }
   }
 }
 

@@ -26,6 +26,7 @@ struct InputData {
   // Of the newest frame that starts in this run or before it. Not set before the first frame.
   std::optional<MediaTime> media_time;
   bool is_damaged = false;  // Packets were lost on the path from the encoder.
+  bool is_late = false;     // A CMAF record that is too late to send, so the origin only stores it.
 
   // The run without its first `size` bytes, and without the marks of its first byte if that is
   // gone.

@@ -49,8 +49,9 @@ void PullThread::update_status(TimePoint now, const PullStatus& status) {
     spdlog::warn("input {}: the source has restarted or changed its renditions", name);
   if (status.discarded_size > previous.discarded_size) {
     spdlog::warn(
-        "input {}: discarded {} bytes that a stall or a rate above mean_rate_kbps held back", name,
-        status.discarded_size - previous.discarded_size);
+        "input {}: discarded {} bytes from the live stream that a stall or a rate above "
+        "mean_rate_kbps held back; the origin stores them",
+        name, status.discarded_size - previous.discarded_size);
   }
   if (previous.delivery_interval == 0s && status.delivery_interval > max_low_latency_interval) {
     spdlog::warn(

@@ -42,7 +42,8 @@ void RecordPacer::start_segment(TimePoint now, const SegmentStart& start) {
                        bucket_.get_rate() * to_seconds(std::max(max_backlog, start.duration));
   if (is_late) {
     discarded_size_ += std::exchange(queued_size_, 0);
-    queue_.clear();
+    for (const Entry& entry : std::exchange(queue_, {}))
+      handle_input_({.bytes = entry.record, .has_video = false, .is_late = true});
   }
   add_record(now, encode_record({RecordKind::padding}), true);
   InputData& fields = queue_.back().fields;

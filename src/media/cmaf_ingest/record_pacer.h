@@ -25,7 +25,7 @@ class RecordPacer {
   RecordPacer(Bitrate declared_rate, InputHandler handle_input);
 
   void add_record(TimePoint now, Bytes record, bool is_video);
-  // Adds a random access point. Discards the queue instead of delaying the segment by seconds.
+  // Adds a random access point. Marks the queue as late instead of delaying the segment by seconds.
   void start_segment(TimePoint now, const SegmentStart& start);
   void restart_source(TimePoint now);
   void release_records(TimePoint now);  // Call it every few milliseconds.

@@ -1,7 +1,9 @@
 #include "roles/origin/input_history.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/byte_writer.h"
 #include "roles/origin/chunk_log.h"
 
 namespace fogrelay::origin {
@@ -14,10 +16,31 @@ constexpr Duration first_frame_timeout = 500ms;
 
 void InputHistory::add_input(TimePoint now, const InputData& input) {
   runs_.push_back({now, OwnedInputData{input}});
+  while (!publication_pauses_.empty() &&
+         now - publication_pauses_.front().end_time > late_storage_timeout)
+    publication_pauses_.pop_front();
+  const TimePoint stored_time =
+      publication_pauses_.empty() ? publication_time_ : publication_pauses_.front().start_time;
   const TimePoint min_arrival_time =
-      std::clamp(publication_time_, now - guaranteed_retention, now) -
-      get_max_chain_distance(config_);
+      std::clamp(stored_time, now - guaranteed_retention, now) - get_max_chain_distance(config_);
   while (runs_.front().arrival_time < min_arrival_time) runs_.pop_front();
+}
+
+void InputHistory::set_publication_time(TimePoint time) {
+  const TimePoint previous_time = std::exchange(publication_time_, time);
+  if (previous_time < time - min_late_gap) publication_pauses_.push_back({previous_time, time});
+}
+
+Bytes InputHistory::copy_gap(ChainTail tail, ChainTail successor) const {
+  const InputPosition start = tail.locate_end(runs_).value_or(InputPosition{});
+  const InputPosition end = successor.locate_end(runs_).value_or(InputPosition{});
+  if (!start.is_exact || !end.is_exact) return {};
+  const std::size_t end_offset = end.offset - successor.get_last_payload_size();
+  if (end_offset <= start.offset) return {};
+  Bytes input;
+  for (const TimedInput& run : runs_) append_bytes(input, run.data.bytes);
+  return {input.begin() + static_cast<std::ptrdiff_t>(start.offset),
+          input.begin() + static_cast<std::ptrdiff_t>(end_offset)};
 }
 
 UnpublishedInput InputHistory::continue_chain(TimePoint now, ChainTail tail,

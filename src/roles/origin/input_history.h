@@ -6,6 +6,11 @@
 
 namespace fogrelay::origin {
 
+// A shorter gap between two published chunks holds no late input.
+inline constexpr Duration min_late_gap = 500ms;
+// A leader stores the late input of a gap within this time.
+inline constexpr Duration late_storage_timeout = 12s;
+
 struct UnpublishedInput {
   std::vector<TimedInput> runs;
   bool is_contiguous = false;         // With the last chunk. If `runs` is empty, the next input is.
@@ -19,7 +24,8 @@ class InputHistory {
 
   void add_input(TimePoint now, const InputData& input);
   // The input since the newest published chunk, which arrived at `time`, is kept for longer.
-  void set_publication_time(TimePoint time) { publication_time_ = time; }
+  // After a pause in the publication, so is that of the pause, until the leader has stored it.
+  void set_publication_time(TimePoint time);
   // The input that arrived until `time` is too late to send.
   void mark_late_input(TimePoint time) { late_time_ = time; }
 
@@ -28,6 +34,9 @@ class InputHistory {
   // previous leader received the input later does not count against the budget.
   [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, ChainTail tail,
                                                 bool is_input_continuous);
+  // The input from the end of `tail` to the start of `successor`, which has one chunk. Empty unless
+  // both have an exact position.
+  [[nodiscard]] Bytes copy_gap(ChainTail tail, ChainTail successor) const;
   // True if the input starts, in media time, before the bytes that ChainTail would search for.
   [[nodiscard]] bool overlaps_chain(const std::vector<ChainLink>& chain) const;
   // True while this origin's input has not passed the end of the chain, and must not be published.
@@ -37,6 +46,11 @@ class InputHistory {
   void end_term() { awaited_tail_.reset(); }
 
  private:
+  struct Pause {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   [[nodiscard]] Duration get_delay(TimePoint now, const ChainTail& tail, std::size_t offset,
                                    bool is_input_continuous) const;
   [[nodiscard]] UnpublishedInput copy_input(TimePoint now, const ChainTail& tail,
@@ -46,6 +60,7 @@ class InputHistory {
   const OriginConfig& config_;
   std::deque<TimedInput> runs_;
   TimePoint publication_time_ = infinite_future;
+  std::deque<Pause> publication_pauses_;
   TimePoint late_time_ = infinite_past;
   std::optional<ChainTail> awaited_tail_;
 };

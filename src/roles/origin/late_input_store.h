@@ -5,6 +5,7 @@
 
 #include "base/token_bucket.h"
 #include "roles/origin/chunk_server.h"
+#include "roles/origin/input_history.h"
 #include "roles/origin/late_chunk.h"
 
 namespace fogrelay::origin {
@@ -17,9 +18,13 @@ class LateInputStore {
 
   // `input` follows the chunk `anchor`, and any earlier late input with that anchor.
   void add_input(TimePoint now, SequenceNumber anchor, const InputData& input);
+  // Queues the late input that earlier terms had yet to store for the recent gaps of `chain`, which
+  // is newest first. Call it before add_input.
+  void fill_gaps(TimePoint now, const std::vector<ChainLink>& chain, const InputHistory& history);
   // Stores the queued input at a rate that does not delay commits. Call it several times a second.
   void store_chunks(TimePoint now, TimePoint clock_zero_time, std::uint32_t key_id);
-  // The stored chunks of any term with this anchor, newest first.
+  // The stored chunks of any term with this anchor, newest first. None for a CMAF track, whose
+  // records have offsets, so that a reader ignores repeated ones.
   [[nodiscard]] std::vector<ChainLink> list_chunks_after(SequenceNumber anchor) const;
 
  private:
@@ -30,10 +35,14 @@ class LateInputStore {
     std::optional<MediaTime> media_time;
   };
 
+  [[nodiscard]] std::optional<SequenceNumber> find_anchor(const LoggedChunk& chunk) const;
+  [[nodiscard]] Draft& open_draft(TimePoint now, SequenceNumber anchor, std::size_t min_free_size);
+
   const OriginConfig& config_;
   ChunkLog& log_;
   ChunkServer& server_;
   TrackId track_id_;
+  TrackFormat format_;
   SequenceNumber next_sequence_;
   std::size_t max_payload_size_;
   TokenBucket rate_limit_;  // In bytes.

@@ -155,7 +155,8 @@ OriginStatus Leadership::get_status(TimePoint now) const {
           .has_leader = has_leader(now),
           .input_count = health_.input_count,
           .is_storage_healthy = health_.is_storage_healthy,
-          .has_failed_recently = now - failure_time_ < failure_memory,
+          // An origin that has yet to join the input would lose some of it at a takeover.
+          .has_failed_recently = now - failure_time_ < failure_memory || !has_joined_input_,
           .is_current = role_ != OriginRole::recovering && health_.has_caught_up && has_quorum(now),
           .isolation_duration = get_isolation_duration(now),
           .has_free_successors = has_free_successors_,

@@ -3,102 +3,132 @@
 #include <ranges>
 #include <utility>
 
-#include "base/map_lookup.h"
+#include "roles/origin/chunk_log.h"
 
 namespace fogrelay::origin {
 namespace {
 
 // A longer replay would exceed the playout deadline on most viewers' connections.
 constexpr Duration max_replay_duration = 6s;
+// Two origins release the same record, or detect the same restart, at most this far apart.
+constexpr Duration max_input_skew = 6s;
 constexpr Duration history_duration = 15s;
-// Exceeds history_duration by the time that another origin's input may be ahead or behind.
-constexpr Duration chain_duration = 30s;
-
-std::optional<ObjectRecord> parse_record(ByteView bytes) { return read_object_record(bytes); }
-
-// Returns nullopt unless the record adds to a media object.
-std::optional<std::uint64_t> find_end_offset(const ObjectRecord& record) {
-  if (record.kind == RecordKind::data) return record.offset + record.body.size();
-  if (record.kind != RecordKind::copy) return std::nullopt;
-  return record.offset + parse_copy_source(record.body).value_or(CopySource{}).size;
-}
+constexpr Duration chain_duration = 2 * history_duration;
+constexpr Duration overlap_poll_interval = 250ms;  // Each poll decrypts max_input_skew of chunks.
 
 }  // namespace
 
+ObjectRecord ObjectHistory::Run::get_record() const {
+  ByteView bytes = data.bytes;
+  return read_object_record(bytes).value();
+}
+
 void ObjectHistory::add_input(TimePoint now, const InputData& input) {
-  runs_.push_back({now, OwnedInputData{input}});
-  while (now - runs_.front().arrival_time > history_duration) runs_.pop_front();
-  if (now - term_start_time_ > chain_duration) published_ranges_.clear();
+  if (input.bytes.empty()) return;
+  Run& run = runs_.emplace_back(Run{now, OwnedInputData{input}});
+  if (run.get_record().kind == RecordKind::reset) segment_count_ = 0;
+  segment_count_ += input.is_random_access ? 1 : 0;
+  run.follows_whole_segment = segment_count_ > 1;
+  const TimePoint min_arrival_time =
+      std::clamp(publication_time_, now - guaranteed_retention, now) - history_duration;
+  while (runs_.front().arrival_time < min_arrival_time) runs_.pop_front();
+  if (now - term_start_time_ > chain_duration) published_objects_ = {};
   release_unpublished_part(now, input);
+}
+
+bool ObjectHistory::poll_overlap(TimePoint now, const std::vector<ChainLink>& chain) {
+  if (segment_count_ > 1 && now - overlap_poll_time_ >= overlap_poll_interval) {
+    overlap_poll_time_ = now;
+    has_overlap_ = has_overlap({config_, chain, max_input_skew});
+  }
+  return has_overlap_;
 }
 
 bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& chain) {
   term_start_time_ = now;
-  read_published_ranges(chain);
-  bool has_overlap = false;
-  for (std::size_t index = 0; index < runs_.size(); ++index) {
-    const std::optional<ObjectRecord> record = parse_record(runs_[index].data.bytes);
-    if (!record || !find_end_offset(*record)) continue;
-    if (is_published(*record)) {
-      has_overlap = true;
-      replay_count_ = runs_.size() - index - 1;
-    } else if (now - runs_[index].arrival_time > max_replay_duration) {
-      has_overlap = false;
-    } else if (has_overlap) {
-      break;
-    }
+  published_objects_ = {config_, chain, chain_duration};
+  replay_count_ = 0;
+  if (chain.empty()) return false;
+  const auto is_published = [this](const Run& run) {
+    return published_objects_.contains_record(run.get_record());
+  };
+  const auto is_unpublished = [&](const Run& run) {
+    return find_end_offset(run.get_record()) && !is_published(run);
+  };
+  const auto runs = find_comparable_runs(published_objects_);
+  const auto find_start = [&](RunIterator end) {  // After the last published run before `end`.
+    return std::find_if(std::reverse_iterator{end}, std::reverse_iterator{runs.begin()},
+                        is_published)
+        .base();
+  };
+  RunIterator start = find_start(runs.end());
+  const RunIterator next = std::find_if(start, runs_.cend(), is_unpublished);
+  is_replay_late_ = next != runs_.end() && now - next->arrival_time > max_replay_duration;
+  if (start != runs.begin()) {
+    // The previous leader may have been behind in one representation. Before a gap that it has
+    // marked, it omitted records deliberately.
+    const Duration min_wall_time =
+        std::max(config_.get_wall_time(start[-1].arrival_time - max_input_skew),
+                 published_objects_.get_gap_wall_time());
+    start = find_start(std::find_if(runs.begin(), start, [&](const Run& run) {
+      return config_.get_wall_time(run.arrival_time) >= min_wall_time && is_unpublished(run);
+    }));
   }
-  if (!has_overlap) replay_count_ = 0;
-  return has_overlap;
+  replay_count_ = static_cast<std::size_t>(runs_.end() - start);
+  return !is_replay_late_ && has_overlap(published_objects_);
 }
 
 void ObjectHistory::replay_input(TimePoint now) {
   // Older input would miss its deadline. The viewer's player has a buffer of its own.
   const TimePoint min_arrival_time = now - get_backlog_budget(config_.cluster->settings) / 2;
   for (const Run& run : runs_ | std::views::drop(runs_.size() - std::exchange(replay_count_, 0))) {
-    release_unpublished_part(std::max(run.arrival_time, min_arrival_time), run.data.get_view());
+    InputData input = run.data.get_view();
+    input.is_late |= is_replay_late_;
+    release_unpublished_part(std::max(run.arrival_time, min_arrival_time), input);
   }
 }
 
-void ObjectHistory::read_published_ranges(const std::vector<ChainLink>& chain) {
-  published_ranges_.clear();
-  Bytes buffer;
-  for (const ChainLink& link : std::views::reverse(chain)) {
-    if (link.chunk == nullptr || link.depth > chain_duration) continue;
-    const ChunkHeader& header = link.chunk->header;
-    const std::optional<ChunkContent> content =
-        open_chunk(link.chunk->sealed_chunk,
-                   config_.keys->derive_content_key(header.track_id, header.key_id), buffer);
-    if (!content || header.format != TrackFormat::cmaf) continue;
-    ByteView payload = content->payload;
-    while (const std::optional<ObjectRecord> record = read_object_record(payload)) {
-      if (record->kind == RecordKind::reset) published_ranges_.clear();
-      if (const std::optional<std::uint64_t> end_offset = find_end_offset(*record)) {
-        published_ranges_[record->object_id] = {*end_offset, record->is_last};
-      }
-    }
+std::ranges::subrange<ObjectHistory::RunIterator> ObjectHistory::find_comparable_runs(
+    const PublishedObjects& objects) const {
+  const auto is_reset = [](const Run& run) { return run.get_record().kind == RecordKind::reset; };
+  RunIterator begin = runs_.begin();
+  if (const std::optional<Duration> reset_wall_time = objects.get_reset_wall_time()) {
+    const auto get_age = [&](const Run& run) {
+      return *reset_wall_time - config_.get_wall_time(run.arrival_time);
+    };
+    const RunIterator reset = std::ranges::find_if(runs_, [&](const Run& run) {
+      return is_reset(run) && std::chrono::abs(get_age(run)) <= max_input_skew;
+    });
+    begin = reset != runs_.end()
+                ? std::next(reset)
+                : std::ranges::find_if(runs_, [&](const Run& run) { return get_age(run) < 0us; });
   }
+  return {begin, std::find_if(begin, runs_.end(), is_reset)};
 }
 
-bool ObjectHistory::is_published(const ObjectRecord& record) const {
-  const PublishedRange* range = find_value(published_ranges_, record.object_id);
-  if (range == nullptr) return false;
-  const std::optional<std::uint64_t> end_offset = find_end_offset(record);
-  return end_offset && *end_offset <= range->end_offset && (range->is_complete || !record.is_last);
+bool ObjectHistory::has_overlap(const PublishedObjects& objects) const {
+  return std::ranges::any_of(find_comparable_runs(objects), [&](const Run& run) {
+    return run.follows_whole_segment && run.data.fields.has_video &&
+           objects.contains_record(run.get_record());
+  });
 }
 
-void ObjectHistory::release_unpublished_part(TimePoint arrival_time, const InputData& input) {
-  const std::optional<ObjectRecord> record = parse_record(input.bytes);
-  if (!record || is_published(*record)) return;
-  if (record->kind == RecordKind::reset) published_ranges_.clear();
-  const PublishedRange* range = find_value(published_ranges_, record->object_id);
-  if (record->kind != RecordKind::data || range == nullptr || range->end_offset <= record->offset) {
-    return handle_release_(arrival_time, input);
+void ObjectHistory::release_unpublished_part(TimePoint arrival_time, InputData input) {
+  ByteView bytes = input.bytes;
+  const ObjectRecord record = read_object_record(bytes).value();
+  if (published_objects_.contains_record(record)) return;
+  if (record.kind == RecordKind::reset) published_objects_ = {};
+  if (input.switch_point && published_objects_.contains_switch_point(*input.switch_point)) {
+    input = {
+        .bytes = input.bytes, .is_discontinuity = input.is_discontinuity, .is_late = input.is_late};
   }
   Bytes remainder;
-  append_object_record(remainder, record->remove_prefix(std::min<std::uint64_t>(
-                                      range->end_offset - record->offset, record->body.size())));
-  handle_release_(arrival_time, {.bytes = remainder});
+  if (const std::size_t size = published_objects_.get_prefix_size(record); size > 0) {
+    append_object_record(remainder, record.remove_prefix(size));
+    input.bytes = remainder;
+  }
+  if (input.is_late) return listener_.handle_late_input(input);
+  listener_.handle_live_input(arrival_time, input);
 }
 
 }  // namespace fogrelay::origin

@@ -2,30 +2,31 @@
 // after the last published one.
 //
 // Origins receive the same objects, but interleave and divide them differently, so the position is
-// an offset for each object. See journal/cmaf-track-format.md.
+// an offset for each object, and needs no media time. See journal/cmaf-failover.md.
 #pragma once
 
 #include <deque>
-#include <map>
 
-#include "roles/origin/origin.h"
-#include "roles/origin/track_log.h"
-#include "wire/coding/object_record.h"
+#include "roles/origin/input_listener.h"
+#include "roles/origin/published_objects.h"
 
 namespace fogrelay::origin {
 
 class ObjectHistory {
  public:
-  using ReleaseHandler = std::function<void(TimePoint arrival_time, const InputData& input)>;
+  // `config` and `listener` must outlive *this.
+  ObjectHistory(const OriginConfig& config, InputListener& listener)
+      : config_{config}, listener_{listener} {}
 
-  // `config` must outlive *this.
-  ObjectHistory(const OriginConfig& config, ReleaseHandler handle_release)
-      : config_{config}, handle_release_{std::move(handle_release)} {}
-
-  // `input` is one record. Releases the part of it that no earlier leader has published.
+  // `input` is one record. Passes on the part of it that no earlier leader has published.
   void add_input(TimePoint now, const InputData& input);
-  // Call it at the start of a term. Returns true if replay_input will continue `chain`, which is
-  // newest first, without a loss.
+  // The input since the newest published chunk, which arrived at `time`, is kept for longer.
+  void set_publication_time(TimePoint time) { publication_time_ = time; }
+  // True once this origin has every object that a successor of `chain` must continue. In this and
+  // the next method, `chain` is newest first.
+  [[nodiscard]] bool poll_overlap(TimePoint now, const std::vector<ChainLink>& chain);
+  // Call it at the start of a term. Returns true if replay_input will continue `chain` without a
+  // gap.
   [[nodiscard]] bool continue_chain(TimePoint now, const std::vector<ChainLink>& chain);
   void replay_input(TimePoint now);
 
@@ -33,21 +34,29 @@ class ObjectHistory {
   struct Run {
     TimePoint arrival_time;
     OwnedInputData data;
+    // Each representation is joined at a segment start of its own. All have been joined when the
+    // second video segment starts.
+    bool follows_whole_segment = false;
+    [[nodiscard]] ObjectRecord get_record() const;
   };
-  struct PublishedRange {
-    std::uint64_t end_offset = 0;
-    bool is_complete = false;
-  };
+  using RunIterator = std::deque<Run>::const_iterator;
 
-  void read_published_ranges(const std::vector<ChainLink>& chain);
-  [[nodiscard]] bool is_published(const ObjectRecord& record) const;
-  void release_unpublished_part(TimePoint arrival_time, const InputData& input);
+  // The runs from the source's restart in `objects` until its next one.
+  [[nodiscard]] std::ranges::subrange<RunIterator> find_comparable_runs(
+      const PublishedObjects& objects) const;
+  [[nodiscard]] bool has_overlap(const PublishedObjects& objects) const;
+  void release_unpublished_part(TimePoint arrival_time, InputData input);
 
   const OriginConfig& config_;
-  ReleaseHandler handle_release_;
+  InputListener& listener_;
   std::deque<Run> runs_;
+  std::size_t segment_count_ = 0;  // Since this origin joined the source.
+  TimePoint publication_time_ = infinite_future;
+  TimePoint overlap_poll_time_ = infinite_past;
+  bool has_overlap_ = false;      // As of overlap_poll_time_.
   std::size_t replay_count_ = 0;  // Of the last elements of runs_.
-  std::map<ObjectId, PublishedRange> published_ranges_;
+  bool is_replay_late_ = false;
+  PublishedObjects published_objects_;  // By earlier leaders.
   TimePoint term_start_time_ = infinite_past;
 };
 

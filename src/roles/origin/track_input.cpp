@@ -6,6 +6,12 @@
 #include "roles/origin/logging.h"
 
 namespace fogrelay::origin {
+namespace {
+
+// The MPEG-TS of another encoder shows no overlap with the chain.
+constexpr Duration overlap_timeout = 1s;
+
+}  // namespace
 
 TrackInput::TrackInput(const OriginConfig& config, TrackConfig track, InputListener& listener,
                        TimePoint now)
@@ -19,8 +25,7 @@ TrackInput::TrackInput(const OriginConfig& config, TrackConfig track, InputListe
                 history_.mark_late_input(arrival_time);
                 listener_.handle_late_input(input);
               }} {
-  if (config.get_format(track_) == TrackFormat::cmaf)
-    objects_.emplace(config, std::bind_front(&InputListener::handle_live_input, &listener));
+  if (config.get_format(track_) == TrackFormat::cmaf) objects_.emplace(config, listener);
 }
 
 void TrackInput::set_contract(const StreamContract& contract) {
@@ -38,7 +43,7 @@ void TrackInput::add_input(TimePoint now, InputData input) {
                                 input.preamble.size(), max_size));
     input.preamble = {};
   }
-  monitor_.add_input(now, input);
+  if (!input.is_late) monitor_.add_input(now, input);
   if (objects_) return objects_->add_input(now, input);
   history_.add_input(now, input);
   if (auto unpublished_input = history_.poll_chain_end(now)) {
@@ -48,6 +53,17 @@ void TrackInput::add_input(TimePoint now, InputData input) {
   if (history_.is_behind_chain()) return;
   if (!delay_line_.is_delaying(now)) return shape_input(now, input);
   delay_line_.add_input({now, OwnedInputData{input}});
+}
+
+void TrackInput::set_publication_time(TimePoint time) {
+  history_.set_publication_time(time);
+  if (objects_) objects_->set_publication_time(time);
+}
+
+bool TrackInput::can_continue_chain(TimePoint now, const std::vector<ChainLink>& chain) {
+  if (!has_input(now)) return false;
+  if (objects_) return objects_->poll_overlap(now, chain);
+  return get_input_duration(now) >= overlap_timeout || history_.overlaps_chain(chain);
 }
 
 UnpublishedInput TrackInput::continue_chain(TimePoint now, const std::vector<ChainLink>& chain,

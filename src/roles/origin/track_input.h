@@ -3,22 +3,13 @@
 
 #include "roles/origin/input_delay_line.h"
 #include "roles/origin/input_history.h"
+#include "roles/origin/input_listener.h"
 #include "roles/origin/input_monitor.h"
 #include "roles/origin/input_shaper.h"
 #include "roles/origin/object_history.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::origin {
-
-// Receives the input of a TrackInput, in order.
-class InputListener {
- public:
-  virtual ~InputListener() = default;
-  virtual void handle_live_input(TimePoint arrival_time, const InputData& input) = 0;
-  virtual void handle_late_input(const InputData& input) = 0;  // It is too late to send.
-  // Precedes the input of a term. `is_contiguous`: that input continues the last chunk.
-  virtual void handle_continuation(bool is_contiguous) = 0;
-};
 
 class TrackInput {
  public:
@@ -34,6 +25,10 @@ class TrackInput {
   // The same for input that is of no use to viewers, which does not count as discarded.
   void omit_input(TimePoint now, const InputData& input);
   void handle_pause(TimePoint now, Duration pause_duration);
+  // The input since the newest published chunk, which arrived at `time`, is kept for longer.
+  void set_publication_time(TimePoint time);
+  // True if this origin has enough input to continue `chain`, which is newest first.
+  [[nodiscard]] bool can_continue_chain(TimePoint now, const std::vector<ChainLink>& chain);
   // See InputHistory. A CMAF track keeps its runs for replay_input.
   [[nodiscard]] UnpublishedInput continue_chain(TimePoint now, const std::vector<ChainLink>& chain,
                                                 std::optional<TimePoint> origin_time);
@@ -48,7 +43,6 @@ class TrackInput {
   void update_rates(TimePoint now) { monitor_.update_rates(now); }
 
   [[nodiscard]] const TrackConfig& get_track() const { return track_; }
-  [[nodiscard]] InputHistory& get_history() { return history_; }
   [[nodiscard]] const InputHistory& get_history() const { return history_; }
   [[nodiscard]] InputShaper& get_shaper() { return shaper_; }
   [[nodiscard]] const InputShaper& get_shaper() const { return shaper_; }
@@ -71,8 +65,8 @@ class TrackInput {
   TrackConfig track_;
   InputListener& listener_;
   InputMonitor monitor_;
-  std::optional<ObjectHistory>
-      objects_;  // Replaces the next three for a CMAF track, whose ingest paces it.
+  // Replaces the next three for a CMAF track, whose ingest paces it.
+  std::optional<ObjectHistory> objects_;
   InputDelayLine delay_line_;
   InputShaper shaper_;
   InputHistory history_{config_};

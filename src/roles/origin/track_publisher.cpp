@@ -7,9 +7,6 @@
 namespace fogrelay::origin {
 namespace {
 
-// The input of another encoder, or of a CMAF track, shows no overlap with the chain.
-constexpr Duration max_overlap_wait = 1s;
-
 Duration get_chunk_duration_limit(const OriginConfig& config, const TrackConfig& track) {
   const bool is_lower_rendition = std::ranges::any_of(config.tracks, [&](const TrackConfig& other) {
     return other.stream_name == track.stream_name &&
@@ -69,7 +66,7 @@ void TrackPublisher::store_late_input(TimePoint now) {
 void TrackPublisher::add_input(TimePoint now, const InputData& input) {
   now_ = now;
   if (const LoggedChunk* chunk = services_.log.find_chunk(services_.log.get_published_sequence())) {
-    input_.get_history().set_publication_time(chunk->arrival_time);
+    input_.set_publication_time(chunk->arrival_time);
     const auto origin_time = services_.peers.get_clocks().find_origin_time(chunk->header);
     if (origin_time && chunk->header.media_time) {
       input_.get_shaper().resume_stream(*origin_time, *chunk->header.media_time);
@@ -115,6 +112,7 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;
     term_->inherited_sequences.insert(term_->inherited_sequences.begin(), link.sequence);
   }
+  term_->late_input.fill_gaps(now, chain, input_.get_history());
   if (!chain.empty() && chain.front().chunk != nullptr) {
     // A key of unknown age is replaced by the next one, which players have already.
     sealer_.backdate_key(std::max(find_key_start_time(chain, services_.peers.get_clocks()),
@@ -259,11 +257,9 @@ void TrackPublisher::observe_publication(SequenceNumber sequence) {
                 [&](SequenceNumber inherited_sequence) { return inherited_sequence <= sequence; });
 }
 
-bool TrackPublisher::can_continue_chain(TimePoint now) const {
-  if (input_.get_input_duration(now) >= max_overlap_wait) return true;
+bool TrackPublisher::can_continue_chain(TimePoint now) {
   const TrackLog& log = services_.log;
-  return input_.has_input(now) && input_.get_history().overlaps_chain(
-                                      log.trace_chain(settings_, log.get_published_sequence()));
+  return input_.can_continue_chain(now, log.trace_chain(settings_, log.get_published_sequence()));
 }
 
 bool TrackPublisher::has_expired_chunk(TimePoint now) const {

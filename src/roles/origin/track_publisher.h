@@ -47,7 +47,7 @@ class TrackPublisher final : private InputListener {
   void continue_match() { sealer_.continue_match(input_.get_track().id); }
 
   // True if this origin has enough input to locate the newest published chunk in it.
-  [[nodiscard]] bool can_continue_chain(TimePoint now) const;
+  [[nodiscard]] bool can_continue_chain(TimePoint now);
   // True if the term must end, because one of its chunks was not committed in time.
   [[nodiscard]] bool has_expired_chunk(TimePoint now) const;
   // The newest chunk that is published, or that this term has inherited.

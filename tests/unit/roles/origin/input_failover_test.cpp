@@ -30,7 +30,7 @@ class InputFailoverTest : public testing::Test {
   }
 
   // The origin's late chunks have the size of each gap between two published chunks.
-  void expect_stored_input(std::size_t origin_index) {
+  void expect_stored_input(std::size_t origin_index, TimePoint start_time = {}) {
     const LogCopy copy = cluster.read_log(origin_index, get_late_track_id({}), true);
     ASSERT_EQ(copy.error + copy.warning, "");
     std::map<SequenceNumber, std::size_t> late_sizes;
@@ -45,6 +45,7 @@ class InputFailoverTest : public testing::Test {
     const auto chunks = cluster.get_published_chunks();
     for (std::size_t index = 0; index + 1 < chunks.size(); ++index) {
       const RecordedChunk& chunk = *chunks[index];
+      if (chunk.input_time < start_time) continue;
       ASSERT_EQ(chunk.input_offset + chunk.payload.size() + late_sizes[chunk.header.sequence],
                 chunks[index + 1]->input_offset);
     }
@@ -117,6 +118,37 @@ TEST_F(InputFailoverTest, FailoverDuringAStallStoresEachByteOnce) {
   expect_stored_input(1);
 }
 
+TEST_F(InputFailoverTest, SuccessorStoresTheLateInputThatACrashedLeaderHadQueued) {
+  for (const Duration delay : {1900ms, 2500ms, 3700ms}) {
+    stall_input(40s);
+    cluster.run_for(delay);
+    const std::size_t leader_index = cluster.get_leader_index();
+    cluster.kill_origin(leader_index, fakes::DiskState::kept);
+    cluster.run_for(8s);
+    cluster.start_node(leader_index);
+    cluster.run_for(3s);
+    const TimePoint start_time = cluster.now - 55s;
+    for (const std::size_t index : {0, 1, 2}) expect_stored_input(index, start_time);
+  }
+}
+
+TEST_F(InputFailoverTest, InputOfTwoSuccessiveFailoversIsStored) {
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);
+  cluster.kill_origin(0, fakes::DiskState::kept);
+  cluster.run_for(40s);
+  cluster.start_node(0);
+  cluster.get_host(0).receives_input = false;
+  for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(true);
+  const std::size_t chunk_count = cluster.get_published_chunks().size();
+  for (int count = 0; count < 200 && cluster.get_published_chunks().size() < chunk_count + 5;
+       ++count)
+    cluster.run_for(50ms);
+  const std::size_t leader_index = cluster.get_leader_index();
+  restart_origin(leader_index);
+  cluster.run_for(10s);
+  expect_stored_input(3 - leader_index);
+}
+
 TEST_F(InputFailoverTest, InputOfALongFailoverIsStored) {
   for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);
   cluster.kill_origin(0, fakes::DiskState::empty);
@@ -155,6 +187,17 @@ TEST_F(InputFailoverTest, RollingRestartLosesNoInputIfTheEncoderReconnectsSlowly
     for (int count = 0; count < 500 && !host.origin->is_ready(); ++count) cluster.run_for(10ms);
     ASSERT_TRUE(host.origin->is_ready());
   }
+  EXPECT_EQ(count_discontinuities(), 0);
+}
+
+TEST_F(InputFailoverTest, StandbyWithoutEarlierInputLeavesTheTakeoverToTheOther) {
+  restart_origin(1);
+  cluster.get_host(1).receives_input = false;
+  cluster.run_for(3s);
+  cluster.kill_origin(0, fakes::DiskState::empty);
+  cluster.run_for(200ms);
+  cluster.get_host(1).receives_input = true;
+  cluster.run_for(4s);
   EXPECT_EQ(count_discontinuities(), 0);
 }
 
