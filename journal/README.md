@@ -172,6 +172,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [independent-check](independent-check.md): What a second, independently written checker found.
 - [separate-machines](separate-machines.md): Faults on a full system of real machines, with browsers.
 - [stress-floors](stress-floors.md): Limits for stress tests that do not depend on one seed.
+- [tests-of-0.4.0](tests-of-0.4.0.md): The upgrade, signed controls and CMAF under faults, and a review of the changed tests.
 - [soak](soak.md): The results of the 30-minute soak test.
 - [host-stalls](host-stalls.md): Real-time tests on a host that stalls.
 - [intermittent-tests](intermittent-tests.md): The causes of tests that failed only sometimes.
