@@ -3,6 +3,8 @@
 Unless a test sets cdn_url, its gateway has no CDN, so each byte has come through fogrelay.
 """
 
+import itertools
+import os
 import re
 import signal
 import ssl
@@ -14,6 +16,7 @@ from operator_commands import Operator, find_free_port
 from processes import run_command, run_fogrelay, wait_until
 from stream_checks import assert_no_skips
 from strict_limits import check_strict_limit
+from test_origin_failover import wait_for_leader
 
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 0]
 SHAKA_TEMPLATES = [f"/hls/{track}/{{}}.m4s" for track in ("video0", "en", "de")]
@@ -185,6 +188,61 @@ def test_failover_loses_no_byte_and_fetch_returns_the_objects(
     assert (tmp_path / "objects" / "hls" / manifest).read_bytes() in source.manifests
     assert len({event["epoch"] for event in gateway.read_events("play")}) > 1
     assert_no_skips(gateway)
+
+
+@pytest.mark.parametrize("options", [LOW_LATENCY_OPTIONS, ""], ids=["chunked", "segments"])
+def test_rolling_restart_of_the_origins_loses_no_byte(source, start_cluster, options):
+    url = start_ffmpeg_dash(source, options)
+    cluster = start_cluster("--input", url, "--origin-count", 3, *SMALL_CLUSTER)
+    gateway = Gateway(cluster)
+    first = source.get_latest_number(FFMPEG_TEMPLATES[0]) + 2
+    source.wait_for_object(FFMPEG_TEMPLATES[0].format(first))
+    origins = cluster.get_members("origin")
+    with ThreadPoolExecutor() as executor:
+        # The gateway keeps an object for 30 s.
+        restarts = executor.submit(restart_origins, cluster, origins)
+        for number in itertools.count(first):
+            is_last = restarts.done()
+            source.wait_for_object(FFMPEG_TEMPLATES[0].format(number + 1))
+            for path in (template.format(number) for template in FFMPEG_TEMPLATES):
+                assert gateway.read_object(path) == source.wait_for_object(path), path
+            if is_last:
+                break
+        restarts.result()
+    assert len({event["epoch"] for event in gateway.read_events("play")}) > 1
+    assert gateway.read_events("gap") == []
+    assert_no_skips(gateway)
+
+
+def restart_origins(cluster, origins):
+    for origin in sorted(origins, key=lambda origin: origin.get_metrics()["origin_active"]):
+        cluster.kill_member(origin, signal.SIGTERM)
+        cluster.restart_member(origin)
+        Operator(cluster).wait_until_ready(origin)
+
+
+def test_fetch_includes_the_objects_of_a_long_failover(source, start_cluster, tmp_path):
+    cluster = start_cluster(
+        "--input", start_ffmpeg_dash(source), "--origin-count", 3, *SMALL_CLUSTER
+    )
+    first = source.get_latest_number(FFMPEG_TEMPLATES[0]) + 2
+    source.wait_for_object(FFMPEG_TEMPLATES[0].format(first))
+    leader = wait_for_leader(cluster.get_members("origin"))
+    try:
+        for member in cluster.get_members("etcd"):
+            os.kill(member.pid, signal.SIGSTOP)
+        cluster.kill_member(leader)
+        source.wait_for_object(FFMPEG_TEMPLATES[0].format(first + 5))
+    finally:
+        for member in cluster.get_members("etcd"):
+            os.kill(member.pid, signal.SIGCONT)
+    wait_for_leader([origin for origin in cluster.get_members("origin") if origin is not leader])
+    last = source.get_latest_number(FFMPEG_TEMPLATES[0])
+    source.wait_for_object(FFMPEG_TEMPLATES[0].format(last + 2))
+    run_fogrelay("fetch", "--config", cluster.directory / "origin-0.toml", "--output", tmp_path)
+    for template in FFMPEG_TEMPLATES:
+        for path in map(template.format, range(first, last + 1)):
+            assert (tmp_path / path[1:]).read_bytes() == source.wait_for_object(path), path
 
 
 def test_other_requests_reach_only_the_configured_hosts(source, pool, start_cluster):

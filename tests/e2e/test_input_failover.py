@@ -7,8 +7,9 @@ import pytest
 from cluster import wait_for_log, wait_for_playback
 from host_stalls import count_excused_chunks
 from media_streams import FRAME_RATE, UdpEncoder, encode_stream, read_frames
-from operator_commands import find_free_port
+from operator_commands import Operator, find_free_port
 from processes import run_fogrelay, wait_until
+from stream_checks import assert_no_skips
 from test_contribution import get_origin_metric
 from test_ladder_ingest import ORIGIN_ONLY
 from test_origin_failover import MAX_PREAMBLE_SIZE, wait_for_leader
@@ -104,3 +105,34 @@ def test_leader_with_damaged_input_is_replaced(replicated_cluster, encoder):
     successor = wait_for_leader([origin for origin in origins if origin is not leader])
     assert leader.get_metrics()["ingest_continuity_errors_total"] > 0
     assert successor.get_metrics()["ingest_continuity_errors_total"] == 0
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_restart_between_matches_logs_no_gap_if_the_match_starts_before_the_encoder(
+    start_cluster, frames, stop_signal
+):
+    encoder = UdpEncoder(find_free_port())
+    source = f"udp://127.0.0.1:{encoder.port}"
+    cluster = start_cluster(*ORIGIN_ONLY, "--input", source)
+    operator = Operator(cluster)
+    (origin,) = cluster.get_members("origin")
+    player = cluster.start_player()
+    for match_index in range(4):
+        played_count = len(player.read_events("play"))
+        encoder.stop_event.clear()
+        encoder.start_sending(frames[match_index * 10 * FRAME_RATE :])
+        try:
+            wait_until(
+                lambda count=played_count: len(player.read_events("play")) > count + 10, "playback"
+            )
+            operator.send_control("end-match")
+            wait_until(lambda i=match_index: len(player.read_events("ended")) > i, "the end")
+        finally:
+            encoder.stop_sending()
+        cluster.kill_member(origin, stop_signal)
+        cluster.restart_member(origin)
+        operator.wait_until_ready(origin)
+        operator.send_control("start-match")
+        time.sleep(match_index)
+    assert player.read_events("gap") == []
+    assert_no_skips(player)

@@ -1,0 +1,31 @@
+#include "media/cmaf_ingest/record_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace fogrelay::cmaf_ingest {
+namespace {
+
+TEST(RecordPacerTest, MarksTheBacklogOfAStallAsLateAndPassesOnEachRecordOnce) {
+  std::vector<ObjectId> live_ids;
+  std::vector<ObjectId> late_ids;
+  std::size_t discontinuity_count = 0;
+  RecordPacer pacer{Bitrate::from_bytes_per_second(5000), [&](const InputData& input) {
+                      discontinuity_count += input.is_discontinuity ? 1 : 0;
+                      ByteView bytes = input.bytes;
+                      const std::optional<ObjectRecord> record = read_object_record(bytes);
+                      if (record && record->kind == RecordKind::data)
+                        (input.is_late ? late_ids : live_ids).push_back(record->object_id);
+                    }};
+  TimePoint now{};
+  for (ObjectId id = 0; id < 3; ++id) {  // Three segments of 2 s arrive at once.
+    pacer.start_segment(now, {.media_time = id * 2s, .duration = 2s, .delivery_interval = 2s});
+    pacer.add_record(now, encode_record({.object_id = id, .body = Bytes(10'000)}), true);
+  }
+  for (; now < TimePoint{3s}; now += 5ms) pacer.release_records(now);
+  EXPECT_EQ(late_ids, (std::vector<ObjectId>{0, 1}));
+  EXPECT_EQ(live_ids, std::vector<ObjectId>{2});
+  EXPECT_EQ(discontinuity_count, 1U);
+}
+
+}  // namespace
+}  // namespace fogrelay::cmaf_ingest
