@@ -5,32 +5,36 @@
 namespace fogrelay::inline transport {
 namespace {
 
-constexpr std::array count_members{
-    std::pair{&PlayerUpdate::played_count, &PlaybackTotals::played_count},
-    std::pair{&PlayerUpdate::skipped_count, &PlaybackTotals::skipped_count},
-    std::pair{&PlayerUpdate::refused_count, &PlaybackTotals::refused_count},
-    std::pair{&PlayerUpdate::corrupt_count, &PlaybackTotals::corrupt_count}};
+PlaybackTotals combine_totals(const PlaybackTotals& left, const PlaybackTotals& right,
+                              const auto& combine_counts) {
+  return {combine_counts(left.played_count, right.played_count),
+          combine_counts(left.skipped_count, right.skipped_count),
+          combine_counts(left.refused_count, right.refused_count),
+          combine_counts(left.corrupt_count, right.corrupt_count)};
+}
 
 }  // namespace
 
-void PlaybackCountSender::add_totals(PlayerUpdate& update) {
-  last_send_time_ = update.send_time;
-  PlaybackTotals totals = totals_.value_or(PlaybackTotals{update.send_time});
-  for (const auto& [count, total] : count_members) totals.*total += update.*count;
-  if (totals_) update.totals = totals;
-  if (totals.played_count > 0 || totals.skipped_count > 0) totals_ = totals;
+PlaybackTotals subtract_totals(const PlaybackTotals& left, const PlaybackTotals& right) {
+  return combine_totals(left, combine_totals(left, right, std::ranges::min), std::minus{});
 }
 
-void PlaybackCountReceiver::recover_counts(PlayerUpdate& update) {
-  if (!update.is_home) return;
-  const Duration first_send_time =
-      update.totals ? update.totals->first_send_time : update.send_time;
-  if (first_send_time != totals_.first_send_time) totals_ = {first_send_time};
-  for (const auto& [count, total] : count_members) {
-    if (update.totals)
-      update.*count = std::max((*update.totals).*total, totals_.*total) - totals_.*total;
-    totals_.*total += update.*count;
-  }
+PlaybackTotals get_playback_counts(const PlayerUpdate& update) {
+  return {update.played_count, update.skipped_count, update.refused_count, update.corrupt_count};
+}
+
+void set_playback_counts(PlayerUpdate& update, const PlaybackTotals& counts) {
+  update.played_count = counts.played_count;
+  update.skipped_count = counts.skipped_count;
+  update.refused_count = counts.refused_count;
+  update.corrupt_count = counts.corrupt_count;
+}
+
+void remove_received_counts(PlayerUpdate& update, PlaybackTotals& received_totals) {
+  set_playback_counts(
+      update, combine_totals(get_playback_counts(update),
+                             subtract_totals(update.totals, received_totals), std::ranges::min));
+  received_totals = combine_totals(received_totals, update.totals, std::ranges::max);
 }
 
 }  // namespace fogrelay::inline transport

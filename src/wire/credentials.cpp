@@ -153,7 +153,7 @@ Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
   return bytes;
 }
 
-std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes) {
+std::optional<Lease> parse_lease(ByteView bytes) {
   if (bytes.size() != lease_size) return std::nullopt;
   Lease lease{.viewer_id = read_big_endian<std::uint64_t>(bytes.data()),
               .expiry = Duration{read_big_endian<std::int64_t>(&bytes[8])},
@@ -163,8 +163,13 @@ std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes) {
   if ((lease.access_expiry.count() & serial_mask) == serial_marker) {
     lease.match.serial = static_cast<std::uint32_t>(lease.expiry.count() & serial_mask);
   }
-  return are_secrets_equal(bytes, issue_lease(cluster_secret, lease)) ? std::optional{lease}
-                                                                      : std::nullopt;
+  return lease;
+}
+
+std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes) {
+  const std::optional<Lease> lease = parse_lease(bytes);
+  return lease && are_secrets_equal(bytes, issue_lease(cluster_secret, *lease)) ? lease
+                                                                                : std::nullopt;
 }
 
 std::optional<LeaseKey> parse_lease_key(ByteView lease) {

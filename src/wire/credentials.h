@@ -70,6 +70,8 @@ struct Lease {
   MatchId match;             // Such a channel serves only this match.
 };
 [[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, const Lease& lease);
+// Returns what `bytes` claims, without verifying it.
+[[nodiscard]] std::optional<Lease> parse_lease(ByteView bytes);
 // Returns nullopt unless a server of the cluster issued `bytes`. Checks neither time.
 [[nodiscard]] std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes);
 

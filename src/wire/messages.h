@@ -15,7 +15,9 @@
 #include "base/stripes.h"
 #include "base/units.h"
 #include "wire/credentials.h"
+#include "wire/file_messages.h"
 #include "wire/index_messages.h"
+#include "wire/receipt_messages.h"
 #include "wire/track.h"
 
 namespace fogrelay::inline wire {
@@ -41,13 +43,14 @@ struct SiteListPage {
   Bytes bytes;
 };
 
-// The sums of the counts in a player's updates to one edge, from the one with first_send_time on.
+// The chunks of a player since it has drawn its player_id.
 struct PlaybackTotals {
-  Duration first_send_time{};
   std::uint32_t played_count = 0;
   std::uint32_t skipped_count = 0;
   std::uint32_t refused_count = 0;
   std::uint32_t corrupt_count = 0;
+
+  bool operator==(const PlaybackTotals&) const = default;
 };
 
 // The renditions that a player cannot decode.
@@ -71,9 +74,11 @@ struct PlayerUpdate {
   bool needs_start = false;
   std::optional<std::uint32_t> missing_key_id;
   std::uint32_t newest_key_id = 0;
-  std::uint32_t played_count = 0;  // These three cover the time since the last update.
+  // The four counts are the part of `totals` that no edge has answered, and that the player has
+  // sent to no other edge.
+  std::uint32_t played_count = 0;
   std::uint32_t skipped_count = 0;
-  Duration max_delay{};
+  Duration max_delay{};              // Since the last update.
   bool is_queued_elsewhere = false;  // A higher-ranked edge counts this waiting player.
   std::optional<SiteListProgress> site_list;
   // The requested increase replaces a poor source that still works, so it must not use the reserve.
@@ -102,9 +107,8 @@ struct PlayerUpdate {
   Duration session_age{};       // With is_home: the time since the stream began, if it is admitted.
   Duration running_duration{};  // Since the player's start. Only in a first request for admission.
   bool may_restart = false;     // With is_leaving: the account's next player will ask this edge.
-  Bytes queue_lease;  // In a first request for admission. It proves access, and no admission.
-  // Set while an earlier update with counts is unanswered. It includes this update's counts.
-  std::optional<PlaybackTotals> totals;
+  Bytes queue_lease;      // In a first request for admission. It proves access, and no admission.
+  PlaybackTotals totals;  // With is_home.
   std::optional<RenditionExclusion> exclusion;
   std::vector<IndexRequest> index_requests;  // At most max_index_request_count, for any tracks.
   std::optional<MatchId> match;              // EdgeStatus::match at the session's admission.
@@ -397,7 +401,6 @@ struct FogGrant {
   // A node of another pool, from which the player takes one stripe less once this one arrives.
   std::optional<std::uint64_t> replaced_node_id;
   std::uint32_t receipt = 0;  // Proves to this scheduler that it gave the node to the account.
-  std::uint32_t cluster_receipt = 0;  // Proves the same to every scheduler, in a CreditRequest.
 };
 
 // Scheduler to player. A long answer is split; the last message has is_last.
@@ -409,6 +412,7 @@ struct Assignment {
   bool is_draining = false;
   std::optional<std::uint32_t> site_id;        // The player's site, if the prefix table has it.
   std::vector<std::uint32_t> lender_site_ids;  // The schedulers to ask next. Set with is_last.
+  std::optional<ReceiptKey> receipt_key;
 };
 
 // The fog nodes of one address family and one Reachability that have a free slot.
@@ -431,7 +435,7 @@ struct SourceReport {
   std::uint32_t lost_count = 0;
   bool is_corrupt = false;
   std::uint32_t byte_count = 0;  // Of the stripe data that arrived.
-  std::uint32_t receipt = 0;     // Of a FogGrant without cluster_receipt: credits byte_count.
+  std::uint32_t receipt = 0;     // FogGrant::receipt. Without it, the counts are ignored.
   // The node answered, but lost most of its stripes while the player's other sources delivered.
   bool has_failed = false;
 };
@@ -454,10 +458,10 @@ struct SubscriptionUpdate {
   Duration session_age{};             // With ticket: the time since the player's admission.
   std::uint32_t retransmit_mask = 0;  // Bit n also requests retransmit_sequence + 1 + n.
   bool lacks_replacement = false;     // With is_leaving: the player has fewer than 20 stripes.
-  // The node's scheduler, as far as the player knows. The node answers if it has another.
-  std::optional<std::uint32_t> scheduler_site_id;
+  std::optional<Receipt> receipt;
   bool is_unreported = false;  // No edge has answered the player for the grace period.
   std::optional<IndexRequest> index_request;
+  bool needs_receipt_serial = false;  // Another match has started since `receipt`.
 };
 
 enum class SubscriptionState : std::uint8_t {
@@ -474,7 +478,7 @@ struct SubscriptionStatus {
   std::uint64_t challenge = 0;
   SequenceNumber first_sequence;  // The first chunk that the node will send.
   std::uint8_t session_id = 0;
-  std::optional<std::uint32_t> scheduler_site_id;  // Where a CreditRequest for the node must go.
+  std::optional<ReceiptOffer> receipt_offer;
   std::vector<Bytes> index_records;  // Signed. They answer SubscriptionUpdate::index_request.
 };
 
@@ -501,34 +505,13 @@ struct StreamReport {
   std::optional<Duration> scheduler_time;
 };
 
-struct CreditEntry {
-  std::uint64_t node_id = 0;
-  std::uint32_t receipt = 0;     // FogGrant::cluster_receipt, or its renewal.
-  std::uint32_t byte_count = 0;  // Of stripe data.
-};
-
-// Player to the present scheduler of some fog nodes: their bytes that no scheduler has credited.
-// The player repeats it, unchanged except for `age`, until that scheduler replies.
-struct CreditRequest {
-  std::uint64_t reporter_id = 0;  // Random. Distinguishes the players of one account.
-  std::uint32_t serial = 0;       // Increases with each new request of the reporter.
-  Duration age{};                 // The time since the first transmission.
-  std::string stream_name;
-  std::vector<CreditEntry> entries;
-};
-
-// Lists only entries with a renewed receipt, or with bytes that the player must request again.
-struct CreditReply {
-  std::uint32_t serial = 0;
-  std::vector<CreditEntry> entries;
-};
-
 using ControlMessage =
     std::variant<PlayerUpdate, EdgeStatus, RepairRequest, RepairRefusal, AuditRequest, AuditReply,
                  FeedUpdate, FeedStatus, HeadroomReport, Heartbeat, HeartbeatReply, Introduction,
                  AssignmentRequest, Assignment, ReceiverReport, SubscriptionUpdate,
                  SubscriptionStatus, SiteListPage, DelayProbe, TrackSwitch, PoolReport,
-                 StreamReport, CreditRequest, CreditReply>;
+                 StreamReport, ReceiptReport, ReceiptStatus, FinalReceipts, QuotaTransfer,
+                 FileRequest, FilePage>;
 
 template <typename... Messages>
 using PointerVariant = std::variant<const Messages*...>;

@@ -10,7 +10,7 @@ from cluster import wait_for_log, wait_for_playback
 from operator_commands import Operator
 
 PLAYER_COUNT = 40_000
-RECORD_SIZE = 40
+RECORD_SIZE = 56
 
 
 def test_query_duration(start_cluster, stream_path):
@@ -27,7 +27,7 @@ def test_query_duration(start_cluster, stream_path):
     viewer_ids += struct.unpack_from("Q", record)
     contents = b"".join(struct.pack("Q", value) + record[8:] for value in sorted(viewer_ids))
     middle_minute = int(time.time() // 60) - 200
-    paths = [directory / f"{middle_minute + offset:010}.v1" for offset in range(-180, 181)]
+    paths = [directory / f"{middle_minute + offset:010}.v2" for offset in range(-180, 181)]
     for path in paths:
         path.write_bytes(contents)
 

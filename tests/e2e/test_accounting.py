@@ -1,19 +1,19 @@
-"""The export of delivered bytes across a scheduler's crash, and by match."""
+"""The export of delivered bytes across a scheduler's crash and the loss of its disk, by match,
+and under forged receipts."""
 
+import shutil
 import signal
+import time
 
-import pytest
-from cluster import wait_for_playback
+from cluster import wait_for_log, wait_for_playback
 from fleet import export_bytes, parse_csv
-from open_bugs import OpenBugError
 from operator_commands import Operator
-from processes import wait_until
+from processes import BUILD_DIRECTORY, stop_process, wait_until
 
-STREAM_BYTES_PER_SECOND = 520_000
-MAX_LOST_DURATION_S = 18  # As docs/fleet.md states it, beside the downtime.
+ACCOUNT_BYTES_PER_SECOND = 25e6 / 8
 
 
-def test_crash_of_a_scheduler_loses_a_bounded_amount(start_cluster, stream_path):
+def test_crash_of_a_scheduler_loses_no_credit(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 0)
     operator = Operator(cluster)
     (scheduler,) = cluster.get_members("scheduler")
@@ -36,19 +36,74 @@ def test_crash_of_a_scheduler_loses_a_bounded_amount(start_cluster, stream_path)
     operator.wait_until_ready(scheduler)
     stored_count = export_bytes(operator, "source")["fog"]
     assert stored_count > 0
-    wait_for_playback([player], MAX_LOST_DURATION_S)
+    # The next receipts are credited in memory, and the crash precedes their write.
+    wait_until(lambda: scheduler.get_metrics()["scheduler_credited_bytes_total"] > 0, "a receipt")
+    cluster.kill_member(scheduler)
+    cluster.restart_member(scheduler)
+    operator.wait_until_ready(scheduler)
+    wait_for_playback([player], 3)
     player.stop()
 
-    events = player.read_events("play")
-    played_count = sum(event["fog_bytes"] for event in events)
-    fog_rate = player.get_fog_fraction() * STREAM_BYTES_PER_SECOND
+    played_count = sum(event["fog_bytes"] for event in player.read_events("play"))
+    wait_until(
+        lambda: export_bytes(operator, "source")["fog"] >= played_count,
+        f"the credit of {played_count} played bytes",
+        interval_s=1,
+    )
     ((isp_name, credited_count),) = export_bytes(operator, "isp").items()
     assert isp_name == "'=1+1" and len(export_bytes(operator, "box")) == len(boxes)
-    assert credited_count > max(
-        stored_count + 10 * fog_rate, played_count - MAX_LOST_DURATION_S * fog_rate
-    )
     assert credited_count < sum(box.get_metric("fog_sent_bytes_total") for box in boxes)
-    print(f"lost {(played_count - credited_count) / fog_rate:.1f} s")
+
+
+def test_scheduler_with_an_empty_disk_restores_its_credit(start_cluster):
+    options = ["--site-count", 3, "--fog-count", 6, "--set", "receipt_interval_ms=500"]
+    cluster = start_cluster("--mean-rate-kbps", 500, *options)
+    operator = Operator(cluster)
+    cluster.kill_member(*cluster.get_members("player"))
+    player = cluster.start_player()
+    wait_until(lambda: export_bytes(operator, "box"), "a credit", interval_s=0.5)
+    player.stop()
+    for box in cluster.get_members("fog"):
+        cluster.kill_member(box)
+    credited_counts = export_bytes(operator, "box")
+    path = min(cluster.directory.rglob("scheduler-*/deliveries/*.json"))
+    state_directory = path.parents[1]
+    site_id = int(state_directory.name.removeprefix("scheduler-"))
+    copy_directory = state_directory.with_name(f"scheduler-{(site_id + 1) % 3}")
+    copy_path = copy_directory / "deliveries" / "copies" / str(site_id) / path.name
+    wait_until(lambda: copy_path.exists() and copy_path.read_text() == path.read_text(), "a copy")
+
+    scheduler = cluster.get_members("scheduler")[site_id]
+    cluster.kill_member(scheduler)
+    shutil.rmtree(state_directory)
+    wait_for_log(cluster.restart_member(scheduler), f"restored {path}")
+    operator.wait_until_ready(scheduler)
+    assert export_bytes(operator, "box") == credited_counts
+
+
+def test_account_is_limited_across_all_schedulers(start_cluster):
+    options = ["--site-count", 4, "--fog-count", 8, "--set", "receipt_interval_ms=500"]
+    cluster = start_cluster("--mean-rate-kbps", 500, *options)
+    token = cluster.issue_token("viewer", "--subject", "owner")
+    command = [BUILD_DIRECTORY / "bin" / "credit_forger"]
+    command += ["--config", cluster.write_config("forger", {"token": token})]
+    command += ["--fog-token", cluster.issue_token("fog", "--node-id", 77)]
+    start_time = time.monotonic()
+    forger = cluster.pool.start_process("forger", command)
+
+    def has_submitted_enough(scheduler):
+        metrics = scheduler.get_metrics()
+        names = ("scheduler_credited_bytes_total", "scheduler_uncredited_bytes_total")
+        return sum(metrics[name] for name in names) > 30 * ACCOUNT_BYTES_PER_SECOND
+
+    schedulers = cluster.get_members("scheduler")
+    wait_until(lambda: all(map(has_submitted_enough, schedulers)), "receipts", 90, 0.5)
+    stop_process(forger)
+    burst_duration_s = 24 * 0.5  # As docs/fleet.md states it, in receipt intervals.
+    max_count = (time.monotonic() - start_time + burst_duration_s) * ACCOUNT_BYTES_PER_SECOND
+    credited_count = export_bytes(Operator(cluster), "box")["77"]
+    assert 10 * ACCOUNT_BYTES_PER_SECOND < credited_count <= max_count
+    print(f"credited {credited_count} bytes of at most {max_count:.0f}")
 
 
 def test_export_separates_the_matches(start_cluster) -> None:
@@ -74,8 +129,6 @@ def test_export_separates_the_matches(start_cluster) -> None:
     assert result.returncode == 1 and "has no deliveries" in result.stderr
 
 
-# Not strict: the player may report just before its suspension.
-@pytest.mark.xfail(strict=False, raises=OpenBugError, reason="last-report-goes-to-next-match.md")
 def test_match_gets_no_bytes_of_the_previous_one(start_cluster):
     cluster = start_cluster("--mean-rate-kbps", 500, "--site-count", 1, "--fog-count", 2)
     operator = Operator(cluster)
@@ -91,8 +144,7 @@ def test_match_gets_no_bytes_of_the_previous_one(start_cluster):
     player.process.send_signal(signal.SIGCONT)
     player.process.wait(30)
     row = parse_csv(operator.run_command("fleet", "export", "--by", "match"))[-1]
-    if row["match"].startswith("main@") and row["fog_bytes"] != "0":
-        raise OpenBugError(f"a match without viewers has fog_bytes {row['fog_bytes']}")
+    assert not row["match"].startswith("main@") or row["fog_bytes"] == "0"
 
 
 def test_export_gives_each_stream_its_own_bytes(start_cluster):

@@ -61,12 +61,11 @@ std::string format_interval(std::time_t start_time, std::time_t end_time) {
   return fmt::format("{:%T}-{:%T}", fmt::localtime(start_time), fmt::localtime(end_time));
 }
 
-Row make_row(json record, std::uint32_t site_id, bool is_json) {
+Row make_row(const json& record, bool is_json) {
   const auto read_time = [&](const char* key) { return parse_time(record.at(key), 0); };
   const auto read_count = [&](const char* key) { return record.at(key).get<std::uint32_t>(); };
   Row row{read_time("start"), read_time("end"),
           make_printable(record.at("player").get<std::string>())};
-  record["edge"] = site_id;
   if (is_json) {
     row.text = record.dump() + '\n';
     return row;
@@ -81,7 +80,7 @@ Row make_row(json record, std::uint32_t site_id, bool is_json) {
                     format_interval(read_time("first_skip"), read_time("last_skip")));
   }
   row.text = fmt::format(
-      row_format, format_interval(row.start_time, row.end_time), row.player, site_id,
+      row_format, format_interval(row.start_time, row.end_time), row.player, read_count("edge"),
       read_count("rate_kbps") == 0
           ? "-"
           : fmt::format("{}k, track {}", read_count("rate_kbps"), read_count("track")),
@@ -119,13 +118,20 @@ int run_sessions(const SessionsOptions& options) {
                    {"account", options.account},
                    {"first_minute", time / 60 - options.minute_count},
                    {"last_minute", time / 60 + options.minute_count}};
-  std::vector<Row> rows;
-  const auto add_rows = [&](const admin::AdminEndpoint& edge, const json& records) {
-    for (const json& record : records)
-      rows.push_back(make_row(record, edge.name.id, options.is_json));
+  json records = json::array();
+  const auto add_records = [&](const admin::AdminEndpoint& edge, json edge_records) {
+    for (json& record : edge_records) record["edge"] = edge.name.id;
+    // An edge's malformed answer must fail here, so that the other edges' records are still shown.
+    json merged_records = edge_records;
+    sessions::merge_counts(merged_records);
+    for (const json& record : merged_records) make_row(record, /*is_json=*/false);
+    records.insert(records.end(), edge_records.begin(), edge_records.end());
   };
   const auto failures = admin::send_query(config.endpoints, config.read_control_secret(), query,
-                                          admin_request_timeout, add_rows);
+                                          admin_request_timeout, add_records);
+  sessions::merge_counts(records);
+  std::vector<Row> rows;
+  for (const json& record : records) rows.push_back(make_row(record, options.is_json));
   std::ranges::stable_sort(rows, {}, &Row::start_time);
   if (options.is_json) {
     for (const Row& row : rows) fmt::print("{}", row.text);

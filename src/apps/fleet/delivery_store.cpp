@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
-#include <regex>
 
 #include "base/map_lookup.h"
 #include "base/printable_text.h"
@@ -16,48 +15,18 @@ namespace fogrelay::fleet {
 namespace {
 
 constexpr std::size_t month_text_size = 7;
-constexpr std::size_t day_text_size = 10;
-constexpr std::size_t max_match_name_size = 200;  // It is part of a file name.
-constexpr std::size_t max_file_size = 64 << 20;
+constexpr std::string_view checkpoint_name = "checkpoint";
 
-bool is_day_file(const std::filesystem::directory_entry& entry) {
-  static const std::regex name_pattern{R"(\d{4}-\d\d-\d\d\..+\.json)"};
-  return std::regex_match(entry.path().filename().string(), name_pattern) && !entry.is_directory();
+std::string make_file_key(const std::string& day, const std::string& match) {
+  return match.empty() ? day : day + '.' + match;
 }
 
 }  // namespace
-
-std::string format_totals(const DeliveryTotals& totals) {
-  nlohmann::json rows = nlohmann::json::array();
-  for (const auto& [sender, byte_count] : totals)
-    rows.push_back({sender.first, sender.second, byte_count});
-  return rows.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
-
-void add_totals(DeliveryTotals& totals, const nlohmann::json& rows) {
-  using Row = std::tuple<std::uint64_t, std::string, std::uint64_t>;
-  for (const auto& [id, isp_name, byte_count] : rows.get<std::vector<Row>>()) {
-    totals[{id, isp_name}] += byte_count;
-  }
-}
-
-std::string format_day(Duration wall_time) {
-  return fmt::format("{:%F}", fmt::gmtime(static_cast<std::time_t>(wall_time / 1s)));
-}
 
 std::string name_match(const Controls& controls, const std::string& stream_name) {
   const Duration* time = find_value(controls.match_start_times, stream_name);
   if (time == nullptr) return {};
   return fmt::format("{}@{:%FT%T}Z", stream_name, fmt::gmtime(std::time_t{*time / 1s}));
-}
-
-std::string name_running_matches(const Controls& controls) {
-  std::vector<std::string> names;
-  for (const auto& [stream_name, time] : controls.match_start_times) {
-    if (!controls.ended_streams.contains(stream_name))
-      names.push_back(name_match(controls, stream_name));
-  }
-  return fmt::to_string(fmt::join(names, ",")).substr(0, max_match_name_size);
 }
 
 void validate_period(const std::string& period) {
@@ -79,7 +48,46 @@ void DeliveryStore::add_bytes(const std::string& day, std::uint64_t id, const st
                               std::uint64_t byte_count, const std::string& match) {
   if (byte_count == 0) return;
   const std::scoped_lock lock{pending_mutex_};
-  pending_totals_[match.empty() ? day : day + '.' + match][{id, isp_name}] += byte_count;
+  pending_totals_[make_file_key(day, match)][{id, isp_name}] += byte_count;
+}
+
+void DeliveryStore::add_batch(const std::string& day,
+                              const std::map<std::string, DeliveryTotals>& totals,
+                              Checkpoint checkpoint) {
+  const std::scoped_lock lock{pending_mutex_};
+  for (const auto& [match, match_totals] : totals) {
+    DeliveryTotals& pending = pending_totals_[make_file_key(day, match)];
+    for (const auto& [sender, byte_count] : match_totals) pending[sender] += byte_count;
+  }
+  pending_checkpoint_ = std::move(checkpoint);
+}
+
+nlohmann::json DeliveryStore::recover_checkpoint() {
+  const std::scoped_lock lock{file_mutex_};
+  if (!std::filesystem::exists(directory_ / checkpoint_name)) return nullptr;
+  const nlohmann::json checkpoint =
+      parse_json(posix::read_text_file(directory_ / checkpoint_name, max_day_file_size));
+  for (const auto& [name, rows] : checkpoint.at("files").items()) {
+    DayFile file{directory_ / std::filesystem::path{name}.filename()};
+    add_totals(file.totals, rows);
+    if (!std::filesystem::exists(file.path) ||
+        posix::read_text_file(file.path, max_day_file_size) != format_totals(file.totals)) {
+      files_[name] = std::move(file);
+    }
+  }
+  return checkpoint.at("state");
+}
+
+// It is a redo log of the day files that have changed.
+void DeliveryStore::write_checkpoint(const Checkpoint& checkpoint) const {
+  nlohmann::json json{{"state", checkpoint.format_state()}, {"files", nlohmann::json::object()}};
+  for (const auto& [key, file] : files_) {
+    if (!file.is_stored)
+      json["files"][file.path.filename().string()] = parse_json(format_totals(file.totals));
+  }
+  std::filesystem::create_directories(directory_);
+  posix::write_text_file(directory_ / checkpoint_name, json.dump(), posix::FileAccess::owner_only);
+  checkpoint.handle_sync();
 }
 
 DeliveryTotals DeliveryStore::read_period(const std::string& period,
@@ -101,19 +109,17 @@ DeliveryTotals DeliveryStore::sum_matches(const std::string& period) {
   return sums;
 }
 
-// A file is named "DAY.PROCESS.json" or "DAY.MATCH.PROCESS.json".
 void DeliveryStore::read_files(const std::string& period, const FileVisitor& visit_file) {
   validate_period(period);
   const std::scoped_lock lock{file_mutex_};
   write_files(period);
-  if (!std::filesystem::exists(directory_)) return;
-  for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
+  for (const auto& entry : list_day_files(directory_)) {
     const std::filesystem::path& path = entry.path();
-    if (!path.filename().string().starts_with(period) || !is_day_file(entry)) continue;
+    if (!path.filename().string().starts_with(period)) continue;
     const std::string key = path.stem().stem();
     try {
       visit_file(key.substr(std::min(key.size(), day_text_size + 1)),
-                 parse_json(posix::read_text_file(path, max_file_size)));
+                 parse_json(posix::read_text_file(path, max_day_file_size)));
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format("{} is damaged: {}", path.string(), error.what()));
     }
@@ -141,6 +147,7 @@ void DeliveryStore::run_writer(const std::stop_token& stop_token) {
 void DeliveryStore::write_files(const std::string& period) {
   std::unique_lock pending_lock{pending_mutex_};
   const std::map<std::string, DeliveryTotals> pending_totals = std::exchange(pending_totals_, {});
+  if (pending_checkpoint_) unwritten_checkpoint_ = std::exchange(pending_checkpoint_, {});
   pending_lock.unlock();
   bool has_new_file = false;
   for (const auto& [key, totals] : pending_totals) {
@@ -158,6 +165,15 @@ void DeliveryStore::write_files(const std::string& period) {
     file.is_stored = false;
     for (const auto& [sender, byte_count] : totals) file.totals[sender] += byte_count;
   }
+  try {
+    if (unwritten_checkpoint_) write_checkpoint(*unwritten_checkpoint_);
+    unwritten_checkpoint_.reset();
+  } catch (const std::system_error&) {
+    for (const auto& [key, file] : files_) {
+      if (!file.is_stored && key.starts_with(period)) throw;
+    }
+    return;
+  }
   for (auto& [key, file] : files_) {
     if (file.is_stored) continue;
     try {
@@ -168,20 +184,7 @@ void DeliveryStore::write_files(const std::string& period) {
       if (key.starts_with(period)) throw;
     }
   }
-  if (has_new_file && std::filesystem::is_directory(directory_)) remove_expired_files();
-}
-
-// Counts days instead of comparing dates, so that a wrong clock deletes nothing.
-void DeliveryStore::remove_expired_files() const {
-  std::map<std::string, std::vector<std::filesystem::path>> paths_by_day;
-  for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
-    if (!is_day_file(entry)) continue;
-    paths_by_day[entry.path().filename().string().substr(0, day_text_size)].push_back(entry.path());
-  }
-  for (; paths_by_day.size() > retained_day_count; paths_by_day.erase(paths_by_day.begin())) {
-    for (const std::filesystem::path& path : paths_by_day.begin()->second)
-      std::filesystem::remove(path);
-  }
+  if (has_new_file && std::filesystem::is_directory(directory_)) remove_expired_files(directory_);
 }
 
 }  // namespace fogrelay::fleet

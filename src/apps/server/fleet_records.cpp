@@ -9,13 +9,16 @@
 #include "drivers/posix/text_file.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
-#include "wire/credit.h"
+#include "roles/scheduler/pool_exchange.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::server {
 namespace {
 
 constexpr Duration collection_interval = 1s;
-constexpr Duration last_report_delay = 10s;  // After end-match.
+constexpr int receipt_periods_per_copy = 4;
+constexpr std::string_view directory_name = "deliveries";
+constexpr std::size_t max_match_name_count = 256;
 
 // A JSON array of [node id, version, state, is duplicate, seconds since the last check-in].
 std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
@@ -25,6 +28,16 @@ std::string format_boxes(const std::vector<scheduler::BoxRecord>& records) {
                     record.is_duplicate, record.silence / 1s});
   }
   return rows.dump();
+}
+
+// `site_ids` is in increasing order.
+std::optional<fleet::SiteNeighbors> find_neighbors(const std::vector<std::uint32_t>& site_ids,
+                                                   std::uint32_t site_id) {
+  const auto index =
+      static_cast<std::size_t>(std::ranges::find(site_ids, site_id) - site_ids.begin());
+  const std::size_t count = site_ids.size();
+  if (index == count || count == 1) return std::nullopt;
+  return fleet::SiteNeighbors{site_ids[(index + count - 1) % count], site_ids[(index + 1) % count]};
 }
 
 }  // namespace
@@ -38,14 +51,13 @@ Key256 load_receipt_key(const std::filesystem::path& state_directory) {
     }
     posix::write_text_file(path, format_key(new_key) + '\n', posix::FileAccess::owner_only);
   } catch (const std::runtime_error& error) {
-    spdlog::error("{}; after a restart, the subscriptions of this process earn no credit",
-                  error.what());
+    spdlog::error("{}; after a restart, only fog nodes can submit the open receipts", error.what());
   }
   return new_key;
 }
 
 FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop)
-    : store_(state_directory / "deliveries") {
+    : store_(state_directory / directory_name) {
   loop.add_periodic_task(collection_interval, [this](TimePoint) { collect_deliveries_(); });
   loop.add_metric_source([this](MetricSink& sink) {
     sink.add_count("deliveries_write_failed",
@@ -53,16 +65,21 @@ FleetRecords::FleetRecords(const std::filesystem::path& state_directory, posix::
                    store_.has_write_failed());
   });
   documents_["/deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
-    loop.call([this](TimePoint) { collect_deliveries_(); });
+    prepare_read(query["period"], loop);
     return fleet::format_totals(store_.read_period(query["period"]));
   };
-  // An earlier release would ignore a further parameter of /deliveries, and answer for all matches.
   documents_["/match_deliveries"] = [this, &loop](std::map<std::string, std::string> query) {
-    loop.call([this](TimePoint) { collect_deliveries_(); });
+    prepare_read(query["period"], loop);
     return fleet::format_totals(query.contains("match")
                                     ? store_.read_period(query["period"], query["match"])
                                     : store_.sum_matches(query["period"]));
   };
+}
+
+void FleetRecords::prepare_read(const std::string& period, posix::EventLoop& loop) {
+  fleet::validate_period(period);
+  if (copier_) copier_->check_restored(period);
+  loop.call([this](TimePoint) { collect_deliveries_(); });
 }
 
 void FleetRecords::extend_target(admin::AdminTarget& target) {
@@ -70,45 +87,90 @@ void FleetRecords::extend_target(admin::AdminTarget& target) {
   target.apply_controls = [this, apply_others = target.apply_controls](const Controls& controls) {
     apply_others(controls);
     collect_deliveries_();
-    if (std::string names = fleet::name_running_matches(matches_); !names.empty()) {
-      last_match_names_ = std::move(names);
-      match_end_time_ = posix::get_monotonic_time();
+    matches_ = {.match_start_times = controls.match_start_times};
+    for (const auto& [stream_name, serial] : controls.match_serials) {
+      // An odd serial is that of the break after the match.
+      for (const std::uint32_t lease_serial : {serial & ~1U, serial | 1U}) {
+        const std::uint32_t tag = compute_match_tag({derive_stream_id(stream_name), lease_serial});
+        std::erase_if(match_names_, [&](const auto& entry) { return entry.first == tag; });
+        if (match_names_.size() >= max_match_name_count) match_names_.erase(match_names_.begin());
+        match_names_.emplace_back(tag, fleet::name_match(controls, stream_name));
+      }
     }
-    // The first controls after a restart replace no match.
-    if (std::exchange(has_controls_, true) &&
-        controls.match_start_times != matches_.match_start_times) {
-      const TimePoint now = posix::get_monotonic_time();
-      earlier_matches_.erase(earlier_matches_.begin(),
-                             earlier_matches_.lower_bound(now - max_credit_request_age));
-      earlier_matches_.emplace(now, matches_);
-    }
-    matches_ = {.ended_streams = controls.ended_streams,
-                .match_start_times = controls.match_start_times};
   };
 }
 
-std::string FleetRecords::find_match_name(const std::optional<std::string>& stream_name,
-                                          std::optional<TimePoint> report_time) const {
-  if (stream_name) {
-    const auto earlier = earlier_matches_.upper_bound(report_time.value_or(infinite_future));
-    return fleet::name_match(earlier != earlier_matches_.end() ? earlier->second : matches_,
-                             *stream_name);
+void FleetRecords::restore_ledger(scheduler::DeliveryLedger& ledger) {
+  scheduler::UsedSerials serials;
+  try {
+    if (const nlohmann::json state = store_.recover_checkpoint(); !state.is_null()) {
+      for (const nlohmann::json& row : state.at("serials"))
+        serials[row.at(0)].add_range({row.at(1), row.at(2)});
+      state.at("matches").get_to(match_names_);
+    }
+  } catch (const std::exception& error) {
+    spdlog::error("cannot read deliveries/checkpoint: {}; unconfirmed receipts may count twice",
+                  error.what());
   }
-  std::string names = fleet::name_running_matches(matches_);
-  const bool has_just_ended = posix::get_monotonic_time() < match_end_time_ + last_report_delay;
-  return names.empty() && has_just_ended ? last_match_names_ : names;
+  ledger.restore_serials(serials);
+}
+
+void FleetRecords::store_ledger(scheduler::DeliveryLedger& ledger, posix::EventLoop& loop) {
+  if (ledger.get_receipt_count() == stored_receipt_count_) return;
+  stored_receipt_count_ = ledger.get_receipt_count();
+  std::map<std::uint32_t, std::string> names{match_names_.begin(), match_names_.end()};
+  std::map<std::string, fleet::DeliveryTotals> totals;
+  for (const scheduler::NodeDelivery& delivery : ledger.take_deliveries())
+    totals[names[delivery.match_tag]][{delivery.node_id, delivery.isp_name}] += delivery.byte_count;
+  const auto serials = std::make_shared<scheduler::UsedSerials>(ledger.copy_used_serials());
+  const auto format_state = [serials, matches = match_names_] {
+    nlohmann::json rows = nlohmann::json::array();
+    for (const auto& [node_id, set] : *serials) {
+      for (const auto& [first, count] : set.get_ranges()) rows.push_back({node_id, first, count});
+    }
+    return nlohmann::json{{"serials", std::move(rows)}, {"matches", matches}};
+  };
+  const auto handle_sync = [serials, &ledger, &loop] {
+    loop.post([serials, &ledger](TimePoint) { ledger.confirm_serials(std::move(*serials)); });
+  };
+  store_.add_batch(fleet::format_day(posix::get_wall_time()), totals, {format_state, handle_sync});
+}
+
+void FleetRecords::start_copier(scheduler::Scheduler& scheduler,
+                                const scheduler::SchedulerConfig& config,
+                                const std::filesystem::path& state_directory,
+                                posix::EventLoop& loop) {
+  scheduler::PoolExchange& exchange = scheduler.get_exchange();
+  const auto send_message = [&exchange, &loop](std::uint32_t site_id, ControlMessage message) {
+    loop.post([&exchange, site_id, message = std::move(message)](TimePoint now) {
+      exchange.send_message(now, site_id, message);
+    });
+  };
+  fleet::DeliveryCopier& copier = copier_.emplace(
+      fleet::CopierConfig{
+          .directory = state_directory / directory_name,
+          .site_id = config.site_id,
+          .copy_interval = receipt_periods_per_copy * get_receipt_period(config.cluster->settings),
+          .send_message = send_message},
+      find_neighbors(exchange.get_site_ids(), config.site_id));
+  scheduler.set_file_handler(std::bind_front(&fleet::DeliveryCopier::handle_message, &copier));
+  loop.add_periodic_task(collection_interval, [&, site_id = config.site_id](TimePoint) {
+    copier.set_neighbors(find_neighbors(exchange.get_site_ids(), site_id));
+  });
+  loop.add_metric_source([&copier](MetricSink& sink) {
+    sink.add_count("scheduler_copy_failed",
+                   "1 while the previous site's delivery files cannot be copied to this one.",
+                   copier.has_copy_failed());
+  });
 }
 
 FleetRecords::FleetRecords(scheduler::Scheduler& scheduler,
+                           const scheduler::SchedulerConfig& config,
                            const std::filesystem::path& state_directory, posix::EventLoop& loop)
     : FleetRecords(state_directory, loop) {
-  collect_deliveries_ = [this, &scheduler] {
-    const std::string day = fleet::format_day(posix::get_wall_time());
-    for (const scheduler::NodeDelivery& delivery : scheduler.get_ledger().take_deliveries()) {
-      store_.add_bytes(day, delivery.node_id, delivery.isp_name, delivery.byte_count,
-                       find_match_name(delivery.stream_name, delivery.first_send_time));
-    }
-  };
+  restore_ledger(scheduler.get_ledger());
+  start_copier(scheduler, config, state_directory, loop);
+  collect_deliveries_ = [this, &scheduler, &loop] { store_ledger(scheduler.get_ledger(), loop); };
   documents_["/boxes"] = [&scheduler, &loop](const auto& /*query*/) {
     return format_boxes(
         loop.call([&](TimePoint) { return scheduler.get_registry().list_boxes(); }));
@@ -121,7 +183,7 @@ FleetRecords::FleetRecords(edge::Edge& edge, std::uint32_t site_id,
   collect_deliveries_ = [this, &edge, site_id] {
     const std::string day = fleet::format_day(posix::get_wall_time());
     for (const auto& [stream_name, byte_count] : edge.take_player_byte_counts())
-      store_.add_bytes(day, site_id, "", byte_count, find_match_name(stream_name));
+      store_.add_bytes(day, site_id, "", byte_count, fleet::name_match(matches_, stream_name));
   };
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "apps/admin/admin_target.h"
+#include "apps/fleet/delivery_copier.h"
 #include "apps/fleet/delivery_store.h"
 #include "roles/edge/edge.h"
 #include "roles/scheduler/scheduler.h"
@@ -15,8 +16,8 @@ namespace fogrelay::server {
 class FleetRecords {
  public:
   // Call before `loop` runs. The references must outlive *this, and *this the run.
-  FleetRecords(scheduler::Scheduler& scheduler, const std::filesystem::path& state_directory,
-               posix::EventLoop& loop);
+  FleetRecords(scheduler::Scheduler& scheduler, const scheduler::SchedulerConfig& config,
+               const std::filesystem::path& state_directory, posix::EventLoop& loop);
   FleetRecords(edge::Edge& edge, std::uint32_t site_id,
                const std::filesystem::path& state_directory, posix::EventLoop& loop);
   ~FleetRecords() { collect_deliveries_(); }
@@ -27,18 +28,19 @@ class FleetRecords {
  private:
   FleetRecords(const std::filesystem::path& state_directory, posix::EventLoop& loop);
 
-  // Without `stream_name`, the bytes count for the matches that run, or that have just ended.
-  // With both arguments, they count for the stream's latest match at `report_time`.
-  [[nodiscard]] std::string find_match_name(const std::optional<std::string>& stream_name,
-                                            std::optional<TimePoint> report_time = {}) const;
+  // Runs on the HTTP thread. Throws std::exception if the files of `period` are incomplete.
+  void prepare_read(const std::string& period, posix::EventLoop& loop);
+  void start_copier(scheduler::Scheduler& scheduler, const scheduler::SchedulerConfig& config,
+                    const std::filesystem::path& state_directory, posix::EventLoop& loop);
+  void restore_ledger(scheduler::DeliveryLedger& ledger);
+  void store_ledger(scheduler::DeliveryLedger& ledger, posix::EventLoop& loop);
 
   fleet::DeliveryStore store_;
-  Controls matches_;                               // Only the fields about matches.
-  std::map<TimePoint, Controls> earlier_matches_;  // By the time of their replacement.
-  bool has_controls_ = false;
-  std::string last_match_names_;
-  TimePoint match_end_time_ = infinite_past;
-  std::function<void()> collect_deliveries_;  // Runs on the role's thread.
+  Controls matches_;  // Only the fields about matches.
+  std::vector<std::pair<std::uint32_t, std::string>> match_names_;  // With tags, oldest first.
+  std::uint64_t stored_receipt_count_ = 0;
+  std::optional<fleet::DeliveryCopier> copier_;  // Of a scheduler.
+  std::function<void()> collect_deliveries_;     // Runs on the role's thread.
   std::map<std::string, admin::DocumentReader> documents_;
 };
 

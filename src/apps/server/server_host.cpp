@@ -348,7 +348,7 @@ void run_scheduler(SchedulerFile file) {
   const std::jthread watcher = watch_prefix_file(std::move(file.prefixes), *file.config.cluster,
                                                  host.get_loop(), *scheduler);
   admin::AdminTarget target = create_admin_target(*scheduler);
-  FleetRecords records{*scheduler, file.host.state_directory, host.get_loop()};
+  FleetRecords records{*scheduler, file.config, file.host.state_directory, host.get_loop()};
   records.extend_target(target);
   host.run_role(*scheduler, file.config, {}, std::move(target));
 }

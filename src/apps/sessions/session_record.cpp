@@ -1,8 +1,11 @@
 #include "apps/sessions/session_record.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "drivers/posix/time_text.h"
+#include "transport/playback_counts.h"
 
 namespace fogrelay::sessions {
 namespace {
@@ -45,6 +48,41 @@ Integer saturate_integer(std::int64_t value) {
       std::clamp<std::int64_t>(value, 0, std::numeric_limits<Integer>::max()));
 }
 
+ChunkTotals split_totals(const PlaybackTotals& totals) {
+  return {totals.played_count,
+          saturate_integer<std::uint32_t>(std::int64_t{totals.skipped_count} -
+                                          totals.refused_count - totals.corrupt_count),
+          totals.refused_count, totals.corrupt_count};
+}
+
+// Raises `totals` to `new_totals`, and returns the increase.
+ChunkTotals advance_totals(ChunkTotals& totals, const ChunkTotals& new_totals) {
+  ChunkTotals increase{};
+  for (std::size_t index = 0; index < totals.size(); ++index) {
+    increase[index] = new_totals[index] - std::min(totals[index], new_totals[index]);
+    totals[index] += increase[index];
+  }
+  return increase;
+}
+
+// `index` is one of ChunkTotals.
+nlohmann::json& get_count(nlohmann::json& record, std::size_t index) {
+  return index == 0 ? record["played"]
+                    : record["skipped"][get_skip_reason_name(static_cast<SkipReason>(index - 1))];
+}
+
+void set_merged_counts(nlohmann::json& record, const ChunkTotals& counts) {
+  for (std::size_t index = 0; index < counts.size(); ++index)
+    get_count(record, index) = counts[index];
+  if (counts == ChunkTotals{counts.front()}) {
+    record.erase("first_skip");
+    record.erase("last_skip");
+  } else if (!record.contains("first_skip")) {
+    record["first_skip"] = record["last_skip"] = nlohmann::json(record.at("start"));
+    record.at("causes").push_back("the player's earlier reports of these skips were lost");
+  }
+}
+
 bool has_skips(const SessionRecord& record) { return std::ranges::max(record.skip_counts) > 0; }
 
 std::vector<std::string> list_causes(const SessionRecord& record) {
@@ -78,7 +116,9 @@ SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second
           .rate_kbps = sample.status.is_admitted ? rate_kbps : 0,
           .track_id = sample.status.track_id.value,
           .first_second = second,
-          .last_second = second};
+          .last_second = second,
+          .totals = split_totals(
+              subtract_totals(sample.update.totals, get_playback_counts(sample.update)))};
 }
 
 SessionRecord start_denial_record(std::uint64_t viewer_id, DenialCause cause, std::uint8_t second) {
@@ -112,19 +152,15 @@ void add_sample(SessionRecord& record, const edge::PlayerSample& sample, std::ui
   for (std::size_t index = 0; index < conditions.size(); ++index) {
     record.condition_mask |= conditions[index] ? 1 << index : 0;
   }
-  if (update.skipped_count > 0) {
+  const ChunkTotals counts = advance_totals(record.totals, split_totals(update.totals));
+  if (counts != ChunkTotals{counts.front()}) {
     if (!has_skips(record)) record.first_skip_second = second;
     record.last_skip_second = second;
   }
-  const auto add_count = [](std::uint16_t& total, std::int64_t count) {
-    total = saturate_integer<std::uint16_t>(total + std::max<std::int64_t>(count, 0));
-  };
-  auto& [deadline_count, refused_count, corrupt_count] = record.skip_counts;
-  add_count(deadline_count,
-            std::int64_t{update.skipped_count} - update.refused_count - update.corrupt_count);
-  add_count(refused_count, update.refused_count);
-  add_count(corrupt_count, update.corrupt_count);
-  add_count(record.played_count, update.played_count);
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    std::uint16_t& count = index == 0 ? record.played_count : record.skip_counts.at(index - 1);
+    count = saturate_integer<std::uint16_t>(std::int64_t{count} + counts[index]);
+  }
   record.max_delay_ms =
       std::max(record.max_delay_ms, saturate_integer<std::uint16_t>(update.max_delay / 1ms));
   record.max_queue_delay_ms = std::max(record.max_queue_delay_ms,
@@ -170,7 +206,34 @@ nlohmann::json describe_record(Minute minute, const SessionRecord& record) {
     json["first_skip"] = format_time(record.first_skip_second);
     json["last_skip"] = format_time(record.last_skip_second);
   }
+  // A record of 0.3.0 has counts and no totals.
+  if (record.totals != ChunkTotals{} || (record.played_count == 0 && !has_skips(record)))
+    json["totals"] = record.totals;
   return json;
+}
+
+void merge_counts(nlohmann::json& records) {
+  struct Player {
+    ChunkTotals totals{UINT32_MAX, UINT32_MAX, UINT32_MAX, UINT32_MAX};  // Before its first record.
+    std::multimap<std::uint64_t, nlohmann::json*> records;  // By the sum of their totals.
+  };
+  std::map<std::string, Player> players;
+  for (nlohmann::json& record : records) {
+    if (!record.contains("totals")) continue;
+    const ChunkTotals totals = record["totals"];
+    Player& player = players[record.at("player")];
+    player.records.emplace(std::reduce(totals.begin(), totals.end(), std::uint64_t{0}), &record);
+    for (std::size_t index = 0; index < totals.size(); ++index) {
+      const std::uint32_t count = std::min<std::uint32_t>(totals[index], get_count(record, index));
+      player.totals[index] = std::min(player.totals[index], totals[index] - count);
+    }
+  }
+  for (auto& [id, player] : players) {
+    for (const auto& [sum, record] : player.records) {
+      set_merged_counts(*record, advance_totals(player.totals, record->at("totals")));
+      record->erase("totals");
+    }
+  }
 }
 
 }  // namespace fogrelay::sessions

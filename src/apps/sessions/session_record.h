@@ -10,6 +10,9 @@ namespace fogrelay::sessions {
 
 using Minute = std::int64_t;  // Since the Unix epoch.
 
+// Played chunks, and then skipped ones by SkipReason.
+using ChunkTotals = std::array<std::uint32_t, 4>;
+
 // Its bytes are the file format. Counts saturate.
 struct SessionRecord {
   std::uint64_t viewer_id = 0;
@@ -29,8 +32,13 @@ struct SessionRecord {
   std::uint8_t direct_stripe_count = 0;
   SwitchReason switch_reason{};
   Transport transport{};
+  // Since the player's session began, as of the last update. The counts above are their increase.
+  ChunkTotals totals{};
 };
-static_assert(sizeof(SessionRecord) == 40);
+static_assert(sizeof(SessionRecord) == 56);
+// The format of 0.3.0 and earlier ends before `totals`.
+inline constexpr std::size_t v1_record_size = offsetof(SessionRecord, totals);
+static_assert(v1_record_size == 40);
 
 // The record to which `sample` belongs, before add_sample.
 [[nodiscard]] SessionRecord start_record(const edge::PlayerSample& sample, std::uint8_t second);
@@ -43,5 +51,8 @@ void mark_omissions(SessionRecord& record);
                                                 std::uint8_t second);
 // With the causes of a bad picture, in words.
 [[nodiscard]] nlohmann::json describe_record(Minute minute, const SessionRecord& record);
+// `records` is an array of results of describe_record from all edges. Sets the counts of each to
+// the increase of its player's totals, so that no lost or repeated update changes their sum.
+void merge_counts(nlohmann::json& records);
 
 }  // namespace fogrelay::sessions

@@ -24,7 +24,7 @@ constexpr Minute clock_check_minute_count = 60;
 
 // Returns nullopt for an entry that the store has not written, such as lost+found.
 std::optional<Minute> parse_file_minute(const std::filesystem::directory_entry& entry) {
-  static const std::regex name_pattern{R"(\d{10}\.v1)"};
+  static const std::regex name_pattern{R"(\d{10}\.v[12])"};
   const std::string name = entry.path().filename();
   if (!std::regex_match(name, name_pattern) || !entry.is_regular_file()) return std::nullopt;
   return std::stoll(name);
@@ -37,13 +37,14 @@ void read_records(const std::filesystem::path& path, std::uint64_t first_id, std
   const std::string operation = "cannot read " + path.string();
   const posix::FileDescriptor file{
       posix::check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), operation)};
+  const std::size_t size = path.extension() == ".v1" ? v1_record_size : sizeof(SessionRecord);
   const auto read_record = [&](off_t index) {
     SessionRecord record;
     posix::check_system_call(
-        pread(file.get_value(), &record, sizeof(record), index * off_t{sizeof(record)}), operation);
+        pread(file.get_value(), &record, size, index * static_cast<off_t>(size)), operation);
     return record;
   };
-  const auto count = static_cast<off_t>(std::filesystem::file_size(path) / sizeof(SessionRecord));
+  const auto count = static_cast<off_t>(std::filesystem::file_size(path) / size);
   using Index = boost::counting_iterator<off_t>;
   for (off_t index = *std::partition_point(
            Index{0}, Index{count},
@@ -59,7 +60,7 @@ void read_records(const std::filesystem::path& path, std::uint64_t first_id, std
 
 void SessionStore::record_sample(Duration wall_time, const edge::PlayerSample& sample) {
   // A player reports to its home edge, and waits at several edges, of which one records the wait.
-  // It gives each of its counts to only one of them.
+  // The others record only the counts that the player has sent to no edge before.
   const PlayerUpdate& update = sample.update;
   const bool has_counts = update.played_count > 0 || update.skipped_count > 0;
   if (limits_.retention == 0us || !update.is_home ||
@@ -158,7 +159,8 @@ nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_
   const std::lock_guard file_lock{file_mutex_};
   for (Minute minute = first_minute; minute <= last_minute; ++minute) {
     std::vector<SessionRecord> records;
-    read_records(get_path(minute), viewer_id, viewer_id, records);
+    for (const int version : {1, 2})
+      read_records(get_path(minute, version), viewer_id, viewer_id, records);
     for (const auto& [ended_minute, table] : ended_tables_) {
       if (ended_minute == minute) table.copy_records(viewer_id, records);
     }
@@ -172,8 +174,8 @@ nlohmann::json SessionStore::find_records(std::uint64_t viewer_id, Minute first_
   return descriptions;
 }
 
-std::filesystem::path SessionStore::get_path(Minute minute) const {
-  return directory_ / fmt::format("{:010}.v1", minute);
+std::filesystem::path SessionStore::get_path(Minute minute, int version) const {
+  return directory_ / fmt::format("{:010}.v{}", minute, version);
 }
 
 void SessionStore::write_table(Minute minute, const MinuteTable& table) const {
@@ -194,7 +196,7 @@ void SessionStore::remove_old_files(Minute minute, std::uintmax_t reserved_size)
   std::map<Minute, std::uintmax_t, std::greater<>> file_sizes;
   for (const auto& entry : std::filesystem::directory_iterator{directory_}) {
     if (const std::optional<Minute> file_minute = parse_file_minute(entry))
-      file_sizes[*file_minute] = entry.file_size();
+      file_sizes[*file_minute] += entry.file_size();
   }
   const Minute retention = limits_.retention / 1min;
   const Minute clock_age = minute - clock_start_minute_;
@@ -205,8 +207,9 @@ void SessionStore::remove_old_files(Minute minute, std::uintmax_t reserved_size)
                                                   : minute - file_minute > retention &&
                                                         clock_age >= clock_check_minute_count;
     total_size += has_expired ? 0 : size;
-    if (retention == 0 || has_expired || total_size > limits_.max_total_size)
-      std::filesystem::remove(get_path(file_minute));
+    if (retention == 0 || has_expired || total_size > limits_.max_total_size) {
+      for (const int version : {1, 2}) std::filesystem::remove(get_path(file_minute, version));
+    }
   }
 }
 

@@ -17,7 +17,9 @@ inline constexpr Minute max_query_minute_count = 361;
 
 struct StoreLimits {
   Duration retention = 7 * 24h;  // Zero: nothing is recorded.
-  std::uintmax_t max_total_size = 1'000'000'000;
+  // One record per minute of a full site's 40,000 players takes 22.6 GB in 7 days. The rest is for
+  // the further records of switches, waits and denials.
+  std::uintmax_t max_total_size = 30'000'000'000;
 };
 
 // Thread-safe. Each `wall_time` is a time since the Unix epoch.
@@ -57,7 +59,7 @@ class SessionStore {
   };
   // Returns the record that continues `initial`, or null beyond the limits. It needs table_mutex_.
   [[nodiscard]] SessionRecord* find_or_add_record(Minute minute, const SessionRecord& initial);
-  [[nodiscard]] std::filesystem::path get_path(Minute minute) const;
+  [[nodiscard]] std::filesystem::path get_path(Minute minute, int version = 2) const;
   void write_table(Minute minute, const MinuteTable& table) const;
   void remove_old_files(Minute minute, std::uintmax_t reserved_size) const;
   // Returns the number of records in ended_tables_. It needs file_mutex_.

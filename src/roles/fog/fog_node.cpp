@@ -47,7 +47,7 @@ class FogNodeImpl final : public FogNode {
         tracks_(config_.cluster->initial_track_id),
         feed_(sites_, tracks_, identity_, network_),
         registration_(sites_, identity_, network_, random_),
-        table_(config_.cluster->settings, network_, registration_, tracks_,
+        table_(config_.cluster->settings, network_, registration_, receipts_, tracks_,
                random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, tracks_, table_),
         now_(now) {}
@@ -73,6 +73,8 @@ class FogNodeImpl final : public FogNode {
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
       if (reply->introduction) puncher_.add_target(now, *reply->introduction);
+      if (reply->receipt_status)
+        receipts_.handle_status(now, reply->site_id, *reply->receipt_status);
       if (reply->queue_delay) {
         scheduler_delay_ = *reply->queue_delay;
         update_stripe_indices();
@@ -88,6 +90,8 @@ class FogNodeImpl final : public FogNode {
       update_sites();
       update_stripe_indices();
       update_capacity();
+      receipts_.run_tick(now, registration_.find_site_id(now),
+                         registration_.get_channel().get_path().get_message_limit());
     }
     feed_.handle_timeout(now);
     staggerer_.handle_timeout(now);
@@ -126,6 +130,7 @@ class FogNodeImpl final : public FogNode {
 
   void shut_down(TimePoint now) override {
     advance_time(now);
+    receipts_.flush_receipts(now);
     registration_.close_channels();
     feed_.close_channels();
     table_.set_slot_count(now, 0, 0);
@@ -173,6 +178,9 @@ class FogNodeImpl final : public FogNode {
     return is_paused_ ? BoxState::paused : is_ready() ? BoxState::ready : BoxState::connecting;
   }
   [[nodiscard]] bool has_subscribers() const override { return table_.get_served_count() > 0; }
+  [[nodiscard]] bool has_unconfirmed_receipts() const override {
+    return receipts_.count_unconfirmed_receipts() > 0;
+  }
 
  private:
   [[nodiscard]] TimePoint get_send_time() const {
@@ -358,6 +366,8 @@ class FogNodeImpl final : public FogNode {
   FeedTracks tracks_;
   FeedClient feed_;
   Registration registration_;
+  ReceiptCollector receipts_{config_.cluster->settings,
+                             std::bind_front(&Registration::send_receipts, &registration_)};
   SubscriberTable table_;
   Forwarder forwarder_;
   StripeStaggerer staggerer_{tracks_, forwarder_};

@@ -36,6 +36,8 @@ class FogNode : public Node {
   [[nodiscard]] virtual std::uint64_t get_sent_byte_count() const = 0;
   [[nodiscard]] virtual BoxState get_state() const = 0;
   [[nodiscard]] virtual bool has_subscribers() const = 0;
+  // True while shut_down could lose receipts that no scheduler has stored.
+  [[nodiscard]] virtual bool has_unconfirmed_receipts() const { return false; }
 };
 
 // `network` must outlive the result. Throws std::invalid_argument if config.token is malformed.

@@ -75,8 +75,8 @@ void ManagedNode::review_state(TimePoint now) {
   review_time_ = now + review_interval;
   plan_update(now);
   // A revoked node keeps its channels, so that it serves again within seconds of its restoration.
-  const bool is_needed =
-      !check_ins_.get_reply().is_fleet_idle || now - update_time_ < update_duration;
+  const bool is_needed = !check_ins_.get_reply().is_fleet_idle ||
+                         now - update_time_ < update_duration || node_->has_unconfirmed_receipts();
   if ((is_needed != is_awake_ || has_new_identity_) && !node_->has_subscribers()) {
     is_awake_ = is_needed;
     node_->shut_down(now);

@@ -15,6 +15,7 @@ constexpr Duration failed_scheduler_interval = 1500ms;
 constexpr Duration search_interval = 10min;
 constexpr Duration site_timeout = 1500ms;
 constexpr Duration site_check_interval = 50ms;
+constexpr Duration receipt_reply_timeout = 3s;
 // The first heartbeats each request a NAT probe. Later ones seldom do, in case a port has opened.
 constexpr std::uint32_t initial_probe_count = 4;
 constexpr std::uint32_t heartbeats_per_probe = 64;
@@ -26,7 +27,8 @@ Registration::Registration(SiteSelector& sites, const ClientIdentity& identity, 
     : sites_(sites),
       random_(random),
       locator_(sites, network, random),
-      schedulers_(SiteService::scheduler, identity, network) {
+      schedulers_(SiteService::scheduler, identity, network),
+      former_schedulers_(SiteService::scheduler, identity, network) {
   set_sites(infinite_past, sites.get_sites(SiteService::scheduler));
 }
 
@@ -43,12 +45,16 @@ std::optional<Registration::Result> Registration::handle_datagram(TimePoint now,
                                                                   ByteView datagram) {
   if (locator_.handle_datagram(now, datagram)) return Result{};
   SchedulerState* scheduler = schedulers_.find_server(source, datagram);
-  if (scheduler == nullptr) return std::nullopt;
+  SiteConnection* sender =
+      scheduler != nullptr ? scheduler : former_schedulers_.find_server(source, datagram);
+  if (sender == nullptr) return std::nullopt;
 
-  const Reception reception = scheduler->receive_datagram(now, datagram);
+  const Reception reception = sender->receive_datagram(now, datagram);
+  Result result{.site_id = sender->site.id};
+  if (const auto* status = reception.find_message<ReceiptStatus>()) result.receipt_status = *status;
+  if (scheduler == nullptr) return result;
   if (reception.event != ChannelEvent::none) scheduler->session = {};
   if (reception.event == ChannelEvent::reset) next_timeout_ = scheduler->next_request_time = now;
-  Result result;
   if (const auto* reply = reception.find_message<HeartbeatReply>()) {
     result.queue_delay = handle_reply(now, *scheduler, *reply);
   } else if (const auto* introduction = reception.find_message<Introduction>()) {
@@ -105,7 +111,11 @@ void Registration::send_heartbeats(TimePoint now, Heartbeat& heartbeat) {
     SchedulerState& scheduler = schedulers_[index];
     Session& session = scheduler.session;
     if (index > working_index) {
-      scheduler.close_channel();
+      // The close removes the node from the pool. A later channel carries only receipts.
+      if (scheduler.next_request_time != infinite_past ||
+          now - scheduler.receipt_time > receipt_reply_timeout) {
+        scheduler.close_channel();
+      }
       session = {};
       scheduler.next_request_time = infinite_past;
       continue;
@@ -142,6 +152,30 @@ void Registration::request_heartbeat(TimePoint now) {
   SchedulerState& scheduler = schedulers_.get_current();
   if (scheduler.is_silent(now)) return;
   next_timeout_ = std::min(next_timeout_, scheduler.expedite_request(now, min_heartbeat_interval));
+}
+
+void Registration::send_receipts(TimePoint now, std::uint32_t site_id,
+                                 const ReceiptReport& report) {
+  for (SchedulerState& scheduler : schedulers_) {
+    if (scheduler.site.id != site_id) continue;
+    scheduler.receipt_time = now;
+    return scheduler.send_notification(now, report);
+  }
+  const auto site = sites_.find_scheduler(site_id, get_channel().get_server_address());
+  if (!site) return;
+  std::vector sites{*site};
+  for (const SiteConnection& former : former_schedulers_) {
+    if (former.site.id != site_id && sites.size() < max_site_link_count)
+      sites.push_back(former.site);
+  }
+  former_schedulers_.set_sites(sites);
+  former_schedulers_.front().send_notification(now, report);
+}
+
+std::optional<std::uint32_t> Registration::find_site_id(TimePoint now) const {
+  const SchedulerState& scheduler = schedulers_.get_current();
+  if (scheduler.session.scheduler_time == 0us || scheduler.is_silent(now)) return std::nullopt;
+  return scheduler.site.id;
 }
 
 std::optional<Key128> Registration::redeem_ticket(std::uint64_t id, const Ticket& ticket,

@@ -19,6 +19,8 @@ class Registration {
   struct Result {
     std::optional<Duration> queue_delay;  // On the node's uplink. Set by a heartbeat reply.
     std::optional<Introduction> introduction;
+    std::optional<ReceiptStatus> receipt_status;
+    std::uint32_t site_id = 0;  // Of the sender.
   };
   // Returns nullopt if the datagram is from none of the schedulers.
   [[nodiscard]] std::optional<Result> handle_datagram(TimePoint now, const Address& source,
@@ -30,7 +32,12 @@ class Registration {
   }
   // Sends the next heartbeat as soon as the minimum interval allows.
   void request_heartbeat(TimePoint now);
-  void close_channels() { schedulers_.close_channels(); }
+  // The scheduler of `site_id` may be one that the node has left.
+  void send_receipts(TimePoint now, std::uint32_t site_id, const ReceiptReport& report);
+  void close_channels() {
+    schedulers_.close_channels();
+    former_schedulers_.close_channels();
+  }
 
   // Returns the key of the subscription `id`, if a scheduler issued `ticket` for it, and reports
   // the ticket's arrival to that scheduler.
@@ -44,7 +51,8 @@ class Registration {
            now - unusable_time_.value_or(now) > unusable_sites_timeout;
   }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
-  [[nodiscard]] std::uint32_t get_site_id() const { return schedulers_.get_current().site.id; }
+  // The site of the current scheduler, if that answers heartbeats.
+  [[nodiscard]] std::optional<std::uint32_t> find_site_id(TimePoint now) const;
   [[nodiscard]] const Bytes& get_stripe_indices() const { return stripe_indices_; }
   [[nodiscard]] const ChannelClient& get_channel() const { return schedulers_.get_current(); }
 
@@ -63,6 +71,7 @@ class Registration {
   };
   struct SchedulerState : SiteConnection {
     Session session;
+    TimePoint receipt_time = infinite_past;  // Of the last ReceiptReport.
   };
   [[nodiscard]] Duration handle_reply(TimePoint now, SchedulerState& scheduler,
                                       const HeartbeatReply& reply);
@@ -73,6 +82,7 @@ class Registration {
   TimePoint search_time_ = infinite_past;
   std::uint32_t site_list_version_ = 0;
   ServerSet<SchedulerState> schedulers_;
+  ServerSet<SchedulerState> former_schedulers_;  // Those outside schedulers_ that get receipts.
   Bytes stripe_indices_;
   bool is_suspended_ = false;
   std::optional<TimePoint> unusable_time_;  // Since then, no scheduler has been working.

@@ -19,11 +19,12 @@ constexpr std::size_t max_ended_count = 16'384;
 }  // namespace
 
 SubscriberTable::SubscriberTable(const Settings& settings, Network& network,
-                                 Registration& registration, const FeedTracks& tracks,
-                                 const Key128& challenge_key)
+                                 Registration& registration, ReceiptCollector& receipts,
+                                 const FeedTracks& tracks, const Key128& challenge_key)
     : hold_duration_(get_hold_duration(settings)),
       network_(network),
       registration_(registration),
+      receipts_(receipts),
       tracks_(tracks),
       challenge_key_(challenge_key) {}
 
@@ -63,7 +64,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     } else if (source == *update->ticket_address ||  // The scheduler has validated that address.
                subscriber.path.is_validated() ||
                validate_address(source, *key, *update, datagram.size())) {
-      add_subscriber(now, packet->id, subscriber);
+      add_subscriber(now, packet->id, subscriber, *update);
     }
     return std::nullopt;
   }
@@ -77,6 +78,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   }
   network_.trace_message(Direction::received, source, packet->message);
   subscriber.counter = packet->counter;
+  const std::optional<ReceiptOffer> offer = receipts_.handle_update(now, packet->id, *update);
   if (update->is_leaving && !(subscriber.is_debt() && update->lacks_replacement)) {
     remove_subscriber(now, subscriber);
     return std::nullopt;
@@ -97,7 +99,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     return std::nullopt;
   }
   if (subscriber.state == SubscriberState::ending) {
-    send_status(subscriber, SubscriptionState::ending);
+    send_status(subscriber, SubscriptionState::ending, offer);
     return std::nullopt;
   }
   count_subscriber(subscriber, -1);
@@ -105,10 +107,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
   subscriber.is_unreported = update->is_unreported;
   subscriber.state = SubscriberState::active;
   count_subscriber(subscriber, 1);
-  const std::uint32_t site_id = registration_.get_site_id();
-  if (update->ticket || update->scheduler_site_id.value_or(site_id) != site_id) {
-    send_status(subscriber, SubscriptionState::accepted);
-  }
+  if (update->ticket || offer) send_status(subscriber, SubscriptionState::accepted, offer);
   if (!update->retransmit_sequence.is_set()) return std::nullopt;
   return RetransmitRequest{.subscriber_index = index,
                            .sequence = update->retransmit_sequence,
@@ -119,17 +118,20 @@ void SubscriberTable::change_track(TimePoint now, Subscriber& subscriber,
                                    const SubscriptionUpdate& update,
                                    const StartFinder& find_start) {
   Subscriber successor = subscriber;
-  remove_subscriber(now, subscriber);
+  const std::uint64_t id = derive_subscription_id(successor.key);
+  release_slot(now, subscriber);
   successor.session_id = update.session_id;
   const FeedTrack* track = tracks_.find_track(update.ticket->track_id);
-  if (track == nullptr || !track->is_live || successor.is_debt())
+  if (track == nullptr || !track->is_live || successor.is_debt()) {
+    receipts_.end_subscription(now, id);
     return send_status(successor, SubscriptionState::refused);
+  }
   successor.state = SubscriberState::active;
   successor.is_revocable = update.is_revocable;
   successor.track_id = track->id;
   successor.first_sequence = find_start(*track);
   successor.omitted_sequence = {};
-  add_subscriber(now, derive_subscription_id(successor.key), successor);
+  add_subscriber(now, id, successor, update);
 }
 
 void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, double max_load) {
@@ -207,15 +209,18 @@ void SubscriberTable::remove_expired(TimePoint now, std::uint32_t uplink_slot_co
   }
 }
 
-void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id,
-                                     const Subscriber& subscriber) {
+void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber,
+                                     const SubscriptionUpdate& update) {
   const double size = usage_.get_size(*tracks_.find_track(subscriber.track_id));
   const double kept_load =
       usage_.get_load(&SubscriptionCounts::needed) +
       (subscriber.is_revocable ? usage_.get_load(&SubscriptionCounts::revocable) : 0);
   const bool has_slot = kept_load + size <= slot_count_ && free_slots(now, size);
-  send_status(subscriber, has_slot ? SubscriptionState::accepted : SubscriptionState::refused);
-  if (!has_slot) return;
+  if (!has_slot) {
+    receipts_.end_subscription(now, id);
+    return send_status(subscriber, SubscriptionState::refused);
+  }
+  send_status(subscriber, SubscriptionState::accepted, receipts_.handle_update(now, id, update));
   check_invariant(!has_debt_before(subscriber.admission_time),
                   "a fog node accepts no player that was admitted during one of its debts");
   auto unused = std::ranges::find(subscribers_, SubscriberState::unused, &Subscriber::state);
@@ -226,6 +231,11 @@ void SubscriberTable::add_subscriber(TimePoint now, std::uint64_t id,
 }
 
 void SubscriberTable::remove_subscriber(TimePoint now, Subscriber& subscriber) {
+  receipts_.end_subscription(now, derive_subscription_id(subscriber.key));
+  release_slot(now, subscriber);
+}
+
+void SubscriberTable::release_slot(TimePoint now, Subscriber& subscriber) {
   const std::uint64_t id = derive_subscription_id(subscriber.key);
   set_state(subscriber, SubscriberState::unused);
   indices_.erase(id);
@@ -292,12 +302,11 @@ bool SubscriberTable::validate_address(const Address& source, const Key128& key,
   return false;
 }
 
-void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionState state) {
-  SubscriptionStatus status{.state = state, .session_id = subscriber.session_id};
+void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionState state,
+                                  const std::optional<ReceiptOffer>& offer) {
+  SubscriptionStatus status{
+      .state = state, .session_id = subscriber.session_id, .receipt_offer = offer};
   if (state == SubscriptionState::accepted) status.first_sequence = subscriber.first_sequence;
-  if (state == SubscriptionState::accepted || state == SubscriptionState::ending) {
-    status.scheduler_site_id = registration_.get_site_id();
-  }
   send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
                            subscriber.key, subscriber.counter, encode_control_message(status));
 }

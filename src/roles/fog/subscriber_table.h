@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "roles/fog/receipt_collector.h"
 #include "roles/fog/registration.h"
 #include "roles/fog/slot_usage.h"
 #include "transport/subscription_packet.h"
@@ -64,7 +65,8 @@ class SubscriberTable {
  public:
   // The references must outlive *this.
   SubscriberTable(const Settings& settings, Network& network, Registration& registration,
-                  const FeedTracks& tracks, const Key128& challenge_key);
+                  ReceiptCollector& receipts, const FeedTracks& tracks,
+                  const Key128& challenge_key);
 
   // Returns the first chunk of a new subscription to a track.
   using StartFinder = std::function<SequenceNumber(const FeedTrack& track)>;
@@ -104,12 +106,15 @@ class SubscriberTable {
   // The subscribers in `state`, starting with the first to be handed over.
   [[nodiscard]] std::vector<Subscriber*> list_in_handover_order(SubscriberState state);
   void hand_over_excess(TimePoint now, double max_load);
-  void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber);
+  void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber,
+                      const SubscriptionUpdate& update);
   // Replaces the subscription by one to the track that `update` names, or ends it if that does not
   // fit. `update` must have a ticket.
   void change_track(TimePoint now, Subscriber& subscriber, const SubscriptionUpdate& update,
                     const StartFinder& find_start);
   void remove_subscriber(TimePoint now, Subscriber& subscriber);
+  // Like remove_subscriber, but the subscription keeps its receipt serial.
+  void release_slot(TimePoint now, Subscriber& subscriber);
   [[nodiscard]] bool has_debt_before(TimePoint time) const;
   void set_state(Subscriber& subscriber, SubscriberState state);
   void count_subscriber(const Subscriber& subscriber, int change);
@@ -119,11 +124,13 @@ class SubscriberTable {
   // Sends a challenge unless `update` echoes the right one.
   [[nodiscard]] bool validate_address(const Address& source, const Key128& key,
                                       const SubscriptionUpdate& update, std::size_t request_size);
-  void send_status(const Subscriber& subscriber, SubscriptionState state);
+  void send_status(const Subscriber& subscriber, SubscriptionState state,
+                   const std::optional<ReceiptOffer>& offer = {});
 
   Duration hold_duration_;
   Network& network_;
   Registration& registration_;
+  ReceiptCollector& receipts_;
   const FeedTracks& tracks_;
   Key128 challenge_key_;
   std::vector<Subscriber> subscribers_;

@@ -32,15 +32,7 @@ constexpr Bitrate rate_per_handshake{125'000};
 constexpr std::uint64_t min_fog_batch_size = 4;  // A smaller one needs direct stripes for longer.
 constexpr std::size_t max_held_stripe_count = 2048;  // Over 2 s of 4 Mbps from each of two edges.
 constexpr Duration min_accusation_interval = 200ms;
-constexpr Duration position_timeout = 5s;        // For confirm_position, from the first reply.
-constexpr Duration inherited_credit_delay = 1s;  // For the replies to the inherited requests.
-
-// The uncredited bytes that a session passes to the next one.
-struct CreditHandover {
-  std::optional<std::uint64_t> account_id;  // The receipts are valid only for this account.
-  std::string stream_name;
-  CreditReporter credits;
-};
+constexpr Duration position_timeout = 5s;  // For confirm_position, from the first reply.
 
 // With this supply, the player requests no direct stripe.
 FogSupply make_complete_supply() {
@@ -51,7 +43,7 @@ FogSupply make_complete_supply() {
 class PlayerImpl final : public Player {
  public:
   PlayerImpl(PlayerConfig config, Network& network, PlayerOutput& output, PlaybackLog& log,
-             TimePoint now, PlayerHooks hooks, CreditHandover& handover)
+             TimePoint now, PlayerHooks hooks)
       : config_(std::move(config)),
         hooks_(std::move(hooks)),
         settings_(config_.cluster->settings),
@@ -66,12 +58,8 @@ class PlayerImpl final : public Player {
         schedulers_(config_, sites_, identity_, network, random_, fog_),
         transport_(settings_, network, random_, client_, now),
         next_timeout_(now),
-        tick_time_(now),
-        handover_(handover),
-        inherited_credit_time_(now + inherited_credit_delay) {
+        tick_time_(now) {
     hooks_.trusted_keys = &identity_.keys;
-    if (handover.account_id == hash_token_subject(config_.token))
-      fog_.get_credits() = handover.credits;
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -123,8 +111,6 @@ class PlayerImpl final : public Player {
     timeline_.run_tick(now);
     if (lease_.is_active()) estimate_link(now);
     if (switcher_.run_tick(now)) start_track();
-    request_inherited_credit(now);
-    schedulers_.send_credit_requests(now);
     if (!lease_.is_active()) {
       if (report_time_ && now >= *report_time_ + report_interval_) send_report(now);
       next_timeout_ = std::min(client_.run_join(now), now + max_join_tick_interval);
@@ -194,9 +180,9 @@ class PlayerImpl final : public Player {
 
   void shut_down(TimePoint now) override {
     timeline_.get_log().flush_held_skips();
-    send_report(now, true);
-    handover_ = {hash_token_subject(config_.token), get_stream_name(), fog_.get_credits()};
+    send_report(now);
     fog_.leave_all(now);
+    schedulers_.send_final_receipts(now);
     const bool has_home_channel = std::ranges::any_of(
         edges_, [](const EdgeConnection& edge) { return edge.is_home && edge.has_keys(); });
     for (EdgeConnection& edge : edges_) client_.leave_edge(now, edge);
@@ -581,32 +567,14 @@ class PlayerImpl final : public Player {
     output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
 
-  [[nodiscard]] const std::string& get_stream_name() const {
-    if (inherited_credit_time_) return handover_.stream_name;
-    const CatalogStream* stream = find_stream(get_catalog(), config_.stream_name);
-    return stream != nullptr ? stream->name : config_.stream_name;
-  }
-
-  void request_inherited_credit(TimePoint now) {
-    if (!inherited_credit_time_) return;
-    if (lease_.is_active()) {
-      // A new request would count the previous match's bytes for this one.
-      fog_.get_credits().clear_balances();
-      inherited_credit_time_.reset();
-    } else if (now >= *inherited_credit_time_) {
-      schedulers_.request_credit(now, get_stream_name(), false);
-      inherited_credit_time_ = now + settings_.report_interval;
-    }
-  }
-
-  void send_report(TimePoint now, bool is_final = false) {
+  void send_report(TimePoint now) {
     std::uint32_t scheduler_mask = 0;
     ReceiverReport report = fog_.make_report(now, scheduler_mask);
     if (report_time_) {
       if (hooks_.edit_report) hooks_.edit_report(report);
       schedulers_.send_report(now, report, scheduler_mask);
     }
-    schedulers_.request_credit(now, get_stream_name(), is_final);
+    schedulers_.send_final_receipts(now);
     report_time_ = now;
     report_interval_ = random_.add_jitter(settings_.report_interval);
   }
@@ -650,22 +618,19 @@ class PlayerImpl final : public Player {
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
   std::optional<TimePoint> report_time_;
-  CreditHandover& handover_;
-  std::optional<TimePoint> inherited_credit_time_;  // Of the next request. Unset once admitted.
 };
 
 }  // namespace
 
 std::unique_ptr<Player> create_player(PlayerConfig config, Network& network, PlayerOutput& output,
                                       TimePoint now, PlayerHooks hooks) {
-  return follow_matches(
-      std::move(config), output, now,
-      [&network, hooks = std::move(hooks), handover = std::make_shared<CreditHandover>()](
-          PlayerConfig session_config, PlayerOutput& session_output, PlaybackLog& log,
-          TimePoint time) {
-        return std::make_unique<PlayerImpl>(std::move(session_config), network, session_output, log,
-                                            time, hooks, *handover);
-      });
+  return follow_matches(std::move(config), output, now,
+                        [&network, hooks = std::move(hooks)](PlayerConfig session_config,
+                                                             PlayerOutput& session_output,
+                                                             PlaybackLog& log, TimePoint time) {
+                          return std::make_unique<PlayerImpl>(std::move(session_config), network,
+                                                              session_output, log, time, hooks);
+                        });
 }
 
 }  // namespace fogrelay::player

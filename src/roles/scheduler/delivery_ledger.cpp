@@ -1,182 +1,192 @@
 #include "roles/scheduler/delivery_ledger.h"
 
+#include <utility>
+
 #include "base/map_lookup.h"
-#include "wire/catalog.h"
-#include "wire/credentials.h"
-#include "wire/credit.h"
 
 namespace fogrelay::scheduler {
 namespace {
 
-// A receipt is a varint of 4 bytes: a MAC, then the low bits of the hour of its issue.
-constexpr std::uint64_t max_mac = (1 << 24) - 1;
-constexpr std::uint64_t hour_modulus = 16;
-constexpr Duration max_heartbeat_gap = 4s;
-constexpr double burst_report_count = 2;
 constexpr Duration sweep_interval = 1min;
-constexpr Duration min_report_window = 15s;  // It spans several heartbeats.
-constexpr Duration receipt_renewal_age = 6h;
+// A receipt is valid for receipt_key_lifetime before and after the minute of its key.
+constexpr Duration node_lifetime = 3 * receipt_key_lifetime;
+constexpr Duration max_serial_extension = 10s;  // By lost offers, beyond a second period.
+constexpr std::size_t max_range_count = 2048;   // For each node.
+constexpr std::size_t max_status_header_size = 32;
+constexpr std::size_t max_range_size = 18;
 
-std::uint32_t compute_receipt(const Key128& key, Duration wall_time, std::uint64_t account_id,
-                              std::uint64_t node_id) {
-  const auto hour = static_cast<std::uint64_t>(wall_time / 1h);
-  std::array<std::uint8_t, 3 * sizeof(std::uint64_t)> message{};
-  write_big_endian(message.data(), account_id);
-  write_big_endian(&message[8], node_id);
-  write_big_endian(&message[16], hour);
-  const std::uint64_t mac = compute_short_mac(key, message) % max_mac + 1;
-  return static_cast<std::uint32_t>(mac * hour_modulus + hour % hour_modulus);
+bool is_revoked(const std::map<std::uint64_t, TimePoint>& times, TimePoint now, std::uint64_t id) {
+  const TimePoint* time = find_value(times, id);
+  return time != nullptr && now >= *time;
 }
 
-// Returns the receipt's age in whole hours, or nullopt if it is invalid or has expired.
-std::optional<Duration> verify_receipt(const Key128& key, Duration wall_time,
-                                       std::uint64_t account_id, const CreditEntry& entry) {
-  const Duration next_hour = wall_time + 1h;  // The issuer's clock may be a little ahead.
-  const auto hour = static_cast<std::uint64_t>(next_hour / 1h);
-  const Duration issue_time =
-      next_hour - static_cast<int>((hour - entry.receipt) % hour_modulus) * 1h;
-  const Duration age = wall_time - issue_time;
-  const bool is_valid =
-      age <= DeliveryLedger::receipt_lifetime &&
-      entry.receipt == compute_receipt(key, issue_time, account_id, entry.node_id);
-  return is_valid ? std::optional{age} : std::nullopt;
+// Beyond max_range_count, the node loses its oldest open serials.
+void add_serials(SerialSet& serials, const SerialRange& range) {
+  serials.add_range(range);
+  if (serials.get_ranges().size() > max_range_count)
+    serials.add_range({0, serials.get_ranges()[1].first});
+}
+
+// Returns at most `max_count` ranges: those with a serial of `report`, and then the highest.
+std::vector<SerialRange> select_ranges(const SerialSet& serials, const ReceiptReport& report,
+                                       std::size_t max_count) {
+  std::vector<SerialRange> ranges{serials.get_ranges().rbegin(), serials.get_ranges().rend()};
+  if (ranges.size() <= max_count) return ranges;
+  std::ranges::stable_partition(ranges, [&](const SerialRange& range) {
+    return std::ranges::any_of(report.receipts, [&](const Receipt& receipt) {
+      return receipt.serial - range.first < range.count;
+    });
+  });
+  ranges.resize(max_count);
+  return ranges;
 }
 
 }  // namespace
 
-DeliveryLedger::DeliveryLedger(const LedgerConfig& config,
-                               const std::set<std::uint64_t>& revoked_nodes, TimePoint now)
-    : key_(
-          truncate_key(derive_key(config.receipt_key, "receipt", {to_big_endian(config.site_id)}))),
-      cluster_key_(truncate_key(derive_key(config.cluster_receipt_key, "cluster receipt"))),
-      report_window_(std::max(min_report_window, 3 * config.report_interval)),
-      allowance_lifetime_(std::max(report_window_, max_credit_request_age)),
-      initial_limit_(max_account_rate.get_bytes_per_second(),
-                     max_account_rate.get_bytes_per_second() * burst_report_count *
-                         to_seconds(config.report_interval)),
-      revoked_nodes_(revoked_nodes),
-      history_(now) {}
+DeliveryLedger::DeliveryLedger(const LedgerConfig& config, const KeyRing& keys, TimePoint now)
+    : config_(config),
+      max_serial_duration_(2 * config.receipt_period + max_serial_extension),
+      keys_(keys, config.site_id, now),
+      quotas_(config.receipt_period),
+      start_time_(now),
+      tick_time_(now),
+      sweep_time_(now) {}
 
-std::uint32_t DeliveryLedger::issue_receipt(Duration wall_time, std::uint64_t account_id,
-                                            std::uint64_t node_id) const {
-  return compute_receipt(key_, wall_time, account_id, node_id);
+void DeliveryLedger::record_node(TimePoint now, std::uint64_t node_id, std::string_view isp_name) {
+  NodeAccount& node = nodes_[node_id];
+  if (node.isp_name != isp_name) node.isp_name = isp_name;
+  node.use_time = now;
 }
 
-std::uint32_t DeliveryLedger::issue_cluster_receipt(Duration wall_time, std::uint64_t account_id,
-                                                    std::uint64_t node_id) const {
-  return compute_receipt(cluster_key_, wall_time, account_id, node_id);
-}
-
-void DeliveryLedger::record_used_slots(TimePoint now, std::uint64_t node_id,
-                                       std::uint64_t slot_count, std::string_view isp_name) {
-  if (slot_count == 0) {
-    if (NodeAllowance* allowance = find_value(allowances_, node_id)) allowance->slot_count = 0;
-    return;
+ReceiptStatus DeliveryLedger::handle_report(TimePoint now, Duration wall_time,
+                                            std::uint64_t node_id, const ReceiptReport& report,
+                                            std::size_t max_reply_size) {
+  NodeAccount& node = nodes_[node_id];
+  for (const Receipt& receipt : report.receipts)
+    credit_receipt(now, wall_time, node_id, node, receipt);
+  if (report.first_serial < report.first_open_serial &&
+      report.first_open_serial < max_receipt_serial) {
+    if (std::exchange(node.first_serial, report.first_serial) != report.first_serial)
+      node.start_time = now;
+    // For a while, players submit the serials that the node's previous process has left open.
+    const std::uint64_t first = now - node.start_time > max_receipt_age ? 0 : report.first_serial;
+    add_serials(node.serials, {first, report.first_open_serial - first});
   }
-  NodeAllowance& allowance = allowances_[node_id];
-  const double rate = static_cast<double>(slot_count) * max_slot_rate.get_bytes_per_second();
-  const double added_count = rate * to_seconds(std::min(now - allowance.time, max_heartbeat_gap));
-  const double max_count = std::max(allowance.byte_count, rate * to_seconds(report_window_));
-  allowance = {std::min(allowance.byte_count + added_count, max_count), slot_count, now,
-               std::string{isp_name}};
+
+  // The clock keeps a new process of the node above the serials that its predecessor has offered.
+  ReceiptStatus status{.end_serial = std::max(node.serials.get_end_serial(),
+                                              static_cast<std::uint64_t>(wall_time / 1ms)),
+                       .proof_key = derive_proof_key(node_id)};
+  if (const SerialSet* stored =
+          stored_serials_ ? find_value(*stored_serials_, node_id) : &node.serials) {
+    status.stored_ranges =
+        select_ranges(*stored, report, (max_reply_size - max_status_header_size) / max_range_size);
+  }
+  return status;
 }
 
-void DeliveryLedger::repeat_used_slots(TimePoint now) {
-  for (const auto& [node_id, allowance] : allowances_) {
-    if (now - allowance.time <= max_heartbeat_gap) {
-      record_used_slots(now, node_id, allowance.slot_count, allowance.isp_name);
+void DeliveryLedger::handle_final_receipts(TimePoint now, Duration wall_time,
+                                           const FinalReceipts& receipts) {
+  for (const auto& [node_id, proof, receipt] : receipts.receipts) {
+    // Without the proof, a player could use up the serials of a node's other subscribers.
+    if (proof != compute_serial_proof(derive_proof_key(node_id), receipt.serial)) {
+      ++invalid_receipt_count_;
+      continue;
     }
+    NodeAccount& node = nodes_[node_id];
+    node.use_time = now;
+    credit_receipt(now, wall_time, node_id, node, receipt);
   }
 }
 
-void DeliveryLedger::handle_report(TimePoint now, Duration wall_time, std::uint64_t account_id,
-                                   const ReceiverReport& report) {
-  for (const SourceReport& source : report.sources) {
-    const CreditEntry entry{source.node_id, source.receipt, source.byte_count};
-    if (entry.receipt != 0 && verify_receipt(key_, wall_time, account_id, entry)) {
-      credit_bytes(now, account_id, entry, std::nullopt);
+void DeliveryLedger::credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id,
+                                    NodeAccount& node, const Receipt& receipt) {
+  if (receipt.serial >= max_receipt_serial || node.serials.contains_serial(receipt.serial)) return;
+  if (const auto account_id = keys_.verify_receipt(wall_time, node_id, receipt)) {
+    receipt_time_ = now;
+    auto byte_count = static_cast<std::uint32_t>(std::min<double>(
+        receipt.byte_count,
+        max_stripe_rate.get_bytes_per_second() * to_seconds(max_serial_duration_)));
+    if (is_revoked(revoked_nodes_, now, node_id) ||
+        is_revoked(revoked_accounts_, now, *account_id)) {
+      byte_count = 0;
+    } else if (!quotas_.try_spend_bytes(now, *account_id, byte_count)) {
+      uncredited_byte_count_ += receipt.byte_count;
+      return;
     }
+    if (byte_count > 0) node.byte_counts[receipt.match_tag] += byte_count;
+    credited_byte_count_ += byte_count;
+    uncredited_byte_count_ += receipt.byte_count - byte_count;
+  } else {
+    ++invalid_receipt_count_;
   }
+  add_serials(node.serials, {receipt.serial, 1});
+  ++receipt_count_;
 }
 
-CreditReply DeliveryLedger::handle_request(TimePoint now, Duration wall_time,
-                                           std::uint64_t account_id, const CreditRequest& request) {
-  if (const std::optional<CreditReply> reply = history_.find_reply(account_id, request)) {
-    return *reply;
-  }
-  CreditReply reply{.serial = request.serial};
-  const std::optional stream_name{is_valid_track_name(request.stream_name) ? request.stream_name
-                                                                           : ""};
-  const bool may_have_counted = history_.may_have_counted(now, account_id, request);
-  std::optional<TimePoint> first_send_time;
-  if (request.age > 0us) first_send_time = now - std::min(request.age, max_credit_request_age);
-  bool has_receipt = false;
-  for (CreditEntry entry : request.entries) {
-    const std::optional<Duration> age = verify_receipt(cluster_key_, wall_time, account_id, entry);
-    if (!age) continue;
-    has_receipt = true;
-    if (may_have_counted) break;
-    const std::uint32_t credited_count =
-        credit_bytes(now, account_id, entry, stream_name, first_send_time);
-    // A revoked node has only its earlier allowance. Returned bytes would count after
-    // restore-nodes.
-    if (revoked_nodes_.contains(entry.node_id)) continue;
-    entry.byte_count -= credited_count;
-    const bool is_renewed = credited_count > 0 && *age >= receipt_renewal_age;
-    if (is_renewed) entry.receipt = issue_cluster_receipt(wall_time, account_id, entry.node_id);
-    if (is_renewed || entry.byte_count > 0) reply.entries.push_back(entry);
-  }
-  if (has_receipt) history_.add_reply(now, account_id, request.reporter_id, reply);
-  return reply;
+void DeliveryLedger::set_revoked_nodes(const std::set<std::uint64_t>& node_ids) {
+  update_revocations(revoked_nodes_, node_ids);
 }
 
-std::uint32_t DeliveryLedger::credit_bytes(TimePoint now, std::uint64_t account_id,
-                                           const CreditEntry& entry,
-                                           const std::optional<std::string>& stream_name,
-                                           std::optional<TimePoint> first_send_time) {
-  NodeAllowance* allowance = find_value(allowances_, entry.node_id);
-  if (allowance == nullptr || now - allowance->time > allowance_lifetime_) {
-    excess_byte_count_ += entry.byte_count;
-    return 0;
-  }
-  TokenBucket& limit = account_limits_.try_emplace(account_id, initial_limit_).first->second;
-  const auto byte_count = static_cast<std::uint32_t>(std::min<double>(
-      {static_cast<double>(entry.byte_count), limit.get_token_count(now), allowance->byte_count}));
-  limit.consume_tokens(now, byte_count);
-  allowance->byte_count -= byte_count;
-  credited_byte_count_ += byte_count;
-  excess_byte_count_ += entry.byte_count - byte_count;
-  if (byte_count > 0)
-    deliveries_[{entry.node_id, allowance->isp_name, stream_name, first_send_time}] += byte_count;
-  return byte_count;
+void DeliveryLedger::set_revoked_accounts(const std::set<std::uint64_t>& account_ids) {
+  update_revocations(revoked_accounts_, account_ids);
 }
 
-void DeliveryLedger::remove_expired(TimePoint now) {
+void DeliveryLedger::update_revocations(RevocationTimes& times,
+                                        const std::set<std::uint64_t>& ids) const {
+  std::erase_if(times, [&](const auto& entry) { return !ids.contains(entry.first); });
+  const bool is_starting = tick_time_ - start_time_ < 1s;
+  for (const std::uint64_t id : ids)
+    times.try_emplace(id, tick_time_ + (is_starting ? 0us : max_serial_duration_));
+}
+
+void DeliveryLedger::run_tick(TimePoint now) {
+  tick_time_ = now;
+  keys_.update_generations(now);
   if (now < sweep_time_) return;
   sweep_time_ = now + sweep_interval;
-  history_.remove_expired(now);
-  std::erase_if(allowances_,
-                [&](const auto& entry) { return now - entry.second.time > allowance_lifetime_; });
-  std::erase_if(account_limits_, [&](const auto& entry) {
-    return entry.second.get_token_count(now) >= entry.second.get_depth();
-  });
+  quotas_.remove_expired(now);
+  std::erase_if(nodes_,
+                [&](const auto& entry) { return now - entry.second.use_time > node_lifetime; });
 }
 
 std::vector<NodeDelivery> DeliveryLedger::take_deliveries() {
-  std::vector<NodeDelivery> result;
-  for (const auto& [key, byte_count] : std::exchange(deliveries_, {})) {
-    const auto& [node_id, isp_name, stream_name, first_send_time] = key;
-    result.push_back({node_id, isp_name, byte_count, stream_name, first_send_time});
+  std::vector<NodeDelivery> deliveries;
+  for (auto& [node_id, node] : nodes_) {
+    for (const auto& [match_tag, byte_count] : std::exchange(node.byte_counts, {}))
+      deliveries.push_back({node_id, node.isp_name, byte_count, match_tag});
   }
-  return result;
+  return deliveries;
+}
+
+UsedSerials DeliveryLedger::copy_used_serials() const {
+  UsedSerials serials;
+  for (const auto& [node_id, node] : nodes_) {
+    if (!node.serials.get_ranges().empty())
+      serials.emplace_hint(serials.end(), node_id, node.serials);
+  }
+  return serials;
+}
+
+void DeliveryLedger::restore_serials(const UsedSerials& serials) {
+  for (const auto& [node_id, set] : serials)
+    nodes_[node_id] = {.serials = set, .use_time = tick_time_};
+  stored_serials_ = serials;
+}
+
+Key128 DeliveryLedger::derive_proof_key(std::uint64_t node_id) const {
+  return truncate_key(derive_key(config_.proof_secret, "serial proof",
+                                 {to_big_endian(config_.site_id), to_big_endian(node_id)}));
 }
 
 void DeliveryLedger::collect_metrics(MetricSink& sink) const {
   sink.add_count("scheduler_credited_bytes_total", "Stripe data credited to fog nodes.",
                  credited_byte_count_);
   sink.add_count("scheduler_uncredited_bytes_total",
-                 "Reported stripe data beyond the limit of its account or its fog node.",
-                 excess_byte_count_);
+                 "Stripe data in receipts beyond a limit, or of a revoked account or fog node.",
+                 uncredited_byte_count_);
+  sink.add_count("scheduler_invalid_receipts_total", "Receipts that are forged or have expired.",
+                 invalid_receipt_count_);
 }
 
 }  // namespace fogrelay::scheduler

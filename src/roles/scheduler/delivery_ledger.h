@@ -1,13 +1,13 @@
-// Credits fog nodes with the bytes that players report. See journal/delivery-accounts.md.
+// Credits fog nodes with the receipts of their players. See journal/receipts.md.
 #pragma once
 
 #include <map>
 #include <set>
-#include <unordered_map>
 
 #include "base/node.h"
-#include "base/token_bucket.h"
-#include "roles/scheduler/credit_history.h"
+#include "roles/scheduler/account_quotas.h"
+#include "roles/scheduler/receipt_keys.h"
+#include "roles/scheduler/serial_set.h"
 
 namespace fogrelay::scheduler {
 
@@ -15,84 +15,93 @@ struct NodeDelivery {
   std::uint64_t node_id = 0;
   std::string isp_name;
   std::uint64_t byte_count = 0;
-  std::optional<std::string> stream_name;    // A ReceiverReport names none.
-  std::optional<TimePoint> first_send_time;  // Set if the CreditRequest was a repetition.
+  std::uint32_t match_tag = 0;
 };
+
+// The serials that can earn no further credit, by node id.
+using UsedSerials = std::map<std::uint64_t, SerialSet>;
 
 struct LedgerConfig {
-  Key256 receipt_key{};          // Only this scheduler has it.
-  Key256 cluster_receipt_key{};  // All schedulers have it.
+  Key256 proof_secret{};  // Only this scheduler has it.
   std::uint32_t site_id = 0;
-  Duration report_interval{};
+  Duration receipt_period{};
 };
 
-// Bytes count only with the recent receipt of a ticket, and only up to what the node's slots could
-// have carried according to its heartbeats. A player sends each CreditRequest to one scheduler, and
-// any accepts its receipts. It sends a ReceiverReport to several, so only the issuer accepts those.
+// Each serial of a node counts once, whether the node or the player submits it. Each `wall_time` is
+// the time since the Unix epoch.
 class DeliveryLedger {
  public:
-  // The most that one slot carries: a stripe of a stream of 20 Mbps.
-  static constexpr Bitrate max_slot_rate = Bitrate::from_mbps(1);
-  // The most that one account credits: such a stream, with all extra stripes.
-  static constexpr Bitrate max_account_rate = Bitrate::from_mbps(25);
-  // A receipt is valid for this long after the end of the hour in which it was issued.
-  static constexpr Duration receipt_lifetime = 12h;
+  // The most that one subscription carries: a stripe of a stream of 20 Mbps.
+  static constexpr Bitrate max_stripe_rate = Bitrate::from_mbps(1);
 
-  // `revoked_nodes` must outlive *this.
-  DeliveryLedger(const LedgerConfig& config, const std::set<std::uint64_t>& revoked_nodes,
-                 TimePoint now);
+  // `keys` must outlive *this.
+  DeliveryLedger(const LedgerConfig& config, const KeyRing& keys, TimePoint now);
 
-  // The results are never 0. Each `wall_time` is the time since the Unix epoch.
-  [[nodiscard]] std::uint32_t issue_receipt(Duration wall_time, std::uint64_t account_id,
-                                            std::uint64_t node_id) const;
-  [[nodiscard]] std::uint32_t issue_cluster_receipt(Duration wall_time, std::uint64_t account_id,
-                                                    std::uint64_t node_id) const;
-  // Call for each heartbeat. `slot_count` is 0 unless the node has its feed during a match.
-  void record_used_slots(TimePoint now, std::uint64_t node_id, std::uint64_t slot_count,
-                         std::string_view isp_name);
-  // Call about every second during a drain. Nodes then keep this scheduler's players, but send
-  // their heartbeats to another.
-  void repeat_used_slots(TimePoint now);
-  void handle_report(TimePoint now, Duration wall_time, std::uint64_t account_id,
-                     const ReceiverReport& report);
-  // The reply returns the bytes beyond the limits, and renews the receipts of delivering nodes.
-  [[nodiscard]] CreditReply handle_request(TimePoint now, Duration wall_time,
-                                           std::uint64_t account_id, const CreditRequest& request);
+  [[nodiscard]] ReceiptKey issue_key(Duration wall_time, std::uint64_t account_id) const {
+    return keys_.issue_key(wall_time, account_id);
+  }
+  // Call for each heartbeat, and before handle_report. Later credit of the node goes to `isp_name`.
+  void record_node(TimePoint now, std::uint64_t node_id, std::string_view isp_name);
+  // A receipt beyond its account's quota stays unused, so the node repeats it.
+  [[nodiscard]] ReceiptStatus handle_report(TimePoint now, Duration wall_time,
+                                            std::uint64_t node_id, const ReceiptReport& report,
+                                            std::size_t max_reply_size);
+  void handle_final_receipts(TimePoint now, Duration wall_time, const FinalReceipts& receipts);
+  // The receipts for earlier bytes arrive after a revocation, so these two take effect once the
+  // longest serial has ended. At the start of the process, they do at once.
+  void set_revoked_nodes(const std::set<std::uint64_t>& node_ids);
+  void set_revoked_accounts(const std::set<std::uint64_t>& account_ids);
   // Call about every second.
-  void remove_expired(TimePoint now);
-  // Returns what was credited since the last call.
+  void run_tick(TimePoint now);
+
+  // Returns what was credited since the last call. Store it atomically with copy_used_serials().
   [[nodiscard]] std::vector<NodeDelivery> take_deliveries();
+  [[nodiscard]] UsedSerials copy_used_serials() const;
+  // Increases with each receipt that changes the result of copy_used_serials.
+  [[nodiscard]] std::uint64_t get_receipt_count() const { return receipt_count_; }
+  // An owner with a disk calls this before the first message. Nodes then get only the confirmations
+  // of confirm_serials. Without the call, as in the simulator, they get them at once.
+  void restore_serials(const UsedSerials& serials);
+  // `serials` is a result of copy_used_serials that has been synced.
+  void confirm_serials(UsedSerials serials) { stored_serials_ = std::move(serials); }
+
+  [[nodiscard]] AccountQuotas& get_quotas() { return quotas_; }
+  // When the last valid receipt with an unused serial arrived.
+  [[nodiscard]] TimePoint get_receipt_time() const { return receipt_time_; }
   void collect_metrics(MetricSink& sink) const;
 
  private:
-  struct NodeAllowance {
-    double byte_count = 0;  // What the node could have sent, and players have not yet reported.
-    std::uint64_t slot_count = 0;
-    TimePoint time = infinite_past;  // Of slot_count.
+  struct NodeAccount {
+    SerialSet serials;
     std::string isp_name;
+    std::map<std::uint32_t, std::uint64_t> byte_counts;  // Since take_deliveries, by match tag.
+    TimePoint use_time;
+    std::uint64_t first_serial = 0;  // Of the node's present process.
+    TimePoint start_time;            // Of the first report with first_serial.
   };
-  // The node id, its ISP, the stream, and NodeDelivery::first_send_time.
-  using DeliveryKey =
-      std::tuple<std::uint64_t, std::string, std::optional<std::string>, std::optional<TimePoint>>;
+  using RevocationTimes = std::map<std::uint64_t, TimePoint>;  // When each takes effect.
 
-  // Returns the part of the entry's bytes that is within the limits.
-  std::uint32_t credit_bytes(TimePoint now, std::uint64_t account_id, const CreditEntry& entry,
-                             const std::optional<std::string>& stream_name,
-                             std::optional<TimePoint> first_send_time = {});
+  void credit_receipt(TimePoint now, Duration wall_time, std::uint64_t node_id, NodeAccount& node,
+                      const Receipt& receipt);
+  void update_revocations(RevocationTimes& times, const std::set<std::uint64_t>& ids) const;
+  [[nodiscard]] Key128 derive_proof_key(std::uint64_t node_id) const;
 
-  Key128 key_;
-  Key128 cluster_key_;
-  Duration report_window_;       // A node's allowance covers this much of its past.
-  Duration allowance_lifetime_;  // After the last heartbeat with used slots.
-  TokenBucket initial_limit_;
-  const std::set<std::uint64_t>& revoked_nodes_;
-  CreditHistory history_;
-  std::unordered_map<std::uint64_t, TokenBucket> account_limits_;  // Of those with a receipt.
-  std::map<DeliveryKey, std::uint64_t> deliveries_;
-  std::unordered_map<std::uint64_t, NodeAllowance> allowances_;
+  LedgerConfig config_;
+  Duration max_serial_duration_;
+  ReceiptKeys keys_;
+  AccountQuotas quotas_;
+  std::map<std::uint64_t, NodeAccount> nodes_;
+  std::optional<UsedSerials> stored_serials_;
+  RevocationTimes revoked_nodes_;
+  RevocationTimes revoked_accounts_;
+  TimePoint start_time_;
+  TimePoint tick_time_;
   TimePoint sweep_time_;
+  TimePoint receipt_time_ = infinite_past;
+  std::uint64_t receipt_count_ = 0;
+  std::uint64_t invalid_receipt_count_ = 0;
   std::uint64_t credited_byte_count_ = 0;
-  std::uint64_t excess_byte_count_ = 0;
+  std::uint64_t uncredited_byte_count_ = 0;
 };
 
 }  // namespace fogrelay::scheduler

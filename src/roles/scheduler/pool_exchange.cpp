@@ -1,18 +1,23 @@
 #include "roles/scheduler/pool_exchange.h"
 
+#include "base/map_lookup.h"
+#include "policy/account_home.h"
+
 namespace fogrelay::scheduler {
 namespace {
 
 constexpr Duration min_cycle_duration = 250ms;
 constexpr Duration min_poll_interval = 5ms;  // A cycle over 300 sites takes 1.5 s.
 constexpr std::int64_t report_cycle_count = 4;
+constexpr std::size_t max_quota_entry_size = 22;  // With its share of the header.
 
 }  // namespace
 
 PoolExchange::PoolExchange(const ServerConfig& config, std::uint32_t site_id, Network& network,
-                           Random& random, LenderDirectory& directory)
+                           Random& random, LenderDirectory& directory, AccountQuotas& quotas)
     : site_id_(site_id),
       directory_(directory),
+      quotas_(quotas),
       identity_(config.keys, random),
       peers_(SiteService::scheduler, config.resolve_address, identity_, network),
       poll_count_(site_id) {  // Schedulers that start together poll different peers.
@@ -29,6 +34,36 @@ void PoolExchange::set_sites(const ClusterInfo& cluster) {
                             min_cycle_duration / std::max<std::int64_t>(std::ssize(sites), 1));
   poll_time_ = sites.empty() ? infinite_future : TimePoint{};
   peers_.set_peers(std::move(sites));
+  peer_indices_.clear();
+  for (const Scheduler& peer : peers_) peer_indices_[peer.site.id] = peers_.get_index(peer);
+  sorted_site_ids_.clear();
+  for (const Site& site : cluster.sites) sorted_site_ids_.push_back(site.id);
+  std::ranges::sort(sorted_site_ids_);
+  quotas_.set_site_count(peers_.size() + 1);
+}
+
+void PoolExchange::send_message(TimePoint now, std::uint32_t site_id,
+                                const ControlMessage& message) {
+  if (const std::size_t* index = find_value(peer_indices_, site_id))
+    std::visit([&](const auto& value) { peers_[*index].send_notification(now, value); }, message);
+}
+
+void PoolExchange::queue_quota_requests(TimePoint now) {
+  for (const QuotaEntry& request : quotas_.take_requests(now)) {
+    for (std::size_t rank = 0; rank < sorted_site_ids_.size(); ++rank) {
+      const std::size_t* index = find_value(
+          peer_indices_,
+          sorted_site_ids_[get_home_index(request.account_id, sorted_site_ids_.size(), rank)]);
+      if (index == nullptr) {
+        quotas_.add_grant(quotas_.grant_request(now, request));
+      } else if (peers_[*index].is_silent(now)) {
+        continue;
+      } else {
+        peers_[*index].quota_requests.push_back(request);
+      }
+      break;
+    }
+  }
 }
 
 bool PoolExchange::handle_datagram(TimePoint now, const Address& source, ByteView datagram) {
@@ -39,6 +74,8 @@ bool PoolExchange::handle_datagram(TimePoint now, const Address& source, ByteVie
     const TimePoint request_time = peer->get_departure_time(TimePoint{report->request_time});
     directory_.update_pool(peer->site.id, *report, now - request_time,
                            now + report_cycle_count * std::ssize(peers_) * poll_interval_);
+  } else if (const auto* grants = reception.find_message<QuotaTransfer>()) {
+    for (const QuotaEntry& grant : grants->entries) quotas_.add_grant(grant);
   }
   return true;
 }
@@ -46,9 +83,15 @@ bool PoolExchange::handle_datagram(TimePoint now, const Address& source, ByteVie
 void PoolExchange::handle_timeout(TimePoint now) {
   if (now < poll_time_) return;
   poll_time_ = now + poll_interval_;
-  PeerConnection& peer = peers_[poll_count_++ % peers_.size()];
+  Scheduler& peer = peers_[poll_count_++ % peers_.size()];
   peers_.update_address(now, peer);
   peer.send_request(now, PoolReport{.request_time = now.time_since_epoch()});
+  const std::size_t max_count = peer.get_path().get_message_limit() / max_quota_entry_size;
+  for (auto& requests = peer.quota_requests; !requests.empty();) {
+    const std::span part = std::span{requests}.last(std::min(requests.size(), max_count));
+    peer.send_notification(now, QuotaTransfer{{part.begin(), part.end()}});
+    requests.resize(requests.size() - part.size());
+  }
 }
 
 }  // namespace fogrelay::scheduler

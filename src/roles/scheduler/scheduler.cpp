@@ -21,11 +21,13 @@ namespace fogrelay::scheduler {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
-// Players request credit here until a renewal tells them that their node has another scheduler.
+// A node that has left submits its receipts here once their players have accepted new serials.
 constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
-constexpr std::size_t max_grant_size = 95;  // With IPv6, and its share of the other fields.
-// Assignment::site_id, and either its lenders or the nodes that its grants replace.
-constexpr std::size_t max_referral_size = 64;
+constexpr Duration max_receipt_gap = 1s;  // Between the reports of that handover.
+constexpr Duration max_handover_extension = 30s;
+constexpr std::size_t max_grant_size = 90;  // With IPv6, and its share of the other fields.
+// Assignment::site_id and receipt_key, and either its lenders or the nodes that its grants replace.
+constexpr std::size_t max_referral_size = 102;
 constexpr double max_request_rate = 20'000;  // Beyond it, players' requests are dropped.
 constexpr std::size_t max_listed_node_count = 128;
 
@@ -55,12 +57,10 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                       return receipts_.verify_receipt(config_.get_wall_time(time), id, source);
                     }),
         disclosure_limiter_({}, std::bind_front(&SchedulerImpl::find_live_node, this)),
-        ledger_({.receipt_key = config_.receipt_key,
-                 // Receipts outlast rotations, as viewer ids do.
-                 .cluster_receipt_key = config_.keys->get_generations().front().secret,
+        ledger_({.proof_secret = config_.receipt_key,
                  .site_id = config_.site_id,
-                 .report_interval = settings_.report_interval},
-                revoked_nodes_, now),
+                 .receipt_period = get_receipt_period(settings_)},
+                *config_.keys, now),
         sweep_time_(now) {
     viewer_limits_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
   }
@@ -92,9 +92,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     streams_.remove_expired(now);
     registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this),
                              site_list_.get_cluster().site_list_version);
-    if (is_draining_ && !registry_.is_fleet_idle()) ledger_.repeat_used_slots(now);
-    ledger_.remove_expired(now);
-    if (now >= handover_end_time_) handover_end_time_.reset();
+    ledger_.run_tick(now);
+    exchange_.queue_quota_requests(now);
+    if (handover_end_time_ && now >= *handover_end_time_ &&
+        (now - ledger_.get_receipt_time() > max_receipt_gap ||
+         now - *handover_end_time_ > max_handover_extension)) {
+      handover_end_time_.reset();
+    }
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
@@ -148,9 +152,11 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     excluded_sites_ = std::move(site_ids);
   }
   void set_revoked_nodes(std::set<std::uint64_t> node_ids) override {
+    ledger_.set_revoked_nodes(node_ids);
     revoked_nodes_ = std::move(node_ids);
   }
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
+    ledger_.set_revoked_accounts(viewer_ids);
     server_.set_revoked_viewers(std::move(viewer_ids));
   }
   void set_prefix_table(std::shared_ptr<const PrefixTable> table) override {
@@ -168,12 +174,16 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   [[nodiscard]] const Reputation& get_reputation() const override { return reputation_; }
   [[nodiscard]] BoxRegistry& get_registry() override { return registry_; }
   [[nodiscard]] DeliveryLedger& get_ledger() override { return ledger_; }
+  [[nodiscard]] PoolExchange& get_exchange() override { return exchange_; }
+  void set_file_handler(std::function<void(const ControlMessage&)> handler) override {
+    handle_file_message_ = std::move(handler);
+  }
 
  private:
   struct ViewerLimits {
     FixedTokenBucket<100, 75> tickets;
-    FixedTokenBucket<50, 160> reports;  // See try_consume_report.
-    FixedTokenBucket<200, 16> credit_requests;
+    FixedTokenBucket<50, 160> reports;   // See try_consume_report.
+    FixedTokenBucket<200, 16> receipts;  // Messages. It also limits a fog node.
     FixedTokenBucket<50, 150> introductions;
   };
 
@@ -188,8 +198,11 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     const Peer& sender = server_.get_peer(peer);
     const std::optional<ControlMessage> message = decode_control_message(bytes);
     if (!message) return;
-    if (const auto* request = std::get_if<CreditRequest>(&*message)) {
-      return handle_credit_request(now, peer, *request);
+    if (const auto* report = std::get_if<ReceiptReport>(&*message)) {
+      return handle_receipt_report(now, peer, *report);
+    }
+    if (const auto* receipts = std::get_if<FinalReceipts>(&*message)) {
+      return handle_final_receipts(now, peer, *receipts);
     }
     if (sender.role == PeerRole::viewer && !request_limit_.try_consume_tokens(now, 1)) return;
     if (const auto* heartbeat = std::get_if<Heartbeat>(&*message)) {
@@ -199,8 +212,10 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     } else if (const auto* claims = std::get_if<StreamReport>(&*message)) {
       if (sender.role != PeerRole::server) return;
       server_.send_message(peer, encode_control_message(streams_.handle_report(now, *claims)));
+    } else if (const auto* requests = std::get_if<QuotaTransfer>(&*message)) {
+      if (sender.role == PeerRole::server) grant_quotas(now, peer, *requests);
     } else if (sender.role != PeerRole::viewer) {
-      return;
+      if (sender.role == PeerRole::server && handle_file_message_) handle_file_message_(*message);
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
       handle_request(now, peer, *request);
     } else if (const auto* report = std::get_if<ReceiverReport>(&*message)) {
@@ -223,16 +238,32 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     return true;
   }
 
-  // The player repeats a request that a limit drops.
-  void handle_credit_request(TimePoint now, PeerIndex peer, const CreditRequest& request) {
-    const Peer& sender = server_.get_peer(peer);
-    if (sender.role != PeerRole::viewer ||
-        !viewer_limits_[peer].credit_requests.try_consume_token(now) ||
-        !credit_limit_.try_consume_tokens(now, 1)) {
-      return;
-    }
-    server_.send_message(peer, encode_control_message(ledger_.handle_request(
-                                   now, config_.get_wall_time(now), sender.id, request)));
+  // The node repeats the receipts that a limit drops.
+  void handle_receipt_report(TimePoint now, PeerIndex peer, const ReceiptReport& report) {
+    const Peer& node = server_.get_peer(peer);
+    if (node.role != PeerRole::fog || !try_consume_receipts(now, peer)) return;
+    const PrefixTable& prefixes = *config_.prefix_table;
+    ledger_.record_node(now, node.id,
+                        prefixes.get_isp_name(prefixes.find_location(node.address).isp_id));
+    const ReceiptStatus status = ledger_.handle_report(now, config_.get_wall_time(now), node.id,
+                                                       report, node.get_message_limit());
+    server_.send_message(peer, encode_control_message(status));
+  }
+
+  void handle_final_receipts(TimePoint now, PeerIndex peer, const FinalReceipts& receipts) {
+    if (try_consume_receipts(now, peer))
+      ledger_.handle_final_receipts(now, config_.get_wall_time(now), receipts);
+  }
+
+  void grant_quotas(TimePoint now, PeerIndex peer, QuotaTransfer transfer) {
+    for (QuotaEntry& entry : transfer.entries)
+      entry = ledger_.get_quotas().grant_request(now, entry);
+    server_.send_message(peer, encode_control_message(transfer));
+  }
+
+  [[nodiscard]] bool try_consume_receipts(TimePoint now, PeerIndex peer) {
+    return viewer_limits_[peer].receipts.try_consume_token(now) &&
+           credit_limit_.try_consume_tokens(now, 1);
   }
 
   void handle_close(TimePoint /*now*/, PeerIndex peer) override {
@@ -267,12 +298,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                                          excluded_sites_.contains(*home.location.site_id),
                          .echoed_send_time = heartbeat.send_time,
                          .site_id = listed.site_id};
-    const bool can_deliver =
-        heartbeat.has_feed && !registry_.is_fleet_idle() && !revoked_nodes_.contains(node_id);
     const std::uint64_t used_count =
         std::uint64_t{heartbeat.needed_count} + heartbeat.revocable_count + heartbeat.ending_count;
-    ledger_.record_used_slots(now, node_id, can_deliver ? used_count : 0,
-                              config_.prefix_table->get_isp_name(listed.isp_id));
+    ledger_.record_node(now, node_id, config_.prefix_table->get_isp_name(listed.isp_id));
     if (is_draining_) {
       if (used_count > 0 && pool_.find_node(node_id) != nullptr)
         handover_end_time_ = now + credit_handover_duration;
@@ -377,6 +405,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     ticket_limit.consume_tokens(now, std::ssize(matches));
     ++assignment_count_;
     ticket_count_ += matches.size();
+    // Each periodic search renews the key.
+    if (!matches.empty() || !request.held_node_ids.empty())
+      assignment.receipt_key = ledger_.issue_key(config_.get_wall_time(now), player.id);
     send_assignment(now, peer, std::move(assignment), matches,
                     choose_lenders(now, request, player.address, matches.size()));
   }
@@ -428,9 +459,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
            .path_class = match.path_class,
            .introduction_token = std::move(introduction_token),
            .replaced_node_id = match.replaced_node_id,
-           .receipt = receipts_.issue_receipt(config_.get_wall_time(now), player.id, node.id),
-           .cluster_receipt =
-               ledger_.issue_cluster_receipt(config_.get_wall_time(now), player.id, node.id)});
+           .receipt = receipts_.issue_receipt(config_.get_wall_time(now), player.id, node.id)});
     }
     assignment.is_last = true;
     assignment.lender_site_ids = std::move(lender_site_ids);
@@ -451,18 +480,20 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   TrafficMeter traffic_{pool_};
   StreamCounter streams_;
   LenderDirectory lenders_;
-  PoolExchange exchange_{config_, config_.site_id, network_, random_, lenders_};
+  DeliveryLedger ledger_;
+  PoolExchange exchange_{config_, config_.site_id, network_,
+                         random_, lenders_,        ledger_.get_quotas()};
   IntroductionTokens introduction_tokens_{
       truncate_key(derive_key(config_.random_seed, "introduction"))};
   TokenBucket request_limit_{max_request_rate, max_request_rate / 4};
-  TokenBucket credit_limit_ = request_limit_;  // So that credit requests delay no join.
+  TokenBucket credit_limit_ = request_limit_;  // So that receipts delay no join.
   std::vector<ViewerLimits> viewer_limits_;
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;
   BoxRegistry registry_{network_, std::bind_front(&SchedulerImpl::list_fog_tokens, this),
                         revoked_nodes_,
                         std::bind_front(&SchedulerImpl::list_retired_fog_tokens, this)};
-  DeliveryLedger ledger_;
+  std::function<void(const ControlMessage&)> handle_file_message_;
   bool is_draining_ = false;
   std::optional<TimePoint> handover_end_time_;  // See credit_handover_duration.
   std::size_t viewer_count_ = 0;                // Of open channels.

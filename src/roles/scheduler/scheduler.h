@@ -7,11 +7,13 @@
 
 #include "base/node.h"
 #include "policy/prefix_table.h"
+#include "wire/messages.h"
 
 namespace fogrelay::scheduler {
 
 class BoxRegistry;
 class DeliveryLedger;
+class PoolExchange;
 class Reputation;
 
 struct SchedulerConfig : ServerConfig {
@@ -38,6 +40,9 @@ class Scheduler : public Node {
   [[nodiscard]] virtual const Reputation& get_reputation() const = 0;
   [[nodiscard]] virtual BoxRegistry& get_registry() = 0;
   [[nodiscard]] virtual DeliveryLedger& get_ledger() = 0;
+  [[nodiscard]] virtual PoolExchange& get_exchange() = 0;
+  // `handler` gets each FileRequest and FilePage from another server.
+  virtual void set_file_handler(std::function<void(const ControlMessage&)> handler) = 0;
 };
 
 // `network` must outlive the result.

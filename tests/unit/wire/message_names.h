@@ -19,7 +19,7 @@ BOOST_DESCRIBE_ENUM(NatType, port_restricted, cone, open, symmetric)
 BOOST_DESCRIBE_STRUCT(SiteListProgress, (), (version, offset))
 BOOST_DESCRIBE_STRUCT(SiteListPage, (), (version, offset, is_last, bytes))
 BOOST_DESCRIBE_STRUCT(PlaybackTotals, (),
-                      (first_send_time, played_count, skipped_count, refused_count, corrupt_count))
+                      (played_count, skipped_count, refused_count, corrupt_count))
 BOOST_DESCRIBE_STRUCT(RenditionExclusion, (), (track_ids, max_rate))
 BOOST_DESCRIBE_STRUCT(PlayerUpdate, (),
                       (send_time, is_home, lease, is_discovery_complete, fog_stripe_count,
@@ -84,10 +84,10 @@ BOOST_DESCRIBE_STRUCT(AssignmentRequest, (),
 BOOST_DESCRIBE_STRUCT(Ticket, (), (serial, stripe_index, node_time, track_id))
 BOOST_DESCRIBE_STRUCT(FogGrant, (),
                       (node_id, address, ticket, key, is_revocable, path_class, introduction_token,
-                       replaced_node_id, receipt, cluster_receipt))
+                       replaced_node_id, receipt))
 BOOST_DESCRIBE_STRUCT(Assignment, (),
                       (request_id, grants, is_last, grant_count, is_draining, site_id,
-                       lender_site_ids))
+                       lender_site_ids, receipt_key))
 BOOST_DESCRIBE_STRUCT(GroupSupply, (), (node_count, free_count))
 BOOST_DESCRIBE_STRUCT(PoolReport, (), (request_time, slot_count, needed_count, groups))
 BOOST_DESCRIBE_STRUCT(SourceReport, (),
@@ -97,14 +97,22 @@ BOOST_DESCRIBE_STRUCT(ReceiverReport, (), (sources, site_id))
 BOOST_DESCRIBE_STRUCT(SubscriptionUpdate, (),
                       (session_id, ticket, ticket_address, challenge, is_revocable, is_leaving,
                        retransmit_sequence, session_age, retransmit_mask, lacks_replacement,
-                       scheduler_site_id, is_unreported, index_request))
+                       receipt, is_unreported, index_request, needs_receipt_serial))
 BOOST_DESCRIBE_ENUM(SubscriptionState, refused, accepted, challenged, ending, revoked)
 BOOST_DESCRIBE_STRUCT(SubscriptionStatus, (),
-                      (state, challenge, first_sequence, session_id, scheduler_site_id,
-                       index_records))
-BOOST_DESCRIBE_STRUCT(CreditEntry, (), (node_id, receipt, byte_count))
-BOOST_DESCRIBE_STRUCT(CreditRequest, (), (reporter_id, serial, age, stream_name, entries))
-BOOST_DESCRIBE_STRUCT(CreditReply, (), (serial, entries))
+                      (state, challenge, first_sequence, session_id, receipt_offer, index_records))
+BOOST_DESCRIBE_STRUCT(ReceiptKey, (), (id, key))
+BOOST_DESCRIBE_STRUCT(Receipt, (), (key_id, serial, byte_count, match_tag, mac))
+BOOST_DESCRIBE_STRUCT(ReceiptOffer, (), (site_id, serial, proof, previous_byte_count))
+BOOST_DESCRIBE_STRUCT(ReceiptReport, (), (receipts, first_serial, first_open_serial))
+BOOST_DESCRIBE_STRUCT(SerialRange, (), (first, count))
+BOOST_DESCRIBE_STRUCT(ReceiptStatus, (), (stored_ranges, end_serial, proof_key))
+BOOST_DESCRIBE_STRUCT(FinalReceipt, (), (node_id, proof, receipt))
+BOOST_DESCRIBE_STRUCT(FinalReceipts, (), (receipts))
+BOOST_DESCRIBE_STRUCT(FileRequest, (), (nonce, requester_site_id, owner_site_id, name, offset))
+BOOST_DESCRIBE_STRUCT(FilePage, (), (nonce, content_hash, bytes, is_last))
+BOOST_DESCRIBE_STRUCT(QuotaEntry, (), (account_id, byte_count))
+BOOST_DESCRIBE_STRUCT(QuotaTransfer, (), (entries))
 BOOST_DESCRIBE_STRUCT(DelayProbe, (), (send_time, receive_time))
 BOOST_DESCRIBE_ENUM(OriginClientKind, edge, origin, reader)
 BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))

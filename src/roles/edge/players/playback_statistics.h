@@ -15,7 +15,7 @@ class PlaybackStatistics {
  public:
   // A modified player can report anything, so each channel counts for no more chunks than its
   // track has, and for one delay in each window. `chunk_interval` is that of the player's track.
-  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+  void add_counts(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
                   Duration chunk_interval) {
     if (peer >= reporters_.size()) reporters_.resize(peer + 1);
     Reporter& reporter = reporters_[peer];
@@ -30,7 +30,13 @@ class PlaybackStatistics {
     };
     skipped_count_ += limit_count(update.skipped_count);
     played_count_ += limit_count(update.played_count);
-    if (update.is_leaving) return;
+  }
+
+  // Like add_counts, for a player whose session continues.
+  void add_update(TimePoint now, PeerIndex peer, const PlayerUpdate& update,
+                  Duration chunk_interval) {
+    add_counts(now, peer, update, chunk_interval);
+    Reporter& reporter = reporters_[peer];
     if (update.skipped_count > 0) {
       SkipReport& report = skips_[peer];
       slow_line_count_ -= report.is_line_slow ? 1 : 0;

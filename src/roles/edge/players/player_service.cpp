@@ -121,6 +121,11 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
       refusal = refuse_update(now, peer, update, track->stream->id, access);
   }
   if (!refusal) return nullptr;
+  if (track != nullptr) {  // The player takes any reply as the acknowledgement of its counts.
+    PlayerUpdate counts = update;
+    remove_received_counts(counts, sessions_.get_session(peer).received_totals);
+    playback_.add_counts(now, peer, counts, track->meter.get_planning_cost().chunk_interval);
+  }
   EdgeStatus status{.echoed_send_time = update.send_time,
                     .retry_after = waiting_retry_interval,
                     .is_unavailable = true,
@@ -345,10 +350,10 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   if (track == nullptr || !sessions_.attach_session(now, peer, update)) return;
   EdgeSession& session = sessions_.get_session(peer);
   announced_peers_.erase(peer);
-  session.playback_counts.recover_counts(update);
+  remove_received_counts(update, session.received_totals);
   if (update.is_leaving) {
-    if (update.played_count > 0 || update.skipped_count > 0) {
-      playback_.add_update(now, peer, update, track->meter.get_planning_cost().chunk_interval);
+    if (update.totals != PlaybackTotals{}) {
+      playback_.add_counts(now, peer, update, track->meter.get_planning_cost().chunk_interval);
       update.fog_stripe_count = session.fog_stripe_count;
       update.other_direct_count = session.other_direct_count;
       EdgeStatus status{.is_admitted = true, .track_id = session.track->id};

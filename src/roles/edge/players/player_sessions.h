@@ -107,7 +107,7 @@ struct EdgeSession {
   Reservation supply;       // On `track`.
   Reservation entitlement;  // It outlives a switch, a stopped rendition and an absence.
   StreamEvidence stream_evidence;
-  PlaybackCountReceiver playback_counts;
+  PlaybackTotals received_totals;
 
   [[nodiscard]] bool has_lease() const { return state != SessionState::unadmitted; }
   [[nodiscard]] bool is_confirmed() const { return state >= SessionState::discovering; }

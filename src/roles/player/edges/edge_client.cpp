@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "policy/capacity.h"
+#include "transport/playback_counts.h"
 
 namespace fogrelay::player {
 namespace {
@@ -80,15 +81,11 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now;
     // It has not read the updates on the closed channel, so the next one repeats their counts.
     if (edge.is_home) {
-      reported_counters_ = acknowledged_counters_;
-      edge.playback_counts.clear_counts();
+      base_totals_ = reported_totals_ = acknowledged_totals_;
       edges_.take_former_home().reset();
-      for (EdgeConnection& other : edges_) {
-        if (&other != &edge) other.playback_counts = {};
-      }
     }
   } else if (reception.event == ChannelEvent::new_keys) {
-    if (edge.is_home && timeline_.get_counters().skipped_count > reported_counters_.skipped_count)
+    if (edge.is_home && timeline_.get_counters().skipped_count > reported_totals_.skipped_count)
       edge.next_request_time = now;
   } else if (reception.event == ChannelEvent::denied) {
     edge.is_lease_confirmed = edge.is_awaiting_status = false;
@@ -97,9 +94,8 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     edge.next_request_time = now + random_.add_jitter(failed_edge_interval);
     edge.set_unavailable(true, now + unavailable_duration);
   } else if (const auto* status = reception.find_message<EdgeStatus>()) {
-    // An edge does not read the counts of an update that it refuses.
-    if (status->stream_error == StreamError::none)
-      edge.playback_counts.handle_reply(status->echoed_send_time);
+    if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_)
+      base_totals_ = acknowledged_totals_ = reported_totals_;
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
@@ -149,7 +145,6 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_reply) edge.add_rtt_sample(rtt);
   if (is_reply) edge.last_rtt = rtt;
   if (is_reply) edge.min_rtt = std::min(edge.min_rtt, rtt);
-  if (is_reply && edge.is_home) acknowledged_counters_ = reported_counters_;
   if (is_reply && !edge.get_path().is_reliable()) timeline_.get_assembler().set_datagram_rtt(rtt);
   if (is_reply && (status.is_admitted || !lease_.is_active())) lease_.record_contact(send_time);
   if (is_reply && status.takeover_age) lease_.record_takeover(send_time - *status.takeover_age);
@@ -430,7 +425,8 @@ void EdgeClient::probe_edge(TimePoint now, EdgeConnection& edge) {
 void EdgeClient::leave_edge(TimePoint now, EdgeConnection& edge) {
   if (edge.has_keys()) {
     PlayerUpdate update{.send_time = now.time_since_epoch(),
-                        .is_home = edge.is_home || edge.playback_counts.has_unanswered_counts(),
+                        .is_home = edge.is_home || (edge.site.id == report_site_id_ &&
+                                                    reported_totals_ != base_totals_),
                         .player_id = player_id_,
                         .is_leaving = true,
                         .track_id = timeline_.get_stream().get_track_id(),
@@ -456,17 +452,20 @@ bool EdgeClient::end_expired_session(TimePoint now, TimePoint previous_tick_time
 
 void EdgeClient::add_playback_report(TimePoint now, EdgeConnection& edge, PlayerUpdate& update) {
   const PlaybackCounters counters = timeline_.get_counters();
+  update.totals = {static_cast<std::uint32_t>(counters.played_count),
+                   static_cast<std::uint32_t>(counters.skipped_count),
+                   static_cast<std::uint32_t>(counters.refused_skip_count),
+                   static_cast<std::uint32_t>(counters.corrupt_skip_count)};
   // A handshake keeps only its latest updates, so the counts wait for its end.
-  const PlaybackCounters reported =
-      edge.has_keys() ? std::exchange(reported_counters_, counters) : counters;
-  update.played_count = static_cast<std::uint32_t>(counters.played_count - reported.played_count);
-  update.skipped_count =
-      static_cast<std::uint32_t>(counters.skipped_count - reported.skipped_count);
-  update.refused_count =
-      static_cast<std::uint32_t>(counters.refused_skip_count - reported.refused_skip_count);
-  update.corrupt_count =
-      static_cast<std::uint32_t>(counters.corrupt_skip_count - reported.corrupt_skip_count);
-  edge.playback_counts.add_totals(update);
+  if (edge.has_keys()) {
+    if (std::exchange(report_site_id_, edge.site.id) != edge.site.id)
+      base_totals_ = reported_totals_;
+    set_playback_counts(update, subtract_totals(update.totals, base_totals_));
+    reported_totals_ = update.totals;
+    report_send_time_ = update.send_time;
+  } else {
+    update.totals = reported_totals_;
+  }
   update.switch_reason = static_cast<std::uint32_t>(counters.switch_reason);
   if (lease_.is_active()) update.session_age = lease_.get_stream_age(now);
   update.max_delay = timeline_.get_assembler().take_max_delay();

@@ -137,8 +137,12 @@ class EdgeClient {
   TimePoint track_time_ = infinite_past;  // Of the last restart_sessions.
   Bitrate max_rate_ = config_.max_rate;
   SequenceNumber playback_sequence_;
-  PlaybackCounters reported_counters_;
-  PlaybackCounters acknowledged_counters_;  // reported_counters_ at the home edge's latest reply.
+  // Of the latest update with totals, which went to the edge of report_site_id_.
+  PlaybackTotals reported_totals_;
+  std::optional<std::uint32_t> report_site_id_;
+  Duration report_send_time_{};
+  PlaybackTotals acknowledged_totals_;
+  PlaybackTotals base_totals_;  // Acknowledged, or sent to another edge.
 };
 
 }  // namespace fogrelay::player

@@ -3,7 +3,6 @@
 
 #include "roles/player/edges/delivery_monitor.h"
 #include "roles/player/repair/arrival_tracker.h"
-#include "transport/playback_counts.h"
 #include "transport/server_set.h"
 
 namespace fogrelay::player {
@@ -40,7 +39,6 @@ struct EdgeConnection : SiteConnection {
   bool is_urgent = false;
   bool is_optional = false;
   SupplyCounts reported_supply;
-  PlaybackCountSender playback_counts;
   TimePoint change_time;  // When requested_mask last changed.
   bool is_awaiting_status = false;
   TimePoint use_time = infinite_past;

@@ -33,13 +33,13 @@ void FogHistory::record_failure(TimePoint now, const FogSource& source) {
 }
 
 SourceReport FogHistory::take_bytes(FogSource& source) {
-  const std::uint32_t byte_count = std::exchange(source.byte_count, 0);
-  credits.add_bytes(source.grant, source.scheduler_site_id, byte_count);
-  return {
-      .node_id = source.grant.node_id, .byte_count = byte_count, .receipt = source.grant.receipt};
+  return {.node_id = source.grant.node_id,
+          .byte_count = std::exchange(source.byte_count, 0),
+          .receipt = source.grant.receipt};
 }
 
 void FogHistory::record_removal(FogSource& source) {
+  source.receipts.add_final_receipts(final_receipts, !source.is_healthy());
   const SourceReport report = take_bytes(source);
   if (report.byte_count == 0 || unreported_bytes_.size() == max_source_count) return;
   unreported_bytes_.emplace_back(report, source.scheduler_index);

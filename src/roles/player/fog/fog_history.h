@@ -5,7 +5,6 @@
 #include <map>
 
 #include "base/settings.h"
-#include "roles/player/fog/credit_reporter.h"
 #include "roles/player/fog/fog_source.h"
 #include "roles/player/fog/path_history.h"
 
@@ -28,10 +27,9 @@ class FogHistory {
   // The node of `source` answers, but loses many of its stripes. The next reports say so, since the
   // player leaves it before its counts could show that.
   void record_failure(TimePoint now, const FogSource& source);
-  // Passes the bytes that `source` has delivered since the last call to `credits`, and returns
-  // them.
-  [[nodiscard]] SourceReport take_bytes(FogSource& source);
-  // Keeps the bytes that `source` has delivered for the next report.
+  // Returns the bytes that `source` has delivered since the last call.
+  [[nodiscard]] static SourceReport take_bytes(FogSource& source);
+  // Keeps the bytes that `source` has delivered, and its last receipts, for the next report.
   void record_removal(FogSource& source);
   // A node that misses a leave message would hold the slot, so repeat_leaves repeats it. A node
   // that has handed the player over also learns from it when the player is complete again.
@@ -44,7 +42,7 @@ class FogHistory {
   void fill_report(TimePoint now, ReceiverReport& report, std::uint32_t& scheduler_mask);
 
   PathHistory paths;
-  CreditReporter credits;
+  FinalReceiptsBySite final_receipts;
   std::uint32_t failure_count = 0;  // Increases whenever a needed source fails.
 
  private:

@@ -1,6 +1,7 @@
 // One subscription of a player at a fog node.
 #pragma once
 
+#include "roles/player/fog/receipt_counter.h"
 #include "roles/player/repair/arrival_tracker.h"
 #include "transport/subscription_packet.h"
 
@@ -38,6 +39,7 @@ struct FogSource {
   double corrupt_share = 0;
   bool has_spare_capacity = false;
   std::uint32_t byte_count = 0;  // Of stripe data, since the last report.
+  ReceiptCounter receipts;
   ArrivalTracker::Counts unreported_counts;
   bool has_answered = false;  // Since its last change to suspect.
   float retransmit_credit = 1;
@@ -53,9 +55,7 @@ struct FogSource {
   FogGrant grant;
   StripeReceiver receiver;
   Address ticket_address;
-  std::size_t scheduler_index = 0;      // Of the scheduler that has issued the ticket.
-  std::uint32_t issuer_site_id = 0;     // Of the same scheduler.
-  std::uint32_t scheduler_site_id = 0;  // Of the one that the node uses now.
+  std::size_t scheduler_index = 0;  // Of the scheduler that has issued the ticket.
   std::uint32_t counter = 0;
   std::uint64_t challenge = 0;
   TimePoint update_time;
@@ -64,7 +64,8 @@ struct FogSource {
   void send_update(TimePoint now, Network& network, SubscriptionUpdate update) {
     update.session_id = session_id;
     update.is_revocable = grant.is_revocable;
-    update.scheduler_site_id = scheduler_site_id;
+    update.receipt = receipts.take_due_receipt(now, update.is_leaving);
+    update.needs_receipt_serial = receipts.needs_serial();
     send_subscription_packet(network, grant.address, PacketType::subscription_update, grant.key,
                              ++counter, encode_control_message(update));
     update_time = now;

@@ -29,12 +29,13 @@ FogSources::FogSources(const Settings& settings, Network& network, Random& rando
     : hold_duration_(get_hold_duration(settings)),
       network_(network),
       random_(random),
+      receipt_signer_{.min_interval = settings.report_interval / 2},
       history_(settings, network),
       stream_(&stream),
       assembler_(&assembler) {}
 
 void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
-                            const Address& own_address, std::uint32_t scheduler_site_id) {
+                            const Address& own_address) {
   if (grant.path_class >= path_class_count || grant.ticket.track_id != stream_->get_track_id())
     return;
   if (sources_.size() == max_source_count) {
@@ -46,12 +47,11 @@ void FogSources::add_source(TimePoint now, const FogGrant& grant, std::size_t sc
   const TimePoint connect_time =
       network_.is_connected(grant.address) ? now : now + 3 * connect_interval_;
   start_session(now, {.is_trial = (unreachable_mask_ >> grant.path_class & 1) != 0,
+                      .receipts = {receipt_signer_, grant.node_id},
                       .state_time = connect_time,
                       .grant = grant,
                       .ticket_address = own_address,
-                      .scheduler_index = scheduler_index,
-                      .issuer_site_id = scheduler_site_id,
-                      .scheduler_site_id = scheduler_site_id});
+                      .scheduler_index = scheduler_index});
   update_supply(now);
 }
 
@@ -75,6 +75,7 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
 
   const auto reference_time = assembler_->add_stripe(now, *stripe, source.grant.node_id);
   source.byte_count += static_cast<std::uint32_t>(stripe->data.size());
+  source.receipts.add_bytes(static_cast<std::uint32_t>(stripe->data.size()));
   source.retransmit_credit =
       std::min(max_retransmit_credit,
                source.retransmit_credit +
@@ -111,7 +112,10 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
   const auto* status = message ? std::get_if<SubscriptionStatus>(&*message) : nullptr;
   if (status == nullptr) return;
   network_.trace_message(Direction::received, address, packet->message);
-  source->scheduler_site_id = status->scheduler_site_id.value_or(source->scheduler_site_id);
+  // The node submits the previous serial's receipt once it has one for the new serial.
+  if (status->receipt_offer && source->receipts.handle_offer(*status->receipt_offer) &&
+      source->state != SourceState::connecting)
+    source->next_update_time = now;
   if (status->state == SubscriptionState::accepted && status->session_id != source->session_id) {
     // The node continues the previous track.
     check_time_ = now;
@@ -306,17 +310,16 @@ void FogSources::change_track(TimePoint now, const StreamInfo& stream, ChunkAsse
   stream_ = &stream;
   assembler_ = &assembler;
   for (std::size_t index = sources_.size(); index-- > 0;) {
-    const FogSource& source = sources_[index];
+    FogSource& source = sources_[index];
     if (source.state != SourceState::live || !source.is_healthy()) {
       leave_source(now, index);
       continue;
     }
-    start_session(now, {.state_time = now,
+    start_session(now, {.receipts = std::exchange(source.receipts, {}),
+                        .state_time = now,
                         .grant = source.grant,
                         .ticket_address = source.ticket_address,
                         .scheduler_index = source.scheduler_index,
-                        .issuer_site_id = source.issuer_site_id,
-                        .scheduler_site_id = source.scheduler_site_id,
                         .counter = source.counter});
     remove_source(now, index);
   }

@@ -25,7 +25,7 @@ class FogSources {
              ChunkAssembler& assembler);
 
   void add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
-                  const Address& own_address, std::uint32_t scheduler_site_id = 0);
+                  const Address& own_address);
   void handle_stripe_packet(TimePoint now, const StripePacket& packet);
   void handle_status_packet(TimePoint now, const Address& source, ByteView datagram);
   void handle_punch(TimePoint now, const Address& source, ByteView datagram);
@@ -70,8 +70,11 @@ class FogSources {
   // Reports on the time since the last report, and replaces the sources that lost far more than
   // the others. `scheduler_mask` gets a bit for each scheduler that the report concerns.
   [[nodiscard]] ReceiverReport make_report(TimePoint now, std::uint32_t& scheduler_mask);
-  // Has the bytes up to the last make_report.
-  [[nodiscard]] CreditReporter& get_credits() { return history_.credits; }
+  [[nodiscard]] ReceiptSigner& get_receipt_signer() { return receipt_signer_; }
+  // Of the subscriptions that have ended since the last call.
+  [[nodiscard]] FinalReceiptsBySite take_final_receipts() {
+    return std::exchange(history_.final_receipts, {});
+  }
   [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
 
  private:
@@ -93,6 +96,7 @@ class FogSources {
   Duration hold_duration_;
   Network& network_;
   Random& random_;
+  ReceiptSigner receipt_signer_;
   FogHistory history_;
   const StreamInfo* stream_;
   ChunkAssembler* assembler_;

@@ -28,9 +28,7 @@ SchedulerClient::SchedulerClient(const PlayerConfig& config, SiteSelector& sites
       random_(random),
       fog_(fog),
       locator_(sites, network, random),
-      schedulers_(identity, network),
-      reporter_id_(read_big_endian<std::uint64_t>(
-          derive_key(config.random_seed, "credit reporter").data())) {
+      schedulers_(identity, network) {
   set_sites(sites.get_sites(SiteService::scheduler));
 }
 
@@ -57,14 +55,9 @@ bool SchedulerClient::handle_datagram(TimePoint now, const Address& source, Byte
                           request_->scheduler_index == schedulers_.get_index(*scheduler);
   if (is_pending && reception.event == ChannelEvent::reset) request_->state = RequestState::lost;
 
-  if (reception.event == ChannelEvent::new_keys) {
-    fog_.get_credits().record_handshake(now, scheduler->site.id);
-  }
-  if (const auto* reply = reception.find_message<CreditReply>()) {
-    fog_.get_credits().handle_reply(scheduler->site.id, *reply);
-  }
   const auto* assignment = reception.find_message<Assignment>();
   if (assignment == nullptr || assignment->request_id != scheduler->request_id) return true;
+  if (assignment->receipt_key) fog_.get_receipt_signer().key = assignment->receipt_key;
   scheduler->set_unavailable(assignment->is_draining);
   if (assignment->site_id) sites_.confirm_home_site(now, *assignment->site_id);
   const Duration rtt = now - scheduler->get_request_time();
@@ -80,9 +73,7 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
   for (FogGrant grant : assignment.grants) {
     grant.address = apply_nat64_prefix(grant.address, scheduler.get_server_address());
     scheduler.request_introduction(grant);
-    if (grant.cluster_receipt != 0) fog_.get_credits().record_request_support(scheduler.site.id);
-    fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address(),
-                    scheduler.site.id);
+    fog_.add_source(now, grant, *scheduler.id, *scheduler.get_observed_address());
     scheduler.use_time = now;
   }
   request_->received_grant_count += static_cast<std::uint32_t>(assignment.grants.size());
@@ -107,6 +98,8 @@ void SchedulerClient::handle_assignment(TimePoint now, SchedulerConnection& sche
 
 void SchedulerClient::run_search(TimePoint now, const Bytes& lease, const Connection& home_edge,
                                  const DirectPlanner& planner, std::uint32_t batch_size) {
+  fog_.get_receipt_signer().match_tag =
+      compute_match_tag(parse_lease(lease).value_or(Lease{}).match);
   const bool is_batched = batch_size < data_stripe_count;
   const bool is_starved = planner.is_starved();
   if (!std::exchange(was_starved_, is_starved) && is_starved) {
@@ -266,32 +259,19 @@ void SchedulerClient::send_report(TimePoint now, ReceiverReport report,
   }
 }
 
-void SchedulerClient::request_credit(TimePoint now, const std::string& stream_name, bool is_final) {
-  if (is_final) request_.reset();
-  fog_.get_credits().open_requests(now, {.reporter_id = reporter_id_, .stream_name = stream_name},
-                                   schedulers_.front().get_path().get_message_limit(), is_final);
-  send_credit_requests(now);
-}
-
-void SchedulerClient::send_credit_requests(TimePoint now) {
-  fog_.get_credits().send_requests(now, [&](std::uint32_t site_id, const CreditRequest& request) {
-    SchedulerConnection* scheduler = connect_scheduler(site_id);
-    if (scheduler == nullptr) return false;
-    scheduler->use_time = now;
-    // A scheduler that ignores these requests is not silent.
-    scheduler->send_notification(now, request);
-    return true;
-  });
-}
-
-SchedulerConnection* SchedulerClient::connect_scheduler(std::uint32_t site_id) {
-  for (SchedulerConnection& scheduler : schedulers_) {
-    if (scheduler.site.id == site_id) return &scheduler;
+void SchedulerClient::send_final_receipts(TimePoint now) {
+  for (const auto& [site_id, receipts] : fog_.take_final_receipts()) {
+    const auto scheduler = std::ranges::find(
+        schedulers_, site_id, [](const SchedulerConnection& other) { return other.site.id; });
+    if (scheduler == schedulers_.end()) continue;
+    const std::size_t max_count =
+        scheduler->get_path().get_message_limit() / max_final_receipt_size;
+    for (std::span rest{receipts}; !rest.empty();) {
+      const std::span part = rest.first(std::min(rest.size(), max_count));
+      scheduler->send_notification(now, FinalReceipts{{part.begin(), part.end()}});
+      rest = rest.subspan(part.size());
+    }
   }
-  if (request_) return nullptr;  // add_lender would change request_->scheduler_index.
-  const std::optional<Site> site =
-      sites_.find_scheduler(site_id, schedulers_.front().get_server_address());
-  return site ? &schedulers_[schedulers_.add_lender(*site)] : nullptr;
 }
 
 }  // namespace fogrelay::player

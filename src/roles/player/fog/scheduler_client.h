@@ -32,10 +32,8 @@ class SchedulerClient {
   // nullopt until an edge and a scheduler have answered.
   std::optional<NatType> detect_nat_type(const Connection& home_edge);
   void send_report(TimePoint now, ReceiverReport report, std::uint32_t scheduler_mask);
-  // Call after FogSources::make_report. `is_final`: the player is about to stop.
-  void request_credit(TimePoint now, const std::string& stream_name, bool is_final);
-  // Call in each tick. Repeats the requests that have no reply.
-  void send_credit_requests(TimePoint now);
+  // Sends the last receipts of ended subscriptions once. Their nodes repeat them, if they can.
+  void send_final_receipts(TimePoint now);
   void close_channels() { schedulers_.close_channels(); }
   // The next run_search starts the first search of a new session.
   void restart_search();
@@ -61,8 +59,6 @@ class SchedulerClient {
   // The request that follows request_, or the first of a search. nullopt if no scheduler is left.
   [[nodiscard]] std::optional<Request> plan_request(TimePoint now, bool needs_stripes);
   void end_search(TimePoint now, bool is_satisfied);
-  // Returns nullptr if the site is unknown, or if a running search prevents a new connection.
-  [[nodiscard]] SchedulerConnection* connect_scheduler(std::uint32_t site_id);
   // Leaves all fog nodes, with a probability of the missing share of the stripes.
   void draw_release(TimePoint now);
 
@@ -72,7 +68,6 @@ class SchedulerClient {
   FogSources& fog_;
   SiteLocator locator_;
   SchedulerSet schedulers_;
-  std::uint64_t reporter_id_;
   std::optional<Request> request_;  // The latest of a running search.
   // Of that search: the first scheduler that has answered, and then its lenders.
   std::vector<std::uint32_t> search_site_ids_;

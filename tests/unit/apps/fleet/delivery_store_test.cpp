@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 namespace fogrelay::fleet {
 namespace {
@@ -28,12 +29,10 @@ TEST_F(DeliveryStoreTest, SumsTheDaysAndProcessesOfAPeriod) {
 }
 
 TEST_F(DeliveryStoreTest, SeparatesMatchesAlsoAcrossMidnight) {
-  Controls controls{.ended_streams = {"derby"},
-                    .match_start_times = {{"derby", 0s}, {"v1.main", 23h}}};
-  const std::string match = name_running_matches(controls);
+  const Controls controls{.match_start_times = {{"derby", 0s}, {"v1.main", 23h}}};
+  const std::string match = name_match(controls, "v1.main");
   EXPECT_EQ(match, "v1.main@1970-01-01T23:00:00Z");
-  controls.ended_streams.clear();
-  const std::string both_matches = name_running_matches(controls);
+  const std::string both_matches = "derby@1970-01-01T00:00:00Z," + match;  // As 0.3.0 wrote it.
   DeliveryStore store{directory};
   store.add_bytes("1970-01-01", 1, "North", 1);
   store.add_bytes("1970-01-01", 1, "North", 20, match);
@@ -54,6 +53,40 @@ TEST_F(DeliveryStoreTest, KeepsBytesUntilTheDirectoryIsWritable) {
   EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 5}}));
 }
 
+TEST_F(DeliveryStoreTest, ConfirmsABatchOnlyOnceItIsStored) {
+  std::ofstream{directory} << "a file";
+  std::atomic<bool> is_confirmed = false;
+  DeliveryStore store{directory};
+  store.add_batch("2027-01-08", {{"", {{{1, ""}, 5}}}},
+                  {[] { return nlohmann::json(7); }, [&] { is_confirmed = true; }});
+  EXPECT_THROW(std::ignore = store.read_period("2027-01"), std::system_error);
+  EXPECT_FALSE(is_confirmed);
+  std::filesystem::remove(directory);
+  EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 5}}));
+  EXPECT_TRUE(is_confirmed);
+}
+
+TEST_F(DeliveryStoreTest, RecoversTheConfirmedBytesOfACrashBeforeTheirDayFile) {
+  const std::filesystem::path crash_directory = directory / "crash";
+  {
+    DeliveryStore store{directory / "live"};
+    for (const int state : {1, 2}) {
+      const auto copy_disk = [&] {
+        std::filesystem::remove_all(crash_directory);
+        std::filesystem::copy(directory / "live", crash_directory);
+      };
+      store.add_batch("2027-01-08", {{"", {{{1, ""}, 5}}}},
+                      {[state] { return nlohmann::json(state); }, copy_disk});
+      std::ignore = store.read_period("2027-01");
+    }
+  }
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    DeliveryStore store{crash_directory};
+    EXPECT_EQ(store.recover_checkpoint(), 2);
+    EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 10}}));
+  }
+}
+
 TEST_F(DeliveryStoreTest, ReportsAFailedWriteAndStillReadsEarlierPeriods) {
   DeliveryStore store{directory};
   store.add_bytes("2026-12-31", 1, "", 3);
@@ -69,7 +102,7 @@ TEST_F(DeliveryStoreTest, ReportsAFailedWriteAndStillReadsEarlierPeriods) {
 TEST_F(DeliveryStoreTest, ForeignEntriesNeitherCountAsDaysNorAreDeleted) {
   std::filesystem::create_directories(directory / "lost+found");
   std::ofstream{directory / "0-notes.txt"} << "text";
-  for (std::size_t index = 1; index < DeliveryStore::retained_day_count; ++index) {
+  for (std::size_t index = 1; index < retained_day_count; ++index) {
     std::ofstream{directory / (format_day(24h * index) + ".0.json")} << R"([[1,"",1]])";
   }
   DeliveryStore store{directory};
@@ -94,7 +127,7 @@ TEST_F(DeliveryStoreTest, NamesADamagedFileAndRejectsAnInvalidPeriod) {
 
 TEST_F(DeliveryStoreTest, DeletesOnlyTheDaysBeyondTheRetention) {
   std::filesystem::create_directory(directory);
-  for (std::size_t index = 0; index < DeliveryStore::retained_day_count; ++index) {
+  for (std::size_t index = 0; index < retained_day_count; ++index) {
     std::ofstream{directory / (format_day(24h * index) + ".0.json")} << R"([[1,"",1]])";
   }
   DeliveryStore store{directory};

@@ -21,6 +21,10 @@ class SessionStoreTest : public testing::Test {
   void record_update(Duration offset, std::uint64_t viewer_id, PlayerUpdate update = {},
                      const EdgeStatus& status = {.is_admitted = true}) {
     update.is_home = true;
+    PlaybackTotals& totals = totals_by_viewer[viewer_id];
+    update.totals = totals = {totals.played_count + update.played_count,
+                              totals.skipped_count + update.skipped_count,
+                              totals.refused_count + update.refused_count};
     store->record_sample(start_time + offset,
                          {viewer_id, Transport::udp, Bitrate::from_mbps(4), update, status});
   }
@@ -39,6 +43,7 @@ class SessionStoreTest : public testing::Test {
     return size;
   }
 
+  std::unordered_map<std::uint64_t, PlaybackTotals> totals_by_viewer;
   const fs::path directory =
       fs::temp_directory_path() / ("fogrelay-sessions-test-" + std::to_string(getpid()));
   std::optional<SessionStore> store{std::in_place, directory, StoreLimits{}};
@@ -64,7 +69,8 @@ TEST_F(SessionStoreTest, NamesTheTimeAndTheCauseOfSkips) {
 }
 
 TEST_F(SessionStoreTest, DoesNotBlameTheEdgeForRefusalsDueToTheDownlink) {
-  const PlayerUpdate update{.is_home = true, .skipped_count = 2, .refused_count = 2};
+  const PlayerUpdate update{
+      .is_home = true, .skipped_count = 2, .refused_count = 2, .totals = {0, 2, 2}};
   store->record_sample(
       start_time, {1, Transport::udp, Bitrate::from_mbps(4), update, {.is_admitted = true}, true});
   EXPECT_EQ(find_records(1).at(0)["causes"].dump(),
@@ -155,10 +161,38 @@ TEST_F(SessionStoreTest, ExpiresRecordsThatAWrongClockHasDatedInTheFuture) {
   }
 }
 
+TEST_F(SessionStoreTest, DefaultSizeHoldsAFullSiteForTheDefaultRetention) {
+  record_full_site(1);
+  EXPECT_LE(get_stored_size() * (StoreLimits{}.retention / 1min), StoreLimits{}.max_total_size);
+}
+
+TEST_F(SessionStoreTest, MergeAddsTheCountsThatACrashHasLost) {
+  record_update(0s, 1, {.played_count = 10});
+  store->write_records(start_time + 1min);
+  record_update(60s, 1, {.played_count = 200, .skipped_count = 3});
+  store.emplace(directory, StoreLimits{});
+  record_update(80s, 1, {.played_count = 1});
+  nlohmann::json records = find_records(1);
+  merge_counts(records);
+  EXPECT_EQ(records.at(0)["played"], 10);
+  EXPECT_EQ(records.at(1)["played"], 201);
+  EXPECT_EQ(records.at(1)["skipped"]["deadline"], 3);
+  EXPECT_THAT(records.at(1)["causes"].dump(), HasSubstr("reports of these skips were lost"));
+}
+
+TEST_F(SessionStoreTest, MergeOmitsTheCountsBeforeTheRange) {
+  record_update(0s, 1, {.played_count = 10, .skipped_count = 2});
+  record_update(60s, 1, {.played_count = 7});
+  nlohmann::json records = store->find_records(1, first_minute + 1, first_minute + 1);
+  merge_counts(records);
+  EXPECT_EQ(records.at(0)["played"], 7);
+  EXPECT_EQ(records.at(0)["skipped"]["deadline"], 0);
+}
+
 TEST_F(SessionStoreTest, FullSiteStaysWithinTheSizeAndTheRetention) {
-  store.emplace(directory, StoreLimits{.retention = 1h, .max_total_size = 5'000'000});
+  store.emplace(directory, StoreLimits{.retention = 1h, .max_total_size = 7'000'000});
   record_full_site(5);
-  EXPECT_EQ(get_stored_size(), 3 * 1'600'000);
+  EXPECT_EQ(get_stored_size(), 3 * 2'240'000);
   EXPECT_EQ(find_records(mix_bits(39'999)).size(), 3);
   store->write_records(start_time + 64min);
   EXPECT_EQ(find_records(mix_bits(0)).size(), 1);

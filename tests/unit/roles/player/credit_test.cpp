@@ -1,11 +1,10 @@
 // The credit of fog nodes against the bytes that arrived, while schedulers change or fail.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "roles/player/fog/fog_history.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/scheduler.h"
 #include "unit/roles/player/small_cluster.h"
+#include "wire/stream_access.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -45,7 +44,7 @@ class CreditTest : public testing::Test {
     for (std::size_t index = 0; index < cluster.get_schedulers().size(); ++index) {
       for (const auto& delivery : get_scheduler(index).get_ledger().take_deliveries()) {
         credited_counts[delivery.node_id] += delivery.byte_count;
-        EXPECT_EQ(delivery.stream_name, "main");
+        EXPECT_EQ(delivery.match_tag, compute_match_tag({derive_stream_id("main")}));
       }
     }
     ASSERT_GT(delivered_counts.size(), 10);
@@ -80,25 +79,15 @@ TEST_F(CreditTest, ContinuesAfterTheIssuingSchedulerIsRemoved) {
   expect_full_credit();
 }
 
-TEST_F(CreditTest, OpenBugPlayerThatExitsWithoutASchedulerLosesOneReport) {
-  start_players(1);
+TEST_F(CreditTest, PlayerThatExitsWithoutASchedulerLosesNothing) {
+  start_players();
   for (TestNode* node : cluster.get_schedulers()) {
     node->filter_datagram = [this](const Address& source, Bytes&) {
-      return source.ip != players.front()->address.ip;
+      return std::ranges::count(players, source, &TestNode::address) == 0;
     };
   }
   cluster.run_for(40s);
-  cluster.remove_player(*players.front());
-  cluster.run_for(1s);
-  std::uint64_t delivered_count = 0;
-  for (const auto& [node_id, byte_count] : delivered_counts) delivered_count += byte_count;
-  std::uint64_t credited_count = 0;
-  for (const std::size_t index : {0, 1}) {
-    for (const auto& delivery : get_scheduler(index).get_ledger().take_deliveries())
-      credited_count += delivery.byte_count;
-  }
-  ASSERT_GT(credited_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(credited_count, delivered_count * 3 / 4), "credited_count");
+  expect_full_credit();
 }
 
 TEST_F(CreditTest, LastReportOfAnExitSurvivesTheLossOfADatagram) {
@@ -157,20 +146,6 @@ TEST_F(CreditTest, CountsNothingTwiceIfRepliesAreLost) {
   drops_replies = true;
   cluster.run_for(40s);
   expect_full_credit();
-}
-
-TEST(CreditReporterTest, AgeStartsWithTheFirstTransmission) {
-  CreditReporter reporter;
-  reporter.add_bytes({.node_id = 1, .cluster_receipt = 3}, 0, 100);
-  reporter.open_requests({}, {}, 1000, false);
-  std::vector<Duration> ages;
-  for (const Duration time : {0s, 2s, 5s}) {
-    reporter.send_requests(TimePoint{time}, [&](std::uint32_t, const CreditRequest& request) {
-      if (time > 0s) ages.push_back(request.age);
-      return time > 0s;
-    });
-  }
-  EXPECT_THAT(ages, testing::ElementsAre(0s, 3s));
 }
 
 class ShortIntervalCreditTest : public CreditTest {

@@ -1,7 +1,9 @@
-// An edge counts each chunk that its player has played or skipped once.
-#include <gtest/gtest-spi.h>
+// The edges count each chunk that a player has played or skipped once.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
+#include "apps/sessions/session_store.h"
 #include "small_cluster.h"
 #include "support/metric_map.h"
 #include "wire/stripe_packet.h"
@@ -39,34 +41,90 @@ double get_played_count(const TestNode* edge) {
   return metrics.values["edge_player_played_chunks_total"];
 }
 
-// Blocks one direction between a player and its home edge permanently. Returns the played chunks
-// minus those that the edges have counted.
-double count_unreported_chunks(bool are_updates_dropped) {
+// The session records of two edges, as `fogrelay sessions` merges them.
+class SessionCountTest : public testing::Test {
+ protected:
+  SessionCountTest() {
+    cluster.observe_player = [this](std::uint32_t site_id, const edge::PlayerSample& sample) {
+      viewer_id = sample.viewer_id;
+      stores.at(site_id).record_sample(cluster.get_time().time_since_epoch(), sample);
+    };
+    cluster.run_for(5s);
+    home_index = get_played_count(edges[0]) > 0 ? 0 : 1;
+  }
+  static void block_path(const TestNode& sender, TestNode& receiver) {
+    receiver.filter_datagram = [&sender](const Address& source, Bytes&) {
+      return source.ip != sender.address.ip;
+    };
+  }
+  void expect_exact_records() {
+    cluster.set_stopped_track(SmallCluster::track_id);
+    cluster.run_for(4s);
+    EXPECT_GT(std::min(get_played_count(edges[0]), get_played_count(edges[1])), 0);
+    nlohmann::json records = nlohmann::json::array();
+    for (sessions::SessionStore& store : stores) {
+      for (const nlohmann::json& record : store.find_records(viewer_id, 0, 10))
+        records.push_back(record);
+    }
+    sessions::merge_counts(records);
+    int played_count = 0;
+    int skipped_count = 0;
+    for (const nlohmann::json& record : records) {
+      played_count += record.at("played").get<int>();
+      for (const int count : record.at("skipped")) skipped_count += count;
+    }
+    EXPECT_EQ(played_count, player.played_count);
+    EXPECT_EQ(skipped_count, player.skipped_count);
+  }
+
+  // They are never written.
+  std::array<sessions::SessionStore, 2> stores{{{"absent", {}}, {"absent", {}}}};
   SmallCluster cluster{{}, 100, 0, 2};
   TestNode& player = cluster.add_player(true);
-  cluster.run_for(5s);
-  const auto& edges = cluster.get_edges();
-  TestNode* sender = std::ranges::max(edges, {}, get_played_count);
-  TestNode* receiver = &player;
-  if (are_updates_dropped) std::swap(sender, receiver);
-  receiver->filter_datagram = [sender](const Address& source, Bytes&) {
-    return source.ip != sender->address.ip;
-  };
+  std::vector<TestNode*> edges = cluster.get_edges();
+  std::size_t home_index = 0;
+  std::uint64_t viewer_id = 0;
+};
+
+TEST_F(SessionCountTest, NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost) {
+  block_path(*edges[home_index], player);
   cluster.run_for(15s);
-  cluster.set_stopped_track(SmallCluster::track_id);
-  cluster.run_for(4s);
-  EXPECT_GT(std::min(get_played_count(edges[0]), get_played_count(edges[1])), 0);
-  return player.played_count - get_played_count(edges[0]) - get_played_count(edges[1]);
+  expect_exact_records();
+  EXPECT_EQ(get_played_count(edges[0]) + get_played_count(edges[1]), player.played_count);
 }
 
-TEST(PlaybackCountTest, NewHomeEdgeDoesNotCountChunksWhoseRepliesWereLost) {
-  EXPECT_EQ(count_unreported_chunks(/*are_updates_dropped=*/false), 0);
+TEST_F(SessionCountTest, NewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
+  block_path(player, *edges[home_index]);
+  cluster.run_for(15s);
+  expect_exact_records();
 }
 
-// journal/bugs/counts-lost-with-home-edge.md
-TEST(PlaybackCountTest, OpenBugNewHomeEdgeCountsChunksWhoseUpdatesWereLost) {
-  const double unreported_count = count_unreported_chunks(/*are_updates_dropped=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
+TEST_F(SessionCountTest, RestartedEdgeDoesNotCountChunksWhoseRepliesWereLost) {
+  block_path(*edges[home_index], player);
+  cluster.run_for(8s);
+  cluster.restart_edge(home_index);
+  block_path(*edges[1 - home_index], player);
+  cluster.run_for(8s);
+  expect_exact_records();
+}
+
+TEST_F(SessionCountTest, RandomOutagesOfEitherDirectionChangeNoCount) {
+  Random random{expand_test_seed(1)};
+  for (int round = 0; round < 30; ++round) {
+    TestNode& edge = *edges[random.generate_integer() % 2];
+    if (random.generate_fraction() < 0.5) {
+      block_path(edge, player);
+    } else {
+      block_path(player, edge);
+    }
+    cluster.run_for(scale_duration(6s, random.generate_fraction()));
+    if (round % 2 == 1)
+      edges[0]->filter_datagram = edges[1]->filter_datagram = player.filter_datagram = {};
+    if (round == 6 || round == 13) cluster.restart_edge(round % 2);
+  }
+  cluster.run_for(10s);
+  ASSERT_GT(player.skipped_count, 0);
+  expect_exact_records();
 }
 
 TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
@@ -87,29 +145,6 @@ TEST(PlaybackCountTest, PlayerThatExitsDuringATcpHandshakeReportsItsSkips) {
   ASSERT_GT(player.skipped_count, 0);
   EXPECT_EQ(metrics.values["edge_player_skipped_chunks_total"], player.skipped_count);
   EXPECT_EQ(metrics.values["edge_player_played_chunks_total"], player.played_count);
-}
-
-// journal/bugs/counts-lost-with-home-edge.md
-TEST(PlaybackCountTest, OpenBugRestartedEdgeDoesNotCountChunksWhoseRepliesWereLost) {
-  SmallCluster cluster{{}, 100, 0, 2};
-  TestNode& player = cluster.add_player(true);
-  cluster.run_for(5s);
-  const auto& edges = cluster.get_edges();
-  const std::size_t home_index = get_played_count(edges[0]) > 0 ? 0 : 1;
-  const auto drop_replies = [&](const TestNode* edge) {
-    player.filter_datagram = [edge](const Address& source, Bytes&) {
-      return source.ip != edge->address.ip;
-    };
-    cluster.run_for(8s);
-  };
-  drop_replies(edges[home_index]);
-  double excess_count = get_played_count(edges[home_index]);
-  cluster.restart_edge(home_index);
-  drop_replies(edges[1 - home_index]);
-  cluster.set_stopped_track(SmallCluster::track_id);
-  cluster.run_for(4s);
-  excess_count += get_played_count(edges[0]) + get_played_count(edges[1]) - player.played_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(excess_count, 0), "excess_count");
 }
 
 // The parameter is the time from the end of an outage until end-match.

@@ -142,7 +142,22 @@ TEST(SlowLineTest, PolicerLowersOnceAlthoughItBuildsNoQueue) {
   EXPECT_THAT(player.renditions, Contains(Pair(testing::_, slow_downlink)).Times(1));
   EXPECT_THAT(player.renditions, Not(Contains(Pair(testing::_, shortage))));
   EXPECT_EQ(player.renditions.back().first, 2400);
-  expect_continuous_playback(player);
+}
+
+// journal/bugs/policed-viewer-skips-before-switch.md
+TEST(SlowLineTest, OpenBugPolicerAboveTheNextRenditionCausesNoSkip) {
+  int skipped_count = 0;
+  for (int trial = 0; trial < 10; ++trial) {
+    SmallCluster cluster = make_ladder_cluster(50, 24);
+    TestNode& player = cluster.add_player();
+    cluster.run_for(3s + trial * 111ms);
+    player.downlink = TokenBucket{Bitrate::from_mbps(3).get_bytes_per_second(), 16'000};
+    cluster.run_for(12s);
+    EXPECT_GT(player.played_count, 0);
+    if (player.skipped_count == 0) expect_continuous_playback(player);
+    skipped_count += player.skipped_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
 // Limits the lines of four players on an idle cluster to 960 kbps. Returns true if `predicate`

@@ -80,6 +80,9 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
     edge_config.site_id = site.id;
     edge_config.max_stream_count = max_stream_count;
     edge_config.origins = list_origin_addresses();
+    edge_config.observe_player = [this, id = site.id](TimePoint, const edge::PlayerSample& sample) {
+      if (observe_player) observe_player(id, sample);
+    };
     edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
     edge_config.save_breaks = [this, index = edge_configs_.size()](const auto& breaks) {
       edge_configs_.at(index).second.breaks = breaks;

@@ -148,6 +148,8 @@ class SmallCluster {
   void kill_fog_nodes(std::size_t count);  // Evenly spaced in the order of their ids.
   [[nodiscard]] bool is_edge(const Address& address) const;
   [[nodiscard]] TimePoint get_time() const { return now_; }
+  // For EdgeConfig::observe_player of each edge.
+  std::function<void(std::uint32_t site_id, const edge::PlayerSample& sample)> observe_player;
   void run_for(Duration duration);
   void transmit_datagram(const Address& source, const Address& destination, Bytes datagram);
 

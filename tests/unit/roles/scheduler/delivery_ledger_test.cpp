@@ -1,9 +1,8 @@
 #include "roles/scheduler/delivery_ledger.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
-#include "wire/credentials.h"
+#include "wire/messages.h"
 
 namespace fogrelay::scheduler {
 namespace {
@@ -14,174 +13,190 @@ using testing::IsEmpty;
 
 constexpr std::uint64_t account_id = 5;
 constexpr std::uint64_t node_id = 9;
+constexpr std::uint32_t match_tag = 3;
+constexpr Duration receipt_period = 15s;
 
 class DeliveryLedgerTest : public testing::Test {
  protected:
-  DeliveryLedger make_ledger(std::uint32_t site_id) {
-    return {{{1}, {2}, site_id, 5s}, revoked_nodes, TimePoint{}};
+  DeliveryLedger make_ledger(std::uint32_t site_id = 0) {
+    return {{{1}, site_id, receipt_period}, keys, TimePoint{time}};
   }
-  // The node reports `slot_count` just before the player does.
-  void report_bytes(Duration time, std::uint32_t byte_count, std::uint32_t receipt,
-                    std::uint32_t slot_count = 100) {
-    ledger.record_used_slots(TimePoint{time}, node_id, slot_count, isp_name);
-    ledger.handle_report(TimePoint{time}, time, account_id,
-                         {{{.node_id = node_id, .byte_count = byte_count, .receipt = receipt}}});
-    ledger.remove_expired(TimePoint{time});
+  Receipt sign_receipt(std::uint64_t serial, std::uint32_t byte_count = 1000,
+                       std::uint64_t signed_node_id = node_id, std::uint32_t site_id = 0) const {
+    Receipt receipt{key.id, serial, byte_count, match_tag};
+    receipt.mac = compute_receipt_mac(key.key, receipt, signed_node_id, site_id);
+    return receipt;
   }
-  // Reports as much as possible in each second from `start_time`, and returns the credited bytes.
-  std::uint64_t overstate_bytes(Duration start_time, Duration duration, std::uint32_t slot_count) {
-    for (Duration time = start_time; time <= start_time + duration; time += 1s) {
-      report_bytes(time, UINT32_MAX, ledger.issue_receipt(0s, account_id, node_id), slot_count);
+  ReceiptStatus send_report(const ReceiptReport& report) {
+    ledger->record_node(TimePoint{time}, node_id, "North");
+    return ledger->handle_report(TimePoint{time}, time, node_id, report, 1200);
+  }
+  // Returns the bytes that are credited.
+  std::uint64_t submit_receipt(const Receipt& receipt) {
+    send_report({{receipt}});
+    return take_byte_count();
+  }
+  std::uint64_t take_byte_count() {
+    const std::vector<NodeDelivery> deliveries = ledger->take_deliveries();
+    return deliveries.empty() ? 0 : deliveries.front().byte_count;
+  }
+  void run_for(Duration duration) {
+    for (const Duration end_time = time + duration; time < end_time;)
+      ledger->run_tick(TimePoint{time += 1s});
+  }
+
+  Duration time = 1000h;
+  KeyRing keys = *make_key_ring({1}, {2});
+  std::optional<DeliveryLedger> ledger = make_ledger();
+  ReceiptKey key = make_ledger(1).issue_key(time, account_id);
+};
+
+TEST_F(DeliveryLedgerTest, CreditsEachSerialOnceInAnyOrder) {
+  for (const std::uint64_t serial : {3, 1, 3, 2, 1}) send_report({{sign_receipt(serial)}});
+  EXPECT_THAT(ledger->take_deliveries(), ElementsAre(FieldsAre(node_id, "North", 3000, match_tag)));
+  EXPECT_THAT(send_report({}).stored_ranges, ElementsAre(FieldsAre(1, 3)));
+}
+
+TEST_F(DeliveryLedgerTest, IgnoresAnAlteredReceiptAndThatOfAnotherNodeOrSite) {
+  std::vector receipts{sign_receipt(1, 1000, node_id + 1),
+                       sign_receipt(2, 1000, node_id, 1),
+                       sign_receipt(3),
+                       sign_receipt(4),
+                       sign_receipt(5),
+                       sign_receipt(6)};
+  ++receipts[2].byte_count;
+  ++receipts[3].match_tag;
+  ++receipts[4].key_id.back();
+  ++receipts[5].serial;
+  for (const Receipt& receipt : receipts) EXPECT_EQ(submit_receipt(receipt), 0);
+}
+
+TEST_F(DeliveryLedgerTest, ConfirmsOnlySyncedSerials) {
+  ledger->restore_serials({});
+  send_report({{sign_receipt(1)}});
+  const UsedSerials synced_serials = ledger->copy_used_serials();
+  EXPECT_THAT(send_report({{sign_receipt(2)}}).stored_ranges, IsEmpty());
+  ledger->confirm_serials(synced_serials);
+  EXPECT_THAT(send_report({}).stored_ranges, ElementsAre(FieldsAre(1, 1)));
+
+  ledger.emplace(make_ledger());
+  ledger->restore_serials(synced_serials);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 0);
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, ConfirmsARepeatedReceiptAmongManyRanges) {
+  for (std::uint64_t serial = 0; serial < 1000; serial += 2) send_report({{sign_receipt(serial)}});
+  const ReceiptStatus status = send_report({{sign_receipt(100)}});
+  EXPECT_THAT(status.stored_ranges, testing::IsSupersetOf({FieldsAre(100, 1), FieldsAre(998, 1)}));
+  EXPECT_LE(encode_control_message(status).size(), 1200);
+}
+
+TEST_F(DeliveryLedgerTest, PlayerSubmitsOnlyASerialThatTheNodeHasOffered) {
+  const std::uint64_t proof = compute_serial_proof(send_report({}).proof_key, 1);
+  ledger->handle_final_receipts(
+      TimePoint{time}, time,
+      {{{node_id, proof, sign_receipt(1, 7)}, {node_id, proof, sign_receipt(2)}}});
+  EXPECT_EQ(take_byte_count(), 7);
+  EXPECT_EQ(submit_receipt(sign_receipt(1, 7)), 0);
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, KeyExpiresBeforeItsSerialsAreForgotten) {
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
+  run_for(receipt_key_lifetime);
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 1000);
+  run_for(1min);
+  EXPECT_EQ(submit_receipt(sign_receipt(3)), 0);
+  run_for(2h);
+  EXPECT_THAT(ledger->copy_used_serials(), IsEmpty());
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 0);
+}
+
+TEST_F(DeliveryLedgerTest, AcceptsAKeyOfASchedulerWhoseClockIsAhead) {
+  key = make_ledger(1).issue_key(time + 5min, account_id);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, RotationEndsTheKeysOfARetiredGeneration) {
+  keys = keys.stage_generation({3}, {4}).activate_generation().retire_generations();
+  run_for(ReceiptKeys::retirement_delay);
+  EXPECT_EQ(submit_receipt(sign_receipt(1)), 1000);
+  run_for(1s);
+  EXPECT_EQ(submit_receipt(sign_receipt(2)), 0);
+  key = ledger->issue_key(time, account_id);
+  EXPECT_EQ(submit_receipt(sign_receipt(3)), 1000);
+}
+
+TEST_F(DeliveryLedgerTest, OneReceiptCreditsNoMoreThanAStripeCarries) {
+  EXPECT_EQ(submit_receipt(sign_receipt(1, UINT32_MAX)), 40 * 125'000);
+}
+
+TEST_F(DeliveryLedgerTest, RevocationEndsCreditAfterTheOpenSerials) {
+  run_for(2s);
+  std::uint64_t serial = 0;
+  for (const auto set_revoked :
+       {&DeliveryLedger::set_revoked_nodes, &DeliveryLedger::set_revoked_accounts}) {
+    (*ledger.*
+     set_revoked)({set_revoked == &DeliveryLedger::set_revoked_nodes ? node_id : account_id});
+    run_for(39s);
+    EXPECT_EQ(submit_receipt(sign_receipt(++serial)), 1000);
+    run_for(1s);
+    EXPECT_EQ(submit_receipt(sign_receipt(++serial)), 0);
+    (*ledger.*set_revoked)({});
+    EXPECT_EQ(submit_receipt(sign_receipt(serial)), 0);
+  }
+}
+
+TEST_F(DeliveryLedgerTest, ReceiptBeyondTheQuotaCountsOnceAGrantHasArrived) {
+  ledger->get_quotas().set_site_count(300);
+  const Receipt receipt = sign_receipt(1, 1'000'000);
+  EXPECT_THAT(send_report({{receipt}}).stored_ranges, IsEmpty());
+  EXPECT_EQ(take_byte_count(), 0);
+  ledger->get_quotas().add_grant(ledger->get_quotas().take_requests(TimePoint{time}).at(0));
+  EXPECT_EQ(submit_receipt(receipt), 1'000'000);
+}
+
+// Offers `rate` to each of `used_count` of 300 schedulers for an hour, and repeats what they
+// refuse. Every third grant is lost if `loses_grants`. Returns the credited rate.
+double measure_credited_mbps(std::size_t used_count, Bitrate rate, bool loses_grants = false) {
+  constexpr Duration duration = 1h;
+  const auto receipt_size = static_cast<std::uint32_t>(rate.get_bytes_per_second());
+  AccountQuotas home{receipt_period};
+  std::vector schedulers(used_count, home);
+  std::vector<int> backlogs(used_count);
+  for (AccountQuotas& scheduler : schedulers) scheduler.set_site_count(300);
+  double byte_count = 0;
+  int grant_count = 0;
+  for (TimePoint now{1s}; now <= TimePoint{duration}; now += 1s) {
+    for (std::size_t index = 0; index < used_count; ++index) {
+      AccountQuotas& scheduler = schedulers[index];
+      for (++backlogs[index];
+           backlogs[index] > 0 && scheduler.try_spend_bytes(now, account_id, receipt_size);
+           --backlogs[index]) {
+        byte_count += receipt_size;
+      }
+      for (const QuotaEntry& request : scheduler.take_requests(now)) {
+        const QuotaEntry grant = home.grant_request(now, request);
+        if (!loses_grants || ++grant_count % 3 != 0) scheduler.add_grant(grant);
+      }
+      scheduler.remove_expired(now);
     }
-    const std::vector<NodeDelivery> deliveries = ledger.take_deliveries();
-    return deliveries.empty() ? 0 : deliveries[0].byte_count;
+    home.remove_expired(now);
   }
-
-  std::string_view isp_name = "North";
-  std::set<std::uint64_t> revoked_nodes;
-  DeliveryLedger ledger = make_ledger(0);
-};
-
-TEST_F(DeliveryLedgerTest, IgnoresTheReceiptOfAnotherAccountNodeOrScheduler) {
-  for (const std::uint32_t receipt : {0U, ledger.issue_receipt(0s, account_id + 1, node_id),
-                                      ledger.issue_receipt(0s, account_id, node_id + 1),
-                                      make_ledger(1).issue_receipt(0s, account_id, node_id)}) {
-    report_bytes(0s, 1000, receipt);
-  }
-  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
+  return byte_count * 8 / 1e6 / to_seconds(duration);
 }
 
-TEST_F(DeliveryLedgerTest, ReceiptOutlastsARestartAndTheNodesDeparture) {
-  const std::uint32_t receipt = make_ledger(0).issue_receipt(0s, account_id, node_id);
-  report_bytes(0s, 1000, receipt);
-  report_bytes(5s, 200, receipt);
-  EXPECT_THAT(ledger.take_deliveries(),
-              ElementsAre(FieldsAre(node_id, "North", 1200, std::nullopt, std::nullopt)));
-  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
-  isp_name = {};
-  report_bytes(10s, 30, receipt, /*slot_count=*/0);
-  EXPECT_THAT(ledger.take_deliveries(),
-              ElementsAre(FieldsAre(node_id, "North", 30, std::nullopt, std::nullopt)));
+TEST(AccountQuotasTest, LimitsAnAccountAcrossAllSchedulers) {
+  // The bucket and the overdraft add 2 minutes to the hour.
+  EXPECT_THAT(measure_credited_mbps(300, Bitrate::from_mbps(4)),
+              testing::AllOf(testing::Gt(24), testing::Le(25 * 62.0 / 60)));
 }
 
-TEST_F(DeliveryLedgerTest, ReceiptExpiresForGood) {
-  const std::uint32_t receipt = ledger.issue_receipt(30min, account_id, node_id);
-  for (Duration time = 30min; time < 100h; time += 1h) report_bytes(time, 1, receipt);
-  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 13);
-}
-
-TEST_F(DeliveryLedgerTest, OneAccountCreditsNoMoreThanItsRateLimit) {
-  EXPECT_EQ(overstate_bytes(0s, 200s, 100), 210 * 25'000'000ULL / 8);
-}
-
-TEST_F(DeliveryLedgerTest, NodeEarnsNoMoreThanItsUsedSlotsCarry) {
-  EXPECT_EQ(overstate_bytes(0s, 100s, 0), 0);
-  EXPECT_EQ(overstate_bytes(200s, 100s, 2), 104 * 2'000'000 / 8);
-  EXPECT_EQ(overstate_bytes(301s, 100s, 0), 0);
-}
-
-TEST_F(DeliveryLedgerTest, UnusedAllowanceDoesNotAccumulateButLastsThroughADrain) {
-  ledger.record_used_slots(TimePoint{}, node_id, 1, isp_name);
-  for (Duration time = 1s; time < 100s; time += 1s) ledger.repeat_used_slots(TimePoint{time});
-  EXPECT_EQ(overstate_bytes(100s, 5s, 0), 15 * 1'000'000 / 8);
-}
-
-TEST_F(DeliveryLedgerTest, OpenBugReceiptIsValidAfterARollbackToTheFirstRelease) {
-  // The receipt that a scheduler of bb1ba53 expects.
-  const Key128 key = truncate_key(derive_key({1}, "receipt", {to_big_endian(std::uint32_t{0})}));
-  std::array<std::uint8_t, 16> message{};
-  write_big_endian(message.data(), account_id);
-  write_big_endian(&message[8], node_id);
-  const std::uint64_t expected = compute_short_mac(key, message) % ((1 << 28) - 1) + 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.issue_receipt(0s, account_id, node_id), expected),
-                          "issue_receipt");
-}
-
-class CreditRequestTest : public DeliveryLedgerTest {
- protected:
-  CreditReply request_credit(Duration time, std::uint32_t serial, std::uint32_t byte_count,
-                             Duration age = {}) {
-    ledger.record_used_slots(TimePoint{time}, node_id, 1, isp_name);
-    ledger.remove_expired(TimePoint{time});
-    return ledger.handle_request(TimePoint{time}, time, account_id,
-                                 {1, serial, age, "main", {{node_id, receipt, byte_count}}});
-  }
-
-  std::uint32_t receipt = make_ledger(1).issue_cluster_receipt(0s, account_id, node_id);
-};
-
-TEST_F(CreditRequestTest, CountsARepeatedOrOvertakenRequestOnce) {
-  request_credit(60s, 1, 100);
-  request_credit(61s, 1, 100, 1s);
-  request_credit(65s, 2, 20);
-  request_credit(65s, 1, 100, 2s);
-  request_credit(600s, 2, 20, 535s);
-  request_credit(600s, 3, 3, 30s);  // Its earlier transmissions were lost.
-  EXPECT_THAT(ledger.take_deliveries(),
-              ElementsAre(FieldsAre(node_id, "North", 120, "main", std::nullopt),
-                          FieldsAre(node_id, "North", 3, "main", TimePoint{570s})));
-}
-
-TEST_F(CreditRequestTest, DoesNotCountWhatThePreviousProcessMayHaveCounted) {
-  EXPECT_THAT(request_credit(20s, 7, 100, 25s), FieldsAre(7, IsEmpty()));
-  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
-}
-
-TEST_F(CreditRequestTest, CountsTheRepetitionOfTheSecondRequestAfterAStart) {
-  request_credit(1s, 7, 100, 50s);
-  request_credit(3s, 8, 1000, 1s);
-  request_credit(4s, 7, 100, 53s);
-  EXPECT_THAT(ledger.take_deliveries(),
-              ElementsAre(FieldsAre(node_id, "North", 1000, "main", TimePoint{2s})));
-}
-
-// At the end of a match, a player sends its last request without awaiting the previous reply.
-TEST_F(CreditRequestTest, CountsNeitherOfTwoRequestsFromBeforeTheStart) {
-  request_credit(20s, 7, 100, 50s);
-  EXPECT_THAT(request_credit(21s, 8, 1000, 26s), FieldsAre(8, IsEmpty()));
-  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
-}
-
-TEST_F(CreditRequestTest, ReturnsTheBytesBeyondTheAllowanceInEachReply) {
-  for (const Duration age : {0s, 1s}) {
-    EXPECT_THAT(request_credit(60s + age, 1, 600'000, age).entries,
-                ElementsAre(FieldsAre(node_id, receipt, 100'000)));
-  }
-  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 500'000);
-}
-
-TEST_F(CreditRequestTest, RevokedNodeEarnsOnlyItsEarlierAllowance) {
-  revoked_nodes = {node_id};
-  EXPECT_THAT(request_credit(60s, 1, 600'000).entries, IsEmpty());
-  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 500'000);
-}
-
-TEST_F(CreditRequestTest, NeitherCountsNorReturnsTheBytesOfAWrongReceipt) {
-  std::uint32_t serial = 1;
-  for (const std::uint32_t wrong_receipt :
-       {ledger.issue_receipt(0s, account_id, node_id),
-        ledger.issue_cluster_receipt(0s, account_id + 1, node_id),
-        ledger.issue_cluster_receipt(0s, account_id, node_id + 1)}) {
-    receipt = wrong_receipt;
-    EXPECT_THAT(request_credit(60s, ++serial, 100).entries, IsEmpty());
-  }
-  EXPECT_THAT(ledger.take_deliveries(), IsEmpty());
-}
-
-TEST_F(CreditRequestTest, RenewsTheReceiptOnlyWhileTheSubscriptionDelivers) {
-  std::uint32_t serial = 0;
-  for (Duration time = 30min; time < 100h; time += 1h) {
-    for (const CreditEntry& entry : request_credit(time, ++serial, 1).entries)
-      receipt = entry.receipt;
-  }
-  request_credit(114h, ++serial, 1);
-  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 100);
-}
-
-TEST_F(CreditRequestTest, AcceptsAReceiptOfASchedulerWhoseClockIsAhead) {
-  receipt = ledger.issue_cluster_receipt(1h, account_id, node_id);
-  request_credit(1h - 1s, 1, 100);
-  EXPECT_EQ(ledger.take_deliveries().at(0).byte_count, 100);
+TEST(AccountQuotasTest, CreditsAllBytesWithinTheLimit) {
+  EXPECT_NEAR(measure_credited_mbps(1, Bitrate::from_mbps(22)), 22, 0.01);
+  EXPECT_NEAR(measure_credited_mbps(6, Bitrate::from_mbps(2)), 12, 0.01);
+  EXPECT_NEAR(measure_credited_mbps(1, Bitrate::from_mbps(9), /*loses_grants=*/true), 9, 0.01);
 }
 
 }  // namespace

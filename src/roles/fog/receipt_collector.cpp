@@ -1,0 +1,140 @@
+#include "roles/fog/receipt_collector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fogrelay::fog {
+namespace {
+
+constexpr Duration min_retry_interval = 6s;  // A scheduler syncs within 5 s.
+constexpr std::size_t max_report_header_size = 24;
+constexpr std::size_t max_closed_count = 20'000;  // For each scheduler.
+
+}  // namespace
+
+ReceiptCollector::ReceiptCollector(const Settings& settings, Sender send_report)
+    : period_(get_receipt_period(settings)),
+      min_report_interval_(settings.report_interval / 8),
+      send_report_(std::move(send_report)) {}
+
+std::optional<ReceiptOffer> ReceiptCollector::handle_update(TimePoint now,
+                                                            std::uint64_t subscription_id,
+                                                            const SubscriptionUpdate& update) {
+  Subscription& subscription = subscriptions_[subscription_id];
+  auto& [current, next, receipt, offer_time] = subscription;
+  if (update.receipt && next && update.receipt->serial == next->serial) {
+    if (current) close_serial(now, *current, receipt, 0us);
+    current = std::exchange(next, std::nullopt);
+  }
+  const bool has_receipt = update.receipt && current && update.receipt->serial == current->serial;
+  if (has_receipt) receipt = *update.receipt;
+  if (update.is_leaving) {
+    if (has_receipt) close_serial(now, *std::exchange(current, std::nullopt), receipt, 0us);
+    return std::nullopt;
+  }
+  if (current && !has_receipt) return std::nullopt;
+  if (!next && site_id_ && schedulers_[*site_id_].first_serial != 0 &&
+      (!current || current->site_id != site_id_ || update.needs_receipt_serial ||
+       now - offer_time >= period_)) {
+    Scheduler& scheduler = schedulers_[*site_id_];
+    next = {*site_id_, next_serial_, compute_serial_proof(scheduler.proof_key, next_serial_)};
+    scheduler.open_serials.insert(next_serial_++);
+    offer_time = now;
+  }
+  if (next) next->previous_byte_count = receipt.byte_count;
+  return next;
+}
+
+void ReceiptCollector::end_subscription(TimePoint now, std::uint64_t subscription_id) {
+  const auto entry = subscriptions_.extract(subscription_id);
+  if (entry.empty()) return;
+  const Subscription& subscription = entry.mapped();
+  // A player that is still running submits a higher count, which must arrive first.
+  if (subscription.current) close_serial(now, *subscription.current, subscription.receipt, period_);
+  if (subscription.next) close_serial(now, *subscription.next, {}, period_);
+}
+
+void ReceiptCollector::close_serial(TimePoint now, const ReceiptOffer& offer,
+                                    const Receipt& receipt, Duration delay) {
+  Scheduler& scheduler = schedulers_[offer.site_id];
+  scheduler.open_serials.erase(offer.serial);
+  if (scheduler.closed_receipts.size() < max_closed_count)
+    scheduler.closed_receipts[offer.serial] = {receipt, now, now + delay};
+}
+
+void ReceiptCollector::handle_status(TimePoint now, std::uint32_t site_id,
+                                     const ReceiptStatus& status) {
+  Scheduler& scheduler = schedulers_[site_id];
+  scheduler.proof_key = status.proof_key;
+  if (scheduler.first_serial == 0) {
+    next_serial_ = std::max(next_serial_, status.end_serial);
+    scheduler.first_serial = next_serial_;
+  }
+  auto& receipts = scheduler.closed_receipts;
+  for (const auto& [first, count] : status.stored_ranges) {
+    receipts.erase(receipts.lower_bound(first),
+                   receipts.lower_bound(std::max(first, first + count)));
+  }
+  send_due_receipts(now, site_id, max_report_count_);  // Replies pace a backlog.
+}
+
+void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site_id,
+                                std::size_t max_message_size) {
+  max_report_count_ = (max_message_size - max_report_header_size) / max_receipt_size;
+  if (site_id) {
+    site_id_ = site_id;
+    schedulers_.try_emplace(*site_id);
+  }
+  for (auto& [id, scheduler] : schedulers_) {
+    if (now - scheduler.report_time < min_report_interval_) continue;
+    std::erase_if(scheduler.closed_receipts, [&](const auto& entry) {
+      const ClosedReceipt& closed = entry.second;
+      return now >= closed.due_time && (closed.receipt.byte_count == 0 ||
+                                        now - closed.close_time > period_ + max_receipt_age);
+    });
+    const bool needs_status = id == site_id && scheduler.first_serial == 0;
+    send_due_receipts(now, id, needs_status ? 0 : 1);
+  }
+}
+
+void ReceiptCollector::flush_receipts(TimePoint now) {
+  for (const auto& [site_id, scheduler] : schedulers_) {
+    while (send_due_receipts(now, site_id, 1)) {
+    }
+  }
+}
+
+bool ReceiptCollector::send_due_receipts(TimePoint now, std::uint32_t site_id,
+                                         std::size_t min_count) {
+  Scheduler& scheduler = schedulers_[site_id];
+  std::vector<ClosedReceipt*> due_receipts;
+  for (auto& [serial, closed] : scheduler.closed_receipts) {
+    if (due_receipts.size() == max_report_count_) break;
+    if (now >= closed.due_time && closed.receipt.byte_count > 0) due_receipts.push_back(&closed);
+  }
+  if (due_receipts.size() < min_count) return false;
+  ReceiptReport report{.first_serial = scheduler.first_serial};
+  if (scheduler.first_serial != 0) {
+    report.first_open_serial =
+        scheduler.open_serials.empty() ? next_serial_ : *scheduler.open_serials.begin();
+  }
+  if (!scheduler.closed_receipts.empty()) {
+    report.first_open_serial =
+        std::min(report.first_open_serial, scheduler.closed_receipts.begin()->first);
+  }
+  for (ClosedReceipt* closed : due_receipts) {
+    report.receipts.push_back(closed->receipt);
+    closed->due_time = now + std::max(min_retry_interval, (now - closed->close_time) / 4);
+  }
+  scheduler.report_time = now;
+  send_report_(now, site_id, report);
+  return true;
+}
+
+std::size_t ReceiptCollector::count_unconfirmed_receipts() const {
+  std::size_t count = 0;
+  for (const auto& [site_id, scheduler] : schedulers_) count += scheduler.closed_receipts.size();
+  return count;
+}
+
+}  // namespace fogrelay::fog

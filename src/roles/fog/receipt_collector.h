@@ -1,0 +1,70 @@
+// Collects the receipts of a fog node's subscribers, and repeats each until a scheduler has stored
+// it. See journal/receipts.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "wire/messages.h"
+#include "wire/receipts.h"
+
+namespace fogrelay::fog {
+
+class ReceiptCollector {
+ public:
+  // Sends the report to the scheduler of `site_id`. It may be lost.
+  using Sender = std::function<void(TimePoint now, std::uint32_t site_id, const ReceiptReport&)>;
+
+  ReceiptCollector(const Settings& settings, Sender send_report);
+
+  // Call for each authenticated update. Returns an offer if the subscription needs a new serial.
+  [[nodiscard]] std::optional<ReceiptOffer> handle_update(TimePoint now,
+                                                          std::uint64_t subscription_id,
+                                                          const SubscriptionUpdate& update);
+  void end_subscription(TimePoint now, std::uint64_t subscription_id);
+  void handle_status(TimePoint now, std::uint32_t site_id, const ReceiptStatus& status);
+  // Call a few times per second. `site_id` is that of the scheduler that the node uses, if any.
+  void run_tick(TimePoint now, std::optional<std::uint32_t> site_id, std::size_t max_message_size);
+  // Sends the receipts that have not been sent yet, without awaiting replies.
+  void flush_receipts(TimePoint now);
+
+  [[nodiscard]] std::size_t count_unconfirmed_receipts() const;
+
+ private:
+  struct Subscription {
+    std::optional<ReceiptOffer> current;  // The player has signed a receipt for it.
+    std::optional<ReceiptOffer> next;
+    Receipt receipt;  // The latest of `current`.
+    TimePoint offer_time;
+  };
+  struct ClosedReceipt {
+    Receipt receipt;
+    TimePoint close_time;
+    TimePoint due_time;
+  };
+  struct Scheduler {
+    Key128 proof_key{};
+    std::uint64_t first_serial = 0;  // Of this process. Zero until the first status.
+    std::set<std::uint64_t> open_serials;
+    std::map<std::uint64_t, ClosedReceipt> closed_receipts;  // By serial.
+    TimePoint report_time = infinite_past;
+  };
+
+  void close_serial(TimePoint now, const ReceiptOffer& offer, const Receipt& receipt,
+                    Duration delay);
+  // Returns false, and sends nothing, if fewer than `min_count` receipts are due.
+  bool send_due_receipts(TimePoint now, std::uint32_t site_id, std::size_t min_count);
+
+  Duration period_;
+  Duration min_report_interval_;
+  Sender send_report_;
+  std::size_t max_report_count_ = 1;  // Receipts in one report.
+  std::optional<std::uint32_t> site_id_;
+  std::uint64_t next_serial_ = 0;
+  std::unordered_map<std::uint64_t, Subscription> subscriptions_;
+  std::map<std::uint32_t, Scheduler> schedulers_;  // By site id.
+};
+
+}  // namespace fogrelay::fog

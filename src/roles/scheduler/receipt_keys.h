@@ -1,0 +1,44 @@
+// Issues the keys with which accounts sign receipts, and verifies receipts. Every scheduler accepts
+// the keys of every other.
+#pragma once
+
+#include <map>
+
+#include "wire/key_ring.h"
+#include "wire/receipts.h"
+
+namespace fogrelay::scheduler {
+
+// A key's id has the generation (1 byte), the minute of issue (4), a nonce (3), and the encrypted
+// account id (8). Each `wall_time` is the time since the Unix epoch.
+class ReceiptKeys {
+ public:
+  // A generation stays valid for this long after its retirement, for the receipts under way.
+  static constexpr Duration retirement_delay = 2min;
+
+  // `keys` must outlive *this.
+  ReceiptKeys(const KeyRing& keys, std::uint32_t site_id, TimePoint now);
+
+  // Call about every second.
+  void update_generations(TimePoint now);
+  [[nodiscard]] ReceiptKey issue_key(Duration wall_time, std::uint64_t account_id) const;
+  // Returns the account that has signed `receipt` for `node_id` and this site, with a valid key.
+  [[nodiscard]] std::optional<std::uint64_t> verify_receipt(Duration wall_time,
+                                                            std::uint64_t node_id,
+                                                            const Receipt& receipt) const;
+
+ private:
+  struct Secrets {
+    Key256 signing_secret{};
+    Key128 nonce_key{};
+    Key128 encryption_key{};
+    TimePoint accept_time;  // When the key ring last accepted the generation.
+  };
+
+  const KeyRing& keys_;
+  std::uint32_t site_id_;
+  std::map<std::uint8_t, Secrets> secrets_;  // By generation.
+  std::uint8_t active_generation_ = 0;
+};
+
+}  // namespace fogrelay::scheduler
