@@ -73,6 +73,8 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [fog-heuristics](fog-heuristics.md): What each rule of a fog node gains. The removed rules are in [fog-heuristics.patch](fog-heuristics.patch).
 - [enrolment](enrolment.md): Enrolling a fog node with one URL and one code.
 - [idle-fleet](idle-fleet.md): Reducing the fleet's traffic between matches.
+- [receipts](receipts.md): Cumulative receipts that fog nodes hold, and one quota for each account.
+- [delivery-copies](delivery-copies.md): A copy of each scheduler's credit at the next site.
 - [delivery-accounts](delivery-accounts.md): Crediting fog nodes with the bytes that players report.
 
 ## The origin and its input
@@ -137,6 +139,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [site-list](site-list.md): Adding and removing sites during a match.
 - [match-end](match-end.md): Ending a match for players and fog nodes.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
+- [cumulative-counts](cumulative-counts.md): Chunk totals that `sessions` merges, and the size of a week of records.
 - [session-records](session-records.md): Recording what each account saw.
 - [match-history](match-history.md): Past problems and long charts on the operations page, and `fogrelay preflight`.
 - [operations-page](operations-page.md): Showing unknown figures as unknown.
@@ -304,6 +307,7 @@ model testers and a code review made at that commit.
 - [restart-inherits-removed-limit](bugs/restart-inherits-removed-limit.md): A player that restarted without its earlier bitrate limit kept the lower entitlement.
 - [restart-loses-admission-when-full](bugs/restart-loses-admission-when-full.md): On a full cluster, a restart or a reload lost the admission to a waiting viewer.
 - [restart-loses-entitlement](bugs/restart-loses-entitlement.md): Beyond the forecast, a restarted player was admitted to the lowest rendition.
+- [restarts-admit-further-viewers](bugs/restarts-admit-further-viewers.md): While players restart on small full edges, one or two further viewers are admitted. *Open.*
 - [restart-skips-on-small-full-edges](bugs/restart-skips-on-small-full-edges.md): On full edges of a few streams, a restarted player can skip chunks in its first seconds. *Open.*
 - [restarted-edge-and-stopped-rendition](bugs/restarted-edge-and-stopped-rendition.md): At a restarted edge, viewers of a stopped rendition waited for seconds, and never logged its last chunks.
 - [restarted-edge-forgets-absent-players](bugs/restarted-edge-forgets-absent-players.md): A restarted edge gave away the bandwidth of players that were out of contact.
@@ -462,7 +466,7 @@ model testers and a code review made at that commit.
 ### Accounting
 
 - [bytes-to-wrong-match](bugs/bytes-to-wrong-match.md): An ended match received another stream's bytes, and simultaneous matches shared one name.
-- [counts-lost-with-home-edge](bugs/counts-lost-with-home-edge.md): Chunk counts in a lost update are not repeated if the player never returns to that edge. *Open.*
+- [counts-lost-with-home-edge](bugs/counts-lost-with-home-edge.md): Chunk counts in a lost update are not repeated if the player never returns to that edge.
 - [credit-lost-for-excluded-nodes](bugs/credit-lost-for-excluded-nodes.md): Excluded fog nodes kept the viewers that nobody else could take, and earned nothing.
 - [credit-lost-when-node-changes-scheduler](bugs/credit-lost-when-node-changes-scheduler.md): Subscriptions earned nothing once their fog node had changed its scheduler.
 - [credit-lost-when-site-is-removed](bugs/credit-lost-when-site-is-removed.md): Removing a site ended the credit of its nodes' running subscriptions.
@@ -472,7 +476,7 @@ model testers and a code review made at that commit.
 - [delivery-write-failure-not-reported](bugs/delivery-write-failure-not-reported.md): A scheduler's full disk showed nowhere, and a restart then lost all credit since it filled.
 - [drained-scheduler-still-gets-credit](bugs/drained-scheduler-still-gets-credit.md): `drain` returned while players still requested credit at that site.
 - [export-counts-server-twice](bugs/export-counts-server-twice.md): An export counted one server twice if an admin address led to the wrong server.
-- [last-report-goes-to-next-match](bugs/last-report-goes-to-next-match.md): A report that arrives after `start-match` counts for the new match. *Open.*
+- [last-report-goes-to-next-match](bugs/last-report-goes-to-next-match.md): A report that arrives after `start-match` counts for the new match.
 - [last-request-of-match-counts-twice](bugs/last-request-of-match-counts-twice.md): The last credit request of a match counted twice if the scheduler restarted in the break.
 - [last-session-record-lacks-stripes](bugs/last-session-record-lacks-stripes.md): `sessions` showed "0/0" stripes if a viewer left at the start of a minute.
 - [last-skips-lost-during-transport-change](bugs/last-skips-lost-during-transport-change.md): `sessions` lacked the last skips of a player that exited during a change of transport.
@@ -482,7 +486,7 @@ model testers and a code review made at that commit.
 - [policer-reported-as-shortage](bugs/policer-reported-as-shortage.md): A viewer behind a policer is occasionally reported as lowered for lack of capacity. *Open.*
 - [quota-broken-by-wrong-date](bugs/quota-broken-by-wrong-date.md): One start with a clock in the future doubled the owner's quota, and then stopped its renewal.
 - [rollback-ends-credit](bugs/rollback-ends-credit.md): After a rollback of the sites, the running subscriptions of new players earned no credit.
-- [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions. *Open.*
+- [rollback-to-first-release-ends-credit](bugs/rollback-to-first-release-ends-credit.md): A rollback to bb1ba53 during a match ends the credit of running subscriptions.
 - [session-records-deleted-by-wrong-clock](bugs/session-records-deleted-by-wrong-clock.md): An edge that started with a clock 8 days ahead deleted all session records.
 - [session-records-lost-with-subdirectory](bugs/session-records-lost-with-subdirectory.md): A subdirectory in `sessions/` made an edge lose every minute of records.
 - [sessions-blame-edge-for-slow-line](bugs/sessions-blame-edge-for-slow-line.md): `sessions` said that an idle edge lacked capacity when the viewer's own line was slow.
@@ -490,7 +494,7 @@ model testers and a code review made at that commit.
 - [sessions-lose-skips-while-waiting](bugs/sessions-lose-skips-while-waiting.md): `sessions` lost about 80% of the skips of a viewer who waited for readmission.
 - [sessions-omit-players-beyond-16](bugs/sessions-omit-players-beyond-16.md): `sessions` silently omitted an account's players beyond 16.
 - [uncredited-bytes-lost-at-match-end](bugs/uncredited-bytes-lost-at-match-end.md): Bytes that were still uncredited at the end of a match were lost.
-- [uncredited-bytes-lost-at-session-end](bugs/uncredited-bytes-lost-at-session-end.md): Bytes that are still uncredited when a player exits are lost. *Open.*
+- [uncredited-bytes-lost-at-session-end](bugs/uncredited-bytes-lost-at-session-end.md): Bytes that are still uncredited when a player exits are lost.
 
 ### Ingest and players
 

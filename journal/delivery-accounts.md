@@ -1,6 +1,6 @@
 # Accounts of delivered bytes
 
-*Replaced in part* by [credit requests](bugs/credit-lost-when-node-changes-scheduler.md).
+*Replaced in part* by [credit requests](bugs/credit-lost-when-node-changes-scheduler.md), and those by [receipts](receipts.md).
 
 ## Problem
 

@@ -12,3 +12,7 @@ repairs, and a refused train counts only once playback has passed the playout de
 [lowers viewers whose lines suffice](link-estimator-lowers-wrongly.md).
 
 **Test.** `SlowLineTest.OpenBugPolicedViewerIsLoweredBeforeItSkipsForASecond`.
+
+`PolicerLowersOnceAlthoughItBuildsNoQueue` also expected no skip under a policer of 3 Mbps, and passed by its timing alone. Over 40
+start times, 37 ms apart, the viewer skipped in 33 runs before [receipts](../receipts.md) changed the sizes of some messages, and in 35
+after, when the test's own start time was among them. That expectation is now `OpenBugPolicerAboveTheNextRenditionCausesNoSkip`, over ten start times.

@@ -1,6 +1,6 @@
 # A rollback to bb1ba53 during a match ends the credit of running subscriptions
 
-Status: open. Area: Accounting.
+Status: obsolete. Area: Accounting.
 
 **Found by** a model tester. With each site rolled back for 30 s, 78.5% of the bytes were credited, and 96.5% with 0.2.0.
 
@@ -8,4 +8,4 @@ Status: open. Area: Accounting.
 
 **Fix.** None was attempted. Each grant would need a third receipt, and the player cannot tell the two releases apart.
 
-**Test.** `DeliveryLedgerTest.OpenBugReceiptIsValidAfterARollbackToTheFirstRelease`.
+Since 0.4.0 no server runs beside an earlier release, so the test was deleted.
