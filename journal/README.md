@@ -84,6 +84,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [origin-tracks](origin-tracks.md): Logs, failover and inputs for several tracks.
 - [origin-backlog](origin-backlog.md): The first pacing of input that had been held back. *Replaced* by [stream-contract](stream-contract.md).
 - [origin-media-time](origin-media-time.md): Stalls, late input and failover by the encoder's timestamps.
+- [cmaf-failover](cmaf-failover.md): A new leader continues a CMAF source by object offsets, and stores late records.
 - [origin-full-disk](origin-full-disk.md): Recovering when the log fills its disk.
 - [encoder-reconnection](encoder-reconnection.md): Choosing among several senders when an encoder fails silently.
 - [program-selection](program-selection.md): Selecting one program of a multiplex.

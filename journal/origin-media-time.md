@@ -35,8 +35,12 @@ seconds becomes the usual one. A burst that precedes a silence is a segment, and
 | A separate track that no catalog lists | Chosen. Storage, replication and the log reader work unchanged |
 
 Each late chunk names the published chunk that it follows. They are sealed at 8 times the mean rate, and only once the term has committed a
-chunk, so a slow or full disk gets no further load. They need no commit. A crash therefore loses those that are still queued, if a later
-chunk has been published. `fetch --manifest` omits them, because scripts divide the output by the manifest's sizes.
+chunk, so a slow or full disk gets no further load. They need no commit. `fetch --manifest` omits them, because scripts divide the output by the manifest's sizes.
+
+At first, the end of a term lost the late input that was still queued: for 5 s after a stall of 40 s. Flushing the queue at a shutdown
+would not help in a crash, and a commit for each late chunk would delay live chunks. So every origin keeps its input of a pause in the
+publication for another 12 s. A new leader locates both ends of each recent gap in that input by their bytes, and queues what the late
+track lacks (`LateInputStore::fill_gaps`). Without a pause the history stays at 6 s, so a looped input has no further ambiguous matches.
 
 ## Failover
 
@@ -50,6 +54,7 @@ limit in `LeaderWithOneLateRenditionDoesNotMisalignItsSuccessor` is now 1.8 s.
 
 A restarted standby is ready once its input reaches back to the leader's last chunks. A fixed 1 s of input was tried first, and missed the limit of 0.5 s
 for a catch-up. After 20 s it is ready without input, or an origin to which the encoder does not yet send would block a deployment.
+Until then it campaigns last. [A CMAF source](cmaf-failover.md) has its own rules.
 
 ## Leaders that cannot commit, or have damaged input
 
@@ -58,6 +63,7 @@ and a round trip. When no origin could send chunks, that gave 107 epochs in 64 s
 
 Each origin reports in which of the last 32 s its input lost packets. A standby takes over if the leader has three such seconds plus four
 times its own, counting only seconds in which it had input. It does so at most once a minute. A recovered input does not take the leadership back.
+On real processes, with 2% loss on the leader's input, a standby took over after 5.2 s. Release 0.3.0 kept that leader for all 30 s (one run each).
 
 ## SRT and etcd
 

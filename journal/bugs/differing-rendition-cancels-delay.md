@@ -11,6 +11,6 @@ over 1 s, and `TrackPublisher::replay_inputs` delays no rendition.
 **Attempt.** We gave such a rendition the longest delay. In 3 runs, the other rendition lost no frame. Its own viewers lost as many frames as
 before, but got no chunk for 3.7 s instead of 0.7 s, so the change is not included. A fix needs an approximate position in the input, such as by timestamps.
 
-**Test.** `InputHistoryTest.OpenBugRenditionWithDifferentBytesCostsTheOthersNoInput` is expected to fail.
+**Fix.** [Media time](../origin-media-time.md) gives that rendition a position, and so its own delay.
 
-**Later fix.** [Media time](../origin-media-time.md) gives that rendition a position, and so its own delay. The test now passes, under an ordinary name.
+**Test.** `InputHistoryTest.RenditionWithDifferentBytesCostsTheOthersNoInput`.

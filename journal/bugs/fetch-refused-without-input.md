@@ -20,7 +20,6 @@ A second review confirmed this. A leader's notice that it has no input proves no
 cut off. etcd could record each return, but the stream could then not resume while etcd is down, and its members share these machines.
 
 **Tests.** `PublishedChainTest.CopySucceedsWithoutInputAfterAReplacementWhileTheThirdOriginIsDown`. The two runs are
-`OpenOriginBugTest.CopySucceedsWithoutInputAfterAReplacementWhileTheLastLeaderIsDown`, which is expected to fail, and
+`InputFailoverTest.CopyIsRefusedAfterAReplacementWhileTheLastLeaderIsDown` and
 `PublishedChainTest.CopyFailsUntilTheOnlyHolderOfPublishedChunksReturns`.
-
-**Resolution.** The manual states the limit. `InputFailoverTest.CopyIsRefusedAfterAReplacementWhileTheLastLeaderIsDown` checks the safe behaviour, and replaces the failing test.
+The manual states the limit.

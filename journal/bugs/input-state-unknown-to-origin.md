@@ -22,6 +22,4 @@ No fix of the first exists: a slice has neither the picture size, nor the entrop
 quantizer, so the same slices give different pictures with different headers. The other two have the same form. Until the
 missing stream arrives, the bytes equal those of an input that needs the opposite response.
 
-`test_origin_that_starts_after_the_only_codec_headers_plays` shows the first, and is expected to fail.
-
-**Resolution.** The manual states the limit. `test_origin_that_starts_after_the_only_codec_headers_starts_no_viewer` checks the safe behaviour, and replaces the failing test.
+The manual states these limits. `test_origin_that_starts_after_the_only_codec_headers_starts_no_viewer` checks the safe behaviour of the first.

@@ -9,9 +9,8 @@ is lost. In the test, a skew of 1.6 s shows it, and one of 0.8 s does not.
 **Cause.** If the renditions' delays would differ by over 1 s, `TrackPublisher::replay_inputs` delays none. The late rendition's
 unpublished input is then older than the backlog budget.
 
-**Attempt.** A delay for each rendition lost nothing, but misaligned the ladder for up to 150 s, and was replaced. One delay for
-all renditions was not attempted, because it would stall the viewers of the others.
+**Attempt.** A delay for each rendition lost nothing, but misaligned the ladder for up to 150 s, and was replaced.
 
-**Test.** `OpenOriginBugTest.OpenBugLeaderWithOneLateRenditionLosesNoInput`, an expected failure.
+**Fix.** All renditions get the longest delay, so the others pause once; see [origin-media-time](../origin-media-time.md#failover).
 
-**Later fix.** All renditions get the longest delay; see [origin-media-time](../origin-media-time.md). The test now passes, under an ordinary name.
+**Test.** `InputHistoryTest.LeaderWithOneLateRenditionLosesNoInput`.

@@ -9,9 +9,7 @@ between 999 and 1,001 ms lose nearly all of 10 bursts. Intervals of exactly 1 s 
 Two bursts 999 ms apart count as continuous input, so a following silence of 1,001 ms starts a recovery. That discards the next
 burst if it exceeds 1 s at the planning rate.
 
-**Fix.** None was attempted. The duration of continuous input could be measured from `gap_end_time_` instead of `resume_time_`.
-A long stall that follows a short one within 0.5 s would then be released at once.
+**Fix.** [Media time](../origin-media-time.md) shows that such a sender is not late. Measuring continuous input from the last short silence was
+rejected: a long stall that follows a short one within 0.5 s would be released at once.
 
-**Test.** `InputShaperTest.OpenBugSenderOfOneSecondSegmentsWithJitterIsNotDiscarded`, an expected failure.
-
-**Later fix.** [Media time](../origin-media-time.md) shows that such a sender is not late. The test now passes, under an ordinary name.
+**Tests.** `InputShaperTest.SenderOfOneSecondSegmentsWithJitterIsNotDiscarded` and `LongStallJustAfterAShortOneIsDiscarded`.

@@ -8,14 +8,12 @@ The chunks of the last 60 s by the clock are always kept.
 **Cause.** The silence before a burst counts up to [that burst's duration](bursts-make-the-log-grow.md) at the declared rate.
 A declaration that is too low overstates it, and the excess of successive bursts added up to 15 s.
 
-**Fix, for the reported case.** Each silence now counts only against the burst that follows it. Such a pause adds 2.3 s instead
+**First fix, for the reported case.** Each silence now counts only against the burst that follows it. Such a pause adds 2.3 s instead
 of 13 s, and the log keeps 15 s more than it must. Bursts at irregular intervals now keep a somewhat longer log.
 
-**What remains.** Seven such pauses in a minute of video, or two at eight times the declared rate, still exceed that margin. Chunk
-headers carry no media time, so 2 s at twice the rate after a pause equal 4 s at the declared rate without one. Counting less
-would let the log of a correctly declared stream grow again. Parsing the timestamps of stored chunks was not attempted.
+Seven such pauses in a minute of video, or two at eight times the declared rate, still exceeded that margin. By size alone, 2 s at
+twice the rate after a pause equal 4 s at the declared rate without one, and counting less let the log of a correct stream grow again.
 
-**Tests.** `RetentionTest.CountsNoPauseBetweenBurstsAboveTheDeclaredRate`, and
-`OpenBugCountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate`, which is expected to fail.
+**Fix.** [Media time](../origin-media-time.md) in each chunk header replaces the estimate from sizes.
 
-**Later fix.** [Media time](../origin-media-time.md) in each chunk header replaces the estimate from sizes. The test now passes, under an ordinary name.
+**Tests.** `RetentionTest.CountsNoPauseBetweenBurstsAboveTheDeclaredRate` and `CountsNoPauseBetweenBurstsAtEightTimesTheDeclaredRate`.
