@@ -42,7 +42,7 @@ test: build-tests
 	  test-real-time test-unit test-cpu-bound
 
 build-tests: test-packages configure
-	ninja -C build -j $(JOBS) all fogrelay-load
+	ninja -C build -j $(JOBS) all fogrelay-load fogrelay-library-player
 
 test-real-time:
 	$(HIGH_PRIORITY) $(PYTEST) -m 'real_time and not routers'
