@@ -17,9 +17,6 @@ struct Campaign {
   std::uint32_t known_epoch = 0;
   // Replaces the register's value unless that exceeds known_epoch. Zero only reads the register.
   std::uint32_t proposed_epoch = 0;
-  // The winner also owns this many successors of proposed_epoch. Earlier releases read the last of
-  // them as the register's value, so they can win none.
-  std::uint32_t reserved_count = 0;
 
   [[nodiscard]] constexpr bool can_replace(std::uint32_t stored_epoch) const {
     return proposed_epoch > known_epoch && stored_epoch <= known_epoch;

@@ -60,11 +60,6 @@ void apply_match_serials(const ServerConfig& config, const Controls& controls) {
   for (const auto& [stream_name, serial] : controls.match_serials) {
     (*config.match_serials)[derive_stream_id(stream_name)] = serial;
   }
-  config.match_start_times->clear();
-  for (const auto& [stream_name, time] : controls.match_start_times) {
-    if (!controls.ended_streams.contains(stream_name))
-      (*config.match_start_times)[derive_stream_id(stream_name)] = time;
-  }
 }
 
 }  // namespace

@@ -96,27 +96,9 @@ Authentication authenticate_fog_node(const KeyRing& ring, std::string_view token
   return Denial{DenialCause::wrong_key};
 }
 
-// The leases of earlier releases have no serial. True if such a lease covers `match`, because an
-// edge has accepted its holder's token since the start of `match`.
-bool is_lease_dated_in_match(const ServerConfig& config, const MatchId& lease_match,
-                             Duration access_expiry, const MatchId& match) {
-  const auto start = config.match_start_times->find(match.stream_id);
-  return lease_match.serial == 0 && lease_match.covers_match({.stream_id = match.stream_id}) &&
-         start != config.match_start_times->end() &&
-         access_expiry - lease_access_duration >= start->second;
-}
-
 bool has_retired_claim(const ServerConfig& config, const Principal& viewer) {
   return viewer.claim_generation &&
          *viewer.claim_generation < config.keys->get_phase().first_accepted;
-}
-
-void infer_lease_match(const ServerConfig& config, Principal& holder, const MatchId& match) {
-  if (holder.token_expiry == Duration::min() && holder.match &&
-      is_lease_dated_in_match(config, *holder.match, config.get_wall_time(holder.access_expiry),
-                              match)) {
-    holder.match = match;
-  }
 }
 
 }  // namespace
@@ -141,8 +123,7 @@ bool is_admitted_to_current_match(const ServerConfig& config, TimePoint now,
     return false;
   }
   const MatchId match = config.get_current_match(content->match.stream_id);
-  return content->match.covers_match(match) ||
-         is_lease_dated_in_match(config, content->match, content->access_expiry, match);
+  return content->match.covers_match(match);
 }
 
 MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principal& viewer,
@@ -152,10 +133,8 @@ MatchAccess authorize_viewer(const ServerConfig& config, TimePoint now, Principa
     return principal.match && principal.match->covers_match(match) &&
            !has_retired_claim(config, principal);
   };
-  infer_lease_match(config, viewer, match);
   if (!has_joined(viewer)) {
-    std::optional<Principal> holder = authenticate_lease(config, now, lease);
-    if (holder) infer_lease_match(config, *holder, match);
+    const std::optional<Principal> holder = authenticate_lease(config, now, lease);
     if (holder && holder->id == viewer.id && (has_joined(*holder) || !viewer.match)) {
       viewer.match = holder->match;
       viewer.claim_generation = holder->claim_generation;

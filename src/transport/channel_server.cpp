@@ -120,6 +120,7 @@ void ChannelServer::close_with_denial(TimePoint now, PeerIndex peer, const Denia
 void ChannelServer::request_token(TimePoint now, PeerIndex peer) {
   const Peer& viewer = channels_[peer].peer;
   if (viewer.match) lease_refusals_[viewer.id] = {*viewer.match, now + cookie_lifetime};
+  send_stateless_reject(viewer.address, channels_[peer].id, {});
   close_channel(now, peer);
 }
 

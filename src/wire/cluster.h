@@ -81,8 +81,6 @@ struct Denial {
 
 // MatchId::serial by MatchId::stream_id. An absent stream has the serial 0.
 using MatchSerials = std::map<std::uint64_t, std::uint32_t>;
-// The wall time of start-match by MatchId::stream_id, for the matches that have not ended.
-using MatchStartTimes = std::map<std::uint64_t, Duration>;
 
 struct ServerConfig : NodeConfig {
   // Shared by origins, edges and schedulers. Between two calls of the role, the driver may assign a
@@ -90,8 +88,6 @@ struct ServerConfig : NodeConfig {
   std::shared_ptr<const KeyRing> keys = make_key_ring({});
   // Between two calls of the role, the driver may raise the serials.
   std::shared_ptr<MatchSerials> match_serials = std::make_shared<MatchSerials>();
-  // The driver updates it together with match_serials.
-  std::shared_ptr<MatchStartTimes> match_start_times = std::make_shared<MatchStartTimes>();
   // The driver's present difference between the wall clock and the node's clock. It changes when
   // the wall clock is stepped, so do not store the result.
   std::function<Duration()> get_wall_clock_offset = [] { return Duration{}; };

@@ -11,11 +11,8 @@ namespace {
 constexpr std::string_view signed_directory = "/signed/";
 constexpr std::string_view playlist_suffix = "/index.m3u8";
 constexpr std::size_t signature_text_size = 2 * sizeof(Key128);
-// The expiry modulo this is the match's tag, so released packagers and caches accept the URL.
+// The expiry modulo this is the match's tag.
 constexpr std::uint32_t match_tag_count = 8;
-
-// Edges of 0.2.0 set no tag, and their URLs expire on the hour. No other URL does.
-bool has_match_tag(std::uint32_t expiry_s) { return expiry_s % 3600 != 0; }
 
 // How far the tag of `serial` is ahead of that in `expiry_s`. The end of a match keeps the tag, so
 // that clients can read the end of the playlist.
@@ -45,7 +42,6 @@ std::string create_overflow_url(std::string_view operator_url, const OverflowReq
   auto expiry_s = static_cast<std::uint32_t>(expiry / 1s);
   expiry_s -=
       (match_tag_count - get_tag_distance(expiry_s, request.match_serial)) % match_tag_count;
-  if (!has_match_tag(expiry_s)) expiry_s -= match_tag_count;
   const std::size_t base_size = without_query.size() - playlist_suffix.size();
   return fmt::format("{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory,
                      expiry_s, compute_signature(keys.get_secret(), expiry_s, request.stream_name),
@@ -73,13 +69,11 @@ std::optional<SignedPath> parse_signed_path(std::string_view path) {
 bool is_of_earlier_match(const SignedPath& path, std::uint32_t match_serial) {
   // The highest distance is that of an edge which is one match ahead.
   const std::uint32_t distance = get_tag_distance(path.expiry_s, match_serial);
-  return has_match_tag(path.expiry_s) && distance > 0 && distance < match_tag_count - 1 &&
-         distance <= match_serial / 2;
+  return distance > 0 && distance < match_tag_count - 1 && distance <= match_serial / 2;
 }
 
 bool is_of_next_match(const SignedPath& path, std::uint32_t match_serial) {
-  return has_match_tag(path.expiry_s) && match_serial > 0 &&
-         get_tag_distance(path.expiry_s, match_serial) == match_tag_count - 1;
+  return match_serial > 0 && get_tag_distance(path.expiry_s, match_serial) == match_tag_count - 1;
 }
 
 bool verify_signed_path(const SignedPath& path, const KeyRing& keys, Duration wall_time) {

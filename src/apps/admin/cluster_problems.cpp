@@ -37,11 +37,9 @@ std::string format_ids(std::string_view noun, const IdSet& ids) {
                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
 }
 
-// The controls that all servers of a role have in common, whatever their release.
+// The controls that all servers of a role have in common.
 Controls get_comparable_controls(const ServerStatus& status) {
   Controls controls = status.controls;
-  controls.match_start_times.clear();  // An earlier release has none.
-  controls.match_serials.clear();
   const RevocationSummary revocations = status.summarize_revocations();
   controls.revoked_node_ids = {revocations.node_digest};
   controls.revoked_viewer_ids = {revocations.viewer_digest};
@@ -50,11 +48,7 @@ Controls get_comparable_controls(const ServerStatus& status) {
 
 // True if the control `name` may still be on its way from this server to the others.
 bool is_spreading(const ServerReply& reply, const std::string& name) {
-  if (!reply.status) return false;
-  if (reply.status->recent_controls) return reply.status->recent_controls->contains(name);
-  const Figure age = find_metric(reply, "controls_age_seconds");
-  return age && *age < to_seconds(control_propagation_time) &&
-         *age < reply.status->uptime_seconds - 1;
+  return reply.status && reply.status->recent_controls.contains(name);
 }
 
 // The servers of `role` that differ from the most common controls, other than in one that spreads.
@@ -291,9 +285,7 @@ class ProblemFinder {
         });
     add_server_problem("No other server answers", "Check UDP between the servers, and their keys.",
                        [](const ServerReply& reply) {
-                         // The first origin that is upgraded from 0.1.0 gets no answer.
-                         return reply.endpoint.name.role != Role::origin &&
-                                find_metric(reply, "controls_isolated") > 0 &&
+                         return find_metric(reply, "controls_isolated") > 0 &&
                                 find_metric(reply, "controls_catching_up") > 0;
                        });
     add_server_problem(
@@ -445,14 +437,13 @@ class ProblemFinder {
     for (const Role role : {Role::origin, Role::edge, Role::scheduler}) {
       const IdSet ids = find_servers_with_other_controls(replies_, role);
       if (ids.empty()) continue;
-      problems_.push_back(
-          {critical,
-           "access",
-           "Controls differ at " + format_ids(get_role_name(role), ids),
-           "They cannot reach the other servers, or run an earlier release. Repeat the control.",
-           role == Role::origin ? IdSet{} : ids,
-           {},
-           "Controls differ"});
+      problems_.push_back({critical,
+                           "access",
+                           "Controls differ at " + format_ids(get_role_name(role), ids),
+                           "They cannot reach the other servers. Repeat the control.",
+                           role == Role::origin ? IdSet{} : ids,
+                           {},
+                           "Controls differ"});
     }
   }
 

@@ -26,9 +26,8 @@ void ReplicaHost::extend_status(TimePoint now, ServerStatus& status) const {
   const PreparedControls& controls = replica_.get_controls();
   status.is_ready &= !replica_.is_gate_closed();
   status.metrics["ready"].value = status.is_ready ? 1 : 0;
-  std::set<std::string>& recent_controls = status.recent_controls.emplace();
   for (const auto& [name, time] : controls.change_times) {
-    if (now - time < control_propagation_time) recent_controls.insert(name);
+    if (now - time < control_propagation_time) status.recent_controls.insert(name);
   }
   status.site_list_version = replica_.get_site_list_version();
   status.site_ids = replica_.get_site_ids();

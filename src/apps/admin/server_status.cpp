@@ -115,7 +115,7 @@ void to_json(nlohmann::json& json, const ServerStatus& status) {
   if (!status.box_counts.empty()) json["boxes"] = status.box_counts;
   if (status.fallback_box_count > 0) json["fallback_boxes"] = status.fallback_box_count;
   if (status.revocation_summary) json["revocation_summary"] = *status.revocation_summary;
-  if (status.recent_controls) json["recent_controls"] = *status.recent_controls;
+  json["recent_controls"] = status.recent_controls;
   if (!status.site_ids.empty()) {
     json["site_list"] = {{"version", status.site_list_version}, {"ids", status.site_ids}};
   }
@@ -149,9 +149,7 @@ void from_json(const nlohmann::json& json, ServerStatus& status) {
   if (json.contains("revocation_summary")) {
     status.revocation_summary = json["revocation_summary"].get<RevocationSummary>();
   }
-  if (json.contains("recent_controls")) {
-    status.recent_controls = json["recent_controls"].get<std::set<std::string>>();
-  }
+  status.recent_controls = json.value("recent_controls", std::set<std::string>{});
   if (json.contains("site_list")) {
     json["site_list"].at("version").get_to(status.site_list_version);
     json["site_list"].at("ids").get_to(status.site_ids);

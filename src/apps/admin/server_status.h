@@ -79,11 +79,10 @@ struct ServerStatus {
   std::map<std::string, std::uint64_t> box_counts;  // By state.
   std::uint64_t fallback_box_count = 0;  // Of those, the boxes with another first scheduler.
   std::optional<RevocationSummary> revocation_summary;  // Set if `controls` lacks revoked ids.
-  // The controls that have changed within control_propagation_time, such as "revoked_nodes". Unset
-  // for an earlier release.
-  std::optional<std::set<std::string>> recent_controls;
+  // The controls that have changed within control_propagation_time, such as "revoked_nodes".
+  std::set<std::string> recent_controls;
   std::uint32_t site_list_version = 0;
-  std::set<std::uint32_t> site_ids;  // Of that list. Empty for an earlier release.
+  std::set<std::uint32_t> site_ids;  // Of that list.
 
   [[nodiscard]] RevocationSummary summarize_revocations() const;
   // Keeps the 100 lowest node ids, and no id of an account.

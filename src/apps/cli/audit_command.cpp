@@ -22,13 +22,13 @@ int run_audit(const std::filesystem::path& config_path) {
   std::erase_if(endpoints,
                 [](const auto& endpoint) { return endpoint.name.role == Role::packager; });
   const auto add_page = [&](const admin::AdminEndpoint& endpoint, const nlohmann::json& page) {
-    // A server of an earlier release returns the entries of its last 512 KiB, as an array.
-    for (nlohmann::json entry : page.is_array() ? page : page.at("entries")) {
+    for (nlohmann::json entry : page.at("entries")) {
       const std::string time = entry.at("time");
       const std::string action = entry.at("action");
       if (action.ends_with("-drain")) entry["arguments"]["site"] = endpoint.name.id;
       if (action == "audit") entry["arguments"].erase("page");
-      if (entry["arguments"].is_object()) entry["arguments"].erase("time_us");  // From bb1ba53.
+      // Logs from before 0.2.0 have it.
+      if (entry["arguments"].is_object()) entry["arguments"].erase("time_us");
       if (!entry.value("request_id", "").empty()) {
         entry.erase("time");
         entry.erase("server");
@@ -37,7 +37,7 @@ int run_audit(const std::filesystem::path& config_path) {
       occurrence.first_time = std::min(time, occurrence.first_time);
       occurrence.server_names.insert(format_server_name(endpoint.name));
     }
-    if (page.is_object() && page.at("has_older").get<bool>()) endpoints.push_back(endpoint);
+    if (page.at("has_older").get<bool>()) endpoints.push_back(endpoint);
   };
   const OperatorCredential credential = config.read_control_secret();
   nlohmann::json query{{"action", "audit"}, {"request_id", admin::generate_request_id()}};

@@ -98,8 +98,6 @@ bool start_drain(const admin::OperatorConfig& config, const OperatorCredential& 
                              admin_request_timeout, [](const auto&, const auto&) {});
   };
   std::vector<admin::ServerReply> failures = send_query("reserve-drain");
-  // Servers of earlier releases have no reservations.
-  std::erase_if(failures, [](const auto& reply) { return reply.error.ends_with("unknown query"); });
   std::vector<admin::AdminEndpoint> reserved_targets = targets;
   for (const admin::ServerReply& failure : failures) {
     std::erase_if(reserved_targets,

@@ -161,11 +161,10 @@ class Rotation {
         continue;
       }
       const double version = reply.status->get_metric("key_ring_version");
-      const double digest = reply.status->get_metric("key_ring_digest");  // 0 up to 0.2.0.
+      const double digest = reply.status->get_metric("key_ring_digest");
       const bool is_same_version = version == ring_.get_version();
       if (version > ring_.get_version() ||
-          (is_same_version && digest != 0 &&
-           digest != static_cast<double>(ring_.compute_digest()))) {
+          (is_same_version && digest != static_cast<double>(ring_.compute_digest()))) {
         throw std::runtime_error(
             fmt::format("{} has {} keys than {}; use the keys of the operator who rotated last",
                         admin::format_endpoint(reply.endpoint), is_same_version ? "other" : "newer",

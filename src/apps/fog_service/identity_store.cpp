@@ -42,7 +42,7 @@ BoxIdentity IdentityStore::read_identity() {
               : parse_fog_token(token) == parse_fog_token(base_.token) &&
                     cluster.server_public_key == base_.cluster->server_public_key;
       if (!keeps_token) return base_;
-      store_update(*base_.cluster, token);  // After a rollback, 0.2.0 needs the new base.
+      if (!table.has_key("base_token")) store_update(*base_.cluster, token);
       return {token, base_.cluster};
     }
     cluster.settings = base_.cluster->settings;

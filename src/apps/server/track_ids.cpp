@@ -73,7 +73,7 @@ void assign_ids(const TrackRecord& record, std::set<std::size_t> indices,
       return find_track(*stored_tracks, &StoredTrack::name, tracks[index].name);
     });
   }
-  // Players up to 0.2.0 cannot follow a stream to another id unless they have seen a ladder.
+  // A stream's only rendition keeps its id through a rename, so that its players need not switch.
   assign_stored_ids([&](std::size_t index) {
     return find_only_rendition(tracks, tracks[index]) != nullptr
                ? find_only_rendition(record.configured, tracks[index])

@@ -39,14 +39,15 @@ std::string decode_base64(const std::string& text) {
   return {result.begin(), result.begin() + static_cast<std::ptrdiff_t>(size)};
 }
 
-// A key's value is "<last reserved epoch> <campaign id> <epoch>". The id tells a campaign whose
-// reply was lost that it has won. Earlier releases read only the first field, and omit the third.
+// The key's value is "<epoch> <campaign id>". The id tells a campaign whose reply was lost that it
+// has won.
 std::string format_value(const Campaign& campaign) {
-  return fmt::format("{} {:016x} {}", campaign.proposed_epoch + campaign.reserved_count,
-                     Random{generate_system_seed()}.generate_integer(), campaign.proposed_epoch);
+  return fmt::format("{} {:016x}", campaign.proposed_epoch,
+                     Random{generate_system_seed()}.generate_integer());
 }
 
 std::optional<std::uint32_t> parse_epoch(std::string_view value) {
+  // Release 0.3.0 stored "<last reserved epoch> <campaign id> <epoch>".
   if (std::ranges::count(value, ' ') == 2) value.remove_prefix(value.rfind(' ') + 1);
   std::uint32_t epoch = 0;
   const auto result = std::from_chars(value.data(), value.data() + value.size(), epoch);

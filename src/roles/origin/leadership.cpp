@@ -87,14 +87,8 @@ void Leadership::observe_epoch(TimePoint now, std::uint32_t epoch) {
 void Leadership::handle_peer_status(TimePoint now, std::size_t link_index,
                                     const OriginStatus& status) {
   observe_epoch(now, status.epoch);
-  if (status.omits_reserved_epochs) {
-    reserving_link_indices_.insert(link_index);
-  } else {
-    reserving_link_indices_.erase(link_index);
-  }
   has_free_successors_ |= status.epoch == epoch_ && status.has_free_successors;
   if (status.epoch == epoch_ && status.role >= OriginRole::candidate) {
-    has_free_successors_ |= !status.omits_reserved_epochs;
     leader_link_index_ = link_index;
     // A leader that receives no acknowledgement cannot commit.
     leader_contact_time_ = std::max(leader_contact_time_, now - status.isolation_duration);
@@ -313,15 +307,10 @@ void Leadership::consider_campaign(TimePoint now) {
   // A lone origin's election cannot fail, and its epochs must not be ahead of the wall clock.
   const std::uint32_t reserved_count = peers_.empty() ? 0 : reserved_epoch_count;
   const std::uint32_t free_epoch = epoch_ + (has_free_successors_ ? 0 : reserved_count) + 1;
-  // An earlier release would need a second campaign to pass the reserved epochs.
-  const bool has_earlier_release = std::ranges::any_of(peers_, [&](const OriginLink& peer) {
-    return peer.is_serving(now) && !peer.status.omits_reserved_epochs;
-  });
-  proposed_reserved_count_ =
-      wall_epoch > epoch_ + reserved_count && !has_earlier_release ? reserved_count : 0;
-  election_.start_campaign(now, {.known_epoch = epoch_,
-                                 .proposed_epoch = std::max(free_epoch, wall_epoch),
-                                 .reserved_count = proposed_reserved_count_});
+  // Reservations must not drive the epochs ahead of the wall clock.
+  proposed_reserved_count_ = wall_epoch > epoch_ + reserved_count ? reserved_count : 0;
+  election_.start_campaign(
+      now, {.known_epoch = epoch_, .proposed_epoch = std::max(free_epoch, wall_epoch)});
 }
 
 void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& result) {
@@ -331,9 +320,7 @@ void Leadership::handle_campaign_result(TimePoint now, const CampaignResult& res
     if (!std::exchange(has_election_failed_, true)) {
       write_log(config_, OriginLogLevel::warning, "no origin can be elected: {}", result.error);
     }
-    if (remaining_epoch_count_ > 0 && reserving_link_indices_.size() == peers_.size()) {
-      start_candidacy(now, epoch_ + 1, remaining_epoch_count_ - 1);
-    }
+    if (remaining_epoch_count_ > 0) start_candidacy(now, epoch_ + 1, remaining_epoch_count_ - 1);
     return;
   }
   has_election_failed_ = false;

@@ -89,10 +89,9 @@ class Leadership {
   LocalHealth health_;
   OriginRole role_ = OriginRole::recovering;
   std::uint32_t epoch_ = 0;
-  std::uint32_t remaining_epoch_count_ = 0;       // Successors of epoch_ that this process owns.
-  std::set<std::size_t> reserving_link_indices_;  // See OriginStatus::omits_reserved_epochs.
-  bool has_free_successors_ = false;              // As in OriginStatus.
-  std::uint32_t proposed_reserved_count_ = 0;     // Of the current campaign.
+  std::uint32_t remaining_epoch_count_ = 0;    // Successors of epoch_ that this process owns.
+  bool has_free_successors_ = false;           // As in OriginStatus.
+  std::uint32_t proposed_reserved_count_ = 0;  // Of the current campaign.
   bool has_recovered_fence_ = false;
   bool has_empty_register_ = false;
   bool has_joined_input_ = false;

@@ -95,9 +95,6 @@ class LogReader final : public Node, private OriginClientListener {
     is_listed_ |= is_last_page;
     range_cursor_ = is_last_page ? SequenceNumber{} : status.stored_ranges.back().first;
     drop_expired_chunks(status.retained_sequence);
-    if (!status.retained_sequence.is_set() && is_last_page && !status.stored_ranges.empty()) {
-      drop_expired_chunks(status.stored_ranges.back().first);  // An origin of an earlier release.
-    }
     if (is_listed_) request_chunks(now);
   }
 
@@ -111,10 +108,6 @@ class LogReader final : public Node, private OriginClientListener {
   void start_listing(const OriginStatus& status) {
     log_.remove_chunks_before(status.retained_sequence);
     chain_end_ = status.chain_end ? status.chain_end->sequence : status.published_sequence;
-    // An origin of an earlier release does not know the published chunk after a restart.
-    if (!status.chain_end && !chain_end_->is_set() && !status.stored_ranges.empty()) {
-      chain_end_ = {boost::icl::last(to_sequence_set(status.stored_ranges))};
-    }
   }
 
   [[nodiscard]] bool needs_chunk(ChunkId chunk_id) const override {

@@ -74,9 +74,7 @@ void RangePager::handle_status(std::size_t link_index, const OriginStatus& statu
                                const TrackLog& log) {
   Listing& listing = listings_[{link_index, status.track_id}];
   const std::vector<SequenceRange>& ranges = status.stored_ranges;
-  // An origin of an earlier release, which sets no retained_sequence, ignores the cursor.
-  const bool is_last_page =
-      ranges.size() < max_status_range_count || !status.retained_sequence.is_set();
+  const bool is_last_page = ranges.size() < max_status_range_count;
   if (!ranges.empty() && (!is_last_page || listing.cursor.is_set())) {
     const SequenceSet missing_set = find_missing_chunks(log, status);
     if (!missing_set.empty() && boost::icl::first(missing_set) < ranges.front().first.value) {

@@ -10,10 +10,7 @@ void SimulatedElection::start_campaign(TimePoint now, Campaign campaign) {
   }
   const bool is_elected = campaign.can_replace(etcd_.epoch);
   const bool is_failover = campaign.proposed_epoch != 0 && etcd_.epoch != 0;
-  if (is_elected) {
-    etcd_.epoch = campaign.proposed_epoch;
-    etcd_.last_reserved_epoch = campaign.proposed_epoch + campaign.reserved_count;
-  }
+  if (is_elected) etcd_.epoch = campaign.proposed_epoch;
   result_ = {.is_elected = is_elected, .epoch = etcd_.epoch};
   result_time_ = now + etcd_.campaign_latency + (is_failover ? etcd_.failover_delay : 0us);
 }

@@ -8,7 +8,6 @@ namespace fogrelay::fakes {
 // The state of the etcd cluster. Not thread-safe: run all origins on one thread.
 struct SimulatedEtcd {
   std::uint32_t epoch = 0;
-  std::uint32_t last_reserved_epoch = 0;  // What an earlier release would read.
   Duration campaign_latency = 20ms;
   Duration
       failover_delay{};  // Added to each campaign but the first, as by an election within etcd.

@@ -421,35 +421,12 @@ TEST_F(ChannelTest, EachMatchNeedsAValidToken) {
   EXPECT_EQ(client->get_denial_cause(), DenialCause::expired);
 }
 
-TEST_F(ChannelTest, LeaseWithoutASerialCoversAMatchThatStartedBeforeItsTokenWasAccepted) {
-  const std::uint64_t stream_id = derive_stream_id("main");
-  now = TimePoint{300s};
-  const Duration start_time = config.get_wall_time(now) - 100s;
-  (*config.match_serials)[stream_id] = 2;
-  (*config.match_start_times)[stream_id] = start_time;
-  const auto expect_access = [&](MatchId match, Duration token_time, MatchAccess expected) {
-    const Bytes lease =
-        issue_lease(config.keys->get_secret(), {.viewer_id = 1,
-                                                .expiry = start_time + 200s,
-                                                .access_expiry = token_time + lease_access_duration,
-                                                .match = match});
-    if (match.stream_id == stream_id) {
-      EXPECT_EQ(is_admitted_to_current_match(config, now, 1, lease),
-                expected == MatchAccess::granted);
-    }
-    Credential credential;
-    credential.kind = CredentialKind::lease;
-    credential.bytes = lease;
-    auto holder = std::get<Principal>(authenticate_peer(config, now, PeerRole::viewer, credential));
-    EXPECT_EQ(authorize_viewer(config, now, holder, stream_id, {}), expected);
-    Principal expired_viewer{.id = 1, .token_expiry = start_time};
-    EXPECT_EQ(authorize_viewer(config, now, expired_viewer, stream_id, lease), expected);
-  };
-  expect_access({}, start_time + 5s, MatchAccess::granted);
-  expect_access({stream_id, 0}, start_time + 5s, MatchAccess::granted);
-  expect_access({}, start_time - 5s, MatchAccess::needs_token);
-  expect_access({stream_id, 1}, start_time + 5s, MatchAccess::needs_token);
-  expect_access({derive_stream_id("other"), 0}, start_time + 5s, MatchAccess::needs_token);
+TEST_F(ChannelTest, RequestForATokenResetsTheClientAtOnce) {
+  exchange_message("first");
+  server->request_token(now, 0);
+  run_round_trip();
+  exchange_message("second");
+  EXPECT_THAT(requests, ElementsAre("first", "second"));
 }
 
 TEST_F(ChannelTest, SerialNeverDatesALeaseBeforeItsToken) {

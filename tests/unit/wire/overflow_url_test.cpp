@@ -58,17 +58,6 @@ TEST(OverflowUrlTest, IsValidUntilTheNextMatchStarts) {
   }
 }
 
-TEST(OverflowUrlTest, OnlyUrlsOfAReleasedEdgeBelongToNoMatch) {
-  const SignedPath released_path{.expiry_s = 100 * 3600};
-  for (std::uint32_t serial = 0; serial < 40; serial += 2) {
-    EXPECT_FALSE(is_of_earlier_match(released_path, serial));
-    EXPECT_FALSE(is_of_next_match(released_path, serial));
-    const std::string url =
-        create_overflow_url("/index.m3u8", {"main", 1, 100h - 600s, 300s, serial}, keys);
-    EXPECT_TRUE(is_of_earlier_match(parse_signed_path(url).value(), serial + 2));
-  }
-}
-
 TEST(OverflowUrlTest, IsValidUntilItsKeyGenerationIsRetired) {
   const std::string url = create_url("/index.m3u8");
   const KeyRing rotated = keys.stage_generation({2}, {3}).activate_generation();

@@ -109,12 +109,17 @@ TEST_F(ClusterProblemsTest, ControlsThatDifferAreAProblemOnceTheyHaveHadTimeToSp
   for (std::uint32_t id = 0; id < site_count; ++id) {
     ServerStatus& status = *get_reply(Role::edge, id).status;
     status.controls.revoked_viewer_ids = {id == 3 || id == 4 ? 1U : 2U};
-    status.uptime_seconds = 100;
+    status.recent_controls = {"revoked_viewers"};
   }
-  set_edge_metrics("controls_age_seconds", 2);
   EXPECT_THAT(get_titles(), IsEmpty());
-  set_edge_metrics("controls_age_seconds", 12);
+  for (ServerReply& reply : replies) reply.status->recent_controls.clear();
   EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edges 3-4"));
+}
+
+TEST_F(ClusterProblemsTest, EdgeThatMissedAWholeBreakHasOtherControls) {
+  for (ServerReply& reply : replies) reply.status->controls.match_start_times["main"] = 4h;
+  get_reply(Role::edge, 3).status->controls.match_start_times["main"] = 2h;
+  EXPECT_THAT(get_titles(), ElementsAre("Controls differ at edge 3"));
 }
 
 TEST_F(ClusterProblemsTest, LastingDifferenceShowsWhileAnotherControlSpreads) {
@@ -158,12 +163,12 @@ TEST_F(ClusterProblemsTest, OneStoppedStreamOfSeveralIsCriticalUnlessItsMatchHas
   EXPECT_THAT(get_titles(), IsEmpty());
 }
 
-TEST_F(ClusterProblemsTest, NamesAnEdgeThatCannotCatchUpButNoOrigin) {
+TEST_F(ClusterProblemsTest, NamesTheServersThatCannotCatchUp) {
   for (const Role role : {Role::origin, Role::edge}) {
     set_metric(role, 1, "controls_isolated", 1);
     set_metric(role, 1, "controls_catching_up", 1);
   }
-  EXPECT_THAT(get_titles(), ElementsAre("No other server answers at edge 1"));
+  EXPECT_THAT(get_titles(), ElementsAre("No other server answers at origin 1; edge 1"));
 }
 
 TEST_F(ClusterProblemsTest, OneStatusShowsViewersThatSkip) {

@@ -63,13 +63,6 @@ TEST_F(IdentityStoreTest, TokenThatAnEarlierReleaseRenewedOutlastsANewClusterFil
   EXPECT_EQ(read_token(issue_fog_token({3}, 1), 3), issue_fog_token({3}, 1));
 }
 
-TEST_F(IdentityStoreTest, StoresANewClusterFileAsTheBaseForARollback) {
-  open_store().store_update(make_cluster(2), "1.renewed");
-  ASSERT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
-  convert_to_released_format();
-  EXPECT_EQ(open_store("1.first", 3).read_identity().token, "1.renewed");
-}
-
 TEST_F(IdentityStoreTest, RepeatsAFailedWrite) {
   std::filesystem::remove(directory);
   {

@@ -155,15 +155,11 @@ TEST_F(EtcdElectionTest, SharesEpochsWithACandidateThatKnowsOnlyAnAliasKey) {
   EXPECT_THAT(Candidate{get_options()}.run_campaign({7, 8}), FieldsAre(false, 8, ""));
 }
 
-// Earlier releases parse the leading number of the value, and can win only a higher epoch.
-TEST_F(EtcdElectionTest, EarlierReleasesReadTheLastReservedEpoch) {
+TEST_F(EtcdElectionTest, ReadsTheValueThatRelease030Stored) {
+  // In base64, the key is "/fogrelay/epoch", and the value is "107 00000000000000ab 100".
+  post_json({.address = address_}, "/v3/kv/put",
+            {{"key", "L2ZvZ3JlbGF5L2Vwb2No"}, {"value", "MTA3IDAwMDAwMDAwMDAwMDAwYWIgMTAw"}});
   Candidate candidate{get_options()};
-  EXPECT_THAT(candidate.run_campaign({.proposed_epoch = 100, .reserved_count = 7}),
-              FieldsAre(true, 100, ""));
-  const nlohmann::json response =
-      post_json({.address = address_}, "/v3/kv/range", {{"key", "L2ZvZ3JlbGF5L2Vwb2No"}});
-  // In base64, the key is "/fogrelay/epoch", and the prefix is "107".
-  EXPECT_THAT(response.at("kvs").at(0).at("value").get<std::string>(), testing::StartsWith("MTA3"));
   EXPECT_THAT(candidate.run_campaign({}), FieldsAre(false, 100, ""));
   EXPECT_THAT(candidate.run_campaign({100, 108}), FieldsAre(true, 108, ""));
 }

@@ -85,10 +85,10 @@ TEST_F(ReservedEpochTest, LeaderNeedsEtcdAfterItsLastReservedEpoch) {
   expect_live_stream();
 }
 
-TEST_F(ReservedEpochTest, LeaderUsesOnlyEpochsThatEtcdHasRecorded) {
+TEST_F(ReservedEpochTest, LeaderUsesOnlyTheEpochsThatItsElectionReserved) {
   drop_stripes(40s);
   EXPECT_GT(leader_.get_metric("origin_epoch"), cluster_.etcd.epoch);
-  EXPECT_LE(leader_.get_metric("origin_epoch"), cluster_.etcd.last_reserved_epoch);
+  EXPECT_LE(leader_.get_metric("origin_epoch"), cluster_.etcd.epoch + reserved_epoch_count);
 }
 
 // Origins that replace these, with a new etcd, would take their epoch from the wall clock.
@@ -101,7 +101,6 @@ TEST_F(ReservedEpochTest, RepeatedElectionsStayNearTheWallClock) {
   expect_live_stream();
 }
 
-// An earlier release would propose the successor of that epoch.
 TEST_F(ReservedEpochTest, EpochAheadOfTheWallClockReservesNoSuccessor) {
   set_etcd_reachable(true);
   cluster_.etcd.epoch += 1000;
