@@ -62,7 +62,9 @@ bool OriginClient::handle_datagram(TimePoint now, const Address& source, ByteVie
     const auto entry = downloads_.find({refusal->track_id, refusal->sequence});
     if (entry != downloads_.end()) handle_refusal(now, link_index, entry->second);
   } else if (const auto* update = std::get_if<CatalogUpdate>(&*message)) {
+    const SequenceNumber previous_version = catalog_.get_catalog().version;
     catalog_.update_catalog(update->signed_catalog, keys_);
+    if (catalog_.get_catalog().version != previous_version) catalog_mac_ = update->version_mac;
   } else if (const auto* index_update = std::get_if<IndexUpdate>(&*message)) {
     listener_.handle_index_update(now, *index_update);
   } else if (const auto* records = std::get_if<PendingRecords>(&*message)) {
@@ -84,6 +86,7 @@ void OriginClient::handle_timeout(TimePoint now) {
 void OriginClient::send_poll(TimePoint now, std::size_t link_index, OriginPoll poll) {
   poll.send_time = now.time_since_epoch();
   poll.catalog_version = catalog_.get_catalog().version;
+  poll.catalog_mac = catalog_mac_;
   links_[link_index].tracks.try_emplace(poll.track_id,
                                         OriginLink::Track{StripeReceiver{poll.track_id}});
   links_[link_index].channel.send_message(now, encode_origin_message(poll));
@@ -125,6 +128,11 @@ bool OriginClient::is_downloading(ChunkId chunk_id) const {
 std::size_t OriginClient::get_download_count(TrackId track_id) const {
   return static_cast<std::size_t>(std::distance(downloads_.lower_bound({track_id, {}}),
                                                 downloads_.upper_bound({track_id, {UINT64_MAX}})));
+}
+
+PublicationProof OriginClient::get_publication_proof(TrackId track_id) const {
+  const auto entry = publication_proofs_.find(track_id);
+  return entry != publication_proofs_.end() ? entry->second : PublicationProof{};
 }
 
 void OriginClient::schedule_request(Download& download, TimePoint time) {
@@ -212,7 +220,7 @@ void OriginClient::handle_refusal(TimePoint now, std::size_t link_index, Downloa
 
 std::optional<Stripe> OriginClient::receive_stripe(OriginLink& link, ByteView datagram) {
   const auto packet = parse_stripe_packet(datagram);
-  if (!packet || !link.channel.has_keys() || packet->header.stripe_index >= data_stripe_count) {
+  if (!packet || !link.channel.has_keys() || packet->header.stripe_index > proof_stripe_index) {
     return std::nullopt;
   }
   const Key128& tag_key = link.channel.get_keys().tag_key;
@@ -235,6 +243,12 @@ std::optional<Stripe> OriginClient::receive_stripe(OriginLink& link, ByteView da
 
 void OriginClient::handle_stripe(TimePoint now, std::size_t link_index, const Stripe& stripe) {
   const ChunkId chunk_id{stripe.header.track_id, stripe.header.sequence};
+  if (stripe.header.stripe_index == proof_stripe_index) {
+    const auto proof = parse_proof_stripe(chunk_id.sequence, stripe.data);
+    PublicationProof& newest_proof = publication_proofs_[chunk_id.track_id];
+    if (proof && proof->sequence >= newest_proof.sequence) newest_proof = *proof;
+    return;
+  }
   request_chunk(now, {chunk_id, link_index, reordering_timeout, pushed_chunk_lifetime});
   const auto entry = downloads_.find(chunk_id);
   if (entry == downloads_.end()) return;

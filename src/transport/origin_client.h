@@ -10,6 +10,7 @@
 #include "transport/content_key_cache.h"
 #include "transport/epoch_clocks.h"
 #include "wire/catalog.h"
+#include "wire/origin_credentials.h"
 #include "wire/origin_messages.h"
 #include "wire/stripe_packet.h"
 
@@ -17,6 +18,13 @@ namespace fogrelay::inline transport {
 
 // An origin that has answered no poll sent within this time is not responsive.
 inline constexpr Duration origin_response_timeout = 500ms;
+
+// An edge fetches missing chunks up to this age, which just exceeds the playout deadline.
+[[nodiscard]] inline Duration get_edge_history_duration(const Settings& settings) {
+  return std::max<Duration>(3s, settings.playout_deadline + 1s);
+}
+// It also fetches this many predecessors of such a chunk or of the newest one, whatever their age.
+inline constexpr std::uint32_t gap_window_size = 16;
 
 struct ChunkId {
   TrackId track_id;
@@ -82,7 +90,7 @@ class OriginClient {
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
-  // Sets poll.send_time and poll.catalog_version.
+  // Sets poll.send_time, poll.catalog_version and poll.catalog_mac.
   void send_poll(TimePoint now, std::size_t link_index, OriginPoll poll);
   void send_records(TimePoint now, std::size_t link_index, IndexUpdate update);
   // No effect if the chunk is not needed or is being downloaded.
@@ -95,6 +103,8 @@ class OriginClient {
   [[nodiscard]] bool is_downloading(ChunkId chunk_id) const;
   [[nodiscard]] std::size_t get_download_count(TrackId track_id) const;
   [[nodiscard]] const std::vector<OriginLink>& get_links() const { return links_; }
+  // The newest one that has arrived. Its sequence is unset if there is none.
+  [[nodiscard]] PublicationProof get_publication_proof(TrackId track_id) const;
   [[nodiscard]] EpochClocks& get_clocks() { return clocks_; }
   [[nodiscard]] const EpochClocks& get_clocks() const { return clocks_; }
   [[nodiscard]] CatalogStore& get_catalog_store() { return catalog_; }
@@ -131,6 +141,8 @@ class OriginClient {
   std::vector<OriginLink> links_;
   EpochClocks clocks_;
   CatalogStore catalog_;
+  std::uint64_t catalog_mac_ = 0;
+  std::map<TrackId, PublicationProof> publication_proofs_;
   std::map<ChunkId, Download> downloads_;
   TimePoint next_timeout_ = infinite_future;
 };

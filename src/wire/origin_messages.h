@@ -34,8 +34,9 @@ struct OverloadAges {
 struct OriginPoll {
   Duration send_time{};
   OriginClientKind kind{};
-  bool needs_relay = false;        // The edge does not hear the leader, so a standby should push.
-  SequenceNumber latest_sequence;  // The edge's newest chunk, and that chunk's key.
+  bool needs_relay = false;  // The edge does not hear the leader, so a standby should push.
+  SequenceNumber
+      latest_sequence;  // With key_id and publication_mac, the edge's newest PublicationProof.
   std::uint32_t key_id = 0;
   SequenceNumber range_cursor;  // If set, the reply lists only the stored chunks before this one.
   SequenceNumber catalog_version;  // A CatalogUpdate precedes the reply if this one is outdated.
@@ -47,6 +48,9 @@ struct OriginPoll {
   std::vector<SpliceOut> splice_outs;             // From a packager: its open ones.
   std::vector<IndexRequest> index_requests;  // An IndexUpdate precedes the reply if it has records.
   RecordId head_id;  // From an origin: PendingRecords precede the reply if it lacks any.
+  std::uint64_t publication_mac = 0;
+  std::uint64_t catalog_mac = 0;                // Of the CatalogUpdate with catalog_version.
+  std::optional<std::uint64_t> packager_token;  // Without it, the timeline's members are ignored.
 };
 
 struct SequenceRange {
@@ -152,6 +156,7 @@ struct FetchRefusal {
 // Origin to client.
 struct CatalogUpdate {
   Bytes signed_catalog;
+  std::uint64_t version_mac = 0;  // From compute_catalog_mac.
 };
 
 // Origin to origin: span records that are not known to be committed, oldest first.

@@ -18,8 +18,9 @@ struct StolenSiteOptions {
   std::string config_path;
   std::string bind_address;
   OriginClientKind poll_kind = OriginClientKind::edge;
-  std::uint64_t claimed_sequence = 0;  // What its polls state as the newest chunk and catalog.
-  std::string snapshot = "[]";         // Entries that it offers besides its own forgeries.
+  // "sequence", "epoch", "key_id", "catalog" or "timeline": what its polls overstate.
+  std::string false_claim;
+  std::string snapshot = "[]";  // Entries that it offers besides its own forgeries.
 };
 
 // Signs with the cluster secret in place of the signing seed.
@@ -74,13 +75,13 @@ class StolenSite final : public Node, private OriginClientListener, private Chan
     next_timeout_ = now + gossip_tick_interval;
     gossip_.run_tick(now);
     origins_.handle_timeout(now);
-    origins_.send_poll(
-        now, 0, {.kind = options_.poll_kind, .latest_sequence = {options_.claimed_sequence}});
+    origins_.send_poll(now, 0, make_poll());
   }
 
   [[nodiscard]] TimePoint get_next_timeout() const override { return next_timeout_; }
   void shut_down(TimePoint /*now*/) override {
     nlohmann::json report = counts_;
+    report["key_ids"] = key_ids_;
     report["snapshot"] = nlohmann::json::parse(received_snapshot_);
     fmt::print("{}\n", report.dump());
   }
@@ -88,12 +89,44 @@ class StolenSite final : public Node, private OriginClientListener, private Chan
   void collect_metrics(MetricSink& /*sink*/) const override {}
 
  private:
-  void handle_status(TimePoint /*now*/, std::size_t /*link_index*/,
-                     const OriginStatus& /*status*/) override {
-    ++counts_["status_count"];
+  // A false claim has the MAC of a true one.
+  [[nodiscard]] OriginPoll make_poll() {
+    const PublicationProof proof = origins_.get_publication_proof({});
+    OriginPoll poll{
+        .kind = options_.poll_kind, .latest_sequence = proof.sequence, .key_id = proof.key_id};
+    poll.publication_mac = proof.mac;
+    if (!proof.sequence.is_set()) return poll;
+    ++counts_["claim_count"];
+    const SequenceNumber last_epoch = SequenceNumber::from_parts(UINT32_MAX, 0);
+    const std::string& claim = options_.false_claim;
+    if (claim == "sequence") poll.latest_sequence.value += 1000;
+    if (claim == "epoch") poll.latest_sequence = last_epoch;
+    if (claim == "key_id") poll.key_id += 1000;
+    if (claim == "catalog") origins_.get_catalog_store().sign_catalog({last_epoch}, {});
+    if (claim == "timeline") {
+      poll.packager_token = 0;
+      poll.timeline_cursor = {UINT32_MAX, UINT32_MAX};
+    }
+    return poll;
+  }
+
+  // After the first status, it requests every chunk of the epoch.
+  void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override {
+    counts_["timeline_count"] += status.timeline ? 1 : 0;
+    if (++counts_["status_count"] > 1) return;
+    for (SequenceNumber sequence = status.published_sequence; sequence.get_index() > 0;) {
+      --sequence.value;
+      origins_.request_chunk(now, {{{}, sequence}, link_index, 0s, 2s});
+    }
   }
   [[nodiscard]] bool needs_chunk(ChunkId /*chunk_id*/) const override { return true; }
-  void handle_chunk(TimePoint /*now*/, const ChunkHeader& header, Bytes /*sealed_chunk*/) override {
+  void handle_chunk(TimePoint now, const ChunkHeader& header, Bytes /*sealed_chunk*/) override {
+    if (header.sequence.get_index() > 0) {
+      const Duration age = now - origins_.get_clocks().find_origin_time(header).value_or(now);
+      counts_["max_age_ms"] =
+          std::max<std::uint64_t>(counts_["max_age_ms"], std::max(age, 0us) / 1ms);
+    }
+    key_ids_.insert(header.key_id);
     ++counts_["chunk_count"];
     const ContentKey* key = origins_.get_content_keys().find_key(header.track_id, header.key_id);
     const ContentKey derived =
@@ -114,6 +147,7 @@ class StolenSite final : public Node, private OriginClientListener, private Chan
   TimePoint next_timeout_;
   std::string received_snapshot_ = "[]";
   std::map<std::string, std::uint64_t> counts_;
+  std::set<std::uint32_t> key_ids_;
 };
 
 void run_site(const StolenSiteOptions& options) {
@@ -138,7 +172,7 @@ int main(int argument_count, char** arguments) {
         app.add_option("--config", options->config_path)->required();
         app.add_option("--bind", options->bind_address)->required();
         app.add_option("--poll-kind", options->poll_kind);
-        app.add_option("--claimed-sequence", options->claimed_sequence);
+        app.add_option("--false-claim", options->false_claim);
         app.add_option("--snapshot", options->snapshot);
         app.callback([options] { fogrelay::run_site(*options); });
       });

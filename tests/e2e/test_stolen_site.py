@@ -2,6 +2,7 @@
 
 import collections
 import json
+import re
 import shutil
 import time
 import tomllib
@@ -9,10 +10,11 @@ import urllib.error
 import urllib.request
 
 import pytest
+from cdn import fetch_url, read_pull_secret, start_packager
 from cluster import wait_for_log, wait_for_playback
 from key_rotation import rotate_cluster_keys
 from operator_commands import Operator
-from processes import BUILD_DIRECTORY, run_fogrelay, stop_process, wait_until
+from processes import BUILD_DIRECTORY, FOGRELAY, run_fogrelay, stop_process, wait_until
 from stream_checks import assert_no_skips
 
 ORIGIN_POLL, READER_POLL = 1, 2
@@ -111,6 +113,34 @@ def test_site_derives_no_content_key_and_gets_no_chunk_after_a_rotation(cluster,
     report = site.run_server()
     assert report["status_count"] == report["chunk_count"] == report["channel_count"] == 0
     wait_for_playback([cluster.start_player()], 1)
+
+
+@pytest.mark.parametrize("claim", ["sequence", "epoch", "key_id", "catalog", "timeline"])
+def test_false_poll_does_not_change_the_publication(cluster, site, claim):
+    origin = cluster.get_members("origin")[0]
+    player = cluster.start_player()
+    wait_for_playback([player], 1)
+    epoch = origin.get_metrics()["origin_epoch"]
+    report = site.run_server("--false-claim", claim)
+    assert report["claim_count"] > 0 and report["timeline_count"] == 0
+    assert max(report["key_ids"]) - min(report["key_ids"]) <= 1
+    assert origin.get_metrics()["origin_epoch"] == epoch
+    wait_for_playback([player], 2)
+    assert_no_skips(player)
+
+
+def test_only_a_packager_reads_the_whole_log(cluster, site):
+    wait_for_playback([cluster.start_player()], 15)
+    # Twice the 3 s that an edge requests, and 32 chunks.
+    assert 3000 < site.run_server()["max_age_ms"] < 12_000
+    url = start_packager(cluster).url + "main/0/media.m3u8"
+    playlist = fetch_url(url, "-H", f"X-Pull-Secret: {read_pull_secret(cluster)}").body.decode()
+    assert sum(map(float, re.findall(r"#EXTINF:([\d.]+)", playlist))) > 12
+
+    (cluster.directory / "keys/pull_secret").write_text("5a" * 32)
+    command = [FOGRELAY, "packager", "--config", cluster.directory / "packager.toml"]
+    packager = cluster.pool.start_process("other-packager", [*command, "--listen", "127.0.0.1:0"])
+    wait_for_log(packager, "set the same pull_secret_file")
 
 
 def test_forged_lease_opens_no_match_after_a_rotation(cluster, site):

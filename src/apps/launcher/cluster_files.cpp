@@ -164,6 +164,7 @@ class ClusterWriter {
     std::string text =
         fmt::format("{}origin_index = {}\nsigning_seed_file = \"keys/{}\"\nloop_input = {}\n",
                     origins_line_, index, signing_seed_file_name, options_.loops_input);
+    text += fmt::format("pull_secret_file = \"keys/{}\"\n", pull_secret_file_name);
     if (!options_.input_passphrase_path.empty()) {
       text += fmt::format("input_passphrase_file = {}\n",
                           config::quote_string(options_.input_passphrase_path.string()));

@@ -340,7 +340,8 @@ class DeploymentWriter {
     const bool has_etcd = deployment_.origins.size() > 1;
     std::string text = fmt::format(
         "{}origin_index = {}\nsigning_seed_file = \"keys/signing_seed\"\n"
-        "input_passphrase_file = \"keys/input_passphrase\"\n",
+        "input_passphrase_file = \"keys/input_passphrase\"\npull_secret_file = "
+        "\"keys/pull_secret\"\n",
         format_origins_line(), index);
     if (!deployment_.has_input) {
       text += fmt::format("input = \"srt://{}\"\n", format_listen_address(machine, input_port));
@@ -357,6 +358,7 @@ class DeploymentWriter {
         add_server(machine, {Role::origin, index}, text + deployment_.origin_text);
     link_key(machine, signing_seed_file_name);
     link_key(machine, input_passphrase_file_name);
+    link_key(machine, pull_secret_file_name);
     if (has_etcd) add_etcd_member(machine);
     const server::OriginFile file = server::read_origin_config(table, {});
     server::validate_inputs(file.inputs);

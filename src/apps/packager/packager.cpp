@@ -96,6 +96,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   }
 
   void prepare_poll(OriginPoll& poll) override {
+    poll.packager_token = derive_packager_token(config_.server.pull_secret);
     const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
     poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
     poll.timeline_periods = periods_[poll.track_id];
@@ -170,9 +171,11 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     } else if (now - healthy_time_ > playback::stall_timeout && state_ != PullState::stalled) {
       state_ = PullState::stalled;
       spdlog::error("the packager refuses requests: {}",
-                    lacks_timeline_ ? "the origin is an incompatible peer; upgrade it to 0.2.0"
-                                    : "no origin answers, or its chunks fail verification; check "
-                                      "`origins` and the cluster secret");
+                    lacks_timeline_
+                        ? "the origin takes it for a site; set the same pull_secret_file in the "
+                          "origins' configuration, and restart them"
+                        : "no origin answers, or its chunks fail verification; check "
+                          "`origins` and the cluster secret");
     }
     server_.update_state(state_);
   }

@@ -22,6 +22,7 @@
 #include "drivers/websocket/filter_factory.h"
 #include "wire/channel_packet.h"
 #include "wire/credentials.h"
+#include "wire/origin_credentials.h"
 
 namespace fogrelay::server {
 namespace {
@@ -231,6 +232,8 @@ OriginFile read_origin_config(const config_file::ConfigTable& table,
       static_cast<std::size_t>(table.find_integer("fan_out_thread_count", 0, 64)
                                    .value_or(posix::origin_fan_out_thread_count));
   file.etcd = read_etcd_options(table, config);
+  if (const std::optional<std::string> pull_secret = table.find_secret("pull_secret"))
+    config.packager_token = derive_packager_token(*pull_secret);
   table.reject_unknown_keys();
   origin::validate_config(config);
   return file;

@@ -2,6 +2,7 @@
 
 #include "base/map_lookup.h"
 #include "base/stripes.h"
+#include "transport/origin_client.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::origin {
@@ -22,14 +23,31 @@ std::vector<SequenceRange> list_ranges_for_origin(const SequenceSet& set, Sequen
   return ranges;
 }
 
+// Only a packager may read or change the timeline.
+void remove_packager_claims(OriginPoll& poll) {
+  poll.packager_token.reset();
+  poll.timeline_cursor.reset();
+}
+
+OriginPoll remove_unproved_positions(const KeyRing& keys, OriginPoll poll) {
+  if (!verify_catalog_mac(keys, poll.catalog_version, poll.catalog_mac)) poll.catalog_version = {};
+  if (!verify_publication_proof(keys, poll.track_id,
+                                {poll.latest_sequence, poll.key_id, poll.publication_mac})) {
+    poll.latest_sequence = {};
+  }
+  return poll;
+}
+
 }  // namespace
 
 ChunkServer::ChunkServer(const OriginConfig& config, Network& network, Random& random,
-                         const ChunkLog& log, const CatalogStore& catalog, ChunkServerOwner& owner)
+                         const ChunkLog& log, const CatalogStore& catalog,
+                         const EpochClocks& clocks, ChunkServerOwner& owner)
     : config_{config},
       network_{network},
       log_{log},
       catalog_{catalog},
+      clocks_{clocks},
       owner_{owner},
       channels_{config, {.accepts_clients = false}, network, *this, random} {}
 
@@ -51,10 +69,14 @@ void ChunkServer::push_chunks(TimePoint now, Audience audience,
       }
     }
   }
+  const ChunkHeader& last = chunks.back()->header;
+  const ProofStripe proof =
+      make_proof_stripe(*config_.keys, last.track_id, last.sequence, last.key_id);
   network_.send_in_parallel(peers.size(), [&](std::size_t index, Network& network) {
     for (const LoggedChunk* chunk : chunks) {
       send_stripes(network, peers[index], *chunk, all_data_stripes_mask, false);
     }
+    if (audience != Audience::origins) send_proof(network, peers[index], last, proof);
   });
 }
 
@@ -112,18 +134,21 @@ void ChunkServer::handle_open(TimePoint /*now*/, PeerIndex peer) {
 void ChunkServer::handle_close(TimePoint /*now*/, PeerIndex peer) { clients_[peer] = {}; }
 
 void ChunkServer::handle_message(TimePoint now, PeerIndex peer, ByteView message) {
-  const auto decoded = decode_origin_message(message);
+  auto decoded = decode_origin_message(message);
   if (!decoded) return;
-  if (const auto* poll = std::get_if<OriginPoll>(&*decoded)) {
+  if (auto* poll = std::get_if<OriginPoll>(&*decoded)) {
     if (poll->kind != OriginClientKind::edge && !channels_.get_peer(peer).is_origin) return;
     if (poll->index_requests.size() > chain_kinds.size()) return;
+    if (!poll->packager_token || poll->packager_token != config_.packager_token)
+      remove_packager_claims(*poll);
     Client& client = clients_[peer];
     std::erase_if(client, [&](const auto& entry) {
       return now - entry.second.poll_time > subscription_timeout;
     });
     client[poll->track_id].poll = *poll;
     client[poll->track_id].poll_time = now;
-    if (poll->kind == OriginClientKind::edge) owner_.handle_edge_poll(now, *poll);
+    if (poll->kind == OriginClientKind::edge)
+      owner_.handle_edge_poll(now, remove_unproved_positions(*config_.keys, *poll));
     if (poll->committed_rate)
       commitments_[channels_.get_peer(peer).address] = {*poll->committed_rate, now};
     send_catalog(peer, *poll);
@@ -143,14 +168,38 @@ void ChunkServer::handle_fetch(TimePoint now, PeerIndex peer, const ChunkFetch& 
   const bool is_served =
       (!client.empty() && client.begin()->second.poll.kind != OriginClientKind::edge) ||
       owner_.get_status(now, fetch.track_id).role != OriginRole::recovering;
-  const LoggedChunk* chunk = log_.get_track(fetch.track_id).find_chunk(fetch.sequence);
-  if (is_served && chunk != nullptr) {
-    send_content_keys(peer, chunk->header);
+  const TrackLog& log = log_.get_track(fetch.track_id);
+  const LoggedChunk* chunk = log.find_chunk(fetch.sequence);
+  if (is_served && chunk != nullptr && may_fetch_chunk(now, peer, chunk->header)) {
+    const ChunkHeader& header = chunk->header;
+    send_content_keys(peer, header);
     send_stripes(network_, peer, *chunk, fetch.mask, true);
+    // A proof before the first poll would make this process take its own epoch for a repeated one.
+    if (!client.empty() && !channels_.get_peer(peer).is_origin &&
+        header.sequence == log.get_published_sequence()) {
+      send_proof(network_, peer, header,
+                 make_proof_stripe(*config_.keys, header.track_id, header.sequence, header.key_id));
+    }
   } else {
     channels_.send_message(peer,
                            encode_origin_message(FetchRefusal{fetch.sequence, fetch.track_id}));
   }
+}
+
+// A site gets twice what an edge requests, which allows for delays, and not the rest of the log.
+bool ChunkServer::may_fetch_chunk(TimePoint now, PeerIndex peer, const ChunkHeader& header) const {
+  const Client& client = clients_[peer];
+  if (channels_.get_peer(peer).is_origin || header.sequence.get_index() == 0 ||
+      (!client.empty() && client.begin()->second.poll.packager_token)) {
+    return true;
+  }
+  const TrackLog& log = log_.get_track(header.track_id);
+  auto successor = log.get_chunks().find(header.sequence);
+  std::ranges::advance(successor, 2 * gap_window_size, log.get_chunks().end());
+  if (successor == log.get_chunks().end() || successor->first >= log.get_published_sequence())
+    return true;
+  return clocks_.find_origin_time(successor->second.header) >=
+         now - 2 * get_edge_history_duration(config_.cluster->settings);
 }
 
 void ChunkServer::send_content_keys(PeerIndex peer, const ChunkHeader& header) {
@@ -169,6 +218,7 @@ void ChunkServer::send_content_keys(PeerIndex peer, const ChunkHeader& header) {
 void ChunkServer::send_catalog(PeerIndex peer, const OriginPoll& poll) {
   CatalogUpdate update{catalog_.get_update(poll.catalog_version)};
   if (update.signed_catalog.empty()) return;
+  update.version_mac = compute_catalog_mac(*config_.keys, catalog_.get_catalog().version);
   channels_.send_message(peer, encode_origin_message(std::move(update)));
 }
 
@@ -269,6 +319,17 @@ void ChunkServer::send_stripes(Network& network, PeerIndex peer, const LoggedChu
                 ByteView{chunk.sealed_chunk}.subspan(index * stripe_size, stripe_size),
                 client.datagram_limit);
   });
+}
+
+void ChunkServer::send_proof(Network& network, PeerIndex peer, const ChunkHeader& header,
+                             const ProofStripe& proof) const {
+  const Peer& client = channels_.get_peer(peer);
+  send_stripe(network, client.address, client.keys.tag_key, config_.cluster->settings,
+              {.sequence = header.sequence,
+               .stripe_index = proof_stripe_index,
+               .session_id = get_session_id(header.track_id),
+               .track_id = header.track_id},
+              proof);
 }
 
 }  // namespace fogrelay::origin

@@ -3,13 +3,16 @@
 
 #include "roles/origin/chunk_log.h"
 #include "transport/channel.h"
+#include "transport/epoch_clocks.h"
 #include "wire/catalog.h"
+#include "wire/origin_credentials.h"
 
 namespace fogrelay::origin {
 
 class ChunkServerOwner {
  public:
   virtual ~ChunkServerOwner() = default;
+  // `poll` has only the claims that the edge has proved.
   virtual void handle_edge_poll(TimePoint now, const OriginPoll& poll) = 0;
   virtual void handle_edge_records(TimePoint now, const IndexUpdate& update) = 0;
   // Without the fields that depend on the client: the echo, the stored ranges and the track ids.
@@ -25,7 +28,7 @@ class ChunkServer final : private ChannelListener {
  public:
   // The references must outlive *this.
   ChunkServer(const OriginConfig& config, Network& network, Random& random, const ChunkLog& log,
-              const CatalogStore& catalog, ChunkServerOwner& owner);
+              const CatalogStore& catalog, const EpochClocks& clocks, ChunkServerOwner& owner);
 
   [[nodiscard]] ChannelServer& get_channels() { return channels_; }
   // `chunks` belong to one track. One client's chunks are sent in a row, so that they share GSO
@@ -57,6 +60,8 @@ class ChunkServer final : private ChannelListener {
   void handle_message(TimePoint now, PeerIndex peer, ByteView message) override;
   void handle_close(TimePoint now, PeerIndex peer) override;
   void handle_fetch(TimePoint now, PeerIndex peer, const ChunkFetch& fetch);
+  [[nodiscard]] bool may_fetch_chunk(TimePoint now, PeerIndex peer,
+                                     const ChunkHeader& header) const;
   void send_content_keys(PeerIndex peer, const ChunkHeader& header);
   void send_catalog(PeerIndex peer, const OriginPoll& poll);
   void send_records(PeerIndex peer, const IndexRequest& request);
@@ -64,11 +69,14 @@ class ChunkServer final : private ChannelListener {
   void send_status(TimePoint now, PeerIndex peer, const OriginPoll& poll, bool is_reply);
   void send_stripes(Network& network, PeerIndex peer, const LoggedChunk& chunk, StripeMask mask,
                     bool is_repair) const;
+  void send_proof(Network& network, PeerIndex peer, const ChunkHeader& header,
+                  const ProofStripe& proof) const;
 
   const OriginConfig& config_;
   Network& network_;
   const ChunkLog& log_;
   const CatalogStore& catalog_;
+  const EpochClocks& clocks_;
   ChunkServerOwner& owner_;
   ChannelServer channels_;
   std::vector<Client> clients_;                // Indexed by PeerIndex.

@@ -39,6 +39,7 @@ struct OriginConfig : ServerConfig {
   std::function<void(OriginLogLevel level, std::string_view message)> write_log;
   // Each input of these streams' tracks is one object record, and payload_alignment does not apply.
   std::set<std::string> cmaf_stream_names;
+  std::optional<std::uint64_t> packager_token;  // Unset: every client is treated as a site.
 
   [[nodiscard]] TrackFormat get_format(const TrackConfig& track) const {
     return cmaf_stream_names.contains(track.stream_name) ? TrackFormat::cmaf

@@ -119,7 +119,8 @@ BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, overload, track_id, timeline_cursor, committed_rate,
-                       timeline_periods, splice_outs, index_requests, head_id))
+                       timeline_periods, splice_outs, index_requests, head_id, publication_mac,
+                       catalog_mac, packager_token))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
@@ -153,7 +154,7 @@ BOOST_DESCRIBE_STRUCT(IndexRecord, (),
 BOOST_DESCRIBE_STRUCT(PendingRecords, (), (signed_records))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))
-BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog))
+BOOST_DESCRIBE_STRUCT(CatalogUpdate, (), (signed_catalog, version_mac))
 BOOST_DESCRIBE_STRUCT(ContentKeyGrant, (), (keys))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
 BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions, format))

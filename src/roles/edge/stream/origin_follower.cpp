@@ -12,8 +12,6 @@ constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
 constexpr Duration download_timeout = 750ms;
 constexpr Duration push_arrival_delay = 3ms;
-constexpr Duration min_history_duration = 3s;
-constexpr std::uint32_t gap_window_size = 16;
 constexpr std::size_t max_remembered_count = 8192;
 constexpr std::size_t max_requested_epoch_count = 16;
 
@@ -27,7 +25,7 @@ TimePoint get_quorum_time(const OriginLink& link) {
 OriginFollower::OriginFollower(const ClusterInfo& cluster, const std::vector<Address>& origins,
                                const ClientIdentity& identity, Network& network,
                                ChunkListener& listener, TimePoint now)
-    : history_duration_{std::max(min_history_duration, cluster.settings.playout_deadline + 1s)},
+    : history_duration_{get_edge_history_duration(cluster.settings)},
       listener_{listener},
       keys_{identity.keys},
       client_{origins, identity, network, *this},
@@ -78,13 +76,15 @@ void OriginFollower::send_polls(TimePoint now) {
         !has_source && is_heard(links[index]) && links[index].status.epoch == epoch_;
     has_source |= needs_relay;
     for (const auto& [track_id, track] : tracks_) {
+      const PublicationProof proof = client_.get_publication_proof(track_id);
       OriginPoll poll{.kind = OriginClientKind::edge,
                       .needs_relay = needs_relay,
-                      .latest_sequence = track.latest_header.sequence,
-                      .key_id = track.latest_header.key_id,
+                      .latest_sequence = proof.sequence,
+                      .key_id = proof.key_id,
                       .overload = local_overload_.get_ages(now),
                       .track_id = track_id,
                       .index_requests = {index_.make_request(track_id, {})}};
+      poll.publication_mac = proof.mac;
       listener_.prepare_poll(poll);
       client_.send_poll(now, index, poll);
     }

@@ -143,6 +143,7 @@ void TestCluster::start_node(std::size_t index) {
   config.get_wall_clock_offset = [offset] { return offset; };
   config.origins = origin_addresses_;
   config.origin_index = index;
+  config.packager_token = test_packager_token;
   config.payload_alignment = options.payload_alignment;
   for (const auto& [track_id, track] : tracks) {
     if (!host.omitted_track_ids.contains(track_id)) config.tracks.push_back(track.config);

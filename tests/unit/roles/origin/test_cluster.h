@@ -55,6 +55,8 @@ struct ReceivedChunk {
   TimePoint origin_time;  // The follower's estimate, on the cluster's clock.
 };
 
+inline constexpr std::uint64_t test_packager_token = 1;
+
 class TestCluster;
 
 // What a node sees of the cluster. Origins have the indices from 0, and edges follow.
@@ -69,6 +71,7 @@ class TestHost final : public Network, public edge::ChunkListener {
     epoch_predecessors[header.sequence.get_epoch()] = header.predecessor;
   }
   void prepare_poll(OriginPoll& poll) override {
+    if (timeline_cursor) poll.packager_token = test_packager_token;
     poll.timeline_cursor = timeline_cursor;
     poll.splice_outs = reported_splice_outs;
   }
