@@ -1,5 +1,5 @@
 # Faulty peers for the end-to-end tests.
-foreach(program faulty_fog lease_forger modified_player repair_flooder stolen_site)
+foreach(program credit_forger faulty_fog lease_forger modified_player repair_flooder stolen_site)
   add_executable(${program} ${program}.cpp)
   target_compile_definitions(${program} PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${program} PRIVATE fogrelay_fog_service fogrelay_player_host)

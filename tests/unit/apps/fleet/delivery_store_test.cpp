@@ -87,6 +87,14 @@ TEST_F(DeliveryStoreTest, RecoversTheConfirmedBytesOfACrashBeforeTheirDayFile) {
   }
 }
 
+TEST_F(DeliveryStoreTest, AddsToTheFilesOfRelease030) {
+  std::filesystem::copy(FIXTURE_DIRECTORY "/release-0.3.0/scheduler-deliveries", directory);
+  DeliveryStore store{directory};
+  EXPECT_TRUE(store.recover_checkpoint().is_null());
+  store.add_bytes("2027-01-09", 1, "", 2);
+  EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 847'675}, {{2, ""}, 845'882}}));
+}
+
 TEST_F(DeliveryStoreTest, ReportsAFailedWriteAndStillReadsEarlierPeriods) {
   DeliveryStore store{directory};
   store.add_bytes("2026-12-31", 1, "", 3);

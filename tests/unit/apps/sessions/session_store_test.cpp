@@ -189,6 +189,26 @@ TEST_F(SessionStoreTest, MergeOmitsTheCountsBeforeTheRange) {
   EXPECT_EQ(records.at(0)["skipped"]["deadline"], 0);
 }
 
+TEST_F(SessionStoreTest, ReadsAndExpiresTheRecordsOfRelease030) {
+  constexpr Minute minute = 29'992'290;
+  constexpr std::uint64_t viewer_id = 0x209c'0e21'0930'739d;
+  fs::copy(FIXTURE_DIRECTORY "/release-0.3.0/edge-sessions", directory);
+  nlohmann::json expected_record =
+      nlohmann::json::parse(std::ifstream{directory / "expected-output.json"});
+  expected_record.erase("edge");
+  record_update(minute * 1min - start_time, viewer_id, {.played_count = 3});
+  store->write_records((minute + 1) * 1min);
+  nlohmann::json records = store->find_records(viewer_id, minute, minute);
+  merge_counts(records);
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0], expected_record);
+  EXPECT_EQ(records[1]["played"], 3);
+
+  store.emplace(directory, StoreLimits{.max_total_size = 100});
+  store->write_records((minute + 2) * 1min);
+  EXPECT_TRUE(store->find_records(viewer_id, minute, minute).empty());
+}
+
 TEST_F(SessionStoreTest, FullSiteStaysWithinTheSizeAndTheRetention) {
   store.emplace(directory, StoreLimits{.retention = 1h, .max_total_size = 7'000'000});
   record_full_site(5);
