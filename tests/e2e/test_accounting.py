@@ -1,6 +1,7 @@
 """The export of delivered bytes across a scheduler's crash and the loss of its disk, by match,
 and under forged receipts."""
 
+import os
 import shutil
 import signal
 import time
@@ -137,13 +138,19 @@ def test_match_gets_no_bytes_of_the_previous_one(start_cluster):
     wait_until(lambda: export_bytes(operator, "box"), "a credit", interval_s=0.2)
     played_count = len(player.read_events("play"))
     wait_until(lambda: len(player.read_events("play")) > played_count + 2, "unreported bytes")
-    player.process.send_signal(signal.SIGSTOP)
+    # The nodes stay suspended, so that they deliver nothing in the next match.
+    for pid in [player.process.pid, *(box.pid for box in cluster.get_members("fog"))]:
+        os.kill(pid, signal.SIGSTOP)
+    credited_count = export_bytes(operator, "source")["fog"]
     operator.send_control("end-match")
     operator.send_control("start-match")
     player.process.terminate()
     player.process.send_signal(signal.SIGCONT)
     player.process.wait(30)
+    wait_until(lambda: export_bytes(operator, "source")["fog"] > credited_count, "the last bytes")
     row = parse_csv(operator.run_command("fleet", "export", "--by", "match"))[-1]
+    for box in cluster.get_members("fog"):
+        os.kill(box.pid, signal.SIGCONT)
     assert not row["match"].startswith("main@") or row["fog_bytes"] == "0"
 
 
