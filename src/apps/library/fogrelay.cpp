@@ -64,11 +64,19 @@ class LibraryPlayer : public PlayerOutput {
   }
 
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
+    feed_.handle_skip(sequence);
+    publish_skip(sequence, reason);
+  }
+
+  void report_late_skip(TrackId /*track_id*/, SequenceNumber sequence, SkipReason reason) override {
+    publish_skip(sequence, reason);
+  }
+
+  void publish_skip(SequenceNumber sequence, SkipReason reason) {
     {
       const std::scoped_lock lock(statistics_mutex_);
       ++statistics_.skipped_chunk_count;
     }
-    feed_.handle_skip(sequence);
     invoke_callback(callbacks_.handle_skip, sequence.value,
                     std::string(get_skip_reason_name(reason)).c_str());
   }

@@ -21,6 +21,9 @@ class DelayCorrector final : public PlayerOutput {
   void report_skip(SequenceNumber sequence, SkipReason reason) override {
     output_.report_skip(sequence, reason);
   }
+  void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override {
+    output_.report_late_skip(track_id, sequence, reason);
+  }
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     output_.report_notice(notice, detail);
   }

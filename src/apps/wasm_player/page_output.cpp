@@ -33,6 +33,11 @@ void post_segment(const remux::MediaSegment& segment) {
       bytes);
 }
 
+void post_skip(SequenceNumber sequence, SkipReason reason) {
+  post_event("skip", {{"sequence", std::to_string(sequence.value)},
+                      {"reason", get_skip_reason_name(reason)}});
+}
+
 }  // namespace
 
 PageOutput::PageOutput(std::span<const std::string> edge_names)
@@ -62,8 +67,12 @@ void PageOutput::remux_chunk(const PlayedChunk& chunk) {
 
 void PageOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
   if (splicer_.handle_skip(sequence)) follows_skip_ = true;
-  post_event("skip", {{"sequence", std::to_string(sequence.value)},
-                      {"reason", get_skip_reason_name(reason)}});
+  post_skip(sequence, reason);
+}
+
+void PageOutput::report_late_skip(TrackId /*track_id*/, SequenceNumber sequence,
+                                  SkipReason reason) {
+  post_skip(sequence, reason);
 }
 
 void PageOutput::report_notice(PlayerNotice notice, std::string_view detail) {

@@ -16,6 +16,7 @@ class PageOutput final : public PlayerOutput {
 
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
+  void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;
   void report_rendition(const RenditionChange& change) override;
 

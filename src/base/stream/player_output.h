@@ -66,7 +66,7 @@ enum class PlayerNotice : std::uint8_t {
   servers_unreachable,  // Nothing plays, and no edge answers over UDP or TCP.
   servers_reachable,    // Ends `servers_unreachable`.
   // The player cannot tell how many chunks it has missed. The detail is the first sequence number.
-  // Each of them is also reported as a skip, if an edge names it later.
+  // Each of them is also reported as a skip, if an edge or the stream index names it later.
   gap,
   unknown_stream,  // The cluster has no stream of the requested name. The detail lists the names.
   ended,           // The match is over. The player joins the next one on the same stream.
@@ -79,6 +79,11 @@ class PlayerOutput {
   virtual ~PlayerOutput() = default;
   virtual void play_chunk(const PlayedChunk& chunk) = 0;
   virtual void report_skip(SequenceNumber sequence, SkipReason reason) = 0;
+  // Reports a skip behind the playback position: a later chunk has played, the player has left the
+  // track, or the match has ended. It interrupts nothing, because a gap notice has preceded it.
+  virtual void report_late_skip(TrackId /*track_id*/, SequenceNumber sequence, SkipReason reason) {
+    report_skip(sequence, reason);
+  }
   virtual void report_notice(PlayerNotice notice, std::string_view detail) = 0;
   // The following chunks and skips are of this track, and start at a keyframe. Each track has its
   // own sequence numbers.

@@ -60,14 +60,23 @@ void PlayOutput::report_skip(SequenceNumber sequence, SkipReason reason) {
   if (has_ended_) {
     return;
   }
-  spdlog::warn("skipped chunk {}: {}", sequence.value, get_skip_reason_name(reason));
   splicer_.handle_skip(sequence);
   cursor_.handle_skip();
-  if (server_) {
-    server_->report_skip(sequence);
-  }
-  write_event(fmt::format(R"({{"event": "skip", {}, "reason": "{}"}})",
-                          format_sequence_fields(sequence), get_skip_reason_name(reason)));
+  if (server_) server_->report_skip();
+  log_skip(sequence, reason, "");
+}
+
+void PlayOutput::report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) {
+  if (!has_ended_) log_skip(sequence, reason, fmt::format(R"(, "track": {})", track_id.value));
+}
+
+void PlayOutput::log_skip(SequenceNumber sequence, SkipReason reason,
+                          std::string_view further_fields) {
+  spdlog::warn("skipped chunk {}: {}", sequence.value, get_skip_reason_name(reason));
+  if (server_) server_->count_skip();
+  write_event(fmt::format(R"({{"event": "skip", {}, "reason": "{}"{}}})",
+                          format_sequence_fields(sequence), get_skip_reason_name(reason),
+                          further_fields));
 }
 
 void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {

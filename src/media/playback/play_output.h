@@ -30,6 +30,7 @@ class PlayOutput final : public PlayerOutput {
 
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
+  void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;
   void report_rendition(const RenditionChange& change) override;
 
@@ -52,6 +53,7 @@ class PlayOutput final : public PlayerOutput {
   void write_stream_bytes(ByteView bytes);
   // Ends the outputs with a whole frame. They continue at a keyframe.
   void end_match();
+  void log_skip(SequenceNumber sequence, SkipReason reason, std::string_view further_fields);
   void write_event(const std::string& line);
 
   std::optional<PlaybackServer> server_;

@@ -41,7 +41,6 @@ void PlaybackServer::play_chunk(const PlayedChunk& chunk) {
     add_chunk(owned_chunk);
   });
   follows_skip_ = false;
-  last_played_sequence_ = chunk.sequence;
 }
 
 void PlaybackServer::play_cmaf_chunk(const PlayedChunk& chunk) {
@@ -69,10 +68,12 @@ void PlaybackServer::count_chunk(const PlayedChunk& chunk) {
       });
 }
 
-void PlaybackServer::report_skip(SequenceNumber sequence) {
-  // A chunk of an ended epoch can be reported after later chunks have played.
-  follows_skip_ = follows_skip_ || sequence > last_played_sequence_;
+void PlaybackServer::count_skip() {
   server_.post([this] { ++status_.skipped_count; });
+}
+
+void PlaybackServer::report_skip() {
+  follows_skip_ = true;
   report_gap();
 }
 

@@ -23,7 +23,9 @@ class PlaybackServer {
   void count_chunk(const PlayedChunk& chunk);  // From the player.
   void play_cmaf_chunk(const PlayedChunk& chunk);
   void report_gap();
-  void report_skip(SequenceNumber sequence);
+  void count_skip();
+  // The next chunk does not continue the previous one.
+  void report_skip();
   void end_match();
   void set_messages(TimePoint now, const ViewerMessages& messages);
   // Call it several times a second, so that blocked HLS requests time out.
@@ -52,7 +54,6 @@ class PlaybackServer {
   [[nodiscard]] http::HttpResponse get_status_response() const;
 
   http::HttpServer server_;
-  std::optional<SequenceNumber> last_played_sequence_;
   bool follows_skip_ = false;
   // For the server's thread.
   TsBroadcaster broadcaster_;

@@ -55,6 +55,9 @@ std::optional<FeedClient::Result> FeedClient::handle_datagram(TimePoint now, con
     if (reception.event == ChannelEvent::reset) next_timeout_ = edge->next_request_time = now;
   } else if (const auto* status = reception.find_message<FeedStatus>()) {
     const std::optional<Duration> queue_delay = handle_status(now, *edge, *status);
+    for (const IndexUpdate& update : status->index_updates)
+      tracks_.get_index_relay().apply_update(update,
+                                             edge->get_trusted_keys().get_accepted_origin_keys());
     if (status->referral_site_id &&
         edges_.find_usable(0, now, get_stall_timeout()) == edges_.size()) {
       sites_.follow_referral(now, *status->referral_site_id);
@@ -209,6 +212,16 @@ void FeedClient::send_update(TimePoint now, EdgeState& edge, bool is_primary) {
   for (auto& [id, track] : tracks_.get_tracks()) {
     if (track.is_held && id != update_.track_id)
       update_.other_tracks.push_back(take_request(now, edge, track));
+  }
+  update_.index_requests.clear();
+  for (const auto& [id, track] : tracks_.get_tracks()) {
+    if (track.is_held && edge.is_feeding)
+      update_.index_requests.push_back(tracks_.get_index_relay().make_request(id));
+  }
+  if (auto& requests = update_.index_requests; requests.size() > max_index_request_count) {
+    const auto offset = static_cast<std::ptrdiff_t>(++rotation_count_ % requests.size());
+    std::ranges::rotate(requests, requests.begin() + offset);
+    requests.resize(max_index_request_count);
   }
   edge.send_request(now, update_);
   const bool is_active = is_primary && !edge.is_silent(now);

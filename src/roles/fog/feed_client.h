@@ -105,6 +105,7 @@ class FeedClient {
   TimePoint next_timeout_ = infinite_past;
   std::uint32_t unfed_status_count_ = 0;  // Statuses with a new chunk since the last stripe.
   double drain_share_ = 0;
+  std::size_t rotation_count_ = 0;  // The tracks take turns if their index requests do not fit.
 };
 
 }  // namespace fogrelay::fog

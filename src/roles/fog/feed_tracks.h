@@ -5,6 +5,7 @@
 
 #include "base/map_lookup.h"
 #include "roles/fog/feed_gaps.h"
+#include "roles/fog/index_relay.h"
 
 namespace fogrelay::fog {
 
@@ -44,6 +45,8 @@ class FeedTracks {
   // The highest stripe rate of a live track, which is the size of a slot. It is 0 until an edge has
   // answered.
   [[nodiscard]] double get_slot_rate() const { return slot_rate_; }
+  [[nodiscard]] IndexRelay& get_index_relay() { return index_relay_; }
+  [[nodiscard]] const IndexRelay& get_index_relay() const { return index_relay_; }
 
  private:
   void update_track(TimePoint now, const TrackStatus& status);
@@ -51,6 +54,7 @@ class FeedTracks {
   std::map<TrackId, FeedTrack> tracks_;  // None is ever removed.
   FeedTrack* primary_;
   double slot_rate_ = 0;
+  IndexRelay index_relay_;
 };
 
 }  // namespace fogrelay::fog

@@ -46,6 +46,7 @@ struct Process {
   SessionRecord session;
   // The previous admitted session. It takes the skips of the gap, until a new one is admitted.
   std::optional<SessionRecord> expired_session;
+  std::vector<std::size_t> stored_indices;  // Of its earlier sessions, in Record::sessions.
   EdgeContacts contacts;
   PlayerSupply supply;
   TrackMap<PlayerTrack> tracks;
@@ -169,15 +170,7 @@ class PlayerRecorder final : public SenderRecorder {
   void record_skip(RunTime now, SequenceNumber sequence, SkipReason reason) override {
     if (!process_) return;
     const TrackId track = process_->track;
-    SkipRecord skip =
-        process_->contacts.describe_skip(shard_.description, node_, now, track, sequence);
-    skip.delivered = process_->supply.release_chunk(track, sequence);
-    trace_event({.time = now,
-                 .event = "skip",
-                 .sequence = sequence,
-                 .size = count_stripes(skip.delivered.data_mask) + skip.delivered.parity_count,
-                 .value = static_cast<std::uint64_t>(reason)});
-    ++shard_.progress.skipped_count;
+    SkipRecord skip = describe_skip(now, track, sequence, reason);
     // After a rejoin, a second edge may name a part of the gap that the first did not know.
     const PlayerTrack& history = process_->tracks[track];
     if (sequence <= history.earlier_sequence &&
@@ -193,6 +186,28 @@ class PlayerRecorder final : public SenderRecorder {
       enter_segment(now, process_->session).skips.push_back(std::move(skip));
     }
     process_->shortage_time = now;
+  }
+
+  // It belongs to the latest segment of `track` that has released an earlier chunk.
+  void record_late_skip(RunTime now, TrackId track, SequenceNumber sequence,
+                        SkipReason reason) override {
+    if (!process_) return;
+    const auto [session, segment] = find_segment(track, sequence);
+    // The gap of an absence has a time limit after the readmission, which record_skip applies.
+    if (track == process_->track &&
+        (segment == nullptr ||
+         (session->end_cause == SessionEnd::absence && segment == &session->segments.back()))) {
+      return record_skip(now, sequence, reason);
+    }
+    SkipRecord skip = describe_skip(now, track, sequence, reason);
+    PlayerTrack& history = process_->tracks[track];
+    if (segment == nullptr || history.is_released_earlier(sequence)) {
+      return shard_.record.violations.add_violation(
+          Promise::skip, segment == nullptr ? "skip_overlaps_other_rendition" : "skip_logged_twice",
+          {now, node_, sequence, "a late skip", track});
+    }
+    segment->skips.push_back(std::move(skip));
+    history.earlier_ranges.push_back({sequence, sequence});
   }
 
   void record_rendition(RunTime now, TrackId track) override {
@@ -234,6 +249,38 @@ class PlayerRecorder final : public SenderRecorder {
   }
 
   [[nodiscard]] bool is_edge(NodeIndex index) const { return shard_.roles[index] == Role::edge; }
+
+  SkipRecord describe_skip(RunTime now, TrackId track, SequenceNumber sequence, SkipReason reason) {
+    SkipRecord skip =
+        process_->contacts.describe_skip(shard_.description, node_, now, track, sequence);
+    skip.delivered = process_->supply.release_chunk(track, sequence);
+    trace_event({.time = now,
+                 .event = "skip",
+                 .sequence = sequence,
+                 .size = count_stripes(skip.delivered.data_mask) + skip.delivered.parity_count,
+                 .value = static_cast<std::uint64_t>(reason)});
+    ++shard_.progress.skipped_count;
+    return skip;
+  }
+
+  // Searches all sessions of the process. Both results are null if no segment matches.
+  std::pair<SessionRecord*, Segment*> find_segment(TrackId track, SequenceNumber sequence) {
+    std::vector<SessionRecord*> sessions;
+    for (const std::size_t index : process_->stored_indices)
+      sessions.push_back(&shard_.record.sessions[index]);
+    if (process_->expired_session) sessions.push_back(&*process_->expired_session);
+    sessions.push_back(&process_->session);
+    std::pair<SessionRecord*, Segment*> result;
+    for (SessionRecord* session : sessions) {
+      for (Segment& segment : session->segments) {
+        const bool has_earlier_chunk =
+            (!segment.played_ranges.empty() && segment.played_ranges.front().first <= sequence) ||
+            (!segment.skips.empty() && segment.skips.front().sequence <= sequence);
+        if (segment.track == track && has_earlier_chunk) result = {session, &segment};
+      }
+    }
+    return result;
+  }
 
   void start_session(RunTime now, SessionEnd previous_end_cause) {
     const bool has_new_token =
@@ -427,6 +474,7 @@ class PlayerRecorder final : public SenderRecorder {
       }
     }
     session.stray_stream = stray_stream_;
+    process_->stored_indices.push_back(shard_.record.sessions.size());
     shard_.record.sessions.push_back(std::move(session));
   }
 

@@ -52,6 +52,8 @@ class NodeRecorder {
   // PlayerOutput.
   virtual void record_play(RunTime /*now*/, const PlayedChunk& /*chunk*/) {}
   virtual void record_skip(RunTime /*now*/, SequenceNumber /*sequence*/, SkipReason /*reason*/) {}
+  virtual void record_late_skip(RunTime /*now*/, TrackId /*track*/, SequenceNumber /*sequence*/,
+                                SkipReason /*reason*/) {}
   virtual void record_rendition(RunTime /*now*/, TrackId /*track*/) {}
   virtual void record_notice(RunTime /*now*/, PlayerNotice /*notice*/) {}
 };

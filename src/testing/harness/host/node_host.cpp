@@ -397,6 +397,10 @@ void NodeHost::report_skip(SequenceNumber sequence, SkipReason reason) {
   recorder_.record_skip(get_run_time(), sequence, reason);
 }
 
+void NodeHost::report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) {
+  recorder_.record_late_skip(get_run_time(), track_id, sequence, reason);
+}
+
 void NodeHost::report_rendition(const RenditionChange& change) {
   recorder_.record_rendition(get_run_time(), change.track_id);
 }

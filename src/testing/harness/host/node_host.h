@@ -72,6 +72,7 @@ class NodeHost final : private Network, private PlayerOutput {
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override;
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
+  void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
   void report_rendition(const RenditionChange& change) override;
   void report_notice(PlayerNotice notice, std::string_view detail) override;
 
