@@ -23,6 +23,21 @@ keep every promise. The additional runs cost about 6 CPU minutes.
 
 `many-sites-down` has since risen to between 93 and 96 on all eight seeds, and its floor is 87 again.
 
+## Three more scenarios, for 0.4.0
+
+New messages between origins and edges moved every trajectory, and three floors of one seed failed. To tell a regression from
+that, both programs ran the same seeds (`players.carried`):
+
+| Scenario | Seeds | Mean of 0.3.0 | Mean at `a6644dda` | Seed 1: 0.3.0, then | Old floor | New floor, on the mean of |
+|---|---|---|---|---|---|---|
+| `edge-only-surge` | 16 | 480.8 | 478.8 | 494, 482 | 485 | 471, seeds 1 to 6 |
+| `edge-misses-chunks` | 8 | 34.0 | 33.9 | 33, 31 | 32 | 33, seeds 1 to 8 |
+| `lone-edge-jitter` | 8 | 37.0 | 36.75 | 37, 35 | 36 | 36, seeds 1 to 8 |
+
+One seed of `edge-only-surge` differs by up to 31 viewers between the two programs, in either direction, and its old floor was above
+the mean of 0.3.0 itself. Each new floor keeps the old distance from what 0.3.0 carries on those seeds (480.8, 34 and 37): 2%, or one
+viewer. Every seed must now keep every promise.
+
 ## What did not help
 
 - The mean of `carried` over the timeline is steadier (1.1, 1.9 and 0.6 within a seed). But in `many-sites-down` it
