@@ -1,19 +1,20 @@
 // An HLS or DASH manifest is either parsed or refused with a SourceError.
+#include "base/bytes.h"
 #include "media/cmaf_ingest/hls_parser.h"
-#include "media/cmaf_ingest/ladder_probe.h"
 #include "media/cmaf_ingest/mpd_parser.h"
+#include "media/cmaf_ingest/source_error.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace fogrelay;
   using namespace fogrelay::cmaf_ingest;
   const std::string_view text = to_string_view({data, size});
   try {
-    std::ignore = estimate_track_rates(text, /*is_dash=*/!text.starts_with('#'));
     if (text.starts_with('#')) {
+      std::ignore = parse_multivariant_playlist(text);
       std::ignore = parse_media_playlist(text).get_version();
       return 0;
     }
-    const Representation video = parse_mpd(text).periods.back().videos.front();
+    const Representation video = parse_mpd(text).find_last_video_period()->videos.front();
     std::ignore = video.expand_template(video.media_template, video.find_latest_segment(1h));
   } catch (const SourceError&) {
     return 0;

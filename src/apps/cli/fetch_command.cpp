@@ -172,8 +172,9 @@ int run_fetch(const FetchOptions& options) {
       throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
     } else if (!options.output_path.empty()) {
       if (!object_writer) object_writer.emplace(options.output_path);
-      object_writer->add_payload(sequence, *payload);
-      object_writer->add_payload(sequence, to_byte_view(late_input[sequence]));
+      object_writer->add_payload(sequence, *payload, header.is_discontinuity);
+      object_writer->add_payload(sequence, to_byte_view(late_input[sequence]),
+                                 /*is_discontinuity=*/false);
     }
     manifest += format_manifest_line(header, *payload);
   }

@@ -8,18 +8,16 @@
 
 namespace fogrelay::cli {
 
-void ObjectWriter::add_payload(SequenceNumber sequence, ByteView payload) {
-  for (ByteView rest = payload; !rest.empty(); payload = rest) {
-    const std::optional<ObjectRecord> record = read_object_record(rest);
-    // The source may reuse names after a reset.
-    if (record && record->kind == RecordKind::reset)
-      write_store(output_directory_ / fmt::format("before-restart-{}", ++restart_count_));
-    if (!record ||
-        !store_.add_chunk(
-            {}, {.sequence = sequence, .payload = payload.first(payload.size() - rest.size())})) {
-      throw std::runtime_error{fmt::format("chunk {} has a malformed record", sequence.value)};
-    }
+void ObjectWriter::add_payload(SequenceNumber sequence, ByteView payload, bool is_discontinuity) {
+  if (!store_.add_chunk(
+          {}, {.sequence = sequence, .payload = payload, .is_discontinuity = is_discontinuity})) {
+    throw std::runtime_error{fmt::format("chunk {} has a malformed record", sequence.value)};
   }
+}
+
+// The source may reuse names after a restart.
+void ObjectWriter::write_previous_run() {
+  write_store(output_directory_ / fmt::format("before-restart-{}", ++restart_count_));
 }
 
 std::string ObjectWriter::write_objects() {

@@ -22,8 +22,15 @@ void adopt_source_ladder(LocalClusterOptions& options) {
   const std::optional<http_client::HttpUrl> url = find_manifest_url(options);
   if (!url || !options.lower_renditions_kbps.empty() || !options.input_program_numbers.empty())
     return;
-  const std::vector<Bitrate> rates =
-      cmaf_ingest::probe_track_rates(*url, options.input_ca_path, probe_timeout);
+  const cmaf_ingest::ProbedLadder ladder =
+      cmaf_ingest::probe_ladder(*url, options.input_ca_path, probe_timeout);
+  std::vector<Bitrate> rates;
+  for (const cmaf_ingest::ProbedVideo& video : ladder.videos) {
+    rates.push_back(video.track_rate);
+    // Otherwise the origins would rank the videos by the manifest's bandwidths.
+    if (ladder.is_corrected)
+      options.input_program_numbers.push_back(static_cast<std::uint16_t>(video.listed_index + 1));
+  }
   if (rates.empty()) return;
   const auto to_kbps = [](Bitrate rate) {
     return std::ceil(static_cast<double>(rate.bits_per_second) / 1000);

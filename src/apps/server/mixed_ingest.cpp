@@ -40,9 +40,10 @@ class MixedIngest final : public ingest::Ingest {
           is_origin_active};
       for (const std::size_t index : indices) {
         const origin::TrackConfig& track = file.config.tracks[index];
-        const std::size_t video_number =
-            file.inputs[index].program_number.value_or(options.tracks.size() + 1);
-        options.tracks.push_back({track.id, track.contract.mean_rate, video_number - 1});
+        cmaf_ingest::PulledTrack pulled{track.id, track.contract.mean_rate, options.tracks.size()};
+        if (const auto number = file.inputs[index].program_number)
+          pulled.listed_index = *number - 1;
+        options.tracks.push_back(pulled);
       }
       threads_.push_back(std::make_unique<PullThread>(std::move(options), create_handler(indices)));
       for (const std::size_t index : indices) threads_by_track_[index] = threads_.back().get();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -34,28 +35,37 @@ class StoredObject {
   [[nodiscard]] std::optional<std::uint64_t> find_next_offset(std::uint64_t offset) const;
   [[nodiscard]] std::optional<std::uint64_t> get_size() const { return size_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }  // Empty until announced.
+  // Changes whenever bytes are replaced, so a reader must not join the bytes of two versions.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
 
  private:
   friend class ObjectStore;
   struct Block {
     std::shared_ptr<const Bytes> storage;  // A segment shares it with its parts.
     ByteView bytes;
+    std::uint32_t prefix_checksum = initial_checksum;  // These two are set only in blocks_.
+    TimePoint arrival_time;
   };
   [[nodiscard]] Block find_block(std::uint64_t offset) const;  // From `offset` on, or empty.
+  // True if the byte before `offset` is stored, and is of another version than `checksum`.
+  [[nodiscard]] bool has_other_prefix(std::uint64_t offset, std::uint32_t checksum) const;
 
   std::string name_;
   std::map<std::uint64_t, Block> blocks_;  // By offset.
   std::uint64_t end_offset_ = 0;           // The track has passed the bytes before it.
   std::optional<std::uint64_t> size_;
+  std::uint64_t version_ = 0;
+  std::uint64_t gap_count_ = 0;  // Of the store, when the last bytes arrived.
   bool is_expected_ = true;
   bool is_shared_ = false;
   TimePoint update_time_;
 };
 
 struct StoredDocument : Document {
-  bool is_current = true;  // False if the store may have missed a later version.
+  bool is_current = true;  // False if the store or the origin may have missed a later version.
   bool is_shared = false;
   TimePoint update_time;
+  std::uint64_t gap_count = 0;  // Of the store, at update_time.
 };
 
 struct StoreLimits {
@@ -69,7 +79,9 @@ class ObjectStore {
   // After this time without a chunk, no byte is pending and no document is current.
   static constexpr Duration silence_timeout = 3s;
 
-  explicit ObjectStore(StoreLimits limits = {}) : limits_{limits} {}
+  // `handle_restart` runs before the store discards the objects of a packager that has restarted.
+  explicit ObjectStore(StoreLimits limits = {}, std::function<void()> handle_restart = {})
+      : limits_{limits}, handle_restart_{std::move(handle_restart)} {}
 
   // Returns false if the payload is malformed. Its remainder then counts as a gap.
   bool add_chunk(TimePoint now, const PlayedChunk& chunk);
@@ -100,13 +112,21 @@ class ObjectStore {
   void add_copy(TimePoint now, const ObjectRecord& record, const CopySource& source);
   void add_block(TimePoint now, ObjectId id, std::uint64_t offset, StoredObject::Block block);
   [[nodiscard]] bool add_document_part(TimePoint now, const ObjectRecord& record);
+  void set_source(std::string text);
+  void truncate_object(StoredObject& object, std::uint64_t offset);
+  void replace_bytes(StoredObject& object, std::uint64_t offset);
+  void discard_previous_run();
   void leave_rendition();
   void evict_blocks(TimePoint now);
 
   StoreLimits limits_;
+  std::function<void()> handle_restart_;
   std::map<ObjectId, StoredObject> objects_;
   std::map<ObjectId, StoredDocument> documents_;
   SourceDescription source_;
+  std::string source_text_;
+  std::uint64_t last_version_ = 0;
+  std::uint64_t gap_count_ = 0;
   std::deque<BlockEntry> block_queue_;  // Oldest first.
   std::size_t stored_size_ = 0;
   Bytes partial_document_;  // The records of one document are consecutive.

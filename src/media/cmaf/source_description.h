@@ -23,6 +23,8 @@ struct SourceDescription {
   // "SCHEME://AUTHORITY" of the source, if its manifests name media by absolute URLs.
   std::string absolute_url_prefix;
   std::vector<RenditionPattern> renditions;
+  // An MPD's availabilityStartTime in milliseconds, which a packager's restart changes. 0 for HLS.
+  std::uint64_t run_id = 0;
 
   // The track whose video the object is.
   [[nodiscard]] std::optional<TrackId> find_track(std::string_view object_name) const;

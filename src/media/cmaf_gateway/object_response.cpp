@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/cors.h"
 
@@ -51,6 +53,8 @@ http::HttpResponse create_content_response(const ObjectRequest& request, std::st
 ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
                                          const cmaf::StoredObject& object,
                                          http::HttpResponder& responder) {
+  if (std::exchange(version_, object.get_version()) != object.get_version() && stream_)
+    return ResponseState::missing;
   const auto [offset, end_offset] = resolve_range(request.range, object.get_size());
   std::uint64_t position = stream_ ? position_ : offset;
   std::vector<ByteView> blocks;

@@ -24,6 +24,7 @@ class ObjectResponse {
  private:
   std::shared_ptr<http::HttpStream> stream_;
   std::uint64_t position_ = 0;  // Of the next byte for stream_.
+  std::uint64_t version_ = 0;   // Of the object in stream_.
 };
 
 // A response with `content`, or with the requested range of it.

@@ -19,10 +19,13 @@ class DashFollower final : public ManifestFollower {
       std::tuple<Duration, std::string>;  // The period's start, and the representation's id.
 
   void follow_period(const Period& period, Duration availability_start_time, std::set<Key>& keys);
+  void skip_omitted_period();
 
   SourceContext& context_;
   std::optional<Duration> availability_start_time_;
   bool has_timeline_ = false;
+  std::vector<Period> periods_;  // Of the last MPD.
+  Duration skipped_time_{};      // Of the last segment that was left to the CDN.
   std::map<Key, RepresentationFollower> followers_;
 };
 

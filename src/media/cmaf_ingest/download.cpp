@@ -40,13 +40,11 @@ void Download::send_request() {
     request.url += (request.url.find('?') == std::string::npos ? '?' : '&') +
                    std::exchange(options_.first_query, {});
   }
-  // A whole object is requested whole again: a server may end an open range of a growing object
-  // early.
+  position_ = options_.offset;
+  body_.clear();
   if (options_.size) {
     request.headers["range"] =
-        fmt::format("bytes={}-{}", position_, options_.offset + *options_.size - 1);
-  } else if (options_.offset > 0) {
-    request.headers["range"] = fmt::format("bytes={}-", position_);
+        fmt::format("bytes={}-{}", position_, position_ + *options_.size - 1);
   }
   status_ = 0;
   response_error_.clear();
@@ -56,7 +54,6 @@ void Download::send_request() {
 bool Download::handle_head(unsigned status, const http_client::Headers& headers) {
   status_ = status;
   response_position_ = status == 206 ? position_ : 0;
-  if (status == 416 && options_.offset > 0 && !options_.size) return false;  // No byte remains.
   const std::string* range = find_value(headers, "content-range");
   const std::string* encoding = find_value(headers, "content-encoding");
   if (const std::string* location = find_value(headers, "location");
@@ -105,10 +102,6 @@ void Download::handle_end(const std::string& error) {
   if (is_complete_) return;
   if (cause.empty())
     cause = fmt::format("the object ends at byte {}, inside the requested range", position_);
-  if (!options_.handle_bytes) {  // A manifest may change before the next request.
-    body_.clear();
-    position_ = options_.offset;
-  }
   if (status_ / 100 == 4) refusal_time_ = refusal_time_.value_or(context_.now);
   const bool is_new = status_ == 404 && context_.now - start_time_ < options_.creation_timeout;
   retry_time_ = context_.now + (is_new ? creation_poll_interval : retry_interval);

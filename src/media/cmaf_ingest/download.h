@@ -1,5 +1,5 @@
-// Receives one object or byte range from the source. After a failure it retries, and continues at
-// the first missing byte.
+// Receives one object or byte range from the source. After a failure it starts again at the first
+// byte, because a restarted packager may serve other bytes under the same name.
 #pragma once
 
 #include "media/cmaf_ingest/source_context.h"
@@ -11,7 +11,7 @@ inline constexpr std::uint64_t max_segment_size = std::uint64_t{64} << 20;
 struct DownloadOptions {
   HttpUrl url;
   std::uint64_t offset = 0;
-  std::optional<std::uint64_t> size;  // nullopt: up to the end of the object.
+  std::optional<std::uint64_t> size;  // nullopt: the whole object, and `offset` is 0.
   std::uint64_t max_size = cmaf::max_document_size;
   // For this long, the source may block the request or answer with 404, because the object is new.
   Duration creation_timeout{};
@@ -45,7 +45,7 @@ class Download {
   SourceContext& context_;
   DownloadOptions options_;
   std::optional<http_client::RequestId> request_id_;
-  std::uint64_t position_;               // Of the first missing byte.
+  std::uint64_t position_;               // Of the next byte for the caller.
   std::uint64_t response_position_ = 0;  // Of the response's next byte.
   unsigned status_ = 0;
   std::string response_error_;

@@ -11,8 +11,9 @@ void HlsFollower::handle_manifest(const std::string& text) {
   };
   std::map<std::string, Destination> destinations;
   std::vector<std::string> patterns;
+  const VideoSelection selection = context_.select_videos(playlist.variants);
   for (const HlsVariant& variant : playlist.variants) {
-    const Destination tracks = context_.list_tracks(patterns.size(), playlist.variants.size());
+    const Destination tracks = list_tracks(selection, patterns.size());
     if (!tracks.empty()) destinations[variant.uri] = tracks;
     patterns.push_back(get_name(variant.uri));
   }
@@ -29,9 +30,10 @@ void HlsFollower::handle_manifest(const std::string& text) {
     destinations_[uri] = destination;
   }
   context_.check_video_count(patterns.size());
-  context_.publish_description(patterns);
-  if (!destinations.contains(""))
-    context_.multiplexer.publish_document({base.get_path(), text}, {});
+  context_.publish_description(patterns, selection, /*run_id=*/0);
+  if (destinations.contains("")) return;
+  context_.multiplexer.publish_document({base.get_path(), text}, {},
+                                        context_.get_expiry_time(get_reload_interval()));
 }
 
 void HlsFollower::advance_downloads() {

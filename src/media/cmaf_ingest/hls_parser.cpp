@@ -1,5 +1,6 @@
 #include "media/cmaf_ingest/hls_parser.h"
 
+#include <map>
 #include <set>
 #include <utility>
 
@@ -143,6 +144,11 @@ MultivariantPlaylist parse_multivariant_playlist(std::string_view text) {
       if (!uri || (type != "AUDIO" && type != "SUBTITLES") || !uris.emplace(*uri).second) continue;
       (type == "AUDIO" ? playlist.audio_uris : playlist.subtitle_uris).emplace_back(*uri);
     }
+  }
+  std::map<std::string, std::size_t> indices;
+  for (HlsVariant& variant : variants) {
+    if (!uris.contains(variant.uri))
+      variant.listed_index = indices.emplace(variant.uri, indices.size()).first->second;
   }
   std::ranges::stable_sort(variants, std::greater{}, &HlsVariant::bandwidth);
   for (HlsVariant& variant : variants) {

@@ -13,6 +13,7 @@ namespace fogrelay::cmaf_ingest {
 struct HlsVariant {
   std::string uri;
   Bitrate bandwidth;
+  std::size_t listed_index = 0;  // Among the distinct URIs, in the playlist's order.
 };
 
 struct MultivariantPlaylist {

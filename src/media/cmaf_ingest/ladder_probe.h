@@ -5,12 +5,20 @@
 
 namespace fogrelay::cmaf_ingest {
 
-// The rate of each video's track, with all audio and the records, highest first. It is empty if the
-// manifest states no rates. Throws SourceError.
-[[nodiscard]] std::vector<Bitrate> estimate_track_rates(std::string_view manifest, bool is_dash);
+struct ProbedVideo {
+  std::size_t listed_index = 0;
+  Bitrate track_rate;  // With all audio and the records.
+};
 
-// Requests the manifest until it is valid. Throws SourceError with the last error after `timeout`.
-[[nodiscard]] std::vector<Bitrate> probe_track_rates(
-    const HttpUrl& url, const std::optional<std::filesystem::path>& ca_path, Duration timeout);
+struct ProbedLadder {
+  std::vector<ProbedVideo> videos;  // Highest first. Empty if the manifest states no rates.
+  bool is_corrected = false;        // The segments' sizes contradict the manifest's bandwidths.
+};
+
+// Requests the manifest until it is valid, and then one segment of each video. Throws SourceError
+// with the last error if the manifest takes longer than `timeout`.
+[[nodiscard]] ProbedLadder probe_ladder(const HttpUrl& url,
+                                        const std::optional<std::filesystem::path>& ca_path,
+                                        Duration timeout);
 
 }  // namespace fogrelay::cmaf_ingest

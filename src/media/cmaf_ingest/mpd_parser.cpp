@@ -99,7 +99,7 @@ std::vector<Representation::Run> read_timeline(pugi::xml_node timeline) {
   return runs;
 }
 
-Representation read_representation(const Levels& levels) {
+std::optional<Representation> read_representation(const Levels& levels) {
   Levels templates;
   std::ranges::transform(levels, templates.begin(),
                          [](pugi::xml_node node) { return node.child("SegmentTemplate"); });
@@ -123,10 +123,7 @@ Representation read_representation(const Levels& levels) {
   }
   if (result.timescale == 0 ||
       result.expand_template(result.media_template, {}).find('*') == std::string::npos) {
-    throw SourceError{
-        "Representation \"{}\" needs a SegmentTemplate with a timescale above 0, and $Number$ or "
-        "$Time$",
-        result.id};
+    return std::nullopt;
   }
   for (const pugi::xml_node node : templates) {
     if (const pugi::xml_node timeline = node.child("SegmentTimeline")) {
@@ -152,8 +149,16 @@ void read_adaptation_set(pugi::xml_node set, Period& period) {
     const std::string_view type =
         set.attribute("contentType").as_string(find_attribute(levels, "mimeType").value());
     if (type.starts_with("image")) continue;
-    (type.starts_with("video") ? period.videos : period.others)
-        .push_back(read_representation(levels));
+    const bool is_video = type.starts_with("video");
+    if (std::optional<Representation> representation = read_representation(levels)) {
+      representation->listed_index = period.videos.size();
+      (is_video ? period.videos : period.others).push_back(std::move(*representation));
+    } else if (is_video) {
+      period.omission_cause = fmt::format(
+          "Representation \"{}\" needs a SegmentTemplate with a timescale above 0, and $Number$ or "
+          "$Time$",
+          read_text(element.attribute("id")));
+    }
     if (period.videos.size() + period.others.size() > max_source_track_count) {
       throw SourceError{"Period \"{}\" has more than {} representations", period.id,
                         max_source_track_count};
@@ -225,6 +230,12 @@ std::string Representation::expand_template(std::string_view text,
   return result;
 }
 
+const Period* Mpd::find_last_video_period() const {
+  const auto period = std::find_if(periods.rbegin(), periods.rend(),
+                                   [](const Period& entry) { return !entry.videos.empty(); });
+  return period == periods.rend() ? nullptr : &*period;
+}
+
 Mpd parse_mpd(std::string_view text) {
   pugi::xml_document document;
   const pugi::xml_parse_result result =
@@ -250,11 +261,14 @@ Mpd parse_mpd(std::string_view text) {
     for (const pugi::xml_node set : element.children("AdaptationSet"))
       read_adaptation_set(set, period);
     std::ranges::stable_sort(period.videos, std::greater{}, &Representation::bandwidth);
-    if (!period.videos.empty()) mpd.periods.push_back(std::move(period));
+    if (!period.videos.empty() || !period.omission_cause.empty())
+      mpd.periods.push_back(std::move(period));
     if (mpd.periods.size() > max_period_count)
       throw SourceError{"the MPD has more than {} periods", max_period_count};
   }
   if (mpd.periods.empty()) throw SourceError{"the MPD has no video Representation"};
+  if (mpd.find_last_video_period() == nullptr)
+    throw SourceError{"{}", mpd.periods.back().omission_cause};
   return mpd;
 }
 

@@ -27,6 +27,7 @@ struct Representation {
 
   std::string id;
   Bitrate bandwidth;
+  std::size_t listed_index = 0;         // Among the period's videos, in the MPD's order.
   std::vector<std::string> base_urls;   // Each is relative to the previous one.
   std::string initialization_template;  // Empty if the segments need none.
   std::string media_template;
@@ -57,15 +58,20 @@ struct Period {
   std::optional<Duration> duration;
   std::vector<Representation> videos;  // Highest bandwidth first, without trick modes.
   std::vector<Representation> others;  // Audio, text and events.
+  std::string omission_cause;          // Why a video stays on the CDN, if one does.
 };
 
 struct Mpd {
   bool is_dynamic = false;
   Duration availability_start_time{};  // These two are since the Unix epoch.
   Duration publish_time{};
-  std::vector<Period> periods;  // Not empty. Each has a video.
+  std::vector<Period> periods;  // Each has a video or an omission_cause.
+
+  [[nodiscard]] const Period* find_last_video_period() const;
 };
 
-[[nodiscard]] Mpd parse_mpd(std::string_view text);  // Throws SourceError.
+// Omits each representation that has no SegmentTemplate with a number or a time, such as a file of
+// subtitles. Throws SourceError, also if no video remains.
+[[nodiscard]] Mpd parse_mpd(std::string_view text);
 
 }  // namespace fogrelay::cmaf_ingest

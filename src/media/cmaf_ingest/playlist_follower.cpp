@@ -9,7 +9,6 @@ namespace {
 constexpr Duration restart_timeout = 2s;
 constexpr Duration refusal_timeout = 1500ms;  // Then a listed object is left to the CDN.
 constexpr std::uint64_t max_lag_segment_count = 4;
-constexpr std::size_t max_initialization_count = 2;
 
 // That of the previous segment, while the segment at `sequence` is incomplete.
 Duration estimate_duration(const MediaPlaylist& playlist, std::uint64_t sequence) {
@@ -37,6 +36,7 @@ void PlaylistFollower::advance_downloads() {
     download_.reset();
     tasks_.pop_front();
   }
+  if (initialization_) initialization_->advance_download();
   compositions_.remove_if(std::bind_front(&PlaylistFollower::advance_composition, this));
 }
 
@@ -55,7 +55,12 @@ void PlaylistFollower::reload_playlist() {
 }
 
 void PlaylistFollower::handle_playlist(const std::string& text) {
-  if (text == text_) confirmation_time_ = context_.now;
+  if (playlist_ && text == text_) {
+    confirmation_time_ = context_.now;
+    // While tasks remain, viewers have an earlier version.
+    if (tasks_.empty() || tasks_.front().is_hint)
+      context_.multiplexer.set_expiry_time(name_, get_expiry_time());
+  }
   if (playlist_ && text == text_ && !playlist_->has_ended) return;
   MediaPlaylist playlist = parse_media_playlist(text);
   const cmaf::DocumentVersion version = playlist.get_version();
@@ -121,8 +126,8 @@ void PlaylistFollower::add_segment_tasks(const MediaPlaylist& playlist, const Hl
     add_media_task(TaskKind::segment, playlist, resource);
   } else if (const HlsResource& last = segment.parts.back(); last.uri != resource.uri) {
     add_media_task(TaskKind::composition, playlist, resource);
-  } else if (last.size && !resource.size) {
-    add_media_task(TaskKind::segment, playlist, {resource.uri, last.offset + *last.size});
+  } else if (last.size) {
+    add_media_task(TaskKind::segment, playlist, resource);
   }
 }
 
@@ -131,22 +136,23 @@ void PlaylistFollower::add_initialization_task(const MediaPlaylist& playlist,
   if (!segment.map_index) return;
   const HlsResource& map = playlist.maps[*segment.map_index];
   if (map == map_ && !segment.is_discontinuity) return;
-  tasks_.push_back(
-      {TaskKind::initialization, context_.resolve_url(url_, map.uri), map, position_.sequence});
+  if (const HttpUrl url = context_.resolve_any_url(url_, map.uri); !context_.is_external(url))
+    tasks_.push_back({TaskKind::initialization, url, map, position_.sequence});
   map_ = map;
 }
 
 void PlaylistFollower::add_hint_task(const MediaPlaylist& playlist) {
   if (!playlist.hinted_part || hint_) return;
   const HlsResource& hint = *playlist.hinted_part;
+  const HttpUrl url = context_.resolve_any_url(url_, hint.uri);
+  if (context_.is_external(url)) return;
   const bool has_range_parts =
       std::ranges::any_of(playlist.segments, [](const HlsSegment& segment) {
         return !segment.parts.empty() && segment.parts.back().size;
       });
   // A byte range is requested once a playlist states its end.
   if (has_range_parts || hint.offset > 0 || hint.size) {
-    return context_.multiplexer.announce_object(context_.resolve_url(url_, hint.uri).target,
-                                                destination_);
+    return context_.multiplexer.announce_object(url.target, destination_);
   }
   add_media_task(TaskKind::part, playlist, hint);
   tasks_.back().is_hint = true;
@@ -156,7 +162,7 @@ void PlaylistFollower::add_hint_task(const MediaPlaylist& playlist) {
 void PlaylistFollower::add_media_task(TaskKind kind, const MediaPlaylist& playlist,
                                       const HlsResource& resource) {
   if (resource.is_gap) return;
-  Task task{kind, context_.resolve_url(url_, resource.uri), resource, position_.sequence};
+  Task task{kind, context_.resolve_any_url(url_, resource.uri), resource, position_.sequence};
   // Normally the first part starts the segment. It cannot if it was hinted before the previous
   // segment ended.
   if (std::exchange(started_sequence_, position_.sequence) != position_.sequence) {
@@ -165,7 +171,11 @@ void PlaylistFollower::add_media_task(TaskKind kind, const MediaPlaylist& playli
                           estimate_duration(playlist, position_.sequence),
                           playlist.part_target.value_or(playlist.target_duration)};
   }
-  context_.multiplexer.announce_object(task.url.target, destination_);
+  if (context_.is_external(task.url)) {
+    task.kind = TaskKind::external;
+  } else {
+    context_.multiplexer.announce_object(task.url.target, destination_);
+  }
   tasks_.push_back(std::move(task));
 }
 
@@ -185,12 +195,20 @@ bool PlaylistFollower::confirm_hint(const HlsResource& resource) {
 bool PlaylistFollower::advance_task(Task& task) {
   TrackMultiplexer& multiplexer = context_.multiplexer;
   if (task.kind == TaskKind::playlist) {
-    multiplexer.publish_document(std::move(task.playlist), destination_);
+    multiplexer.publish_document(std::move(task.playlist), destination_, get_expiry_time());
     return true;
   }
+  if (task.kind == TaskKind::external) {
+    if (task.segment_start)
+      context_.skip_segment(destination_, *task.segment_start, describe_external_url(task.url));
+    return true;
+  }
+  if (task.kind == TaskKind::initialization) {
+    if (!std::exchange(task.has_started, true)) follow_initialization(task);
+    return initialization_ && initialization_->advance_download();
+  }
   if (!download_) {
-    DownloadOptions options{task.url, task.resource.offset, task.resource.size};
-    if (task.kind != TaskKind::initialization) options.max_size = max_segment_size;
+    DownloadOptions options{task.url, task.resource.offset, task.resource.size, max_segment_size};
     if (task.is_hint && playlist_) options.creation_timeout = playlist_->target_duration;
     if (task.kind == TaskKind::segment || task.kind == TaskKind::part) {
       options.handle_bytes = std::bind_front(&PlaylistFollower::handle_media_bytes, this);
@@ -202,12 +220,8 @@ bool PlaylistFollower::advance_task(Task& task) {
     return true;
   }
   if (!download_->poll_completion()) {
-    if (task.is_hint || task.kind == TaskKind::initialization ||
-        download_->get_refusal_duration() < refusal_timeout)
-      return false;
+    if (task.is_hint || download_->get_refusal_duration() < refusal_timeout) return false;
     multiplexer.cancel_object(task.url.target);
-  } else if (task.kind == TaskKind::initialization) {
-    publish_initialization(task, download_->get_body());
   } else if (!task.resource.size) {
     multiplexer.end_object(task.url.target, download_->get_end_offset());
   } else if (task.url.target != range_object_name_) {
@@ -220,26 +234,35 @@ void PlaylistFollower::handle_media_bytes(std::uint64_t offset, ByteView bytes) 
   Task& task = tasks_.front();
   if (const auto start = std::exchange(task.segment_start, std::nullopt)) {
     context_.multiplexer.start_segment(destination_, *start);
+    context_.multiplexer.start_range(task.url.target, offset);
     parts_.clear();
+    if (initialization_) initialization_->request_reload();
   }
   context_.multiplexer.add_bytes(task.url.target, offset, bytes);
   if (task.kind != TaskKind::part) return;
-  if (offset == task.resource.offset) parts_.push_back({task.url.target, offset});
+  if (offset == task.resource.offset) {
+    std::erase_if(parts_, [&](const CarriedPart& part) {  // That of a failed request.
+      return part.name == task.url.target && part.offset == offset;
+    });
+    parts_.push_back({task.url.target, offset});
+  }
   parts_.back().bytes += to_string_view(bytes);
 }
 
-// All tracks carry it, so that a player has it before a rendition switch.
-void PlaylistFollower::publish_initialization(const Task& task, const std::string& content) {
-  const HlsResource& map = task.resource;
-  const std::string name =
-      map.size ? cmaf::format_range_name(task.url.target, map.offset, map.offset + *map.size - 1)
-               : task.url.target;
-  context_.multiplexer.publish_document({name, content}, {});
-  std::erase(initialization_names_, name);
-  initialization_names_.push_back(name);
-  if (initialization_names_.size() <= max_initialization_count) return;
-  context_.multiplexer.remove_document(initialization_names_.front());
-  initialization_names_.pop_front();
+// The previous initialization segment is still repeated, for players that are behind.
+void PlaylistFollower::follow_initialization(const Task& task) {
+  const std::string previous_name = initialization_ ? initialization_->get_name() : "";
+  initialization_.emplace(context_,
+                          DownloadOptions{task.url, task.resource.offset, task.resource.size});
+  if (initialization_->get_name() == previous_name) return;
+  context_.multiplexer.set_expiry_time(previous_name, infinite_future);
+  context_.multiplexer.remove_document(std::exchange(previous_initialization_name_, previous_name));
+}
+
+// The source may block a reload until it has the next part or segment.
+TimePoint PlaylistFollower::get_expiry_time() const {
+  return context_.get_expiry_time(
+      playlist_ ? playlist_->part_target.value_or(playlist_->target_duration) : 0s);
 }
 
 bool PlaylistFollower::advance_composition(Composition& composition) {

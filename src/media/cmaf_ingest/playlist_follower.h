@@ -3,8 +3,8 @@
 
 #include <list>
 
-#include "media/cmaf_ingest/download.h"
 #include "media/cmaf_ingest/hls_parser.h"
+#include "media/cmaf_ingest/initialization_follower.h"
 #include "media/cmaf_ingest/segment_composer.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -23,10 +23,11 @@ class PlaylistFollower {
  private:
   enum class TaskKind : std::uint8_t {
     initialization,
-    segment,  // Also the remainder of a segment whose parts are byte ranges of it.
+    segment,  // If its parts are byte ranges of it, this shows whether they are of one version.
     part,
     composition,  // Of a segment from its parts.
     playlist,
+    external,  // A segment on another host, such as an advertisement.
   };
   struct Task {
     TaskKind kind{};
@@ -36,6 +37,7 @@ class PlaylistFollower {
     std::optional<SegmentStart> segment_start;
     bool is_hint = false;  // No playlist has listed the part yet.
     cmaf::Document playlist;
+    bool has_started = false;  // Only for an initialization segment.
   };
   // The next segment or part that has no task.
   struct Position {
@@ -59,7 +61,8 @@ class PlaylistFollower {
   bool confirm_hint(const HlsResource& resource);
   [[nodiscard]] bool advance_task(Task& task);  // Returns true once it is done.
   void handle_media_bytes(std::uint64_t offset, ByteView bytes);
-  void publish_initialization(const Task& task, const std::string& content);
+  void follow_initialization(const Task& task);
+  [[nodiscard]] TimePoint get_expiry_time() const;
   [[nodiscard]] bool advance_composition(Composition& composition);
 
   SourceContext& context_;
@@ -76,7 +79,8 @@ class PlaylistFollower {
 
   Position position_;
   std::optional<HlsResource> map_;
-  std::deque<std::string> initialization_names_;   // The newest last.
+  std::optional<InitializationFollower> initialization_;
+  std::string previous_initialization_name_;
   std::optional<HlsResource> hint_;                // At position_.
   std::optional<std::uint64_t> started_sequence_;  // Of the last task with a segment_start.
   std::deque<Task> tasks_;

@@ -5,8 +5,7 @@
 namespace fogrelay::cmaf_ingest {
 namespace {
 
-constexpr Duration burst_duration = 600ms;  // So a part of half a second is not delayed.
-constexpr Duration max_backlog = 3s;        // Or one segment, if that is longer.
+constexpr Duration max_backlog = 3s;  // Or one segment, if that is longer.
 constexpr std::size_t measured_segment_count = 4;
 constexpr double catch_up_ratio = 1.05;  // For a source that exceeds its declared rate.
 constexpr Duration heartbeat_interval = 100ms;
@@ -24,7 +23,7 @@ Bytes encode_record(const ObjectRecord& record) {
 RecordPacer::RecordPacer(Bitrate declared_rate, InputHandler handle_input)
     : declared_rate_{declared_rate.get_bytes_per_second()},
       handle_input_{std::move(handle_input)},
-      bucket_{declared_rate_, declared_rate_ * to_seconds(burst_duration)} {}
+      bucket_{declared_rate_, declared_rate_ * to_seconds(record_burst_duration)} {}
 
 void RecordPacer::add_record(TimePoint now, Bytes record, bool is_video) {
   if (is_video) video_time_ = now;
@@ -67,7 +66,7 @@ void RecordPacer::release_records(TimePoint now) {
   // An MPD may state its start seconds late, so the first segments can be old. Pacing them would
   // delay a low-latency stream for a minute.
   const bool is_paced =
-      segments_.size() == measured_segment_count || delivery_interval_ > burst_duration;
+      segments_.size() == measured_segment_count || delivery_interval_ > record_burst_duration;
   for (; !queue_.empty() && bucket_.get_token_count(now) > 0; queue_.pop_front()) {
     Entry& entry = queue_.front();
     if (is_paced) bucket_.consume_tokens(now, static_cast<double>(entry.record.size()));
@@ -95,7 +94,7 @@ void RecordPacer::update_rate(TimePoint now) {
   if (total.duration <= 0s) return;
   const double rate =
       std::max(declared_rate_, catch_up_ratio * total.size / to_seconds(total.duration));
-  bucket_.set_limits(now, rate, rate * to_seconds(burst_duration));
+  bucket_.set_limits(now, rate, rate * to_seconds(record_burst_duration));
 }
 
 }  // namespace fogrelay::cmaf_ingest

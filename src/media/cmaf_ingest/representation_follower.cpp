@@ -17,8 +17,22 @@ constexpr Duration clock_tolerance = 2s;
 HttpUrl resolve_base_url(SourceContext& context, const Representation& representation) {
   HttpUrl url = context.manifest_url;
   for (const std::string& reference : representation.base_urls)
-    url = context.resolve_url(url, reference);
+    url = context.resolve_any_url(url, reference);
   return url;
+}
+
+void remove_external_media(SourceContext& context, Mpd& mpd) {
+  for (Period& period : mpd.periods) {
+    for (auto* representations : {&period.videos, &period.others}) {
+      std::erase_if(*representations, [&](const Representation& representation) {
+        const HttpUrl url = context.resolve_any_url(
+            resolve_base_url(context, representation),
+            representation.expand_template(representation.media_template, {}));
+        if (context.is_external(url)) period.omission_cause = describe_external_url(url);
+        return context.is_external(url);
+      });
+    }
+  }
 }
 
 void RepresentationFollower::update_representation(const Representation& representation,
@@ -33,25 +47,18 @@ void RepresentationFollower::update_representation(const Representation& represe
     next_time_ = representation.is_chunked() || !is_in_period(end_time) ? end_time : latest->time;
   }
   if (!is_in_period(next_time_)) return;
-  if (initialization_name_.empty() && !representation.initialization_template.empty()) {
-    const HttpUrl url = context_.resolve_url(
+  if (!initialization_ && !representation.initialization_template.empty()) {
+    HttpUrl url = context_.resolve_any_url(
         base_url_, representation.expand_template(representation.initialization_template, {}));
-    initialization_name_ = url.target;
-    initialization_download_ = std::make_unique<Download>(context_, DownloadOptions{url});
+    if (!context_.is_external(url))
+      initialization_.emplace(context_, DownloadOptions{std::move(url)});
   }
   announce_segments();
-  // Periods may share the initialization segment, and the end of one removes it.
-  if (!initialization_.empty())
-    context_.multiplexer.publish_document({initialization_name_, initialization_}, {});
 }
 
 void RepresentationFollower::advance_downloads() {
   if (!is_in_period(next_time_)) return finish_period();
-  if (initialization_download_) {
-    if (!initialization_download_->poll_completion()) return;
-    initialization_ = std::exchange(initialization_download_, nullptr)->get_body();
-    context_.multiplexer.publish_document({initialization_name_, initialization_}, {});
-  }
+  if (initialization_ && !initialization_->advance_download()) return;
   if (download_ && download_->poll_completion()) {
     context_.multiplexer.end_object(segment_name_,
                                     std::exchange(download_, nullptr)->get_end_offset());
@@ -118,8 +125,10 @@ void RepresentationFollower::start_download(const DashSegment& segment) {
   const SegmentStart start{timing_.start_time + representation_.to_period_time(segment.time),
                            duration,
                            duration - std::min(duration, representation_.availability_offset)};
-  const auto handle_bytes = [this, start](std::uint64_t offset, ByteView bytes) {
-    if (offset == 0) context_.multiplexer.start_segment(destination_, start);
+  auto handle_bytes = [this, start, has_started = false](std::uint64_t offset,
+                                                         ByteView bytes) mutable {
+    if (!std::exchange(has_started, true)) context_.multiplexer.start_segment(destination_, start);
+    if (offset == 0 && initialization_) initialization_->request_reload();
     context_.multiplexer.add_bytes(segment_name_, offset, bytes);
   };
   download_ = std::make_unique<Download>(
@@ -148,11 +157,11 @@ void RepresentationFollower::probe_live_edge() {
 }
 
 void RepresentationFollower::finish_period() {
-  initialization_download_.reset();
   download_.reset();
   probe_.reset();
-  initialization_.clear();
-  context_.multiplexer.remove_document(std::exchange(initialization_name_, {}));
+  // If the next period shares the initialization segment, its follower publishes it again.
+  if (initialization_) context_.multiplexer.remove_document(initialization_->get_name());
+  initialization_.reset();
   for (const std::string& name : std::exchange(announced_names_, {}))
     context_.multiplexer.cancel_object(name);
 }

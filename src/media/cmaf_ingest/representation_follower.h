@@ -1,7 +1,7 @@
 // Follows the segments of one DASH representation in one period.
 #pragma once
 
-#include "media/cmaf_ingest/download.h"
+#include "media/cmaf_ingest/initialization_follower.h"
 #include "media/cmaf_ingest/mpd_parser.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -45,9 +45,7 @@ class RepresentationFollower {
   Representation representation_;
   PeriodTiming timing_;
   HttpUrl base_url_;
-  std::string initialization_name_;
-  std::string initialization_;
-  std::unique_ptr<Download> initialization_download_;
+  std::optional<InitializationFollower> initialization_;
   std::uint64_t next_time_ = 0;    // The start of the first incomplete segment.
   bool follows_download_ = false;  // The segment before next_time_ was received.
   DashSegment segment_;            // These two are of download_.
@@ -61,5 +59,7 @@ class RepresentationFollower {
 // The URL that the representation's templates are relative to. Throws SourceError.
 [[nodiscard]] HttpUrl resolve_base_url(SourceContext& context,
                                        const Representation& representation);
+// Removes the representations on other hosts, such as advertisements. Throws SourceError.
+void remove_external_media(SourceContext& context, Mpd& mpd);
 
 }  // namespace fogrelay::cmaf_ingest

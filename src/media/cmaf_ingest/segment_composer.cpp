@@ -35,7 +35,8 @@ bool compose_segment(TrackMultiplexer& multiplexer, const std::string& name, std
   for (const auto& [start, source] : copies) {
     multiplexer.add_bytes(name, offset + position,
                           to_byte_view(segment.substr(position, start - position)));
-    multiplexer.add_copy(name, offset + start, source);
+    multiplexer.add_copy(name, offset + start, to_byte_view(segment.substr(start, source.size)),
+                         source);
     position = start + source.size;
   }
   multiplexer.add_bytes(name, offset + position, to_byte_view(segment.substr(position)));

@@ -2,45 +2,56 @@
 
 namespace fogrelay::cmaf_ingest {
 
-HttpUrl SourceContext::resolve_url(const HttpUrl& base, const std::string& reference) {
+Destination list_tracks(const VideoSelection& selection, std::size_t video_index) {
+  Destination destination;
+  for (std::size_t index = 0; index < selection.size(); ++index) {
+    if (selection[index] == video_index) destination.insert(index);
+  }
+  return destination;
+}
+
+std::string describe_external_url(const HttpUrl& url) {
+  return fmt::format("it names media on {}, but an origin pulls only from the input's host",
+                     url.origin);
+}
+
+HttpUrl SourceContext::resolve_any_url(const HttpUrl& base, const std::string& reference) {
   const std::optional<HttpUrl> url = resolve_http_url(base, reference);
   if (!url || url->target.size() > max_object_name_size) {
     throw SourceError{"expected an HTTP URL of at most {} bytes, not \"{}\"", max_object_name_size,
                       reference.substr(0, reference.find('?'))};
   }
-  if (url->origin != manifest_url.origin) {
-    throw SourceError{"it names media on {}, but an origin pulls only from the input's host",
-                      url->origin};
-  }
-  has_absolute_urls |= http_client::has_http_scheme(reference);
+  has_absolute_urls |= http_client::has_http_scheme(reference) && !is_external(*url);
   return *url;
 }
 
-// A period of advertisements may have fewer videos than the match.
-Destination SourceContext::list_tracks(std::size_t video_index, std::size_t video_count) const {
-  Destination destination;
-  for (std::size_t index = 0; index < tracks.size(); ++index) {
-    if (std::min(tracks[index].video_index, video_count - 1) == video_index)
-      destination.insert(index);
-  }
-  return destination;
+HttpUrl SourceContext::resolve_url(const HttpUrl& base, const std::string& reference) {
+  HttpUrl url = resolve_any_url(base, reference);
+  if (is_external(url)) throw SourceError{"{}", describe_external_url(url)};
+  return url;
+}
+
+void SourceContext::skip_segment(const Destination& destination, const SegmentStart& start,
+                                 std::string_view cause) {
+  multiplexer.skip_segment(destination, start);
+  if (!multiplexer.has_carried_video()) report_error(manifest_url, cause);
 }
 
 void SourceContext::check_video_count(std::size_t video_count) {
-  const std::size_t expected_count =
-      std::ranges::max(tracks, {}, &PulledTrack::video_index).video_index + 1;
+  std::size_t expected_count = 0;
+  for (const PulledTrack& track : tracks)
+    expected_count = std::max(expected_count, track.listed_index.value_or(track.video_index) + 1);
   if (video_count >= expected_count) return;
   report_error(manifest_url, fmt::format("the tracks expect {} video renditions, but it has {}",
                                          expected_count, video_count));
 }
 
-void SourceContext::publish_description(const std::vector<std::string>& patterns) {
-  cmaf::SourceDescription description{manifest_url.get_path(),
-                                      has_absolute_urls ? manifest_url.origin : ""};
-  for (const PulledTrack& track : tracks) {
-    description.renditions.push_back(
-        {track.id, patterns[std::min(track.video_index, patterns.size() - 1)]});
-  }
+void SourceContext::publish_description(const std::vector<std::string>& patterns,
+                                        const VideoSelection& selection, std::uint64_t run_id) {
+  cmaf::SourceDescription description{
+      manifest_url.get_path(), has_absolute_urls ? manifest_url.origin : "", {}, run_id};
+  for (std::size_t index = 0; index < tracks.size(); ++index)
+    description.renditions.push_back({tracks[index].id, patterns[selection[index]]});
   multiplexer.publish_document(
       {std::string{cmaf::source_description_name}, encode_source_description(description)}, {});
 }

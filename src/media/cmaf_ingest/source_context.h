@@ -15,7 +15,15 @@ struct PulledTrack {
   TrackId id;
   Bitrate declared_rate;
   std::size_t video_index = 0;  // In the source's ladder, highest bandwidth first.
+  // In the manifest's order. It takes precedence, in a period that lists enough videos.
+  std::optional<std::size_t> listed_index;
 };
+
+// For each track, the index of its video in a ladder.
+using VideoSelection = std::vector<std::size_t>;
+
+// The tracks that carry a video. Empty if none does.
+[[nodiscard]] Destination list_tracks(const VideoSelection& selection, std::size_t video_index);
 
 struct SourceContext {
   http_client::Requester& requester;
@@ -29,17 +37,41 @@ struct SourceContext {
   std::string error;           // The latest one.
   TimePoint error_time = infinite_past;
 
-  // Throws SourceError for a URL on another host than the manifest's.
+  // These two throw SourceError for an invalid URL, and the second for one on another host.
+  [[nodiscard]] HttpUrl resolve_any_url(const HttpUrl& base, const std::string& reference);
   [[nodiscard]] HttpUrl resolve_url(const HttpUrl& base, const std::string& reference);
-  // The tracks that carry one of `video_count` videos. Empty if none does.
-  [[nodiscard]] Destination list_tracks(std::size_t video_index, std::size_t video_count) const;
+  [[nodiscard]] bool is_external(const HttpUrl& url) const {
+    return url.origin != manifest_url.origin;
+  }
+  // Of a document that has just been confirmed, and will be again after `reload_interval`.
+  [[nodiscard]] TimePoint get_expiry_time(Duration reload_interval) const {
+    constexpr Duration reload_timeout = 3s;
+    return now + reload_interval + reload_timeout;
+  }
+  // `videos` is not empty. A period of advertisements may have fewer than the match.
+  template <typename Video>
+  [[nodiscard]] VideoSelection select_videos(const std::vector<Video>& videos) const {
+    VideoSelection selection;
+    for (const PulledTrack& track : tracks) {
+      const auto video = std::ranges::find(videos, track.listed_index, &Video::listed_index);
+      selection.push_back(video != videos.end() ? static_cast<std::size_t>(video - videos.begin())
+                                                : std::min(track.video_index, videos.size() - 1));
+    }
+    return selection;
+  }
+  // Leaves a segment to the CDN. `cause` is an error if the source has supplied no video so far.
+  void skip_segment(const Destination& destination, const SegmentStart& start,
+                    std::string_view cause);
   // Reports an error unless the tracks' videos exist.
   void check_video_count(std::size_t video_count);
   // `patterns` has the RenditionPattern::pattern of each video.
-  void publish_description(const std::vector<std::string>& patterns);
+  void publish_description(const std::vector<std::string>& patterns,
+                           const VideoSelection& selection, std::uint64_t run_id);
   // The message omits the query of `url`, which can hold a secret.
   void report_error(const HttpUrl& url, std::string_view cause);
 };
+
+[[nodiscard]] std::string describe_external_url(const HttpUrl& url);
 
 // Follows the manifest at SourceContext::manifest_url.
 class ManifestFollower {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/byte_writer.h"
 #include "base/map_lookup.h"
 
 namespace fogrelay::cmaf_ingest {
@@ -24,22 +25,36 @@ void TrackMultiplexer::add_track(Bitrate declared_rate, RecordPacer::InputHandle
 }
 
 void TrackMultiplexer::announce_object(const std::string& name, const Destination& destination) {
-  if (!open_objects_.emplace(name, destination).second) return;
+  if (!open_objects_.emplace(name, OpenObject{destination}).second) return;
   send_object_record(name, {.kind = RecordKind::announcement, .body = to_byte_view(name)});
 }
 
-void TrackMultiplexer::add_bytes(const std::string& name, std::uint64_t offset, ByteView bytes) {
-  if (!bytes.empty()) send_object_record(name, {.offset = offset, .body = bytes});
+void TrackMultiplexer::start_range(const std::string& name, std::uint64_t offset) {
+  if (OpenObject* object = find_value(open_objects_, name)) *object = {object->destination, offset};
 }
 
-void TrackMultiplexer::add_copy(const std::string& name, std::uint64_t offset,
+void TrackMultiplexer::add_bytes(const std::string& name, std::uint64_t offset, ByteView bytes) {
+  const OpenObject* object = find_value(open_objects_, name);
+  if (object != nullptr && offset >= object->offset &&
+      offset - object->offset < object->bytes.size()) {
+    const ByteView known = ByteView{object->bytes}.subspan(offset - object->offset);
+    const auto size =
+        static_cast<std::size_t>(std::ranges::mismatch(bytes, known).in1 - bytes.begin());
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+  if (!bytes.empty()) append_to_object(name, {.offset = offset, .body = bytes}, bytes);
+}
+
+void TrackMultiplexer::add_copy(const std::string& name, std::uint64_t offset, ByteView bytes,
                                 const CopySource& source) {
-  send_object_record(
-      name, {.kind = RecordKind::copy, .offset = offset, .body = encode_copy_source(source)});
+  append_to_object(name,
+                   {.kind = RecordKind::copy, .offset = offset, .body = encode_copy_source(source)},
+                   bytes);
 }
 
 void TrackMultiplexer::end_object(const std::string& name, std::uint64_t size) {
-  send_object_record(name, {.offset = size, .is_last = true});
+  append_to_object(name, {.offset = size, .is_last = true}, {});
   open_objects_.erase(name);
 }
 
@@ -67,14 +82,28 @@ void TrackMultiplexer::start_segment(const Destination& destination, const Segme
   }
 }
 
-void TrackMultiplexer::publish_document(cmaf::Document document, const Destination& destination) {
+void TrackMultiplexer::skip_segment(const Destination& destination, const SegmentStart& start) {
+  if (destination.empty()) return;
+  start_segment(destination, {start.media_time, start.duration, start.duration});
+  video_time_ = now_;
+}
+
+void TrackMultiplexer::publish_document(cmaf::Document document, const Destination& destination,
+                                        TimePoint expiry_time) {
   PublishedDocument& entry = documents_[document.name];
-  if (entry.document.content == document.content) return;
+  entry.expiry_time = expiry_time;
+  if (entry.document.content == document.content && !entry.is_withdrawn) return;
+  const std::string_view base = entry.is_withdrawn ? std::string_view{} : entry.document.content;
   send_record(destination, {.kind = RecordKind::document,
                             .object_id = derive_object_id(document.name),
-                            .body = encode_document(document, entry.document.content),
+                            .body = encode_document(document, base),
                             .is_last = true});
-  entry = {std::move(document), destination};
+  entry = {.document = std::move(document), .destination = destination, .expiry_time = expiry_time};
+}
+
+void TrackMultiplexer::set_expiry_time(const std::string& name, TimePoint expiry_time) {
+  if (const PublishedDocument* entry = find_value(documents_, name))
+    publish_document(entry->document, Destination{entry->destination}, expiry_time);
 }
 
 void TrackMultiplexer::repeat_documents() {
@@ -94,6 +123,10 @@ void TrackMultiplexer::restart_source() {
 }
 
 void TrackMultiplexer::release_records() {
+  for (auto& [name, entry] : documents_) {
+    if (now_ >= entry.expiry_time && !std::exchange(entry.is_withdrawn, true))
+      send_record(entry.destination, {RecordKind::cancellation, derive_object_id(name)});
+  }
   for (Track& track : tracks_) {
     if (now_ - track.deferral_start_time.value_or(now_) >= deferral_timeout) end_deferral(track);
     track.pacer.release_records(now_);
@@ -106,10 +139,26 @@ std::uint64_t TrackMultiplexer::get_discarded_size() const {
   return size;
 }
 
+void TrackMultiplexer::append_to_object(const std::string& name, ObjectRecord record,
+                                        ByteView bytes) {
+  OpenObject* object = find_value(open_objects_, name);
+  if (object == nullptr) return;
+  if (record.offset < object->offset || record.offset - object->offset > object->bytes.size()) {
+    start_range(name, record.offset);
+  } else if (record.offset - object->offset < object->bytes.size()) {
+    object->bytes.resize(record.offset - object->offset);
+    object->checksum = extend_checksum(initial_checksum, object->bytes);
+  }
+  record.prefix_checksum =
+      std::exchange(object->checksum, extend_checksum(object->checksum, bytes));
+  append_bytes(object->bytes, bytes);
+  send_object_record(name, record);
+}
+
 void TrackMultiplexer::send_object_record(const std::string& name, ObjectRecord record) {
   record.object_id = derive_object_id(name);
-  if (const Destination* destination = find_value(open_objects_, name))
-    send_record(*destination, record);
+  if (const OpenObject* object = find_value(open_objects_, name))
+    send_record(object->destination, record);
 }
 
 void TrackMultiplexer::send_record(const Destination& destination, ObjectRecord record) {
@@ -122,6 +171,7 @@ void TrackMultiplexer::send_record(const Destination& destination, ObjectRecord 
 void TrackMultiplexer::send_to_track(Track& track, ObjectRecord record) {
   const bool is_video = record.kind == RecordKind::data && !record.is_shared;
   if (is_video) video_time_ = now_;
+  has_carried_video_ |= is_video;
   do {
     const std::size_t size = std::min(record.body.size(), max_record_body_size);
     Bytes bytes = encode_record(record.get_prefix(size));
@@ -143,12 +193,12 @@ void TrackMultiplexer::end_deferral(Track& track) {
 // Sends what a viewer needs who joins here.
 void TrackMultiplexer::repeat_state(std::size_t track_index, bool ignores_budget) {
   Track& track = tracks_[track_index];
-  for (const auto& [name, destination] : open_objects_) {
-    if (!includes_track(destination, track_index)) continue;
+  for (const auto& [name, object] : open_objects_) {
+    if (!includes_track(object.destination, track_index)) continue;
     send_to_track(track, {.kind = RecordKind::announcement,
                           .object_id = derive_object_id(name),
                           .body = to_byte_view(name),
-                          .is_shared = destination.empty()});
+                          .is_shared = object.destination.empty()});
   }
   for (std::size_t count = 0; count < documents_.size(); ++count) {
     if (!ignores_budget && track.repetition_budget.get_token_count(now_) <= 0) return;
@@ -156,6 +206,12 @@ void TrackMultiplexer::repeat_state(std::size_t track_index, bool ignores_budget
     auto& [name, entry] = next == documents_.end() ? *documents_.begin() : *next;
     track.last_repeated_name = name;
     if (!includes_track(entry.destination, track_index)) continue;
+    if (entry.is_withdrawn) {
+      send_to_track(track, {.kind = RecordKind::cancellation,
+                            .object_id = derive_object_id(name),
+                            .is_shared = entry.destination.empty()});
+      continue;
+    }
     if (entry.snapshot.empty()) entry.snapshot = encode_document(entry.document, "");
     track.repetition_budget.consume_tokens(now_, static_cast<double>(entry.snapshot.size()));
     send_to_track(track, {.kind = RecordKind::document,

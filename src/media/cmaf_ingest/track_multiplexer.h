@@ -21,20 +21,31 @@ class TrackMultiplexer {
   // Call it before a manifest names the object, and before the following calls for it. Those have
   // no effect once the object has ended.
   void announce_object(const std::string& name, const Destination& destination);
+  // A segment starts at `offset` of an object that holds several.
+  void start_range(const std::string& name, std::uint64_t offset);
+  // Repeated bytes of the segment are omitted. Bytes that differ replace all that follow them.
   void add_bytes(const std::string& name, std::uint64_t offset, ByteView bytes);
-  void add_copy(const std::string& name, std::uint64_t offset, const CopySource& source);
+  // `bytes` are those of `source`.
+  void add_copy(const std::string& name, std::uint64_t offset, ByteView bytes,
+                const CopySource& source);
   void end_object(const std::string& name, std::uint64_t size);
   void cancel_object(const std::string& name);
 
   void start_segment(const Destination& destination, const SegmentStart& start);
-  // No effect if the content is unchanged. It is repeated until remove_document.
-  void publish_document(cmaf::Document document, const Destination& destination);
+  // The same for a segment that stays on the CDN. Viewers keep their admission and can join.
+  void skip_segment(const Destination& destination, const SegmentStart& start);
+  // Sends nothing if the content is unchanged. It is repeated until remove_document. From
+  // `expiry_time` on, viewers are told that the source may have a later version.
+  void publish_document(cmaf::Document document, const Destination& destination,
+                        TimePoint expiry_time = infinite_future);
+  void set_expiry_time(const std::string& name, TimePoint expiry_time);
   void remove_document(const std::string& name) { documents_.erase(name); }
   // For a new leader, whose viewers may have other versions than its differences need.
   void repeat_documents();
   void restart_source();  // Forgets all objects and documents, as viewers then do.
   void release_records();
 
+  [[nodiscard]] bool has_carried_video() const { return has_carried_video_; }
   [[nodiscard]] TimePoint get_video_time() const { return video_time_; }
   [[nodiscard]] Duration get_delivery_interval() const { return delivery_interval_; }
   [[nodiscard]] std::uint64_t get_discarded_size() const;
@@ -54,8 +65,18 @@ class TrackMultiplexer {
     cmaf::Document document;
     Destination destination;
     Bytes snapshot;  // The encoding without a base. Empty until it is needed.
+    TimePoint expiry_time = infinite_future;
+    bool is_withdrawn = false;
+  };
+  struct OpenObject {
+    Destination destination;
+    std::uint64_t offset = 0;  // Of `bytes`.
+    Bytes bytes;               // Of the current segment.
+    std::uint32_t checksum = initial_checksum;
   };
 
+  // Sends `record`, which puts `bytes` at its offset.
+  void append_to_object(const std::string& name, ObjectRecord record, ByteView bytes);
   void send_object_record(const std::string& name, ObjectRecord record);
   void send_record(const Destination& destination, ObjectRecord record);
   void send_to_track(Track& track, ObjectRecord record);
@@ -63,10 +84,11 @@ class TrackMultiplexer {
   void repeat_state(std::size_t track_index, bool ignores_budget);
 
   std::vector<Track> tracks_;
-  std::map<std::string, Destination> open_objects_;
+  std::map<std::string, OpenObject> open_objects_;
   std::map<std::string, PublishedDocument> documents_;
   TimePoint now_;
   TimePoint video_time_ = infinite_past;
+  bool has_carried_video_ = false;
   Duration delivery_interval_{};
   Duration media_time_ = Duration::min();  // Of the last segment of any track.
 };

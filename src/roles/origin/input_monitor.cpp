@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "roles/origin/logging.h"
+#include "wire/coding/object_record.h"
 
 namespace fogrelay::origin {
 namespace {
@@ -32,6 +33,8 @@ void InputMonitor::add_input(TimePoint now, const InputData& input) {
   if (!has_input(now)) resume_time_ = now;
   input_time_ = now;
   if (input.has_video) video_time_ = now;
+  if (input.is_random_access)
+    previous_segment_window_count_ = std::exchange(segment_window_count_, 0);
   damage_mask_ |= input.is_damaged ? 1 : 0;
   figures_.byte_count += static_cast<double>(input.bytes.size());
   if (now < window_start_time_) return;
@@ -47,15 +50,25 @@ void InputMonitor::restart_comparison() {
 void InputMonitor::update_rates(TimePoint now) {
   figures_.has_video = now - video_time_ < video_timeout + segment_duration_ ? 1 : 0;
   if (now - window_start_time_ < window_duration) return;
-  figures_.rate = static_cast<double>(window_size_) / to_seconds(now - window_start_time_);
-  window_rates_.push_back(figures_.rate);
+  window_rates_.push_back(static_cast<double>(window_size_) / to_seconds(now - window_start_time_));
   if (window_rates_.size() > mean_window_count) window_rates_.pop_front();
+  ++segment_window_count_;
+  figures_.rate = get_recent_rate(now);
   window_start_time_ = now;
   window_size_ = 0;
   damage_mask_ <<= 1;
   if (++compared_window_count_ <= 0) return;
   measure_contract(now);
   update_alarm(now);
+}
+
+// A CMAF source may deliver a whole segment at once, so its rate is the mean over a segment.
+double InputMonitor::get_recent_rate(TimePoint now) const {
+  if (!is_cmaf() || !has_input(now)) return window_rates_.back();
+  const auto count = static_cast<std::ptrdiff_t>(std::min(
+      window_rates_.size(), std::max(segment_window_count_, previous_segment_window_count_)));
+  return std::accumulate(window_rates_.end() - count, window_rates_.end(), 0.0) /
+         static_cast<double>(count);
 }
 
 // The path from the encoder adds bursts of its own. They may use the rest of the backlog budget.
@@ -83,10 +96,14 @@ std::optional<std::string> InputMonitor::describe_excess() const {
         rate / bytes_per_kilobit, name, declared_rate / bytes_per_kilobit);
   };
   // A declared buffer bounds a keyframe, which can alone exceed the tolerance of one window.
+  const double burst_size =
+      is_cmaf()
+          ? (figures.declared_mean_rate * to_seconds(record_burst_duration)) + max_record_body_size
+          : 0;
   const double max_window_rate =
-      figures.declared_peak_rate * peak_tolerance + figures.declared_buffer_size;
-  if (figures.declared_peak_rate > 0 && figures.rate > max_window_rate) {
-    return describe_rate(figures.rate, "peak", figures.declared_peak_rate);
+      figures.declared_peak_rate * peak_tolerance + figures.declared_buffer_size + burst_size;
+  if (figures.declared_peak_rate > 0 && window_rates_.back() > max_window_rate) {
+    return describe_rate(window_rates_.back(), "peak", figures.declared_peak_rate);
   }
   const double mean_rate =
       std::accumulate(window_rates_.begin(), window_rates_.end(), 0.0) / mean_window_count;

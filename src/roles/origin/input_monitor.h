@@ -39,6 +39,8 @@ class InputMonitor {
 
  private:
   [[nodiscard]] Duration get_jitter_allowance() const;
+  [[nodiscard]] bool is_cmaf() const { return config_.get_format(track_) == TrackFormat::cmaf; }
+  [[nodiscard]] double get_recent_rate(TimePoint now) const;
   void measure_contract(TimePoint now);
   [[nodiscard]] std::optional<std::string> describe_excess() const;
   void update_alarm(TimePoint now);
@@ -51,6 +53,9 @@ class InputMonitor {
   TimePoint window_start_time_;            // In the future while input is held back.
   std::size_t window_size_ = 0;
   Duration segment_duration_{};
+  // The windows that have ended since the last random access point, and between the last two.
+  std::size_t segment_window_count_ = 0;
+  std::size_t previous_segment_window_count_ = 0;
   std::uint32_t damage_mask_ = 0;
   std::deque<double> window_rates_;         // Bytes per second in the last windows, newest last.
   std::int64_t compared_window_count_ = 0;  // Whole windows under the current contract.

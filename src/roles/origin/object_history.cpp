@@ -75,7 +75,10 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
     }));
   }
   replay_count_ = static_cast<std::size_t>(runs_.end() - start);
-  return !is_replay_late_ && has_overlap(published_objects_);
+  if (has_overlap(published_objects_)) return !is_replay_late_;
+  // No common bytes show that the chain is of the packager's present run, so names may recur.
+  published_objects_ = {};
+  return false;
 }
 
 void ObjectHistory::replay_input(TimePoint now) {
@@ -118,6 +121,8 @@ void ObjectHistory::release_unpublished_part(TimePoint arrival_time, InputData i
   const ObjectRecord record = read_object_record(bytes).value();
   if (published_objects_.contains_record(record)) return;
   if (record.kind == RecordKind::reset) published_objects_ = {};
+  if (published_objects_.contradicts_record(record))
+    published_objects_.remove_object(record.object_id);
   if (input.switch_point && published_objects_.contains_switch_point(*input.switch_point)) {
     input = {
         .bytes = input.bytes, .is_discontinuity = input.is_discontinuity, .is_late = input.is_late};

@@ -36,7 +36,17 @@ PublishedObjects::PublishedObjects(const OriginConfig& config, const std::vector
         reset_wall_time_ = link.chunk->wall_time;
       }
       if (const std::optional<std::uint64_t> end_offset = find_end_offset(*record)) {
-        ranges_[record->object_id] = {*end_offset, record->is_last};
+        Range& range = ranges_[record->object_id];
+        range.end_offset = *end_offset;
+        range.is_complete = record->is_last;
+        // A record before the end starts another version.
+        range.bodies.erase(range.bodies.lower_bound(record->offset), range.bodies.end());
+        if (!range.bodies.empty()) {
+          auto& [offset, body] = *range.bodies.rbegin();
+          body.resize(std::min<std::uint64_t>(body.size(), record->offset - offset));
+        }
+        if (record->kind == RecordKind::data)
+          range.bodies[record->offset].assign(record->body.begin(), record->body.end());
       }
     }
   }
@@ -46,7 +56,26 @@ bool PublishedObjects::contains_record(const ObjectRecord& record) const {
   const Range* range = find_value(ranges_, record.object_id);
   if (range == nullptr) return false;
   const std::optional<std::uint64_t> end_offset = find_end_offset(record);
-  return end_offset && *end_offset <= range->end_offset && (range->is_complete || !record.is_last);
+  return end_offset && *end_offset <= range->end_offset &&
+         (range->is_complete || !record.is_last) && !contradicts_record(record);
+}
+
+bool PublishedObjects::contradicts_record(const ObjectRecord& record) const {
+  const Range* range = find_value(ranges_, record.object_id);
+  if (record.kind != RecordKind::data || range == nullptr) return false;
+  const std::uint64_t end_offset = record.offset + record.body.size();
+  if (record.is_last && end_offset < range->end_offset) return true;
+  auto entry = range->bodies.upper_bound(record.offset);
+  if (entry != range->bodies.begin()) --entry;
+  for (; entry != range->bodies.end() && entry->first < end_offset; ++entry) {
+    const auto& [offset, body] = *entry;
+    const std::uint64_t start = std::max(offset, record.offset);
+    const std::uint64_t end = std::min(offset + body.size(), end_offset);
+    if (start < end && !std::ranges::equal(ByteView{body}.subspan(start - offset, end - start),
+                                           record.body.subspan(start - record.offset, end - start)))
+      return true;
+  }
+  return false;
 }
 
 std::size_t PublishedObjects::get_prefix_size(const ObjectRecord& record) const {

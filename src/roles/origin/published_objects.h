@@ -22,6 +22,9 @@ class PublishedObjects {
 
   // True if `record` is of a media object, and adds nothing to it.
   [[nodiscard]] bool contains_record(const ObjectRecord& record) const;
+  // True if `record` has other bytes than were published, so it is of another version.
+  [[nodiscard]] bool contradicts_record(const ObjectRecord& record) const;
+  void remove_object(ObjectId id) { ranges_.erase(id); }
   // How many bytes at the start of a data record's body are published.
   [[nodiscard]] std::size_t get_prefix_size(const ObjectRecord& record) const;
   [[nodiscard]] bool contains_switch_point(std::uint32_t switch_point) const {
@@ -36,6 +39,7 @@ class PublishedObjects {
   struct Range {
     std::uint64_t end_offset = 0;
     bool is_complete = false;
+    std::map<std::uint64_t, Bytes> bodies;  // Of the data records, by offset.
   };
 
   std::map<ObjectId, Range> ranges_;

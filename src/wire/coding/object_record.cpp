@@ -1,5 +1,7 @@
 #include "wire/coding/object_record.h"
 
+#include <boost/crc.hpp>
+
 #include "base/byte_writer.h"
 #include "wire/coding/chunk_cipher.h"
 
@@ -13,11 +15,24 @@ constexpr std::uint8_t shared_flag = 0x80;
 }  // namespace
 
 ObjectRecord ObjectRecord::get_prefix(std::size_t size) const {
-  return {kind, object_id, offset, body.first(size), is_last && size == body.size(), is_shared};
+  ObjectRecord prefix = *this;
+  prefix.body = body.first(size);
+  prefix.is_last &= size == body.size();
+  return prefix;
 }
 
 ObjectRecord ObjectRecord::remove_prefix(std::size_t size) const {
-  return {kind, object_id, offset + size, body.subspan(size), is_last, is_shared};
+  ObjectRecord suffix = *this;
+  suffix.offset += size;
+  suffix.body = body.subspan(size);
+  if (has_checksum()) suffix.prefix_checksum = extend_checksum(prefix_checksum, body.first(size));
+  return suffix;
+}
+
+std::uint32_t extend_checksum(std::uint32_t checksum, ByteView bytes) {
+  boost::crc_optimal<32, 0x04c11db7> crc{checksum};
+  crc.process_bytes(bytes.data(), bytes.size());
+  return crc.checksum();
 }
 
 ObjectId derive_object_id(std::string_view name) {
@@ -35,6 +50,7 @@ void append_object_record(Bytes& output, const ObjectRecord& record) {
   append_integer<ObjectId>(output, record.object_id);
   append_varint(output, record.offset);
   append_varint(output, record.body.size());
+  if (record.has_checksum()) append_integer<std::uint32_t>(output, record.prefix_checksum);
   append_bytes(output, record.body);
 }
 
@@ -66,6 +82,11 @@ std::optional<ObjectRecord> read_object_record(ByteView& input) {
   ByteView remainder = input.subspan(1 + sizeof(ObjectId));
   const std::optional<std::uint64_t> offset = read_varint(remainder);
   const std::optional<std::uint64_t> size = read_varint(remainder);
+  if (record.has_checksum()) {
+    if (remainder.size() < sizeof(std::uint32_t)) return std::nullopt;
+    record.prefix_checksum = read_big_endian<std::uint32_t>(remainder.data());
+    remainder = remainder.subspan(sizeof(std::uint32_t));
+  }
   if (record.kind > RecordKind::padding || !offset || *offset > max_object_size || !size ||
       *size > std::min(remainder.size(), max_record_body_size)) {
     return std::nullopt;

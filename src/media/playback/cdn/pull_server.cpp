@@ -1,5 +1,7 @@
 #include "media/playback/cdn/pull_server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 #include "base/map_lookup.h"
@@ -24,6 +26,13 @@ Duration get_hold_duration(const http::HttpRequest& request) {
 // The CDN then tries another packager.
 http::HttpResponse create_stall_response() {
   return {.status = 502, .body = "the packager is not current with an origin\n"};
+}
+
+std::string describe_cmaf_stream(std::string_view name) {
+  return fmt::format(
+      "stream {} is CMAF, and a packager handles only MPEG-TS; let the CDN pull the stream's "
+      "source",
+      name);
 }
 
 }  // namespace
@@ -56,7 +65,15 @@ void PullServer::set_catalog(Catalog catalog) {
   server_.post([this, catalog = std::move(catalog)] {
     std::erase_if(streams_, [&](const auto& entry) { return !find_stream(catalog, entry.first); });
     default_stream_name_ = catalog.streams.empty() ? "" : catalog.streams.front().name;
+    const auto previous_names = std::exchange(cmaf_stream_names_, {});
     for (const CatalogStream& stream : catalog.streams) {
+      if (stream.format == TrackFormat::cmaf) {
+        if (!previous_names.contains(stream.name))
+          spdlog::error("{}", describe_cmaf_stream(stream.name));
+        cmaf_stream_names_.insert(stream.name);
+        streams_.erase(stream.name);
+        continue;
+      }
       streams_[stream.name].set_renditions(stream.renditions);
       for (const CatalogTrack& track : stream.renditions) stream_names_[track.id] = stream.name;
     }
@@ -174,8 +191,11 @@ void PullServer::serve_resource(TimePoint arrival_time, const http::HttpRequest&
   const std::string_view full_path = std::string_view{request.path}.substr(1);
   const std::size_t slash_index = full_path.find('/');
   const std::string_view path = full_path.substr(slash_index + 1);
-  const auto entry =
-      streams_.find(is_default ? default_stream_name_ : full_path.substr(0, slash_index));
+  const std::string_view stream_name =
+      is_default ? default_stream_name_ : full_path.substr(0, slash_index);
+  if (cmaf_stream_names_.contains(stream_name))
+    return responder->send({.status = 404, .body = describe_cmaf_stream(stream_name) + '\n'});
+  const auto entry = streams_.find(stream_name);
   if (entry == streams_.end()) return responder->send({.status = 404, .body = "no such stream\n"});
   auto& [name, stream] = *entry;
   if (path == "index.m3u8") {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "media/playback/cdn/ladder_service.h"
 #include "media/playback/cdn/pull_server_config.h"
@@ -76,6 +77,7 @@ class PullServer {
   std::vector<PendingRequest> pending_requests_;
   std::string default_stream_name_;
   std::map<std::string, LadderService, std::less<>> streams_;
+  std::set<std::string, std::less<>> cmaf_stream_names_;
   std::map<TrackId, std::string> stream_names_;  // Of every track that a catalog has listed.
 };
 

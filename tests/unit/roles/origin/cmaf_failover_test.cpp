@@ -278,6 +278,29 @@ TEST_F(CmafFailoverTest, RestartOfTheSourceDuringAFailoverReplacesTheObjects) {
   }
 }
 
+TEST_F(CmafFailoverTest, RestartOfAllOriginsAndTheSourceOmitsNoByteOfARecurringName) {
+  for (const std::size_t index : {0, 1, 2}) cluster.kill_origin(index, fakes::DiskState::kept);
+  is_source_stalled = true;
+  restart_source();
+  for (const std::size_t index : {0, 1, 2}) cluster.start_node(index);
+  cluster.run_for(2s);
+  is_source_stalled = false;
+  cluster.run_for(8s);
+  std::map<ObjectId, Bytes> objects;
+  for (const RecordedChunk* chunk : cluster.get_published_chunks(TrackId{})) {
+    for (ByteView bytes = chunk->payload; !bytes.empty();) {
+      const ObjectRecord record = read_object_record(bytes).value();
+      if (record.kind != RecordKind::data) continue;
+      objects[record.object_id].resize(record.offset);
+      append_bytes(objects[record.object_id], record.body);
+    }
+  }
+  Bytes expected;
+  for (std::size_t index = 2 * frames_per_segment; index < 3 * frames_per_segment; ++index)
+    append_bytes(expected, create_frame(0, index, source_generation));
+  EXPECT_TRUE(objects[get_object_id(0, 2 * frames_per_segment)] == expected);
+}
+
 TEST_F(CmafFailoverTest, InputOfALongFailoverIsStored) {
   cluster.stall_duration = 26s;  // The successor publishes the last chunk that it has inherited.
   for (const std::size_t index : {1, 2}) cluster.get_host(index).election.set_reachable(false);

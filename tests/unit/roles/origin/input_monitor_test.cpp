@@ -17,5 +17,24 @@ TEST(InputMonitorTest, InputCountsAtOneFrameASecondButNotWithoutVideo) {
   }
 }
 
+// The ingest passes a burst at once, and the rest of each segment at the declared rate.
+TEST(InputMonitorTest, CmafSegmentsOfSixSecondsRaiseNoAlarmAndShowTheirRate) {
+  constexpr double declared_rate = 160'000;
+  const TrackConfig track{.contract = {Bitrate::from_bytes_per_second(declared_rate)}};
+  OriginConfig config;
+  config.cluster = std::make_shared<ClusterInfo>();
+  config.cmaf_stream_names = {track.stream_name};
+  InputMonitor monitor(config, track, {});
+  for (Duration time = 50ms; time < 60s; time += 100ms) {
+    const bool is_start = time % 6s < 100ms;
+    const Bytes bytes(is_start ? 112'000 : time % 6s < 3900ms ? 16'000 : 0);
+    monitor.add_input(TimePoint{time}, {.bytes = bytes, .is_random_access = is_start});
+    monitor.update_rates(TimePoint{time});
+    ASSERT_EQ(monitor.get_figures().has_alarm, 0) << time.count();
+    if (time < 13s) continue;
+    ASSERT_NEAR(monitor.get_figures().rate, 120'000, 20'000) << time.count();
+  }
+}
+
 }  // namespace
 }  // namespace fogrelay::origin

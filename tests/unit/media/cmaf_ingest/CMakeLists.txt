@@ -1,0 +1,1 @@
+target_link_libraries(cmaf_ingest_tests PRIVATE fogrelay_cmaf_gateway)
