@@ -43,4 +43,4 @@ the playlist has only two segments. With four it plays.
 ## Wrong bandwidths
 
 With shaka-packager's low-latency MPD, `fogrelay up` declared 330 and 308 kbit/s for videos of 500 and 1,500 kbit/s, in that
-order. The origin raised its rate alarm and still published both. Measuring a segment would be right, and is not built.
+order. The origin raised its rate alarm and still published both. It now [measures a segment](cmaf-object-identity.md#the-ladder).

@@ -7,12 +7,12 @@ generated `deploy` ran with a mock `ssh`. Each find was repeated, and passed wit
 
 | | Trigger | Result | Without the trigger | State |
 |---|---|---|---|---|
-| 1 | A DASH packager restarts on the same timeline, with other bytes, during a segment | The origin repeats the request and skips the known bytes without comparing them. The gateway and `fetch` return the old prefix with the new suffix as a complete object | Equal, if the bytes stay the same | Open at `94c4189b` |
-| 2 | The same restart changes the initialization segment | The gateway served the old one for the remaining 40 s of the run, and `status` showed no problem | HLS with a discontinuity reloads it | Open at `94c4189b` |
-| 3 | A lone origin and its packager restart together, and segment names recur within 30 s | No reset record is sent. The gateway serves the previous run's segments for 12 s, and then one that mixes both runs. DASH and HLS | Equal, if only one of them restarts | Open at `94c4189b` |
-| 4 | The MPD fails or is refused while segments continue, as with one period that has a WebVTT file without a template | The gateway serves the last good MPD without a time limit, so viewers miss the new periods | Periods with templates are equal | Open at `94c4189b` |
-| 5 | One period has a `BaseURL` on another host | Nothing is pulled, not even later periods, while it stays in the MPD. `status` names the cause | Equal on the input's host | Stated in the manual |
-| 6 | FFmpeg's HLS with segments of 6 s, at a constant rate | `status` reports input above the declared rate in 76 of 80 samples, and no input in 13. Playback is complete | 0 of 80 with segments of 1 s | Open at `0a056be5` |
+| 1 | A DASH packager restarts on the same timeline, with other bytes, during a segment | The origin repeats the request and skips the known bytes without comparing them. The gateway and `fetch` return the old prefix with the new suffix as a complete object | Equal, if the bytes stay the same | [Fixed](cmaf-object-identity.md) |
+| 2 | The same restart changes the initialization segment | The gateway served the old one for the remaining 40 s of the run, and `status` showed no problem | HLS with a discontinuity reloads it | [Fixed](cmaf-object-identity.md) |
+| 3 | A lone origin and its packager restart together, and segment names recur within 30 s | No reset record is sent. The gateway serves the previous run's segments for 12 s, and then one that mixes both runs. DASH and HLS | Equal, if only one of them restarts | [Fixed](cmaf-object-identity.md) |
+| 4 | The MPD fails or is refused while segments continue, as with one period that has a WebVTT file without a template | The gateway serves the last good MPD without a time limit, so viewers miss the new periods | Periods with templates are equal | [Fixed](cmaf-object-identity.md) |
+| 5 | One period has a `BaseURL` on another host | Nothing is pulled, not even later periods, while it stays in the MPD. `status` names the cause | Equal on the input's host | [Fixed](cmaf-object-identity.md) |
+| 6 | FFmpeg's HLS with segments of 6 s, at a constant rate | `status` reports input above the declared rate in 76 of 80 samples, and no input in 13. Playback is complete | 0 of 80 with segments of 1 s | [Fixed](cmaf-object-identity.md) |
 | 7 | A control succeeds while the lone origin is down. Then its credential is issued again, or the keys rotate | The origin and a replaced site refused the control, and that site admitted the revoked account | Passes, and so does 0.3.0 | Fixed in `5d9d3e4c`, and confirmed |
 | 8 | Fog nodes of 0.3.0 are idle during the upgrade | Neither their logs nor `status` named a cause. Enrolled nodes reported "the token of another node" | Awake nodes were listed | Fixed in `174125ff`, and confirmed |
 
