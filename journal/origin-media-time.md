@@ -42,6 +42,12 @@ would not help in a crash, and a commit for each late chunk would delay live chu
 publication for another 12 s. A new leader locates both ends of each recent gap in that input by their bytes, and queues what the late
 track lacks (`LateInputStore::fill_gaps`). Without a pause the history stays at 6 s, so a looped input has no further ambiguous matches.
 
+A seeded test then combined a stall with a crash, a pause, an isolation or a restart, and added up the bytes. In 13 of 300 seeds the copy
+repeated late input: a leader that was cut off had stored chunks that its successor did not know, and stored again. Fixing the late track's
+predecessor at the start of a term was rejected, because a leader that had not caught up would abandon complete gaps. Each late chunk now has
+an offset in its gap, and a later chunk replaces everything from its offset on. A gap before a contiguous chunk is empty.
+All of 1,000 seeds then passed.
+
 ## Failover
 
 `ChainTail` tries the exact bytes, then the same packets with some missing, and then the media time. Only the first two continue inside a

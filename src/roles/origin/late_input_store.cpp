@@ -51,15 +51,18 @@ void LateInputStore::add_input(TimePoint now, SequenceNumber anchor, const Input
 void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chain,
                                const InputHistory& history) {
   // Late input is stored in order, so the gaps before the newest late chunk are complete.
-  const auto& late_chunks = log_.get_track(track_id_).get_chunks();
-  const SequenceNumber min_anchor =
-      late_chunks.empty() ? SequenceNumber{}
-                          : find_anchor(late_chunks.rbegin()->second).value_or(SequenceNumber{});
-  auto link = std::ranges::upper_bound(chain, late_storage_timeout, {}, &ChainLink::depth);
-  while (link != chain.begin() && --link != chain.begin()) {
+  SequenceNumber min_anchor;
+  if (const auto& chunks = log_.get_track(track_id_).get_chunks(); !chunks.empty()) {
+    Bytes buffer;
+    min_anchor = open_stored_chunk(chunks.rbegin()->second, buffer).value_or(LateContent{}).anchor;
+  }
+  const auto end = std::ranges::upper_bound(chain, late_storage_timeout, {}, &ChainLink::depth);
+  for (auto index = end - chain.begin() - 1; index > 0; --index) {
+    const auto link = chain.begin() + index;
     const ChainLink& successor = link[-1];
     if (link->sequence < min_anchor || !has_late_gap(link->chunk, successor.chunk)) continue;
-    std::vector<ChainLink> stored_links = list_chunks_after(link->sequence);
+    auto [stored_links, end_offset] = find_stored_input(link->sequence);
+    next_offsets_[link->sequence] = end_offset;
     if (stored_links.empty()) {
       stored_links.assign(link, chain.end());
       for (ChainLink& stored_link : stored_links) stored_link.depth -= link->depth;
@@ -68,13 +71,19 @@ void LateInputStore::fill_gaps(TimePoint now, const std::vector<ChainLink>& chai
                                        {config_, {successor}, std::nullopt});
     add_input(now, link->sequence, {.bytes = gap});
   }
+  if (chain.empty()) return;
+  const SequenceNumber anchor = chain.front().sequence;
+  const StoredInput stored_input = find_stored_input(anchor);
+  if (stored_input.links.empty()) return;
+  // Even an empty chunk replaces what an earlier term has stored unknown to this one.
+  next_offsets_[anchor] = stored_input.end_offset;
+  open_draft(now, anchor, 0).media_time = stored_input.links.front().chunk->header.media_time;
 }
 
-std::optional<SequenceNumber> LateInputStore::find_anchor(const LoggedChunk& chunk) const {
-  Bytes buffer;
-  const std::optional<LateContent> content = open_late_chunk(
-      chunk.sealed_chunk, config_.keys->derive_content_key(track_id_, chunk.header.key_id), buffer);
-  return content ? std::optional{content->anchor} : std::nullopt;
+std::optional<LateContent> LateInputStore::open_stored_chunk(const LoggedChunk& chunk,
+                                                             Bytes& buffer) const {
+  return open_late_chunk(chunk.sealed_chunk,
+                         config_.keys->derive_content_key(track_id_, chunk.header.key_id), buffer);
 }
 
 LateInputStore::Draft& LateInputStore::open_draft(TimePoint now, SequenceNumber anchor,
@@ -106,8 +115,10 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
                                  .track_id = track_id_,
                                  .media_time = draft.media_time},
                       .wall_time = config_.get_wall_time(now)};
-    std::array<std::uint8_t, sizeof(SequenceNumber)> preamble{};
-    write_big_endian(preamble.data(), draft.anchor.value);
+    next_offsets_.erase(next_offsets_.begin(), next_offsets_.lower_bound(draft.anchor));
+    std::uint64_t& offset = next_offsets_[draft.anchor];
+    const LatePreamble preamble = encode_late_preamble(draft.anchor, offset);
+    offset += draft.payload.size();
     chunk.sealed_chunk = seal_chunk(
         chunk.header, preamble, draft.payload, config_.keys->derive_content_key(track_id_, key_id),
         derive_signing_key(config_.keys->get_chunk_generation(key_id).signing_seed.value()));
@@ -118,16 +129,26 @@ void LateInputStore::store_chunks(TimePoint now, TimePoint clock_zero_time, std:
 }
 
 std::vector<ChainLink> LateInputStore::list_chunks_after(SequenceNumber anchor) const {
-  if (format_ == TrackFormat::cmaf) return {};
+  return format_ == TrackFormat::cmaf ? std::vector<ChainLink>{} : find_stored_input(anchor).links;
+}
+
+LateInputStore::StoredInput LateInputStore::find_stored_input(SequenceNumber anchor) const {
   const TrackLog& log = log_.get_track(track_id_);
-  std::vector<ChainLink> links;
+  StoredInput input;
+  std::uint64_t start_offset = 0;
+  Bytes buffer;
   for (const ChainLink& link :
        log.trace_chain(config_.cluster->settings, log.get_published_sequence())) {
-    if (link.chunk == nullptr && links.empty()) continue;
-    if (link.chunk == nullptr || find_anchor(*link.chunk) != anchor) break;
-    links.push_back(link);
+    if (link.chunk == nullptr) continue;
+    const std::optional<LateContent> content = open_stored_chunk(*link.chunk, buffer);
+    if (!content || content->anchor != anchor) break;
+    const std::uint64_t end_offset = content->offset + content->payload.size();
+    if (input.links.empty()) start_offset = input.end_offset = end_offset;
+    if (end_offset != start_offset) continue;  // It was replaced, or precedes a missing chunk.
+    start_offset = content->offset;
+    input.links.push_back(link);
   }
-  return links;
+  return input;
 }
 
 }  // namespace fogrelay::origin

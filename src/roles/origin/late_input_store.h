@@ -34,8 +34,14 @@ class LateInputStore {
     Bytes payload;
     std::optional<MediaTime> media_time;
   };
+  struct StoredInput {
+    std::vector<ChainLink> links;  // Newest first, and adjacent in the input.
+    std::uint64_t end_offset = 0;
+  };
 
-  [[nodiscard]] std::optional<SequenceNumber> find_anchor(const LoggedChunk& chunk) const;
+  [[nodiscard]] std::optional<LateContent> open_stored_chunk(const LoggedChunk& chunk,
+                                                             Bytes& buffer) const;
+  [[nodiscard]] StoredInput find_stored_input(SequenceNumber anchor) const;
   [[nodiscard]] Draft& open_draft(TimePoint now, SequenceNumber anchor, std::size_t min_free_size);
 
   const OriginConfig& config_;
@@ -47,6 +53,7 @@ class LateInputStore {
   std::size_t max_payload_size_;
   TokenBucket rate_limit_;  // In bytes.
   std::deque<Draft> drafts_;
+  std::map<SequenceNumber, std::uint64_t> next_offsets_;  // By anchor. Zero for any other.
 };
 
 }  // namespace fogrelay::origin

@@ -33,20 +33,20 @@ class InputFailoverTest : public testing::Test {
   void expect_stored_input(std::size_t origin_index, TimePoint start_time = {}) {
     const LogCopy copy = cluster.read_log(origin_index, get_late_track_id({}), true);
     ASSERT_EQ(copy.error + copy.warning, "");
-    std::map<SequenceNumber, std::size_t> late_sizes;
+    ASSERT_FALSE(copy.sealed_chunks.empty());
+    LateInput late_input;
     Bytes buffer;
     for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
       const ChunkHeader header = parse_chunk_header(sealed_chunk).value();
       const ContentKey key = cluster.keys->derive_content_key(header.track_id, header.key_id);
-      const LateContent content = open_late_chunk(sealed_chunk, key, buffer).value();
-      late_sizes[content.anchor] += content.payload.size();
+      late_input.add_chunk(open_late_chunk(sealed_chunk, key, buffer).value());
     }
-    ASSERT_FALSE(late_sizes.empty());
     const auto chunks = cluster.get_published_chunks();
     for (std::size_t index = 0; index + 1 < chunks.size(); ++index) {
       const RecordedChunk& chunk = *chunks[index];
       if (chunk.input_time < start_time) continue;
-      ASSERT_EQ(chunk.input_offset + chunk.payload.size() + late_sizes[chunk.header.sequence],
+      const Bytes gap = late_input.copy_gap(chunk.header.sequence, chunks[index + 1]->header);
+      ASSERT_EQ(chunk.input_offset + chunk.payload.size() + gap.size(),
                 chunks[index + 1]->input_offset);
     }
   }
@@ -158,6 +158,45 @@ TEST_F(InputFailoverTest, InputOfALongFailoverIsStored) {
   EXPECT_EQ(count_discontinuities(), 1);
   expect_stored_input(2);
 }
+
+class RandomInputFaultTest : public InputFailoverTest, public testing::WithParamInterface<int> {};
+
+// Each round has a stall of all inputs, and one fault of an origin before, in or after that stall.
+TEST_P(RandomInputFaultTest, PublishedAndLateChunksHaveEachByteOnce) {
+  Random random{expand_test_seed(GetParam())};
+  const auto draw_duration = [&](Duration limit) {
+    return floor<std::chrono::milliseconds>(scale_duration(limit, random.generate_fraction()));
+  };
+  for (int round = 0; round < 3; ++round) {
+    const std::size_t index =
+        (cluster.get_leader_index() + (random.generate_fraction() < 0.8 ? 0 : 1)) % 3;
+    const auto kind = static_cast<int>(4 * random.generate_fraction());
+    const Duration start_delay = draw_duration(5s);
+    const Duration end_delay = start_delay + draw_duration(3s);
+    cluster.schedule_event(start_delay, [=, this] {
+      if (kind == 0) cluster.kill_origin(index, fakes::DiskState::kept);
+      if (kind == 1) cluster.set_paused(index, true);
+      if (kind == 2) cluster.set_isolated(index, true);
+      if (kind == 3) restart_origin(index);
+    });
+    cluster.schedule_event(end_delay, [=, this] {
+      if (kind == 0) cluster.start_node(index);
+      if (kind == 1) cluster.set_paused(index, false);
+      if (kind == 2) cluster.set_isolated(index, false);
+    });
+    cluster.run_for(1s);
+    stall_input(draw_duration(2s) + (round == 0 ? 2s : 0s));
+    cluster.run_for(100ms);
+    cluster.stall_duration = 5s;  // A leader may be paused before it publishes the burst's start.
+    cluster.run_for(12s);
+  }
+  cluster.expect_unbroken_chain();
+  for (const std::size_t index : {0, 1, 2}) expect_stored_input(index);
+}
+
+// In most of these seeds, a successor does not know all late chunks of its predecessor.
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomInputFaultTest,
+                         testing::Values(1, 2, 32, 37, 61, 129, 152, 192, 249, 262));
 
 TEST_F(InputFailoverTest, LeaderThatReceivesNothingLosesNoInput) {
   cluster.blocked_paths = {{1, 0}, {2, 0}, {3, 0}, {4, 0}};
