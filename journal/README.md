@@ -18,6 +18,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [address-families](address-families.md): Host names, IPv6 and NAT64.
 - [protocol-version-3](protocol-version-3.md): Refusing nodes of version 2 with a cause that both sides report.
 - [rolling-upgrade](rolling-upgrade.md): Recorded messages and a rehearsal that keep released nodes compatible.
+- [no-code-for-earlier-servers](no-code-for-earlier-servers.md): Deleting the code for mixed releases and rollbacks, and what it did to a current cluster.
 
 ## Admission and capacity
 

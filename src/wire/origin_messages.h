@@ -127,8 +127,6 @@ struct OriginStatus {
   Duration previous_commitment_age{};
   // Bit n: published_sequence is final for the epoch of stored_ranges[n], as for ended_epoch.
   std::uint64_t ended_range_mask = 0;
-  // This origin proposes none of the epochs that an election reserves for its winner.
-  bool omits_reserved_epochs = false;
   bool has_free_successors = false;  // The winner of `epoch` is known to have reserved none.
   std::optional<MatchEndPosition> match_end;  // From a leader to an edge, until `start-match`.
   Bytes codec_headers;            // For another origin, if it fits. See Origin::set_codec_headers.

@@ -1,4 +1,4 @@
-"""The keys under which three origins hold their election in etcd."""
+"""The key under which three origins hold their election in etcd."""
 
 import base64
 import json
@@ -22,15 +22,17 @@ def read_epoch(etcd_address, origin_public_key):
 
 
 @pytest.mark.slow
-def test_campaign_also_wins_the_election_of_a_rotated_key(start_cluster):
-    """An origin of an earlier release knows only the key in its cluster file."""
+def test_election_keeps_its_key_through_a_rotation(start_cluster):
     cluster = start_cluster("--origin-count", 3, "--site-count", 1, "--fog-count", 0)
     origins = cluster.get_members("origin")
+    config = tomllib.loads((cluster.directory / "origin-0.toml").read_text())
+    etcd_address = config["etcd_endpoints"][0]
+    first_key = tomllib.loads((cluster.directory / "cluster.toml").read_text())["origin_public_key"]
     rotated_keys = tomllib.loads(rotate_cluster_keys(cluster, Operator(cluster)).stdout)
+    epoch = read_epoch(etcd_address, first_key)
     for origin in origins:
         cluster.kill_member(origin)
     for origin in origins:
         cluster.restart_member(origin)
-    config = tomllib.loads((cluster.directory / "origin-0.toml").read_text())
-    etcd_address = config["etcd_endpoints"][0]
-    wait_until(lambda: read_epoch(etcd_address, rotated_keys["origin_public_key"]), "an election")
+    wait_until(lambda: read_epoch(etcd_address, first_key) > epoch, "an election")
+    assert read_epoch(etcd_address, rotated_keys["origin_public_key"]) is None

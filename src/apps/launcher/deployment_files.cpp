@@ -365,8 +365,8 @@ class DeploymentWriter {
     add_track_ids(file, get_machine_directory(machine) / "origin.toml");
   }
 
-  // A new machine lacks the origin's own record of the ids, and earlier releases ignore it. This
-  // record is among the keys, so that a backup includes it.
+  // A new machine lacks the origin's own record of the ids. This record is among the keys, so that
+  // a backup includes it.
   void add_track_ids(const server::OriginFile& file, const fs::path& config_path) const {
     const auto ids = server::record_track_ids(file, key_directory_ / "tracks.json");
     if (ids.empty()) return;

@@ -183,22 +183,11 @@ playback::PullServerConfig read_pull_server_config(const config_file::ConfigTabl
 
 etcd::EtcdOptions read_etcd_options(const config_file::ConfigTable& table,
                                     const origin::OriginConfig& config) {
-  constexpr std::size_t max_alias_count = 32;  // An etcd transaction has at most 128 operations.
-  const auto& generations = config.keys->get_generations();
-  const auto format_election_key = [&](std::size_t generation) {
-    return fmt::format("/fogrelay/{}/epoch",
-                       config::format_key(generations[generation].certificate.origin_public_key));
-  };
-  // The cluster file's key changes after a rotation, and all origins must use one election. An
-  // origin of an earlier release names it after the key in the cluster file that it started with.
-  etcd::EtcdOptions options{.endpoints = table.get_addresses("etcd_endpoints"),
-                            .key = format_election_key(0)};
-  std::set<std::string> keys{options.key};
-  for (std::size_t generation = generations.size() - 1;
-       generation > 0 && options.alias_keys.size() < max_alias_count; --generation) {
-    const std::string key = format_election_key(generation);
-    if (keys.insert(key).second) options.alias_keys.push_back(key);
-  }
+  // The first generation's key names the election, because no rotation changes it.
+  const Key256& first_key = config.keys->get_generations().front().certificate.origin_public_key;
+  etcd::EtcdOptions options{
+      .endpoints = table.get_addresses("etcd_endpoints"),
+      .key = fmt::format("/fogrelay/{}/epoch", config::format_key(first_key))};
   if (options.endpoints.empty() == (config.origins.size() > 1)) {
     table.reject_value("etcd_endpoints", "three origins need etcd, and a lone origin uses none");
   }

@@ -55,47 +55,33 @@ std::optional<std::uint32_t> parse_epoch(std::string_view value) {
 }
 
 struct EpochRegister {
-  std::string value;  // Of the key with the newest epoch.
+  std::string value;
   std::uint32_t epoch = 0;
-  Json comparisons = Json::array();  // They hold until one of the keys changes.
+  Json revision = "0";  // The gateway writes 64-bit integers as strings.
 };
 
-EpochRegister read_register(const EtcdMember& member, const std::vector<std::string>& keys) {
-  Json reads;
-  for (const std::string& key : keys) {
-    reads.push_back({{"request_range", {{"key", encode_base64(key)}}}});
-  }
-  const Json response = post_json(member, "/v3/kv/txn", {{"success", reads}});
+EpochRegister read_register(const EtcdMember& member, const std::string& key) {
+  const Json response = post_json(member, "/v3/kv/range", {{"key", encode_base64(key)}});
   if (!response.contains("header")) throw std::runtime_error{"the response is not from etcd"};
-  EpochRegister result;
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    const Json& range = response.at("responses").at(index).at("response_range");
-    const Json* entry = range.contains("kvs") ? &range.at("kvs").at(0) : nullptr;
-    // The gateway writes 64-bit integers as strings.
-    result.comparisons.push_back({{"key", encode_base64(keys[index])},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", entry ? entry->at("mod_revision") : Json("0")}});
-    if (entry == nullptr) continue;
-    const std::string value = decode_base64(entry->value("value", ""));
-    const std::optional<std::uint32_t> epoch = parse_epoch(value);
-    if (!epoch) {
-      throw std::runtime_error{fmt::format("key {} holds \"{}\": expected an epoch", keys[index],
-                                           make_printable(value))};
-    }
-    if (*epoch > result.epoch) std::tie(result.epoch, result.value) = std::tie(*epoch, value);
+  if (!response.contains("kvs")) return {};
+  const Json& entry = response.at("kvs").at(0);
+  const std::string value = decode_base64(entry.value("value", ""));
+  const std::optional<std::uint32_t> epoch = parse_epoch(value);
+  if (!epoch) {
+    throw std::runtime_error{
+        fmt::format("key {} holds \"{}\": expected an epoch", key, make_printable(value))};
   }
-  return result;
+  return {value, *epoch, entry.at("mod_revision")};
 }
 
-bool replace_register(const EtcdMember& member, const std::vector<std::string>& keys,
-                      const EpochRegister& stored, const std::string& value) {
-  Json puts;
-  for (const std::string& key : keys) {
-    puts.push_back(
-        {{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}});
-  }
-  const Json transaction{{"compare", stored.comparisons}, {"success", puts}};
+bool replace_register(const EtcdMember& member, const std::string& key, const EpochRegister& stored,
+                      const std::string& value) {
+  const Json comparison{{"key", encode_base64(key)},
+                        {"target", "MOD"},
+                        {"result", "EQUAL"},
+                        {"mod_revision", stored.revision}};
+  const Json put{{"request_put", {{"key", encode_base64(key)}, {"value", encode_base64(value)}}}};
+  const Json transaction{{"compare", Json::array({comparison})}, {"success", Json::array({put})}};
   return post_json(member, "/v3/kv/txn", transaction).value("succeeded", false);
 }
 
@@ -132,18 +118,16 @@ class EtcdElection final : public Election {
   CampaignResult run_campaign(Campaign campaign, const std::stop_token& stop_token) {
     const std::string value = format_value(campaign);
     const SteadyClock::time_point deadline = SteadyClock::now() + options_.request_timeout;
-    std::vector<std::string> keys = options_.alias_keys;
-    keys.push_back(options_.key);
     std::string error = "etcd: the campaign timed out";
     while (SteadyClock::now() < deadline && !stop_token.stop_requested()) {
       const EtcdMember member{options_.endpoints[endpoint_index_], options_.tls_context.get()};
       try {
-        const EpochRegister stored = read_register(member, keys);
+        const EpochRegister stored = read_register(member, options_.key);
         if (!campaign.can_replace(stored.epoch)) {
           if (options_.probes_writes) probe_write(member, options_.key);
           return {.is_elected = stored.value == value, .epoch = stored.epoch};
         }
-        if (replace_register(member, keys, stored, value)) {
+        if (replace_register(member, options_.key, stored, value)) {
           return {.is_elected = true, .epoch = campaign.proposed_epoch};
         }
       } catch (const std::exception& failure) {

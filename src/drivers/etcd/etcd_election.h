@@ -13,10 +13,8 @@
 namespace fogrelay::etcd {
 
 struct EtcdOptions {
-  std::vector<Address> endpoints;       // The client addresses of the etcd members. Not empty.
-  std::string key = "/fogrelay/epoch";  // Must differ between streams that share an etcd.
-  // Other origins may hold their election under these keys, so a campaign must win them too.
-  std::vector<std::string> alias_keys;
+  std::vector<Address> endpoints;           // The client addresses of the etcd members. Not empty.
+  std::string key = "/fogrelay/epoch";      // Must differ between streams that share an etcd.
   Duration request_timeout = 3s;            // For a whole campaign; covers an election within etcd.
   std::shared_ptr<TlsContext> tls_context;  // Null selects plain HTTP.
   bool probes_writes = false;  // A campaign that only reads also fails if etcd refuses writes.

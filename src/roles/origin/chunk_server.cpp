@@ -271,7 +271,6 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   if (poll.kind == OriginClientKind::origin) {
     status.head_id = index_log.get_head_id(poll.track_id);
     status.durable_head_id = index_log.get_durable_head_id(poll.track_id);
-    status.omits_reserved_epochs = true;
     status.stored_ranges = list_ranges_for_origin(log.get_durable_set(), poll.range_cursor);
     for (std::size_t index = 0; index < status.stored_ranges.size(); ++index) {
       const bool has_ended = log.has_epoch_ended(status.stored_ranges[index].first.get_epoch());

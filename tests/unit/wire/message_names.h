@@ -140,9 +140,9 @@ BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
                        timeline, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
-                       previous_commitment_age, ended_range_mask, omits_reserved_epochs,
-                       has_free_successors, match_end, codec_headers, is_track_removed, damage_mask,
-                       checkpoints, head_id, durable_head_id))
+                       previous_commitment_age, ended_range_mask, has_free_successors, match_end,
+                       codec_headers, is_track_removed, damage_mask, checkpoints, head_id,
+                       durable_head_id))
 BOOST_DESCRIBE_STRUCT(MatchId, (), (stream_id, serial))
 BOOST_DESCRIBE_ENUM(ChainKind, span, period, cue)
 BOOST_DESCRIBE_STRUCT(IndexRequest, (), (track_id, kind, newest_id, missing_id, position))

@@ -141,20 +141,6 @@ TEST_F(EtcdElectionTest, GrantsEachEpochToExactlyOneOfThreeSimultaneousCandidate
               FieldsAre(false, 30, ""));
 }
 
-TEST_F(EtcdElectionTest, SharesEpochsWithACandidateThatKnowsOnlyAnAliasKey) {
-  EtcdOptions options = get_options();
-  options.alias_keys = {"/unused/epoch", "/alias/epoch"};
-  Candidate candidate{options};
-  options = get_options();
-  options.key = "/alias/epoch";
-  Candidate alias_candidate{options};
-  EXPECT_THAT(alias_candidate.run_campaign({0, 7}), FieldsAre(true, 7, ""));
-  EXPECT_THAT(candidate.run_campaign({0, 7}), FieldsAre(false, 7, ""));
-  EXPECT_THAT(candidate.run_campaign({7, 8}), FieldsAre(true, 8, ""));
-  EXPECT_THAT(alias_candidate.run_campaign({7, 8}), FieldsAre(false, 8, ""));
-  EXPECT_THAT(Candidate{get_options()}.run_campaign({7, 8}), FieldsAre(false, 8, ""));
-}
-
 TEST_F(EtcdElectionTest, ReadsTheValueThatRelease030Stored) {
   // In base64, the key is "/fogrelay/epoch", and the value is "107 00000000000000ab 100".
   post_json({.address = address_}, "/v3/kv/put",
