@@ -111,8 +111,7 @@ def test_credentials_and_controls_hold_also_at_a_site_with_an_empty_disk(deploym
         result = deployment.run_as_operator("control", "resume-joins", name=name, check=False)
         assert result.returncode == exit_code, name
     assert "fogrelay token operator" in result.stderr
-    path = deployment.directory / "keys" / "control_secret"
-    run_command(FOGRELAY, "token", "operator", "--key-dir", path.parent, "--output", path)
+    deployment.reissue_control_secret()
     deployment.run_as_operator("control", "resume-joins", name="operator")
 
     deployment.rotate_keys()

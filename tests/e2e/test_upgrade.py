@@ -34,6 +34,10 @@ class Deployment:
         wait_for_log(self.start_role("origin", *origin_arguments), "] ready")
         wait_until(lambda: len(self.get_statuses()) == 3, "the status of each server")
 
+    def reissue_control_secret(self):
+        path = self.directory / "keys" / "control_secret"
+        run_command(FOGRELAY, "token", "operator", "--key-dir", path.parent, "--output", path)
+
     def get_statuses(self):
         result = run_command(*self.make_command("status", "operator.toml"), "--json", check=False)
         servers = json.loads(result.stdout)["servers"]
@@ -61,7 +65,7 @@ def deployment(pool, internet):
     return Deployment(pool, internet)
 
 
-def test_roles_keep_the_log_the_controls_and_the_usage(deployment, tmp_path):
+def test_roles_keep_the_log_the_controls_and_the_usage(deployment):
     first_month = time.strftime("%Y-%m", time.gmtime())
     node = FogNode(deployment.start_role("fog"), deployment.make_command("fog", "fog-0.toml"))
     wait_for_log(node.process, "uses UDP")
@@ -75,8 +79,7 @@ def test_roles_keep_the_log_the_controls_and_the_usage(deployment, tmp_path):
     deployment.assert_complete_log()
     deployment.assert_controls_in_force()
     assert deployment.get_statuses()["edge"]["metrics"]["edge_site_list_version"] == 7
-    path = tmp_path / "state" / "keys" / "control_secret"
-    run_command(FOGRELAY, "token", "operator", "--key-dir", path.parent, "--output", path)
+    deployment.reissue_control_secret()
     run_command(*deployment.make_command("control", "operator.toml"), "include-sites", 0)
     node.run_control("resume")
     wait_until(lambda: node.get_metric("fog_stripes"), "the enrolment of the fog node")
@@ -110,6 +113,7 @@ def test_c_example_records_with_the_old_and_the_new_header(deployment, stream_pa
     new_program = build_with_cmake(prefix, tmp_path / "example", example_directory)
 
     deployment.start_servers("--input", stream_path)
+    deployment.reissue_control_secret()
     run_command(*deployment.make_command("control", "operator.toml"), "resume-joins")
     for program in (old_program, new_program):
         output_path = tmp_path / "output.ts"

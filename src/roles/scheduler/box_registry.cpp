@@ -30,7 +30,7 @@ void BoxRegistry::handle_check_in(TimePoint now, const Address& source, ByteView
     return;
   }
   // A node of another version is no supply. The default reply ends its idle state, so it opens a
-  // channel, whose denial names the cause to both sides.
+  // channel, whose denial `fogrelay status` reports.
   CheckInReply reply;
   if (is_compatible) {
     reply = {
