@@ -135,6 +135,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [control-authentication](control-authentication.md): Authenticating and storing operators' controls. *Replaced in part* by [control-replication](control-replication.md).
 - [control-replication](control-replication.md): Replicating controls among all servers.
 - [signed-controls](signed-controls.md): Controls that a site cannot forge or replay.
+- [edge-claims](edge-claims.md): What an origin believes of an edge's poll, and how much of the log a site gets.
 - [forged-leases](forged-leases.md): Why a rotation renews a lease only for a running match.
 - [login-key-pair](login-key-pair.md): ES256 by default, so that sites cannot issue viewer tokens.
 - [site-keys](site-keys.md): Keeping content keys and the origins' identity from sites.

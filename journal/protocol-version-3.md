@@ -12,7 +12,8 @@ accepted a node of version 2 would miscount it, so there is one new version and 
 A denial before the key exchange now ends with the version, so a new node also names the cause at an old server. Check-ins
 carry the version, because an idle node opens no channel, and would have been counted as supply. Dropping the old check-ins
 was wrong: an idle node of 0.3.0, the normal case between matches, stayed idle, and neither side named the cause. A scheduler
-now answers that the fleet is awake, so the node opens a channel and is refused. The enrolment service gives a renewable token
+now answers that the fleet is awake, so the node opens a channel and is refused. `status` then names the cause; a released
+node logs every denial as a refused token. The enrolment service gives a renewable token
 only on request, because 0.3.0 reported it as another node's.
 
 The recordings of `bb1ba53` still hold chunks, subscriptions, probes and signed documents. The comparison of the message

@@ -21,7 +21,4 @@ An origin sends a chunk's key and the next one before the chunk, again each seco
 no chunk without its key, so a lost grant costs one repair, and an origin's crash leaves no chunk that nobody can open.
 Channels to an origin use the X25519 form of the signing key.
 
-## Left open
-
-- An origin cannot tell an edge from a packager, so a site can fetch the whole log of 75 s, where an edge needs 3 s.
-- An origin believes the epoch, key id and sequence number in an edge's poll. It needs signed proof of them.
+See also [edge-claims](edge-claims.md), [forged-leases](forged-leases.md) and [login-key-pair](login-key-pair.md).
