@@ -17,6 +17,9 @@ namespace fogrelay::inline wire {
 // An IndexUpdate with one such record fits into max_message_size.
 inline constexpr std::size_t max_signed_record_size = 1100;
 
+// True for the time between `end-match` and `start-match`.
+[[nodiscard]] inline bool is_break(const MatchId& match) { return match.serial % 2 == 1; }
+
 struct IndexRecord {
   TrackId track_id;
   ChainKind kind{};
@@ -43,6 +46,9 @@ using IndexRecordMessage = std::variant<IndexRecord>;
 
 struct SignedRecord : IndexRecord {
   Bytes signed_bytes;
+
+  // False for a record that an edge has converted from 0.3.0. It never leaves that edge.
+  [[nodiscard]] bool is_signed() const { return !signed_bytes.empty(); }
 };
 
 [[nodiscard]] SignedRecord sign_record(IndexRecord record, const SigningKey& signing_key);

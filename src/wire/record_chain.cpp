@@ -64,7 +64,8 @@ void RecordChain::append_records(const IndexRequest& request, IndexUpdate& updat
   const auto append_range = [&](RecordId known_id, RecordId last_id) {
     for (auto entry = records_.upper_bound(last_id); entry != records_.begin();) {
       const SignedRecord& record = (--entry)->second;
-      if (record.id <= known_id || !try_append_record(update, record, max_size) ||
+      if (record.id <= known_id || !record.is_signed() ||
+          !try_append_record(update, record, max_size) ||
           record.first_sequence <= request.position) {
         return;
       }

@@ -106,6 +106,18 @@ RangeResolution StreamIndex::resolve_range(TrackId track_id, const MatchId& matc
   return result;
 }
 
+SequenceNumber StreamIndex::find_last_chunk(TrackId track_id, const MatchId& match) const {
+  const RecordChain& chain = get_chain(track_id);
+  const RecordMap& records = chain.get_records();
+  for (auto span = records.end(); span != records.begin();) {
+    if (!match.covers_match((--span)->second.match)) continue;
+    if (std::next(span) == records.end())
+      return std::max(span->second.predecessor, chain.get_checkpoint().sequence);
+    return (RecordChain::is_linked(span) ? std::next(span) : span)->second.predecessor;
+  }
+  return {};
+}
+
 const IndexRecord* StreamIndex::find_match_end(TrackId track_id, const MatchId& match,
                                                SequenceNumber position) const {
   return find_boundary(get_chain(track_id), position, [&](const IndexRecord& record) {

@@ -59,6 +59,8 @@ class StreamIndex {
   // successor of a span's last chunk, and need not exist.
   [[nodiscard]] RangeResolution resolve_range(TrackId track_id, const MatchId& match,
                                               SequenceNumber first, SequenceNumber end) const;
+  // The newest chunk that is known to belong to `match` or to an earlier one. Not set if none is.
+  [[nodiscard]] SequenceNumber find_last_chunk(TrackId track_id, const MatchId& match) const;
   // Each of these three returns the first such boundary after the chunk `position`, or nullptr if
   // the index has none. Its `predecessor` is the last chunk of the match, the epoch or the run.
   [[nodiscard]] const IndexRecord* find_match_end(TrackId track_id, const MatchId& match,

@@ -12,7 +12,7 @@
 #include "apps/server/admin_targets.h"
 #include "apps/server/codec_header_file.h"
 #include "apps/server/fleet_records.h"
-#include "apps/server/match_break_file.h"
+#include "apps/server/index_file.h"
 #include "apps/server/mixed_ingest.h"
 #include "apps/server/prefix_watcher.h"
 #include "apps/server/program_keeper.h"
@@ -324,7 +324,7 @@ void run_edge(EdgeFile file) {
   SessionService sessions{file.host.state_directory, file.session_limits, file.config,
                           host.get_loop()};
   persist_stream_names(file.config, file.host.state_directory / "default-stream");
-  persist_match_breaks(file.config, file.host.state_directory / "match-breaks.json");
+  persist_stream_index(file.config, file.host.state_directory);
   std::unique_ptr<edge::Edge> edge;
   file.config.defer_datagram = create_deferrer(host.get_loop(), edge);
   edge = edge::create_edge(file.config, host.accept_browsers(false), posix::get_monotonic_time());

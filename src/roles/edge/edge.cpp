@@ -46,12 +46,14 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         probes_(context_.paced_network, context_.config.egress_cap,
                 std::bind_front(&PlayerService::try_use_padding_allowance, &players_)),
         feeds_(context_),
-        players_(context_, follower_.get_catalog_store()),
+        players_(context_, follower_.get_catalog_store(), follower_.get_index()),
         egress_(context_.config.egress_cap, context_.paced_network, context_.server),
         now_(now),
         warm_time_(now + warm_up_duration),
         sweep_time_(now) {
     context_.content_keys = &follower_.get_content_keys();
+    context_.index = &follower_.get_index();
+    follower_.restore_index(std::move(context_.config.index));
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -243,9 +245,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     track.store.add_chunk(header, origin_time, std::move(sealed_chunk),
                           follower_.get_clock_uncertainty(now));
     track.store.remove_expired(now);
-    StoredChunk* chunk = track.store.find_chunk(header.sequence);
-    if (chunk == nullptr) return;
-    if (players_.is_exposed_break_chunk(header, origin_time)) return chunk->exclude_from_feeds();
+    if (track.store.find_chunk(header.sequence) == nullptr) return;
     feeds_.push_chunk(header);
     // A busy edge leaves the start of a long outage to repairs, or all later chunks would be late
     // too.
@@ -266,13 +266,14 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
         .epochs.add_start({header.sequence.get_epoch(), header.predecessor});
   }
 
+  void handle_index_change(TimePoint /*now*/) override { has_unsaved_records_ = true; }
+
   // The origins remember what this edge has committed, for the players that miss its restart.
   void prepare_poll(OriginPoll& poll) override {
     if (context_.ledger.has_been_warm())
       poll.committed_rate = context_.ledger.get_lasting_rate().to_bitrate();
   }
-  void handle_status(TimePoint now, const OriginStatus& status) override {
-    if (status.match_end) players_.handle_match_end(now, status.track_id, *status.match_end);
+  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
     if (status.chain_end)
       context_.tracks.add_track(status.track_id).chain_end = status.chain_end->sequence;
     context_.ledger.add_previous_commitments(
@@ -301,7 +302,6 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (is_draining_ || !follower_.is_current(now_) || (!has_stream() && has_audience()))
       warm_time_ = now_ + warm_up_duration;
     context_.origin_answer_time = std::max(TimePoint{}, follower_.get_confirmation_time());
-    if (!follower_.is_current(now_)) players_.handle_origin_loss(now_);
     spare_neighbor_id_ = exchange_.find_spare_neighbor(now_, context_.random);
     context_.referral_site_id =
         exchange_.choose_referral(now_, context_.is_unavailable, context_.random);
@@ -383,6 +383,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
     save_stream_names();
+    if (std::exchange(has_unsaved_records_, false) && context_.config.save_index)
+      context_.config.save_index(follower_.get_index());
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const ByteRate rate{
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed};
@@ -515,6 +517,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   TimePoint warm_time_;
   TimePoint sweep_time_;
   TimePoint unsaturated_time_;
+  bool has_unsaved_records_ = false;
   TimePoint break_time_ = infinite_past;  // When a track with players was last in a break.
   TimePoint tick_time_;
   TimePoint maintenance_time_;

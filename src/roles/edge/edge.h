@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/node.h"
-#include "roles/edge/stream/match_breaks.h"
 #include "transport/datagram_deferrer.h"
 #include "wire/cluster.h"
 #include "wire/messages.h"
+#include "wire/stream_index.h"
 
 namespace fogrelay::edge {
 
@@ -35,9 +35,9 @@ struct EdgeConfig : ServerConfig {
   // until an origin sends a catalog.
   std::vector<std::string> stream_names;
   std::function<void(const std::vector<std::string>& names)> save_stream_names;  // Optional.
-  BreaksByTrack breaks;                                          // Of the previous process.
-  std::function<void(const BreaksByTrack& breaks)> save_breaks;  // Optional.
-  DatagramDeferrer defer_datagram;                               // Optional; see ChannelServer.
+  StreamIndex index;                                         // Of the previous process.
+  std::function<void(const StreamIndex& index)> save_index;  // Optional.
+  DatagramDeferrer defer_datagram;                           // Optional; see ChannelServer.
 };
 
 struct TrackAudience {

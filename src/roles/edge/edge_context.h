@@ -76,6 +76,7 @@ struct EdgeContext {
   EgressQueue queue;
   Ledger ledger;
   const ContentKeyCache* content_keys = nullptr;  // Set before a track has a chunk.
+  const StreamIndex* index = nullptr;             // Set before the first datagram.
   TimePoint start_time;
   TimePoint origin_answer_time;    // When an origin last confirmed the latest chunks.
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "roles/edge/stream/index_replies.h"
+
 namespace fogrelay::edge {
 namespace {
 
@@ -33,7 +35,9 @@ void FeedService::handle_update(TimePoint now, PeerIndex peer, const FeedUpdate&
   const std::vector<TrackFeed> tracks = list_tracks(update);
   const bool has_room =
       update_feed(peer, feed, tracks.empty() ? Bytes{} : update.stripe_indices, tracks);
-  context_.send_message(peer, make_status(now, update, has_room));
+  FeedStatus status = make_status(now, update, has_room);
+  add_index_updates(context_, peer, update.index_requests, status);
+  context_.send_message(peer, status);
   if (std::ranges::equal(feed.stripe_indices, update.stripe_indices))
     resend_chunks(now, peer, feed, tracks);
 }
@@ -112,8 +116,6 @@ void FeedService::resend_chunks(TimePoint now, PeerIndex peer, Feed& feed,
   for (const TrackFeed& track : tracks) {
     const auto& chunks = context_.tracks.find_track(track.track_id)->store.get_chunks();
     const auto resend_chunk = [&](StripeRequest request, bool is_repair) {
-      const StoredChunk* chunk = find_value(chunks, request.sequence);
-      if (chunk != nullptr && chunk->is_excluded_from_feeds()) return;
       for (std::size_t position = 0; position < feed.stripe_indices.size(); ++position) {
         if ((request.mask & get_feed_mask(position)) != 0 &&
             feed.repair_bucket.try_consume_tokens(now, stripe_cost)) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "roles/edge/players/repair_service.h"
+#include "roles/edge/stream/index_replies.h"
 #include "roles/edge/stream/track_status.h"
 #include "wire/trusted_keys.h"
 
@@ -11,23 +12,11 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration admission_timeout = 1500ms;
-// An origin that applied `end-match` longer after this edge has sealed the break as part of the
-// match.
-constexpr Duration max_match_end_delay = 1s;
 
 // The player has never been admitted, and leaves the choice of its track to the edge.
 bool is_first_join(const PlayerUpdate& update) {
   return !update.is_rejoining && update.lease.empty() && update.needs_start &&
          !update.admission_sequence.is_set();
-}
-
-// The latest chunk, if it has expired and a player with PlayerUpdate::newest_key_id has its key.
-SequenceNumber find_stop_within_match(const ChunkStore& store, std::uint32_t newest_key_id) {
-  const ChunkHeader& header = store.get_latest_header();
-  const bool has_key =
-      newest_key_id == header.key_id || newest_key_id == increment_key_id(header.key_id);
-  return has_key && header.sequence <= store.get_expired_sequence() ? header.sequence
-                                                                    : SequenceNumber{};
 }
 
 const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate& update) {
@@ -41,8 +30,10 @@ void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlM
   if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
     handle_update(now, peer, *update);
   } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
-    handle_repair_request(context_, sessions_, now, peer, *repair,
-                          get_last_match_sequence(repair->track_id));
+    if (const EdgeTrack* track = context_.tracks.find_track(repair->track_id)) {
+      handle_repair_request(context_, sessions_, now, peer, *repair,
+                            matches_.get_last_servable_sequence(*track));
+    }
   } else if (const auto* audit = std::get_if<AuditRequest>(&message)) {
     handle_audit_request(context_, sessions_, now, peer, *audit);
   }
@@ -98,6 +89,10 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
     refusal = StreamError::ended;
   } else if (track != nullptr && update.is_leaving) {
     return track;
+  } else if (track != nullptr && track->stream != nullptr &&
+             (is_first_join(update) || update.is_rejoining) &&
+             matches_.has_missed_start(track->stream->id, track->id)) {
+    queue_.remove_player(peer);  // Its lease would name an earlier match.
   } else if (const CatalogStream* successor = find_successor_stream(update)) {
     const std::uint64_t stream_id = derive_stream_id(successor->name);
     const MatchAccess access = context_.server.authorize_peer(now, peer, stream_id, update.lease);
@@ -135,127 +130,50 @@ const EdgeTrack* PlayerService::resolve_track(TimePoint now, PeerIndex peer,
   if (*refusal == StreamError::ended) add_match_end(update, status);
   if (awaits_catalog)
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
+  add_index_updates(context_, peer, update.index_requests, status);
   context_.send_message(peer, status);
   return nullptr;
 }
 
 void PlayerService::set_ended_streams(TimePoint now, const std::set<std::string>& names) {
-  bool has_changed = false;
-  for (const auto& [id, track] : context_.tracks.get_tracks()) {
-    if (track.stream == nullptr) continue;
-    const bool has_ended = names.contains(track.stream->name);
-    if (has_ended == ended_streams_.contains(track.stream->name)) continue;
-    has_changed = true;
-    if (!has_ended) {
-      breaks_[id].finish_break(track.store);
-      // The next match's stripes and keys would hide the break from a player that has missed it.
-      for (const PeerIndex peer : sessions_.list_direct_peers()) {
-        if (sessions_.get_session(peer).track == &track)
-          sessions_.release_direct_stripes(now, peer);
-      }
-    } else if (context_.ledger.has_been_warm()) {  // Otherwise the end may precede this process.
-      breaks_[id].start_break(now, track.stream->name, track.store, !context_.is_unavailable);
-    }
-  }
-  // A saved break can end before a catalog has named its track.
-  for (auto& [id, breaks] : breaks_) {
-    const MatchBreak* open_break = breaks.find_open_break();
-    if (open_break == nullptr || names.contains(open_break->stream_name)) continue;
-    breaks.finish_break(ChunkStore{context_.settings});
-    has_changed = true;
-  }
-  if (has_changed && context_.config.save_breaks) context_.config.save_breaks(breaks_);
-  std::erase_if(ended_streams_, [&](const auto& entry) { return !names.contains(entry.first); });
-  for (const std::string& name : names) ended_streams_.try_emplace(name, now);
+  matches_.set_ended_streams(names);
+  for (const auto& [id, track] : context_.tracks.get_tracks())
+    release_stripes_of_earlier_match(now, track);
 }
 
-void PlayerService::handle_match_end(TimePoint now, TrackId track_id,
-                                     const MatchEndPosition& position) {
-  const EdgeTrack* track = context_.tracks.find_track(track_id);
-  if (track == nullptr || track->stream == nullptr) return;
-  const TimePoint* end_time = find_value(ended_streams_, track->stream->name);
-  if (end_time == nullptr || now - position.age > *end_time + max_match_end_delay ||
-      position.break_serial != context_.config.get_current_match(track->stream->id).serial) {
-    return;
-  }
-  if (breaks_[track_id].set_exact_start(track->stream->name, position.sequence, position.key_id) &&
-      context_.config.save_breaks) {
-    context_.config.save_breaks(breaks_);
+void PlayerService::release_stripes_of_earlier_match(TimePoint now, const EdgeTrack& track) {
+  const std::optional<MatchId> match = matches_.find_match(track);
+  if (!match) return;
+  MatchId& served_match = served_matches_.try_emplace(track.id, *match).first->second;
+  if (std::exchange(served_match, *match) == match || is_break(*match)) return;
+  for (const PeerIndex peer : sessions_.list_direct_peers()) {
+    if (sessions_.get_session(peer).track == &track) sessions_.release_direct_stripes(now, peer);
   }
 }
 
-bool PlayerService::is_exposed_break_chunk(const ChunkHeader& header, TimePoint origin_time) const {
-  // An origin of an earlier release never changes the key, and feeds must not stop for that.
-  if (origin_time - max_match_end_delay > origin_loss_time_) return false;
-  const MatchBreaks* breaks = find_value(breaks_, header.track_id);
-  const MatchBreak* open_break = breaks != nullptr ? breaks->find_open_break() : nullptr;
-  if (open_break == nullptr) return false;
-  const TimePoint* end_time = find_value(ended_streams_, open_break->stream_name);
-  return end_time != nullptr && origin_time > *end_time &&
-         header.key_id <= increment_key_id(open_break->match_key_id);
-}
-
-void PlayerService::handle_origin_loss(TimePoint now) {
-  origin_loss_time_ = now;
-  for (auto& [id, breaks] : breaks_) {
-    const MatchBreak* open_break = breaks.find_open_break();
-    if (open_break == nullptr || !open_break->is_exact ||
-        open_break->observation_time <= context_.origin_answer_time) {
-      continue;
-    }
-    breaks.mark_inexact();
-    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
-  }
-}
-
-void PlayerService::finish_breaks_of_renamed_streams() {
-  for (auto& [id, breaks] : breaks_) {
-    const EdgeTrack* track = context_.tracks.find_track(id);
-    if (breaks.find_open_break() == nullptr || track == nullptr || track->stream == nullptr ||
-        ended_streams_.contains(track->stream->name)) {
-      continue;
-    }
-    breaks.finish_break(track->store);
-    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
-  }
-}
-
-void PlayerService::end_matches_of_renamed_streams() {
-  for (const auto& [id, track] : context_.tracks.get_tracks()) {
-    const EdgeStream* previous = std::exchange(track_streams_[id], track.stream);
-    if (previous == nullptr || previous == track.stream || ended_streams_.contains(previous->name))
-      continue;
-    // A name changes only with the origin's epoch.
-    const std::uint32_t epoch = catalog_.get_catalog().version.get_epoch();
-    breaks_[id].add_empty_break(track.store, track.epochs.find_last_before(epoch),
-                                !context_.is_unavailable);
-    if (context_.config.save_breaks) context_.config.save_breaks(breaks_);
-  }
-}
-
-const MatchBreak* PlayerService::find_next_break(const PlayerUpdate& update) const {
-  const auto entry = breaks_.find(update.track_id);
+MatchId PlayerService::get_match(const PlayerUpdate& update) const {
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
-  if (entry == breaks_.end() || track == nullptr || is_first_join(update)) return nullptr;
-  return entry->second.find_next_break(track->store, update.newest_key_id);
-}
-
-SequenceNumber PlayerService::get_last_match_sequence(TrackId track_id) const {
-  const EdgeTrack* track = context_.tracks.find_track(track_id);
-  if (track == nullptr || track->stream == nullptr || !ended_streams_.contains(track->stream->name))
-    return {UINT64_MAX};
-  const MatchBreak* open_break = find_next_break({.track_id = track_id});
-  return open_break != nullptr ? open_break->last_match_sequence : SequenceNumber{};
+  if (!is_first_join(update) && track != nullptr && track->stream != nullptr && !track->is_stopped)
+    return matches_.get_match(track->stream->id, track->id);
+  const Catalog& catalog = catalog_.get_catalog();
+  const CatalogStream* stream = is_first_join(update)
+                                    ? find_stream(catalog, update.stream_name)
+                                    : find_stream_of_track(catalog, update.track_id);
+  if (stream == nullptr)
+    return matches_.get_match(derive_stream_id(get_stream_name(context_.config, update)),
+                              update.track_id);
+  return matches_.get_match(derive_stream_id(stream->name), stream->renditions.front().id);
 }
 
 void PlayerService::add_match_end(const PlayerUpdate& update, EdgeStatus& status) const {
-  const MatchBreak* next_break = find_next_break(update);
+  status.match = get_match(update);
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
-  if (track == nullptr) return;
-  const SequenceNumber last_sequence =
-      next_break != nullptr ? next_break->last_match_sequence
-                            : find_stop_within_match(track->store, update.newest_key_id);
-  if (next_break != nullptr && next_break->is_exact) status.last_match_sequence = last_sequence;
+  if (track == nullptr || !update.match) return;
+  const SequenceNumber last_sequence = context_.index->find_last_chunk(track->id, *update.match);
+  const IndexRecord* span = context_.index->get_chain(track->id).find_newest_record();
+  if (span != nullptr && !update.match->covers_match(span->match))
+    status.last_match_sequence = last_sequence;
+  status.latest_sequence = last_sequence;
   status.expired_sequence = std::min(last_sequence, track->store.get_expired_sequence());
   status.epoch_starts =
       track->epochs.list_starts_after(update.playback_epoch, max_status_epoch_count);
@@ -314,28 +232,19 @@ bool PlayerService::is_stream_removed(TrackId track_id) const {
 bool PlayerService::is_stream_replaced(const PlayerUpdate& update) const {
   if (is_first_join(update) || catalog_.get_catalog().version < update.catalog_version)
     return false;
-  if (update.stream_name.empty()) return is_stream_removed(update.track_id);
   const EdgeTrack* track = context_.tracks.find_track(update.track_id);
-  return track != nullptr && track->stream != nullptr && track->stream->name != update.stream_name;
+  if (track == nullptr || track->stream == nullptr) return false;
+  if (update.match && update.match->stream_id != track->stream->id) return true;
+  return update.stream_name.empty() ? is_stream_removed(update.track_id)
+                                    : track->stream->name != update.stream_name;
 }
 
 bool PlayerService::has_match_ended(const PlayerUpdate& update) const {
   if (update.is_leaving) return false;
   if (is_stream_replaced(update)) return true;
-  // A session that continued into the next match would log the break's expired chunks as skips.
-  if (const MatchBreak* next_break = find_next_break(update);
-      next_break != nullptr && next_break->last_key_id &&
-      next_break->last_match_sequence <
-          context_.tracks.get_tracks().at(update.track_id).store.get_expired_sequence()) {
-    return true;
-  }
-  if (ended_streams_.empty()) return false;
-  const Catalog& catalog = catalog_.get_catalog();
-  const CatalogStream* stream = is_first_join(update)
-                                    ? find_stream(catalog, update.stream_name)
-                                    : find_stream_of_track(catalog, update.track_id);
-  if (stream != nullptr) return ended_streams_.contains(stream->name);
-  return ended_streams_.contains(get_stream_name(context_.config, update));
+  const MatchId match = get_match(update);
+  return is_break(match) || (update.match && update.match->stream_id == match.stream_id &&
+                             update.match->serial < match.serial);
 }
 
 void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpdate& message) {
@@ -360,7 +269,7 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
       status.direct_mask = session.direct_mask;
       report_sample(now, peer, update, status);
     }
-    const bool has_ended = track->stream != nullptr && ended_streams_.contains(track->stream->name);
+    const bool has_ended = matches_.is_in_break(*track);
     return sessions_.handle_leave(now, peer, update.may_restart && !has_ended);
   }
   // A repeated request to rejoin finds the new session, which is still in discovery.
@@ -394,13 +303,15 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   status.echoed_send_time = update.send_time;
   if (session.has_lease()) {
     status.catalog = catalog_.get_update(update.catalog_version);
-    add_keys(context_, *session.track, update, status);
+    add_keys(context_, peer, *session.track, update, status);
   }
   if (session.queue_position && !status.is_unavailable)
     status.referral_site_id = queue_.take_referral(session);
   status.has_starved_players =
       context_.ledger.get_starved_count() > 0 || renditions_.needs_direct_stripes(now);
   if (update.is_urgent) status.free_stripe_count = allocator_.count_free_stripes(peer);
+  if (!status.lease.empty() && !update.match) status.match = matches_.find_match(*session.track);
+  add_index_updates(context_, peer, update.index_requests, status);
   context_.send_message(peer, status);
   switcher_.send_switch(now, peer);
   report_sample(now, peer, update, status);
@@ -470,7 +381,9 @@ void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerU
 
 void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
   // A player logs each chunk that an edge has named, so no edge names one of a break.
-  if (header.sequence > get_last_match_sequence(header.track_id)) return;
+  const EdgeTrack& track = *context_.tracks.find_track(header.track_id);
+  release_stripes_of_earlier_match(now, track);
+  if (header.sequence > matches_.get_last_servable_sequence(track)) return;
   switcher_.push_chunk(now, header);
   if (header.random_access_offset) {
     for (const PeerIndex peer : std::exchange(seeking_peers_[header.track_id], {})) {
@@ -504,14 +417,11 @@ void PlayerService::push_stripes(TimePoint now, PacedStripes stripes) {
 }
 
 void PlayerService::run_tick(TimePoint now) {
-  finish_breaks_of_renamed_streams();
-  end_matches_of_renamed_streams();
   for (; !paced_stripes_.empty() && paced_stripes_.front().first <= now; paced_stripes_.pop_front())
     push_stripes(paced_stripes_.front().first, paced_stripes_.front().second);
   while (const std::optional<PeerIndex> peer = queue_.find_next_player(now)) {
     // The player may have queued before the match ended, or before the catalog named its stream.
-    if (const EdgeStream* stream = sessions_.get_session(*peer).track->stream;
-        (stream != nullptr && ended_streams_.contains(stream->name)) || !has_access(now, *peer)) {
+    if (matches_.is_in_break(*sessions_.get_session(*peer).track) || !has_access(now, *peer)) {
       queue_.remove_player(*peer);
       continue;
     }
@@ -600,7 +510,8 @@ void PlayerService::announce_status(TimePoint now, PeerIndex peer) {
   const EdgeSession& session = sessions_.get_session(peer);
   // A repeated first join confirms the admission, although no status may have reached the player.
   if (!session.is_confirmed() || session.is_first_join) status.catalog = catalog_.get_update({});
-  add_keys(context_, *session.track, {}, status);
+  add_keys(context_, peer, *session.track, {}, status);
+  if (!status.lease.empty()) status.match = matches_.find_match(*session.track);
   context_.send_message(peer, status);
 }
 

@@ -10,7 +10,7 @@
 #include "roles/edge/players/playback_statistics.h"
 #include "roles/edge/players/player_sessions.h"
 #include "roles/edge/renditions/rendition_planner.h"
-#include "roles/edge/stream/match_breaks.h"
+#include "roles/edge/stream/match_tracker.h"
 #include "wire/catalog.h"
 
 namespace fogrelay::edge {
@@ -18,8 +18,12 @@ namespace fogrelay::edge {
 class PlayerService {
  public:
   // The references must outlive *this.
-  PlayerService(EdgeContext& context, const CatalogStore& catalog)
-      : context_(context), catalog_(catalog), sessions_(context), allocator_(context, sessions_) {}
+  PlayerService(EdgeContext& context, const CatalogStore& catalog, const StreamIndex& index)
+      : context_(context),
+        catalog_(catalog),
+        matches_(context.config, index),
+        sessions_(context),
+        allocator_(context, sessions_) {}
 
   void handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message);
   void handle_close(PeerIndex peer);
@@ -35,13 +39,6 @@ class PlayerService {
   }
   void end_excess_stream(TimePoint now, const StreamClaim& claim);
   void set_ended_streams(TimePoint now, const std::set<std::string>& names);
-  // Takes the origin's `position` if this edge has not observed the exact end of the match.
-  void handle_match_end(TimePoint now, TrackId track_id, const MatchEndPosition& position);
-  // Call while the edge lacks the origin. `end-match` may have arrived before it detected that.
-  void handle_origin_loss(TimePoint now);
-  // True if the origin sealed a chunk of the break with a key of the match while it was cut off
-  // from this edge.
-  [[nodiscard]] bool is_exposed_break_chunk(const ChunkHeader& header, TimePoint origin_time) const;
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
   [[nodiscard]] std::size_t get_slow_line_count() const { return playback_.get_slow_line_count(); }
@@ -54,10 +51,6 @@ class PlayerService {
   void collect_metrics(MetricSink& sink) const;
 
  private:
-  // A match on a stream with a new name starts without `start-match`.
-  void finish_breaks_of_renamed_streams();
-  // A new name also ends the previous match, without `end-match`.
-  void end_matches_of_renamed_streams();
   struct PacedStripes {
     PeerIndex peer = 0;
     ChunkId chunk_id;
@@ -78,10 +71,10 @@ class PlayerService {
   // True if another stream has replaced that of the session of `update`, on its track or as the
   // default. A player that names a removed stream waits for its return.
   [[nodiscard]] bool is_stream_replaced(const PlayerUpdate& update) const;
-  // The first break after the match of the session of `update`, or nullptr.
-  [[nodiscard]] const MatchBreak* find_next_break(const PlayerUpdate& update) const;
-  // The maximum while the match runs, and not set if the edge did not observe its end.
-  [[nodiscard]] SequenceNumber get_last_match_sequence(TrackId track_id) const;
+  // The current match of the stream that `update` concerns.
+  [[nodiscard]] MatchId get_match(const PlayerUpdate& update) const;
+  // The stripes of a new match would hide the end of its own from a player that has missed it.
+  void release_stripes_of_earlier_match(TimePoint now, const EdgeTrack& track);
   // Tells a player the chunks of its match that it can no longer play.
   void add_match_end(const PlayerUpdate& update, EdgeStatus& status) const;
   // The stream that `update` names, if its track has left the catalog. Otherwise nullptr.
@@ -108,6 +101,7 @@ class PlayerService {
 
   EdgeContext& context_;
   const CatalogStore& catalog_;
+  MatchTracker matches_;
   PlayerSessions sessions_;
   DirectAllocator allocator_;
   TrackSwitcher switcher_{context_, sessions_};
@@ -118,12 +112,9 @@ class PlayerService {
   std::vector<RunningStream> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
-  std::set<PeerIndex> announced_peers_;             // They may not have received their admission.
-  std::map<std::string, TimePoint> ended_streams_;  // When this process applied `end-match`.
-  BreaksByTrack breaks_ = context_.config.breaks;
-  std::map<TrackId, const EdgeStream*> track_streams_;  // At the last tick.
+  std::set<PeerIndex> announced_peers_;        // They may not have received their admission.
+  std::map<TrackId, MatchId> served_matches_;  // To which the direct stripes of each track belong.
   TimePoint catch_up_end_time_;
-  TimePoint origin_loss_time_ = infinite_past;  // Of the latest handle_origin_loss.
   std::size_t silent_count_ = 0;
   std::uint64_t admitted_count_ = 0;
   PlaybackStatistics playback_;

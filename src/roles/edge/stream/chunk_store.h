@@ -31,8 +31,6 @@ class StoredChunk {
   [[nodiscard]] std::shared_ptr<const void> share_stripes() const { return stripes_; }
   [[nodiscard]] const ChunkHeader& get_header() const { return header_; }
   [[nodiscard]] TimePoint get_origin_time() const { return origin_time_; }
-  void exclude_from_feeds() { is_excluded_from_feeds_ = true; }
-  [[nodiscard]] bool is_excluded_from_feeds() const { return is_excluded_from_feeds_; }
 
  private:
   struct Stripes {
@@ -44,7 +42,6 @@ class StoredChunk {
   TimePoint origin_time_;
   std::shared_ptr<Stripes> stripes_;
   bool has_released_parity_ = false;
-  bool is_excluded_from_feeds_ = false;
 };
 
 class ChunkStore {

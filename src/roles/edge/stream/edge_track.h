@@ -34,9 +34,8 @@ struct EdgeTrack {
   }
 
   TrackId id;
-  // These four are from the last catalog that named the track. `stream` is null before that.
+  // These three are from the last catalog that named the track. `stream` is null before that.
   const EdgeStream* stream = nullptr;
-  std::uint32_t catalog_epoch = 0;
   Bitrate mean_rate;
   Bitrate planning_rate;
   bool is_stopped = false;  // The catalog has named the track, and does not list it now.

@@ -39,7 +39,6 @@ void TrackSet::update_streams(TimePoint now, const Catalog& catalog) {
     const auto describe_track = [&](const CatalogTrack& rendition, bool is_stopped) -> EdgeTrack& {
       EdgeTrack& track = add_track(rendition.id);
       track.stream = &stream;
-      track.catalog_epoch = catalog.version.get_epoch();
       track.mean_rate = rendition.mean_rate;
       track.planning_rate = rendition.planning_rate;
       track.is_stopped = is_stopped;

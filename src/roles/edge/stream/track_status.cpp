@@ -25,15 +25,15 @@ void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTr
   status.epoch_starts = track.epochs.list_starts_after(epoch, max_status_epoch_count);
 }
 
-void add_keys(const EdgeContext& context, const EdgeTrack& track, const PlayerUpdate& update,
-              EdgeStatus& status) {
+void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
+              const PlayerUpdate& update, EdgeStatus& status) {
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
   if (chunks.empty()) return;
-  // Each epoch has its own catalog, which may give the track to another stream.
-  if (track.stream != nullptr &&
-      track.store.get_latest_header().sequence.get_epoch() > track.catalog_epoch) {
-    return;
-  }
+  // The origin can be ahead of this edge's controls and catalog.
+  const IndexRecord* span =
+      context.index->get_chain(track.id).find_record(track.store.get_latest_header().sequence);
+  const std::optional<MatchId>& match = context.server.get_peer(peer).match;
+  if (span == nullptr || (match && !match->covers_match(span->match))) return;
   const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
   const std::uint32_t current_id = track.store.get_latest_header().key_id;
   const auto add_key = [&](std::uint32_t id) {

@@ -9,7 +9,7 @@ namespace fogrelay::edge {
 void add_stream_position(const EdgeContext& context, TimePoint now, const EdgeTrack& track,
                          std::uint32_t playback_epoch, EdgeStatus& status);
 // Adds the content keys that the sender of `update` lacks.
-void add_keys(const EdgeContext& context, const EdgeTrack& track, const PlayerUpdate& update,
-              EdgeStatus& status);
+void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track,
+              const PlayerUpdate& update, EdgeStatus& status);
 
 }  // namespace fogrelay::edge

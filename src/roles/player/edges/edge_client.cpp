@@ -204,6 +204,7 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
   if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
   if (!is_admission) return;
+  if (!match_) match_ = status.match;
   // The edge holds an announced admission only once the player has confirmed it.
   if (!is_reply) edge.next_request_time = now;
   lease_.record_contact(edge.get_request_time());
@@ -489,6 +490,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.is_queued_elsewhere |=
         !lease_.is_active() && &other < &edge && other.is_established() && !other.is_silent(now);
   }
+  update.match = match_;
   if (edge.is_home) add_playback_report(now, edge, update);
   // An edge that has restarted must grant again what the player relies on.
   update.is_optional = edge.is_optional =

@@ -142,7 +142,8 @@ class EdgeClient {
   std::optional<std::uint32_t> report_site_id_;
   Duration report_send_time_{};
   PlaybackTotals acknowledged_totals_;
-  PlaybackTotals base_totals_;  // Acknowledged, or sent to another edge.
+  PlaybackTotals base_totals_;    // Acknowledged, or sent to another edge.
+  std::optional<MatchId> match_;  // Of the first admission.
 };
 
 }  // namespace fogrelay::player

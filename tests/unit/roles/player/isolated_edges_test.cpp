@@ -18,6 +18,8 @@ class IsolatedEdgesTest
     const TestNode& reference = reference_cluster.add_player();
     reference_cluster.run_for(8s + end_delay);
     due_count = reference.played_count;
+    reference_cluster.run_for(2500ms);
+    late_due_count = reference.played_count;
 
     cluster.run_for(8s);
     ASSERT_GT(player.played_count, 0);
@@ -36,6 +38,7 @@ class IsolatedEdgesTest
   const TestNode& player = cluster.add_player();
   TimePoint outage_end_time;
   int due_count = 0;
+  int late_due_count = 0;  // At outage_end_time.
 };
 
 TEST_P(IsolatedEdgesTest, PlayerReleasesExactlyTheChunksOfTheMatch) {
@@ -46,12 +49,13 @@ TEST_P(IsolatedEdgesTest, PlayerReleasesExactlyTheChunksOfTheMatch) {
   EXPECT_LE(player.released_count_at_end, due_count + 1);  // One chunk may have been in flight.
 }
 
-TEST_P(IsolatedEdgesTest, PlayerReleasesNoChunkOfTheBreakIfTheOriginAppliesTheEndLate) {
+TEST_P(IsolatedEdgesTest, MatchEndsWhereAnOriginThatAppliesTheEndLateRecordsIt) {
   cluster.run_for(outage_end_time - cluster.get_time());
   cluster.advance_match("main", 1);
   cluster.run_for(10s);
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
-  EXPECT_LE(player.played_count + player.skipped_count, due_count + 1);
+  EXPECT_GE(player.played_count + player.skipped_count, late_due_count);
+  EXPECT_LE(player.played_count + player.skipped_count, late_due_count + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Outages, IsolatedEdgesTest,

@@ -1,6 +1,5 @@
 // A player logs every chunk of its match as played or skipped, and no chunk of the break.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "small_cluster.h"
 #include "wire/stripe_packet.h"
@@ -129,14 +128,14 @@ TEST_P(MatchEndLogTest, RestartedEdgesLocateTheEndOfAStoppedStream) {
   cluster.restart_edges();
   cluster.run_for(100ms);
   due_count = reference.played_count;
-  for (TestNode* edge : edges) set_ended(*edge, true);  // The origin names no position.
+  for (TestNode* edge : edges) set_ended(*edge, true);  // The origin records no end.
   cluster.run_for(4s);
   end_outage();
   expect_complete_logs();
 }
 
 // journal/bugs/match-end-lost-with-leader-and-all-edges.md
-TEST_P(MatchEndLogTest, OpenBugAllServersRestartedJustBeforeTheEnd) {
+TEST_P(MatchEndLogTest, AllServersRestartedJustBeforeTheEnd) {
   set_filter(drop_datagram);
   cluster.run_for(5s);
   cluster.start_origin();
@@ -144,15 +143,13 @@ TEST_P(MatchEndLogTest, OpenBugAllServersRestartedJustBeforeTheEnd) {
   end_match();
   cluster.run_for(4s);
   end_outage();
-  cluster.run_for(10s);
-  ASSERT_TRUE(players[0]->notices.contains(PlayerNotice::ended));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(players[0]->released_count_at_end, due_count), "due_count");
+  expect_complete_logs();
 }
 
 TEST_P(MatchEndLogTest, AllEdgesLostTheirDisksAfterTheEnd) {
   end_match_during_outage();
   cluster.run_for(3s);
-  for (const std::uint32_t index : {0, 1}) cluster.erase_saved_breaks(index);
+  for (const std::uint32_t index : {0, 1}) cluster.erase_saved_index(index);
   cluster.restart_edges();
   for (TestNode* edge : edges) set_ended(*edge, true);
   cluster.run_for(4s);
@@ -162,7 +159,7 @@ TEST_P(MatchEndLogTest, AllEdgesLostTheirDisksAfterTheEnd) {
 
 TEST_P(MatchEndLogTest, FirstEdgeRestartedAfterTheEnd) {
   end_match_during_outage();
-  cluster.erase_saved_breaks(0);
+  cluster.erase_saved_index(0);
   cluster.restart_edge(0);
   set_ended(*edges[0], true);
   cluster.run_for(7s);

@@ -25,6 +25,7 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
   std::vector players{&cluster.add_player(), &cluster.add_player(true)};
   cluster.run_for(4s);
   for (TestNode* player : players) player->notices.clear();
+  cluster.advance_match("main", 1);
   set_ended_streams(cluster.get_edges(), {"main"});
   players.push_back(&cluster.add_player());
   cluster.run_for(3s);
@@ -37,6 +38,7 @@ TEST_P(MatchEndTest, PlayersAreToldAndJoinTheNextMatchWithoutASkip) {
     EXPECT_THAT(player->notices, ElementsAre(Key(PlayerNotice::ended)));
     EXPECT_EQ(player->played_count, 0);
   }
+  cluster.advance_match("main", 1);
   set_ended_streams(cluster.get_edges(), {"other"});
   cluster.run_for(8s);
   for (const TestNode* player : players) {

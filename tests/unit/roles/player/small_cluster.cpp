@@ -84,8 +84,8 @@ SmallCluster::SmallCluster(const Settings& settings, double edge_mbps, std::uint
       if (observe_player) observe_player(id, sample);
     };
     edge_config.egress_cap = Bitrate::from_mbps(edge_mbps);
-    edge_config.save_breaks = [this, index = edge_configs_.size()](const auto& breaks) {
-      edge_configs_.at(index).second.breaks = breaks;
+    edge_config.save_index = [this, index = edge_configs_.size()](const StreamIndex& saved_index) {
+      edge_configs_.at(index).second.index = saved_index;
     };
     edge_config.save_stream_names = [this, index = edge_configs_.size()](const auto& names) {
       edge_configs_.at(index).second.stream_names = names;

@@ -117,7 +117,7 @@ class SmallCluster {
   void erase_saved_stream_names() {
     for (auto& [edge, config] : edge_configs_) config.stream_names.clear();
   }
-  void erase_saved_breaks(std::size_t index) { edge_configs_.at(index).second.breaks.clear(); }
+  void erase_saved_index(std::size_t index) { edge_configs_.at(index).second.index = {}; }
   // These two apply from the next start of the origin.
   void set_tracks(std::vector<origin::TrackConfig> tracks) { tracks_ = std::move(tracks); }
   void rename_stream(const std::string& name) {

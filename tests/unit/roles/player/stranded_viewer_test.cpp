@@ -344,6 +344,7 @@ TEST_P(MissedMatchEndTest, EveryChunkUpToTheEndIsPlayedOrLogged) {
     cluster.run_for(3s);
     if (restarts_origin) cluster.start_origin();
     cluster.run_for(5s);
+    cluster.advance_match("main", 1);
     for (TestNode* edge : cluster.get_edges())
       dynamic_cast<edge::Edge&>(*edge->node).set_ended_streams({"main"});
     const int due_count = witness.played_count + witness.skipped_count;
@@ -351,9 +352,9 @@ TEST_P(MissedMatchEndTest, EveryChunkUpToTheEndIsPlayedOrLogged) {
     player.is_frozen = false;
     cluster.run_for(10s);
     EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
-    // The encoder continues, and players learn of the end within 2 s, or 40 chunks.
+    // The encoder continues. One chunk may have been in flight to `witness`.
     EXPECT_THAT(player.played_count + player.skipped_count - due_count,
-                testing::AllOf(testing::Ge(0), testing::Le(40)));
+                testing::AllOf(testing::Ge(0), testing::Le(1)));
   }
 }
 // The longer outage exceeds the grace period.

@@ -1,0 +1,38 @@
+#include "roles/edge/stream/match_tracker.h"
+
+#include "wire/stream_access.h"
+
+namespace fogrelay::edge {
+
+void MatchTracker::set_ended_streams(const std::set<std::string>& names) {
+  ended_stream_ids_.clear();
+  for (const std::string& name : names) ended_stream_ids_.insert(derive_stream_id(name));
+}
+
+MatchId MatchTracker::get_controlled_match(std::uint64_t stream_id) const {
+  MatchId match = config_.get_current_match(stream_id);
+  if (ended_stream_ids_.contains(stream_id)) match.serial |= 1;
+  return match;
+}
+
+MatchId MatchTracker::get_match(std::uint64_t stream_id, TrackId track_id) const {
+  MatchId match = get_controlled_match(stream_id);
+  const IndexRecord* span = index_.get_chain(track_id).find_newest_record();
+  if (span != nullptr && span->match.stream_id == stream_id)
+    match.serial = std::max(match.serial, span->match.serial);
+  return match;
+}
+
+bool MatchTracker::has_missed_start(std::uint64_t stream_id, TrackId track_id) const {
+  const MatchId match = get_match(stream_id, track_id);
+  return !is_break(match) && match != get_controlled_match(stream_id);
+}
+
+SequenceNumber MatchTracker::get_last_servable_sequence(const EdgeTrack& track) const {
+  if (track.stream == nullptr) return live_position;
+  const MatchId match = get_match(track.stream->id, track.id);
+  return is_break(match) ? index_.find_last_chunk(track.id, {match.stream_id, match.serial - 1})
+                         : live_position;
+}
+
+}  // namespace fogrelay::edge

@@ -1,0 +1,45 @@
+// The current match of each stream, from the edge's controls and the stream index.
+//
+// The controls stop joins without a leader. Only the index says at which chunk a match ends.
+#pragma once
+
+#include <set>
+
+#include "roles/edge/stream/edge_track.h"
+#include "wire/cluster.h"
+#include "wire/stream_index.h"
+
+namespace fogrelay::edge {
+
+class MatchTracker {
+ public:
+  // The references must outlive *this.
+  MatchTracker(const ServerConfig& config, const StreamIndex& index)
+      : config_{config}, index_{index} {}
+
+  void set_ended_streams(const std::set<std::string>& names);
+
+  // The later of the control's match and the newest span's. An odd serial marks a break.
+  [[nodiscard]] MatchId get_match(std::uint64_t stream_id, TrackId track_id) const;
+  // Not set before a catalog has named `track`.
+  [[nodiscard]] std::optional<MatchId> find_match(const EdgeTrack& track) const {
+    if (track.stream == nullptr) return std::nullopt;
+    return get_match(track.stream->id, track.id);
+  }
+  [[nodiscard]] bool is_in_break(const EdgeTrack& track) const {
+    return is_break(find_match(track).value_or(MatchId{}));
+  }
+  // True if the index shows a `start-match` that the edge's controls lack.
+  [[nodiscard]] bool has_missed_start(std::uint64_t stream_id, TrackId track_id) const;
+  // In a break, the last chunk that is known to precede it. Otherwise live_position.
+  [[nodiscard]] SequenceNumber get_last_servable_sequence(const EdgeTrack& track) const;
+
+ private:
+  [[nodiscard]] MatchId get_controlled_match(std::uint64_t stream_id) const;
+
+  const ServerConfig& config_;
+  const StreamIndex& index_;
+  std::set<std::uint64_t> ended_stream_ids_;
+};
+
+}  // namespace fogrelay::edge
