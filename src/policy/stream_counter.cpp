@@ -3,55 +3,87 @@
 #include <algorithm>
 #include <tuple>
 
+#include "policy/stream_evidence.h"
+
 namespace fogrelay::inline policy {
 namespace {
 
 constexpr Duration tolerated_overlap = 8s;
 // Longer than the claim interval, a player's update interval and an edge's batching together.
 constexpr Duration claim_lifetime = 7s;
-// The start of a stream that states none is remembered through an outage of this length.
 constexpr Duration stream_timeout = 30s;
 // Claims are dated by their arrival, so a report that has taken longer is ignored.
 constexpr Duration max_report_delay = 1s;
-constexpr std::size_t max_stream_count_per_viewer = 256;
+// Within stream_timeout. Streams shorter than tolerated_overlap are limited only by these two.
+constexpr std::size_t max_start_count_per_stream = 8;
+constexpr std::size_t min_start_limit = 32;
+constexpr std::size_t max_stream_count_per_viewer = 800;
 constexpr std::size_t max_total_stream_count = 1'000'000;
+// Long-term means of one lease, over all edges. Each edge sends a session at most 1.25 streams.
+constexpr double max_sent_stream_count = 1.9;
+constexpr double max_home_count = 1.25;
+// A player that hears no edge requests everything from several, for up to the grace period.
+constexpr double burst_stream_seconds = 75;
+
+// A token bucket, stored as the time at which it is full. `rate` is in streams. Returns false, with
+// no effect, if one claim interval of `stream_count` streams exceeds it.
+bool try_charge_claim(TimePoint now, TimePoint& refill_time, double stream_count, double rate) {
+  const TimePoint time =
+      std::max(now, refill_time) + scale_duration(stream_claim_interval, stream_count / rate);
+  if (time - now > from_seconds(burst_stream_seconds / rate)) return false;
+  refill_time = time;
+  return true;
+}
 
 }  // namespace
 
 StreamReport StreamCounter::handle_report(TimePoint now, const StreamReport& report) {
-  StreamReport reply{.scheduler_time = now.time_since_epoch()};
-  const TimePoint send_time{report.scheduler_time.value_or(now.time_since_epoch())};
+  StreamReport reply{.scheduler_time = now.time_since_epoch(),
+                     .edge_time = report.edge_time,
+                     .site_id = report.site_id};
+  const TimePoint send_time{report.scheduler_time};
   if (send_time < now - max_report_delay || send_time > now + max_report_delay) return reply;
-  for (const StreamClaim& claim : report.claims) {
-    if (add_claim(now, claim, report.max_stream_count)) reply.claims.push_back(claim);
+  for (StreamClaim claim : report.claims) {
+    claim.verdict = add_claim(now, claim);
+    if (claim.verdict != StreamVerdict::none) reply.claims.push_back(claim);
   }
   return reply;
 }
 
-bool StreamCounter::add_claim(TimePoint now, const StreamClaim& claim, std::uint32_t max_count) {
+StreamVerdict StreamCounter::add_claim(TimePoint now, const StreamClaim& claim) {
   const bool is_full = stream_count_ >= max_total_stream_count;
-  if (is_full && !streams_.contains(claim.viewer_id)) return false;
+  if (is_full && !streams_.contains(claim.viewer_id)) return StreamVerdict::none;
   std::vector<Stream>& streams = streams_[claim.viewer_id];
   const Stream claimed{claim.player_id, now - claim.start_age_ms * 1ms,
-                       now - claim.update_age_ms * 1ms, claim.may_be_older};
+                       now - claim.update_age_ms * 1ms};
   auto stream = std::ranges::find(streams, claim.player_id, &Stream::player_id);
   if (stream == streams.end()) {
-    if (streams.size() >= max_stream_count_per_viewer) return true;
-    if (is_full) return false;
+    const std::size_t start_limit =
+        std::max(min_start_limit, max_start_count_per_stream * claim.max_stream_count);
+    if (claim.max_stream_count > 0 && streams.size() >= start_limit)
+      return StreamVerdict::too_many_starts;
+    if (is_full || streams.size() >= max_stream_count_per_viewer) return StreamVerdict::none;
     stream = streams.insert(stream, claimed);
     ++stream_count_;
   }
   stream->start_time = std::min(stream->start_time, claimed.start_time);
   stream->update_time = std::max(stream->update_time, claimed.update_time);
-  stream->may_be_older &= claimed.may_be_older;
   const TimePoint overlap_time = stream->start_time + tolerated_overlap;
-  if (stream->may_be_older || stream->update_time <= overlap_time) return false;
-  const auto concurrent_count = std::ranges::count_if(streams, [&](const Stream& other) {
+  const auto is_earlier_and_running = [&](const Stream& other) {
     return std::tie(other.start_time, other.player_id) <
                std::tie(stream->start_time, stream->player_id) &&
            other.update_time > std::max(overlap_time, now - claim_lifetime);
-  });
-  return static_cast<std::size_t>(concurrent_count) >= max_count;
+  };
+  if (claim.max_stream_count > 0 && stream->update_time > overlap_time &&
+      std::ranges::count_if(streams, is_earlier_and_running) >= claim.max_stream_count) {
+    return StreamVerdict::too_many_streams;
+  }
+  const bool is_within_allowance =
+      try_charge_claim(now, stream->stripe_refill_time,
+                       static_cast<double>(claim.stripe_count) / data_stripe_count,
+                       max_sent_stream_count) &&
+      try_charge_claim(now, stream->home_refill_time, claim.is_home ? 1 : 0, max_home_count);
+  return is_within_allowance ? StreamVerdict::none : StreamVerdict::overused_lease;
 }
 
 void StreamCounter::remove_expired(TimePoint now) {

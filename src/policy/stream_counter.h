@@ -1,4 +1,5 @@
-// Counts the concurrent streams of the accounts that one scheduler is responsible for.
+// Counts the concurrent streams of the accounts that one scheduler is responsible for, and what
+// each stream takes from all edges. See journal/modified-players.md.
 #pragma once
 
 #include <unordered_map>
@@ -13,7 +14,7 @@ namespace fogrelay::inline policy {
 // application or a change of device never stops a stream.
 class StreamCounter {
  public:
-  // Returns the claims of `report` whose streams must end.
+  // Returns the claims of `report` whose sessions must end, each with its verdict.
   [[nodiscard]] StreamReport handle_report(TimePoint now, const StreamReport& report);
   // Call about every second.
   void remove_expired(TimePoint now);
@@ -23,10 +24,11 @@ class StreamCounter {
     std::uint64_t player_id = 0;
     TimePoint start_time;
     TimePoint update_time;
-    bool may_be_older = false;  // As in StreamClaim.
+    // When the stream's allowances of stripes and of home edges are full again.
+    TimePoint stripe_refill_time = infinite_past;
+    TimePoint home_refill_time = infinite_past;
   };
-  // Returns true if the stream is in excess.
-  [[nodiscard]] bool add_claim(TimePoint now, const StreamClaim& claim, std::uint32_t max_count);
+  [[nodiscard]] StreamVerdict add_claim(TimePoint now, const StreamClaim& claim);
 
   std::unordered_map<std::uint64_t, std::vector<Stream>> streams_;  // By viewer.
   std::size_t stream_count_ = 0;

@@ -18,7 +18,7 @@ StreamClaim RunningStream::make_claim(TimePoint now) const {
   const auto get_age_ms = [now](TimePoint time) {
     return static_cast<std::uint32_t>(clamp_age(now - time) / 1ms);
   };
-  return {viewer_id, player_id, get_age_ms(start_time), get_age_ms(update_time), may_be_older};
+  return {viewer_id, player_id, get_age_ms(start_time), get_age_ms(update_time)};
 }
 
 std::optional<RunningStream> StreamEvidence::add_update(TimePoint now, std::uint64_t viewer_id,
@@ -38,8 +38,7 @@ std::optional<RunningStream> StreamEvidence::add_update(TimePoint now, std::uint
                        .player_id = update.player_id,
                        .start_time = has_age ? update_time_ - clamp_age(update.session_age)
                                              : admission_time.value_or(first_time_),
-                       .update_time = update_time_,
-                       .may_be_older = !has_age && !admission_time};
+                       .update_time = update_time_};
 }
 
 }  // namespace fogrelay::inline policy

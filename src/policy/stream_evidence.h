@@ -13,8 +13,7 @@ struct RunningStream {
   std::uint64_t viewer_id = 0;
   std::uint64_t player_id = 0;
   TimePoint start_time;
-  TimePoint update_time;      // When the player sent its latest update.
-  bool may_be_older = false;  // start_time is only an upper bound.
+  TimePoint update_time;  // When the player sent its latest update.
 
   // For a report that leaves at `now`.
   [[nodiscard]] StreamClaim make_claim(TimePoint now) const;

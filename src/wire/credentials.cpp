@@ -9,7 +9,7 @@
 namespace fogrelay::inline wire {
 namespace {
 
-constexpr std::size_t lease_body_size = 34;
+constexpr std::size_t lease_body_size = 42;
 constexpr std::size_t lease_size = lease_body_size + sizeof(Key128) + sizeof(Key256);
 // Released players accept no other size, so MatchId::serial replaces the low bits of Lease::expiry.
 // The marker in those of Lease::access_expiry distinguishes it from microseconds.
@@ -146,6 +146,7 @@ Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
   write_big_endian(&bytes[16], encode_time(lease.access_expiry, serial_marker));
   write_big_endian(&bytes[24], lease.track_id.value);
   write_big_endian(&bytes[26], lease.match.stream_id);
+  write_big_endian(&bytes[34], lease.player_id);
   // The MAC is also the id of the key.
   const Key128 mac =
       truncate_key(derive_key(cluster_secret, "lease", {ByteView{bytes}.first(lease_body_size)}));
@@ -159,7 +160,8 @@ std::optional<Lease> parse_lease(ByteView bytes) {
               .expiry = Duration{read_big_endian<std::int64_t>(&bytes[8])},
               .access_expiry = Duration{read_big_endian<std::int64_t>(&bytes[16])},
               .track_id = {read_big_endian<std::uint16_t>(&bytes[24])},
-              .match = {read_big_endian<std::uint64_t>(&bytes[26])}};
+              .match = {read_big_endian<std::uint64_t>(&bytes[26])},
+              .player_id = read_big_endian<std::uint64_t>(&bytes[34])};
   if ((lease.access_expiry.count() & serial_mask) == serial_marker) {
     lease.match.serial = static_cast<std::uint32_t>(lease.expiry.count() & serial_mask);
   }

@@ -68,6 +68,8 @@ struct Lease {
   Duration access_expiry{};  // Until then it opens a channel in place of the viewer's token.
   TrackId track_id;          // The rendition that the viewer was admitted to.
   MatchId match;             // Such a channel serves only this match.
+  // The player that was admitted. All sessions that present the lease count as its stream.
+  std::uint64_t player_id = 0;
 };
 [[nodiscard]] Bytes issue_lease(const Key256& cluster_secret, const Lease& lease);
 // Returns what `bytes` claims, without verifying it.

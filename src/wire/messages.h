@@ -266,6 +266,7 @@ struct FeedStatus {
   // In thousandths: the share of its stripes that a node with a backlog may leave to the edges.
   std::uint32_t drain_share = 0;
   std::vector<IndexUpdate> index_updates;  // They answer FeedUpdate::index_requests.
+  bool may_have_starved_players = false;   // At this edge or another.
 };
 
 // An edge's part of the audience and of the supply. All rates are wire rates.
@@ -488,21 +489,35 @@ struct DelayProbe {
   Duration receive_time{};  // In the reply, on the receiver's clock.
 };
 
+// Why an edge must end a session.
+enum class StreamVerdict : std::uint8_t {
+  none,
+  too_many_streams,  // Enough earlier streams of the account run.
+  too_many_starts,   // The account has recently started many times its limit.
+  overused_lease,    // The sessions of the lease take more than one player needs.
+};
+
+// One session at one edge.
 struct StreamClaim {
   std::uint64_t viewer_id = 0;
-  std::uint64_t player_id = 0;
+  std::uint64_t player_id = 0;  // Lease::player_id, which names the stream.
   // The times from the stream's start, and from the player's latest update, to the report.
   std::uint32_t start_age_ms = 0;
   std::uint32_t update_age_ms = 0;
-  bool may_be_older = false;  // The start is unknown, and start_age_ms is only a lower bound.
+  std::uint32_t session_index = 0;  // At the edge.
+  std::uint32_t stripe_count = 0;   // Per chunk: direct stripes, and the mean of recent repairs.
+  bool is_home = false;
+  std::uint32_t max_stream_count = 0;  // Of the account. Zero: no limit.
+  StreamVerdict verdict{};             // In a reply.
 };
 
-// Edge to scheduler: streams that are running. The reply lists those that must end.
+// Edge to scheduler, in a cluster datagram. The reply lists the sessions that must end.
 struct StreamReport {
-  std::uint32_t max_stream_count = 0;  // Per viewer.
   std::vector<StreamClaim> claims;
   // The time of sending on the scheduler's clock. An edge extrapolates it from the last reply.
-  std::optional<Duration> scheduler_time;
+  Duration scheduler_time{};
+  Duration edge_time{};       // The reply echoes these two.
+  std::uint32_t site_id = 0;  // Of the scheduler.
 };
 
 using ControlMessage =

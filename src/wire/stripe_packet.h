@@ -38,6 +38,7 @@ enum class PacketType : std::uint8_t {
   check_in = 0x62,
   check_in_reply = 0x63,
   gossip = 0x64,
+  stream_report = 0x65,
   // Used only to refuse a node of the previous protocol version.
   version_1_hello = 0x10,
   version_1_cookie = 0x11,

@@ -31,7 +31,7 @@ ACCEPTED_STATE, CHALLENGED_STATE, ENDING_STATE, REVOKED_STATE = 1, 2, 3, 4
 REPAIR_FLAG, LONG_HEADER_FLAG = 0x08, 0x10
 RTCP_PACKET_TYPES = range(200, 208)
 STUN_COOKIE = bytes.fromhex("2112a442")
-CONTROL_PACKET_TYPES = range(0x50, 0x65)
+CONTROL_PACKET_TYPES = range(0x50, 0x66)
 # For this long after a pause, a browser may report stripes that were queued during the pause.
 RECEIVE_QUEUE_DRAIN_S = 1.0
 

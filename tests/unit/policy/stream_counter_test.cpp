@@ -19,6 +19,22 @@ struct Stream {
   std::optional<TimePoint> stop_time;
 };
 
+StreamVerdict submit_claim(StreamCounter& counter, TimePoint now, const StreamClaim& claim) {
+  const StreamReport reply = counter.handle_report(now, {{claim}, now.time_since_epoch()});
+  return reply.claims.empty() ? StreamVerdict::none : reply.claims.front().verdict;
+}
+
+// Returns how many of `claims`, which repeat in each interval, have no verdict after `duration`.
+std::size_t count_remaining_sessions(std::vector<StreamClaim> claims, Duration duration) {
+  StreamCounter counter;
+  for (TimePoint now; now < TimePoint{duration}; now += stream_claim_interval) {
+    std::erase_if(claims, [&](const StreamClaim& claim) {
+      return submit_claim(counter, now, claim) != StreamVerdict::none;
+    });
+  }
+  return claims.size();
+}
+
 // Each claim follows a player's jittered updates, and waits for up to 1 s in its edge's batch.
 void run_streams(std::vector<Stream>& streams, double loss_ratio, Random& random) {
   std::multimap<TimePoint, Stream*> arrivals;
@@ -34,10 +50,9 @@ void run_streams(std::vector<Stream>& streams, double loss_ratio, Random& random
   }
   StreamCounter counter;
   for (const auto& [time, stream] : arrivals) {
-    if (!stream->stop_time &&
-        !counter.handle_report(time, {stream_limit, {stream->claim}}).claims.empty()) {
+    stream->claim.max_stream_count = stream_limit;
+    if (!stream->stop_time && submit_claim(counter, time, stream->claim) != StreamVerdict::none)
       stream->stop_time = time;
-    }
   }
 }
 
@@ -64,6 +79,30 @@ TEST(StreamCounterTest, StopsEveryExcessStreamAndNoOtherAlsoIfClaimsAreLost) {
     EXPECT_LT(durations.back(), loss_ratio == 0 ? 22 : 40);
     std::cout << "loss " << loss_ratio << ": median " << durations[durations.size() / 2]
               << " s, maximum " << durations.back() << " s\n";
+  }
+}
+
+TEST(StreamCounterTest, OneLeaseKeepsOneStreamWithRepairsAndOneHomeEdge) {
+  const StreamClaim full_session{.stripe_count = 25};
+  const StreamClaim home_session{.is_home = true};
+  EXPECT_EQ(count_remaining_sessions({full_session, {.stripe_count = 12}, home_session}, 1h), 3);
+  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 16s), 4);
+  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 2min), 1);
+  EXPECT_LE(count_remaining_sessions(std::vector(300, full_session), 9s), 1);
+  EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 16s), 4);
+  EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 2min), 1);
+}
+
+TEST(StreamCounterTest, LimitsTheNumberOfShortStreamsUnlessTheAccountIsUnlimited) {
+  for (const std::uint32_t limit : {0U, 4U}) {
+    StreamCounter counter;
+    for (std::uint64_t id = 0; id < 1000; ++id) {
+      ASSERT_EQ(submit_claim(counter, {}, {.player_id = id, .max_stream_count = limit}),
+                limit > 0 && id >= 32 ? StreamVerdict::too_many_starts : StreamVerdict::none);
+    }
+    counter.remove_expired(TimePoint{31s});
+    EXPECT_EQ(submit_claim(counter, TimePoint{31s}, {.player_id = 1000, .max_stream_count = limit}),
+              StreamVerdict::none);
   }
 }
 

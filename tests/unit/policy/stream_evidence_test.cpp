@@ -20,8 +20,8 @@ class StreamEvidenceTest : public testing::Test {
          .player_id = player_id,
          .session_age = admission_time == 0s ? 0s : send_time - admission_time},
         std::nullopt);
-    const StreamReport report{
-        1, {stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
+    StreamReport report{{stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
+    report.claims.front().max_stream_count = 1;
     return !counter.handle_report(edge_time + scheduler_delay, report).claims.empty();
   }
 
@@ -48,10 +48,10 @@ TEST_F(StreamEvidenceTest, StartsRankTheStreamsWhateverTheOrderOfTheirClaims) {
   EXPECT_TRUE(report_update(1, 50s, 104s));
 }
 
-TEST_F(StreamEvidenceTest, StreamWhoseStartIsUnknownIsNotStopped) {
+TEST_F(StreamEvidenceTest, StreamThatStatesNoAgeStartsAtItsFirstUpdate) {
   for (Duration time = 100s; time < 140s; time += 4s) {
     EXPECT_FALSE(report_update(1, 50s, time));
-    EXPECT_FALSE(report_update(0, 0s, time + 1s));
+    EXPECT_EQ(report_update(0, 0s, time + 1s), time >= 112s);
   }
 }
 

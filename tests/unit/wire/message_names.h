@@ -60,7 +60,7 @@ BOOST_DESCRIBE_STRUCT(FeedUpdate, (),
 BOOST_DESCRIBE_STRUCT(FeedStatus, (),
                       (echoed_send_time, is_unavailable, latest_sequence, stripe_rate,
                        chunk_interval, edge_time, referral_site_id, track_id, other_tracks,
-                       drain_share, index_updates))
+                       drain_share, index_updates, may_have_starved_players))
 BOOST_DESCRIBE_STRUCT(JoinReferral, (), (site_id, class_mask, hop_count))
 BOOST_DESCRIBE_STRUCT(HeadroomReport, (),
                       (committed_rate, capacity, has_starved_players, feed_count, player_count,
@@ -159,9 +159,11 @@ BOOST_DESCRIBE_STRUCT(ContentKeyGrant, (), (keys))
 BOOST_DESCRIBE_STRUCT(CatalogTrack, (), (id, mean_rate, planning_rate))
 BOOST_DESCRIBE_STRUCT(CatalogStream, (), (name, renditions, stopped_renditions, format))
 BOOST_DESCRIBE_STRUCT(Catalog, (), (version, streams))
+BOOST_DESCRIBE_ENUM(StreamVerdict, none, too_many_streams, too_many_starts, overused_lease)
 BOOST_DESCRIBE_STRUCT(StreamClaim, (),
-                      (viewer_id, player_id, start_age_ms, update_age_ms, may_be_older))
-BOOST_DESCRIBE_STRUCT(StreamReport, (), (max_stream_count, claims, scheduler_time))
+                      (viewer_id, player_id, start_age_ms, update_age_ms, session_index,
+                       stripe_count, is_home, max_stream_count, verdict))
+BOOST_DESCRIBE_STRUCT(StreamReport, (), (claims, scheduler_time, edge_time, site_id))
 BOOST_DESCRIBE_STRUCT(KeyCertificate, (), (origin_public_key, server_public_key, signature))
 BOOST_DESCRIBE_STRUCT(KeyUpdate, (),
                       (version, base_generation, base_public_key, certificates, active_generation,

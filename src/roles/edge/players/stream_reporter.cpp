@@ -33,8 +33,7 @@ bool StreamReporter::handle_datagram(TimePoint now, const Address& source, ByteV
   if (scheduler == nullptr) return false;
   const Reception reception = scheduler->receive_datagram(now, datagram);
   if (const auto* reply = reception.find_message<StreamReport>()) {
-    if (reply->scheduler_time)
-      scheduler->clock_offset = *reply->scheduler_time - now.time_since_epoch();
+    scheduler->clock_offset = reply->scheduler_time - now.time_since_epoch();
     for (const StreamClaim& claim : reply->claims) handle_excess_(now, claim);
   }
   return true;
@@ -59,10 +58,10 @@ void StreamReporter::send_claims(TimePoint now, const std::vector<RunningStream>
 
 void StreamReporter::send_batch(TimePoint now, SchedulerConnection& scheduler) {
   schedulers_.update_address(now, scheduler);
-  StreamReport report{.max_stream_count = max_stream_count_,
-                      .scheduler_time = now.time_since_epoch() + scheduler.clock_offset};
+  StreamReport report{.scheduler_time = now.time_since_epoch() + scheduler.clock_offset};
   for (const RunningStream& stream : std::exchange(scheduler.claims, {})) {
     report.claims.push_back(stream.make_claim(now));
+    report.claims.back().max_stream_count = max_stream_count_;
   }
   scheduler.send_request(now, report);
 }
