@@ -326,6 +326,7 @@ class PlayerRecorder final : public SenderRecorder {
     }
     start_session(join_time, cause);
     if (cause == SessionEnd::absence) return;
+    process_->supply.discard_tickets();
     trace_event({.time = now, .event = "end_session", .value = static_cast<std::uint64_t>(cause)});
     process_->unanswered_time.reset();  // Until the player asks again.
   }

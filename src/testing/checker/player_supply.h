@@ -32,6 +32,8 @@ class PlayerSupply {
     const SessionTicket& ticket = session_tickets_[header.session_id];
     return ticket.fog == fog && ticket.stripe_index == header.stripe_index;
   }
+  // The subscriptions so far belong to another account or match.
+  void discard_tickets() { session_tickets_ = {}; }
   // A stripe that was no repair has arrived on the subscription.
   void confirm_subscription(RunTime now, std::uint8_t session_id);
   // The track of the last ticket that was used with `session_id`.

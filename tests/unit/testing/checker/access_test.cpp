@@ -256,6 +256,30 @@ TEST_F(AccessTest, ChunksBetweenTwoAccountsMustBeLogged) {
   EXPECT_EQ(finish_at(6200ms), (RuleCounts{{"skip_not_logged", 5}}));
 }
 
+TEST_F(AccessTest, OnlyItsOwnSubscriptionsDeliverToANewAccount) {
+  const auto subscribe = [&](RunTime now, std::uint32_t first_serial) {
+    for (std::uint8_t id = 1; id <= data_stripe_count; ++id) {
+      trace_message(player, now, Direction::sent, fog,
+                    SubscriptionUpdate{.session_id = id,
+                                       .ticket = Ticket{first_serial + id, get_parity_index(id)}});
+    }
+  };
+  const auto deliver_chunk = [&](std::uint32_t index) {
+    for (std::uint8_t id = 1; id <= data_stripe_count; ++id)
+      get_node(player).record_receive(5500ms, fog, create_fog_stripe(index, id));
+  };
+  subscribe(4s, 0);
+  change_account_at_5_s();
+  skip_chunks(5200ms, 45, 50);
+  play_chunks(player, 50, 52);
+  deliver_chunk(52);
+  subscribe(5500ms, 100);
+  deliver_chunk(53);
+  refuse_chunks(52, 54);
+  skip_chunks(7300ms, 52, 54);
+  EXPECT_EQ(finish_at(7300ms), (RuleCounts{{"decodable_chunk_skipped", 1}}));
+}
+
 TEST_F(AccessTest, NewAccountMustNotPlayAChunkAgain) {
   change_account_at_5_s();
   play_chunks(player, 44, 60, 200ms, 5200ms);
