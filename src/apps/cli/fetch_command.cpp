@@ -80,8 +80,7 @@ origin::LogCopy copy_first_available_log(origin::LogReaderConfig& config,
   throw std::runtime_error{fmt::format("cannot fetch from {}", fmt::join(errors, "; "))};
 }
 
-// The input that was too late to send, by the published chunk that it follows.
-std::map<SequenceNumber, std::string> copy_late_input(origin::LogReaderConfig config) {
+origin::LateInput copy_late_input(origin::LogReaderConfig config) {
   config.track_id = origin::get_late_track_id(config.track_id);
   // Late chunks are not committed, so a crash can lose some.
   const bool accepts_failure = std::exchange(config.accepts_incomplete_log, true);
@@ -93,7 +92,7 @@ std::map<SequenceNumber, std::string> copy_late_input(origin::LogReaderConfig co
   if (const std::string reason = copy.error + copy.warning; !reason.empty()) {
     fmt::print(stderr, "the origin's log of late input is incomplete: {}\n", reason);
   }
-  std::map<SequenceNumber, std::string> payloads;
+  origin::LateInput input;
   Bytes buffer;
   for (const auto& [sequence, sealed_chunk] : copy.sealed_chunks) {
     const ChunkHeader header = parse_chunk_header(sealed_chunk).value_or(ChunkHeader{});
@@ -101,9 +100,9 @@ std::map<SequenceNumber, std::string> copy_late_input(origin::LogReaderConfig co
         sealed_chunk, config.keys->derive_content_key(header.track_id, header.key_id), buffer);
     if (!content)
       throw std::runtime_error{fmt::format("cannot open late chunk {}", sequence.value)};
-    payloads[content->anchor] += to_string_view(content->payload);
+    input.add_chunk(*content);
   }
-  return payloads;
+  return input;
 }
 
 std::string format_manifest_line(const ChunkHeader& header, ByteView payload) {
@@ -147,7 +146,7 @@ int run_fetch(const FetchOptions& options) {
   if (options.origin_index) origins = {origins[*options.origin_index]};
 
   const origin::LogCopy copy = copy_first_available_log(config, origins, options.track_id);
-  std::map<SequenceNumber, std::string> late_input;
+  origin::LateInput late_input;
   // A manifest accounts for each byte of the output, and late input can repeat abandoned chunks.
   if (copy.has_late_input && options.manifest_path.empty() && !options.includes_abandoned_chunks) {
     late_input = copy_late_input(config);
@@ -165,15 +164,19 @@ int run_fetch(const FetchOptions& options) {
         sealed_chunk, config.keys->derive_content_key(header.track_id, header.key_id), buffer);
     if (!payload) throw std::runtime_error{fmt::format("cannot unpack chunk {}", sequence.value)};
     total_size += payload->size();
+    const auto next = copy.sealed_chunks.upper_bound(sequence);
+    const Bytes late_bytes = late_input.copy_gap(sequence, next == copy.sealed_chunks.end()
+                                                               ? std::nullopt
+                                                               : parse_chunk_header(next->second));
     if (header.format != TrackFormat::cmaf) {
       stream += to_string_view(*payload);
-      stream += late_input[sequence];
+      stream += to_string_view(late_bytes);
     } else if (options.output_path == "-") {
       throw std::runtime_error{"the track is CMAF, so --output must name a directory"};
     } else if (!options.output_path.empty()) {
       if (!object_writer) object_writer.emplace(options.output_path);
       object_writer->add_payload(sequence, *payload, header.is_discontinuity);
-      object_writer->add_payload(sequence, to_byte_view(late_input[sequence]),
+      object_writer->add_payload(sequence, late_bytes,
                                  /*is_discontinuity=*/false);
     }
     manifest += format_manifest_line(header, *payload);

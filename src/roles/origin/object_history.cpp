@@ -56,11 +56,12 @@ bool ObjectHistory::continue_chain(TimePoint now, const std::vector<ChainLink>& 
     return find_end_offset(run.get_record()) && !is_published(run);
   };
   const auto runs = find_comparable_runs(published_objects_);
-  const auto find_start = [&](RunIterator end) {  // After the last published run before `end`.
-    return std::find_if(std::reverse_iterator{end}, std::reverse_iterator{runs.begin()},
-                        is_published)
-        .base();
-  };
+  const auto find_start =
+      [&](const RunIterator& end) {  // After the last published run before `end`.
+        return std::find_if(std::reverse_iterator{end}, std::reverse_iterator{runs.begin()},
+                            is_published)
+            .base();
+      };
   RunIterator start = find_start(runs.end());
   const RunIterator next = std::find_if(start, runs_.cend(), is_unpublished);
   is_replay_late_ = next != runs_.end() && now - next->arrival_time > max_replay_duration;

@@ -70,7 +70,8 @@ class CmafFailoverTest : public testing::Test {
   void pull_source() {
     source_frame_count += is_source_stalled ? 0 : 1;
     for (const std::size_t origin_index : {0, 1, 2}) {
-      if (!cluster.get_host(origin_index).origin) continue;
+      if (const TestHost& host = cluster.get_host(origin_index); !host.origin || host.is_paused)
+        continue;
       for (const std::size_t representation : {1, 0}) {
         Download& download = downloads.at(origin_index).at(representation);
         std::size_t index =
@@ -214,7 +215,7 @@ TEST_F(CmafFailoverTest, LeaderThatIsBehindInOneRepresentationLosesNothing) {
 }
 
 TEST_F(CmafFailoverTest, RollingRestartLosesNothingIfAudioIsJoinedASegmentLater) {
-  for (const std::size_t index : {1, 2, 0}) {
+  for (const std::size_t index : {2, 1, 0}) {
     restart_origin(index);
     downloads.at(index).at(1).next_frame_index =
         ((source_frame_count / frames_per_segment) + 2) * frames_per_segment;
@@ -269,7 +270,10 @@ TEST_F(CmafFailoverTest, RestartOfTheSourceIsPublishedOnceIfItPrecedesAFailover)
 
 TEST_F(CmafFailoverTest, RestartOfTheSourceDuringAFailoverReplacesTheObjects) {
   for (const std::size_t index : {0, 1}) {
-    cluster.kill_origin(cluster.get_leader_index(), fakes::DiskState::kept);
+    is_source_stalled = true;
+    cluster.run_for(1s);
+    is_source_stalled = false;
+    cluster.kill_origin(index, fakes::DiskState::kept);
     restart_source();
     cluster.run_for(2s);
     cluster.start_node(index);
@@ -300,6 +304,38 @@ TEST_F(CmafFailoverTest, RestartOfAllOriginsAndTheSourceOmitsNoByteOfARecurringN
     append_bytes(expected, create_frame(0, index, source_generation));
   EXPECT_TRUE(objects[get_object_id(0, 2 * frames_per_segment)] == expected);
 }
+
+class RandomCmafFaultTest : public CmafFailoverTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomCmafFaultTest, OriginsWithDifferentDelaysPublishEachByteOnce) {
+  Random random{expand_test_seed(GetParam())};
+  const auto draw_duration = [&](Duration limit) {
+    return scale_duration(limit, random.generate_fraction());
+  };
+  cluster.stall_duration = 4s;  // A paused leader publishes its last chunk when it resumes.
+  for (int round = 0; round < 3; ++round) {
+    for (const std::size_t index : {0, 1, 2}) {
+      const Duration video_delay = draw_duration(1500ms);
+      delay_downloads(index, video_delay, draw_duration(1500ms));
+    }
+    const std::size_t index = cluster.get_leader_index();
+    const auto kind = static_cast<int>(4 * random.generate_fraction());
+    if (kind == 0) cluster.kill_origin(index, fakes::DiskState::kept);
+    if (kind == 1) cluster.set_paused(index, true);
+    if (kind == 2) cluster.set_isolated(index, true);
+    if (kind == 3) restart_origin(index);
+    cluster.run_for(draw_duration(3s));
+    if (kind == 0) cluster.start_node(index);
+    if (kind == 0) downloads.at(index) = {};
+    if (kind == 1) cluster.set_paused(index, false);
+    if (kind == 2) cluster.set_isolated(index, false);
+    cluster.run_for(8s);
+  }
+  EXPECT_EQ(count_discontinuities(), 0);
+  expect_exact_objects();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCmafFaultTest, testing::Range(0, 6));
 
 TEST_F(CmafFailoverTest, InputOfALongFailoverIsStored) {
   cluster.stall_duration = 26s;  // The successor publishes the last chunk that it has inherited.
