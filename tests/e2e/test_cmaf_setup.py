@@ -8,8 +8,9 @@ import urllib.request
 import pytest
 from cluster import wait_for_log
 from cmaf_sources import Gateway, Source
+from library_example import build_with_pkg_config, install_library
 from operator_commands import find_free_address
-from processes import FOGRELAY, wait_until
+from processes import FOGRELAY, run_command, wait_until
 
 SMALL_CLUSTER = ["--site-count", 1, "--fog-count", 0]
 SEGMENT_SIZES = {"low": 125_000, "high": 375_000}  # 500 and 1,500 kbit/s.
@@ -83,3 +84,13 @@ def test_packager_names_a_cmaf_stream(source, pool, start_cluster):
     with pytest.raises(urllib.error.HTTPError) as error:
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=20)
     assert error.value.status == 404 and message in error.value.read().decode()
+
+
+def test_library_fails_with_a_cmaf_stream(source, start_cluster, tmp_path):
+    publish_ladder(source, (500_000, 1_500_000))
+    cluster = start_cluster("--input", f"{source.url}/live.mpd", *SMALL_CLUSTER)
+    program = build_with_pkg_config(install_library(tmp_path / "prefix"), tmp_path / "record")
+    output_path = tmp_path / "output.ts"
+    result = run_command(program, cluster.directory / "player.toml", output_path, 1, check=False)
+    assert result.returncode == 1 and "this is a CMAF stream" in result.stderr
+    assert output_path.read_bytes() == b""

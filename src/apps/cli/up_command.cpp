@@ -21,7 +21,8 @@ void add_up_command(CLI::App& app, int& /*exit_code*/) {
   command
       ->add_option("--input", options->inputs,
                    "An MPEG-TS file, or udp://, srt:// or rtmp://HOST:PORT to listen on; once, or "
-                   "once for each rendition. Or the HTTP URL of a .m3u8 or .mpd to pull")
+                   "once for each rendition. Or the HTTP URL of a .m3u8 or .mpd to pull, or "
+                   "push://IP:PORT/KEY/PATH to receive one")
       ->type_name("SOURCE")
       ->allow_extra_args(false)
       ->capture_default_str();

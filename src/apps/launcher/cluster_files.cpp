@@ -15,6 +15,7 @@
 #include "apps/web_server/site_server.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/text_file.h"
+#include "media/cmaf_ingest/push_url.h"
 #include "media/ingest/source_url.h"
 #include "wire/credentials.h"
 
@@ -278,7 +279,8 @@ std::string get_origin_source(const std::string& source, std::size_t index) {
   std::smatch match;
   if (index == 0 || http_client::has_http_scheme(source) ||
       !std::regex_match(source, match, url_pattern) ||
-      !ingest::parse_source_url(source)->needs_own_port()) {
+      !(cmaf_ingest::is_push_source(source) ||
+        ingest::parse_source_url(source)->needs_own_port())) {
     return source;
   }
   return fmt::format("{}{}{}", match.str(1), std::stoul(match.str(2)) + index, match.str(3));

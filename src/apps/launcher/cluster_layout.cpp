@@ -6,8 +6,8 @@
 
 #include "base/address_scope.h"
 #include "base/random.h"
-#include "drivers/http_client/http_url.h"
 #include "drivers/posix/tcp_transport.h"
+#include "media/cmaf_ingest/push_url.h"
 #include "media/ingest/source_url.h"
 
 namespace fogrelay::launcher {
@@ -81,7 +81,7 @@ ClusterLayout allocate_ports(const LocalClusterOptions& options, std::uint32_t p
 bool uses_generated_passphrase(const LocalClusterOptions& options) {
   return options.input_passphrase_path.empty() &&
          std::ranges::any_of(options.inputs, [](const std::string& input) {
-           if (http_client::has_http_scheme(input)) return false;
+           if (cmaf_ingest::is_cmaf_source(input)) return false;
            const std::optional<ingest::SourceUrl> url = ingest::parse_source_url(input);
            return url && url->protocol == ingest::SourceProtocol::srt && !url->is_srt_caller &&
                   url->srt_passphrase.empty();

@@ -14,6 +14,7 @@
 #include "base/address_scope.h"
 #include "drivers/posix/service.h"
 #include "drivers/posix/text_file.h"
+#include "media/cmaf_ingest/push_url.h"
 #include "media/ingest/source_url.h"
 
 namespace fogrelay::launcher {
@@ -73,6 +74,14 @@ void print_summary(const LocalClusterOptions& options, const ClusterLayout& layo
   if (const auto url = find_manifest_url(options)) {
     fmt::print("  Manifest:     http://{}{}\n", format_address(layout.player_page_address),
                url->get_path());
+  } else if (cmaf_ingest::is_push_source(options.inputs.front())) {
+    const cmaf_ingest::PushUrl push_url = cmaf_ingest::parse_push_url(options.inputs.front());
+    const std::string path = push_url.manifest_url.get_path();
+    fmt::print("  Manifest:     http://{}{}\n", format_address(layout.player_page_address), path);
+    fmt::print("  Upload to:    http://{}/KEY{}{}\n", format_address(push_url.address), path,
+               options.origin_count > 1
+                   ? fmt::format(", and to the next {} ports", options.origin_count - 1)
+                   : "");
   } else {
     fmt::print("  Video:        {}\n", get_web_player_url(options, layout));
     fmt::print("  Native video: {}\n", format_url(layout.player_page_address));
@@ -85,7 +94,7 @@ void print_summary(const LocalClusterOptions& options, const ClusterLayout& layo
              (options.state_directory / "player.toml").string());
   fmt::print("  Logs:         {}\n", (options.state_directory / "logs").string());
   for (const std::string& input : options.inputs) {
-    if (http_client::has_http_scheme(input)) continue;
+    if (cmaf_ingest::is_cmaf_source(input)) continue;
     if (const auto url = ingest::parse_source_url(input)) print_input_instructions(options, *url);
   }
   std::fflush(stdout);

@@ -4,7 +4,7 @@
 
 #include "apps/config/cluster_config.h"
 #include "apps/launcher/cluster_files.h"
-#include "drivers/http_client/http_url.h"
+#include "media/cmaf_ingest/push_url.h"
 
 namespace fogrelay::launcher {
 namespace {
@@ -54,7 +54,7 @@ std::vector<ingest::IngestOptions> list_track_inputs(const LocalClusterOptions& 
     if (!program_numbers.empty()) {
       input.program_number = program_numbers[index];
     } else if (options.inputs.size() < track_count && input.source != ingest::match_clock_source &&
-               !http_client::has_http_scheme(input.source)) {
+               !cmaf_ingest::is_cmaf_source(input.source)) {
       input.program_number = index + 1;
     }
     inputs.push_back(std::move(input));

@@ -27,6 +27,11 @@ class LibraryPlayer : public PlayerOutput {
       throw std::logic_error("fogrelay_run_player was already called for this player");
     }
     session_.run_player();
+    if (is_cmaf_) {
+      throw std::runtime_error(
+          "the library outputs only MPEG-TS, but this is a CMAF stream; use fogrelay play "
+          "--listen");
+    }
   }
 
   void set_token(std::string token) { session_.set_token(std::move(token)); }
@@ -53,6 +58,8 @@ class LibraryPlayer : public PlayerOutput {
   }
 
   void play_chunk(const PlayedChunk& chunk) override {
+    is_cmaf_ |= chunk.format == TrackFormat::cmaf;
+    if (is_cmaf_) return stop_player();
     {
       const std::scoped_lock lock(statistics_mutex_);
       ++statistics_.played_chunk_count;
@@ -114,6 +121,7 @@ class LibraryPlayer : public PlayerOutput {
   NameLookups lookups_;
   mutable std::mutex statistics_mutex_;
   fogrelay_statistics statistics_{};
+  bool is_cmaf_ = false;
   std::atomic<bool> has_run_ = false;
   player_host::PlayerSession session_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/map_lookup.h"
 #include "media/cmaf_ingest/pull_thread.h"
+#include "media/cmaf_ingest/push_receiver.h"
 
 namespace fogrelay::server {
 namespace {
@@ -12,7 +13,7 @@ using cmaf_ingest::PullThread;
 std::map<std::string, std::vector<std::size_t>> group_pulled_tracks(const OriginFile& file) {
   std::map<std::string, std::vector<std::size_t>> groups;
   for (std::size_t index = 0; index < file.inputs.size(); ++index) {
-    if (http_client::has_http_scheme(file.inputs[index].source))
+    if (cmaf_ingest::is_cmaf_source(file.inputs[index].source))
       groups[file.inputs[index].stream_name].push_back(index);
   }
   for (auto& [stream_name, indices] : groups) {
@@ -21,6 +22,17 @@ std::map<std::string, std::vector<std::size_t>> group_pulled_tracks(const Origin
     });
   }
   return groups;
+}
+
+cmaf_ingest::PullOptions open_source(const OriginFile& file, const ingest::IngestOptions& input) {
+  if (!cmaf_ingest::is_push_source(input.source)) {
+    return {.url = cmaf_ingest::parse_manifest_url(input.source),
+            .requester = std::make_unique<http_client::HttpClient>(file.input_ca_path)};
+  }
+  const cmaf_ingest::PushUrl url = cmaf_ingest::parse_push_url(input.source);
+  return {.url = url.manifest_url,
+          .requester = std::make_unique<cmaf_ingest::PushReceiver>(
+              url, file.host.state_directory / ("uploads_" + input.stream_name))};
 }
 
 class MixedIngest final : public ingest::Ingest {
@@ -33,11 +45,8 @@ class MixedIngest final : public ingest::Ingest {
               std::size_t index, const InputData& input) { handle_input(indices[index], input); };
     };
     for (const auto& [stream_name, indices] : group_pulled_tracks(file)) {
-      cmaf_ingest::PullOptions options{
-          cmaf_ingest::parse_manifest_url(file.inputs[indices.front()].source),
-          {},
-          file.input_ca_path,
-          is_origin_active};
+      cmaf_ingest::PullOptions options = open_source(file, file.inputs[indices.front()]);
+      options.is_origin_active = is_origin_active;
       for (const std::size_t index : indices) {
         const origin::TrackConfig& track = file.config.tracks[index];
         cmaf_ingest::PulledTrack pulled{track.id, track.contract.mean_rate, options.tracks.size()};
@@ -123,16 +132,33 @@ class MixedIngest final : public ingest::Ingest {
   std::unique_ptr<Ingest> ts_ingest_;
 };
 
+void check_push_address(const ingest::IngestOptions& input,
+                        const std::vector<ingest::IngestOptions>& inputs) {
+  const Address address = cmaf_ingest::parse_push_url(input.source).address;
+  for (const ingest::IngestOptions& other : inputs) {
+    if (other.stream_name != input.stream_name && cmaf_ingest::is_push_source(other.source) &&
+        cmaf_ingest::parse_push_url(other.source).address == address) {
+      throw std::runtime_error{fmt::format("streams {} and {} both listen for uploads on {}",
+                                           input.stream_name, other.stream_name,
+                                           format_address(address))};
+    }
+  }
+}
+
 }  // namespace
 
 void validate_inputs(const std::vector<ingest::IngestOptions>& inputs) {
   std::vector<ingest::IngestOptions> ts_inputs;
   for (const ingest::IngestOptions& input : inputs) {
-    if (!http_client::has_http_scheme(input.source)) {
+    if (!cmaf_ingest::is_cmaf_source(input.source)) {
       ts_inputs.push_back(input);
       continue;
     }
-    std::ignore = cmaf_ingest::parse_manifest_url(input.source);
+    if (cmaf_ingest::is_push_source(input.source)) {
+      check_push_address(input, inputs);
+    } else {
+      std::ignore = cmaf_ingest::parse_manifest_url(input.source);
+    }
     const auto has_other_source = [&](const ingest::IngestOptions& other) {
       return other.stream_name == input.stream_name && other.source != input.source;
     };

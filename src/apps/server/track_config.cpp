@@ -4,7 +4,7 @@
 
 #include "apps/server/track_ids.h"
 #include "base/address_scope.h"
-#include "drivers/http_client/http_url.h"
+#include "media/cmaf_ingest/push_url.h"
 #include "media/ingest/source_url.h"
 #include "wire/catalog.h"
 
@@ -47,7 +47,7 @@ ingest::IngestOptions read_input(const ConfigTable& root, const ConfigTable& tra
       options.source = is_file_source(*source) ? table->get_path("input").string() : *source;
   }
   const std::optional<std::string> passphrase = root.find_secret("input_passphrase");
-  if (const auto url = http_client::has_http_scheme(options.source)
+  if (const auto url = cmaf_ingest::is_cmaf_source(options.source)
                            ? std::nullopt
                            : ingest::parse_source_url(options.source);
       url && url->protocol == ingest::SourceProtocol::srt && !url->is_srt_caller &&
@@ -116,7 +116,7 @@ void read_tracks(const ConfigTable& table, OriginFile& file) {
     file.inputs.back().match_clock_rate = contract.mean_rate;
     file.inputs.back().stream_name = file.config.tracks.back().stream_name;
     reject_drifting_loop(table, file);
-    if (http_client::has_http_scheme(file.inputs.back().source)) {
+    if (cmaf_ingest::is_cmaf_source(file.inputs.back().source)) {
       file.config.cmaf_stream_names.insert(file.inputs.back().stream_name);
     }
   }

@@ -50,6 +50,12 @@ PageOutput::PageOutput(std::span<const std::string> edge_names)
 
 // A sequence number is text, because a JavaScript number has only 53 bits.
 void PageOutput::play_chunk(const PlayedChunk& chunk) {
+  if (chunk.format == TrackFormat::cmaf) {
+    return post_message({{"type", "error"},
+                         {"message",
+                          "this player handles only MPEG-TS, but this is a CMAF stream; "
+                          "open it in an HLS or DASH player, through fogrelay play"}});
+  }
   messages_.handle_chunk(now_, chunk);
   post_event("play", {{"sequence", std::to_string(chunk.sequence.value)},
                       {"size", chunk.payload.size()},

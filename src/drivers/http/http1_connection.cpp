@@ -83,6 +83,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
     beast_http::async_read_header(
         *socket_, input_, *parser_,
         [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
+          if (!error && self->context_.upload_handler) return self->start_upload();
           error || self->parser_->is_done() ? self->handle_request(error) : self->read_body();
         });
   }
@@ -150,6 +151,8 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   }
 
  private:
+  void start_upload();
+  void read_upload();
   void read_body();
   void handle_request(ErrorCode error);
 
@@ -203,6 +206,7 @@ class Connection final : public HttpStream, public std::enable_shared_from_this<
   ServerContext& context_;
   BoundedReadBuffer input_;
   std::unique_ptr<RequestParser> parser_;
+  std::unique_ptr<HttpUpload> upload_;
   OutputQueue queue_{QueueLimits{}};
   bool is_head_request_ = false;
   bool keep_alive_ = false;
@@ -238,6 +242,41 @@ class Responder final : public HttpResponder {
   std::shared_ptr<Connection> connection_;
   std::atomic<bool> is_answered_ = false;
 };
+
+void Connection::start_upload() {
+  HttpRequest request = convert_request(parser_->get());
+  request.target = std::string{parser_->get().target()};
+  UploadDecision decision = context_.upload_handler(request);
+  is_head_request_ = request.method == "HEAD";
+  if (const auto* response = std::get_if<HttpResponse>(&decision)) {
+    keep_alive_ = parser_->is_done() && parser_->keep_alive();
+    return send_response(*response);
+  }
+  upload_ = std::move(std::get<std::unique_ptr<HttpUpload>>(decision));
+  if (!boost::beast::iequals(request.get_header("expect").value_or(""), "100-continue"))
+    return read_upload();
+  send_blocks({copy_to_shared_bytes(to_byte_view("HTTP/1.1 100 Continue\r\n\r\n"))},
+              &Connection::read_upload);
+}
+
+void Connection::read_upload() {
+  std::string& body = parser_->get().body();
+  if (!body.empty()) upload_->add_bytes(to_byte_view(body));
+  body.clear();
+  if (parser_->is_done()) {
+    keep_alive_ = parser_->keep_alive();
+    return send_response(std::exchange(upload_, nullptr)->finish());
+  }
+  socket_->close_after(context_.config.request_timeout, /*awaits_client=*/false);
+  input_.set_read_limit(2 * BoundedReadBuffer::max_unparsed_size);
+  input_.reserve(BoundedReadBuffer::max_unparsed_size);  // The capacity limits each read.
+  beast_http::async_read_some(*socket_, input_, *parser_,
+                              [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
+                                if (!error) return self->read_upload();
+                                self->upload_.reset();
+                                self->handle_request(error);
+                              });
+}
 
 void Connection::read_body() {
   const HttpServerConfig& config = context_.config;

@@ -149,6 +149,10 @@ void HttpServer::set_interceptor(Interceptor interceptor) {
   state_->context.interceptor = std::move(interceptor);
 }
 
+void HttpServer::set_upload_handler(UploadHandler handler) {
+  state_->context.upload_handler = std::move(handler);
+}
+
 void HttpServer::start() {
   state_->accept_connection();
   state_->thread = std::thread([this] { state_->io_context.run(); });

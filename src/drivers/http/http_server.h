@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <variant>
 #include <vector>
 
 #include "base/address.h"
@@ -63,6 +64,16 @@ class HttpResponder {
                                                                  QueueLimits limits) = 0;
 };
 
+// Receives the body of one request as it arrives. It is destroyed without finish() if that fails.
+class HttpUpload {
+ public:
+  virtual ~HttpUpload() = default;
+  virtual void add_bytes(ByteView bytes) = 0;
+  [[nodiscard]] virtual HttpResponse finish() = 0;
+};
+// A response answers the request without reading its body.
+using UploadDecision = std::variant<std::unique_ptr<HttpUpload>, HttpResponse>;
+
 struct HttpServerConfig {
   Address address;  // With port 0, the kernel chooses the port.
   // A further connection evicts one that waits for its client, or else gets status 503.
@@ -87,6 +98,9 @@ class HttpServer {
   using Interceptor =
       std::function<bool(const HttpRequest&, const std::shared_ptr<HttpResponder>&)>;
 
+  // The request has only a method, a target and headers. It must not throw.
+  using UploadHandler = std::function<UploadDecision(const HttpRequest&)>;
+
   // Binds the address, or throws std::runtime_error with the address and the cause.
   explicit HttpServer(const HttpServerConfig& config);
   ~HttpServer();  // Responders and streams must be released before it.
@@ -98,6 +112,9 @@ class HttpServer {
   void add_async_route(std::string method, std::string path, AsyncHandler handler);
   // `interceptor` precedes all routes, and returns true if it answers the request.
   void set_interceptor(Interceptor interceptor);
+  // `handler` takes every request of HTTP/1.1, in place of the routes. The request_timeout then
+  // applies to each read.
+  void set_upload_handler(UploadHandler handler);
   void start();
   void stop();  // Joins the server thread. No handler or task runs afterwards.
 

@@ -25,6 +25,7 @@ struct ServerContext {
   std::vector<Route> routes;
   std::size_t reserved_body_size = 0;
   HttpServer::Interceptor interceptor;
+  HttpServer::UploadHandler upload_handler;
 };
 
 // The headers of `response` with the defaults, except Content-Length.

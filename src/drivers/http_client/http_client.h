@@ -39,7 +39,14 @@ class Requester {
 };
 
 // Use it on one thread, on which the handlers run too.
-class HttpClient final : public Requester {
+class PolledRequester : public Requester {
+ public:
+  // Waits for at most `timeout`, until process_events has work.
+  virtual void wait_for_events(Duration timeout) = 0;
+  virtual void process_events() = 0;
+};
+
+class HttpClient final : public PolledRequester {
  public:
   // `ca_path` replaces the system's certificate authorities.
   explicit HttpClient(std::optional<std::filesystem::path> ca_path);
@@ -49,10 +56,9 @@ class HttpClient final : public Requester {
 
   RequestId start_request(Request request) override;
   void cancel_request(RequestId id) override;
-  // Waits for at most `timeout`, until process_events has work or interrupt_wait is called.
-  void wait_for_events(Duration timeout);
-  void process_events();
-  void interrupt_wait();  // Thread-safe.
+  void wait_for_events(Duration timeout) override;
+  void process_events() override;
+  void interrupt_wait();  // Ends wait_for_events. Thread-safe.
 
  private:
   struct Transfer;

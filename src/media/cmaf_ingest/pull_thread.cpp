@@ -24,7 +24,7 @@ PullStatus PullThread::get_status() const {
 }
 
 void PullThread::pull_source(const std::stop_token& stop_token) {
-  http_client::HttpClient client{options_.ca_path};
+  http_client::PolledRequester& client = *options_.requester;
   SourcePuller puller{client, options_.url, options_.tracks, handle_input_,
                       posix::get_monotonic_time()};
   bool was_active = false;

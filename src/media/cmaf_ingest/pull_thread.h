@@ -11,7 +11,7 @@ namespace fogrelay::cmaf_ingest {
 struct PullOptions {
   HttpUrl url;
   std::vector<PulledTrack> tracks;
-  std::optional<std::filesystem::path> ca_path;
+  std::unique_ptr<http_client::PolledRequester> requester;
   std::function<bool()> is_origin_active;  // Thread-safe.
 };
 

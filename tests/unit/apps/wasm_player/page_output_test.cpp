@@ -14,6 +14,11 @@ Bytes& get_posted_bytes() {
   return bytes;
 }
 
+nlohmann::json& get_last_message() {
+  static nlohmann::json message;
+  return message;
+}
+
 class PageOutputTest : public testing::Test {
  protected:
   PageOutputTest() { get_posted_bytes().clear(); }
@@ -62,9 +67,16 @@ TEST_F(PageOutputTest, OpenBugAWholeFrameThatEndsTheChunkBeforeASkipIsShown) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_frame(49)), "has_frame");
 }
 
+TEST_F(PageOutputTest, CmafStreamIsAnError) {
+  output.play_chunk({.format = TrackFormat::cmaf});
+  EXPECT_EQ(get_last_message()["type"], "error");
+  EXPECT_NE(get_last_message().dump().find("this is a CMAF stream"), std::string::npos);
+}
+
 }  // namespace
 
-void post_message(const nlohmann::json& /*message*/, ByteView bytes) {
+void post_message(const nlohmann::json& message, ByteView bytes) {
+  get_last_message() = message;
   append_bytes(get_posted_bytes(), bytes);
 }
 

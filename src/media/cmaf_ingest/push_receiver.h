@@ -1,0 +1,54 @@
+// Receives a packager's uploads, as interface 2 of the DASH-IF ingest protocol describes them. It
+// answers a SourcePuller's requests from them, so a pushed stream is followed like a pulled one.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "drivers/http/http_server.h"
+#include "drivers/http_client/http_client.h"
+#include "media/cmaf_ingest/push_url.h"
+#include "media/cmaf_ingest/upload_store.h"
+
+namespace fogrelay::cmaf_ingest {
+
+class PushReceiver final : public http_client::PolledRequester {
+ public:
+  // Throws std::runtime_error if it cannot listen, or cannot read `directory`.
+  PushReceiver(PushUrl url, const std::filesystem::path& directory);
+
+  http_client::RequestId start_request(http_client::Request request) override;
+  void cancel_request(http_client::RequestId id) override { transfers_.erase(id); }
+  void wait_for_events(Duration timeout) override;
+  void process_events() override;
+
+ private:
+  class Upload;
+  struct Transfer {
+    http_client::Request request;
+    UploadStore::ObjectPointer object;  // Null until the head is delivered.
+    std::uint64_t position = 0;
+    std::uint64_t end_offset = UINT64_MAX;
+    TimePoint progress_time;
+  };
+
+  // These two run on the server's thread.
+  [[nodiscard]] std::optional<std::string> authorize_request(const http::HttpRequest& request);
+  [[nodiscard]] http::UploadDecision start_upload(const http::HttpRequest& request);
+  // Returns the argument of handle_end once the transfer is over.
+  [[nodiscard]] std::optional<std::string> advance_transfer(Transfer& transfer);
+  [[nodiscard]] std::optional<std::string> send_head(Transfer& transfer);
+
+  PushUrl url_;
+  std::map<http_client::RequestId, Transfer> transfers_;
+  http_client::RequestId last_id_ = 0;
+  std::mutex mutex_;  // For the next four, and the content and state of each object.
+  UploadStore store_;
+  bool has_events_ = false;
+  std::string refusal_cause_;  // Of the last refused upload.
+  TimePoint refusal_time_ = infinite_past;
+  std::condition_variable event_condition_;
+  http::HttpServer server_;  // Last, because its uploads use the other members.
+};
+
+}  // namespace fogrelay::cmaf_ingest
