@@ -11,6 +11,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [wire-format](wire-format.md): Why a stripe packet has a nine-byte header, and how the erasure code works.
 - [chunk-packing](chunk-packing.md): Lossless packing of MPEG-TS by its structure, instead of zstd.
 - [cmaf-object-identity](cmaf-object-identity.md): Versions of objects across restarts of a packager, and media that stays on the CDN.
+- [cmaf-push-ingest](cmaf-push-ingest.md): Uploads from a packager, followed by the code that pulls.
 - [cmaf-track-format](cmaf-track-format.md): Carrying a packager's HLS and DASH objects byte for byte.
 - [tracks](tracks.md): Separate keys and sequence numbers for each rendition and stream.
 - [connections](connections.md): The separation of connections, server sets and subscriptions.
