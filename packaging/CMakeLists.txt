@@ -14,6 +14,8 @@ install(FILES ../examples/deployment/deployment.toml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay COMPONENT server)
 install(FILES prometheus/alerts.yml prometheus/prometheus.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay/prometheus COMPONENT server)
+install(FILES grafana/fogrelay.json DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay/grafana
+        COMPONENT server)
 install(FILES nginx-cache.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/fogrelay COMPONENT server)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC COMPONENT server)
 
