@@ -38,10 +38,23 @@ status list the serials, so a crash loses only receipts that nodes still repeat.
 A receipt beyond the balance is not confirmed, so the node repeats it, and a late grant loses nothing. Each scheduler has 1/N of an
 overdraft for the time until the first grant.
 
+## Results
+
+| Measure | Before | After |
+|---|---|---|
+| The ledger of a full site in one thread, with decoding but without sockets; three alternating runs on a busy machine | 176,000 entries/s in 8,000 messages, 2.7 MB/s with the replies; 6.2 to 7.0% of a core | 61,000 receipts/s in 7,600 messages, 3.2 MB/s; 6.5 to 7.5% |
+| One account that forges 40 Mbps at each of four real schedulers for 19 s | 276 MB, with a bucket at each scheduler | 88 MB, of a bound of 97 MB |
+| Credit against nftables counters, while nodes change their scheduler or their site is removed | | 99.9% for the worst node |
+| `ReceiptPathTest`: half of all messages lost, the rest delayed or repeated, a crash every 25 s; 40 seeds | | Exact to the byte, for each of three matches |
+
+The scheduler's load is thus unchanged: a third of the entries, each with a key derivation and a 16-byte key id. Copying the used serials
+for the checkpoint stops its thread for 1.2 ms each second.
+
 ## What it costs
 
 - The limit by a node's used slots is gone, because the node's own heartbeat set it, and it caused several of the earlier bugs. A modified
   player can now overstate for an unmodified node, within its account's quota.
+- By estimate, the receipts add 2.7 kbps to a player's uplink: 45 bytes every 3 s for each of 22 subscriptions.
 - A scheduler that never returns takes about 20 s of credit with it, instead of 5 s.
 - After the loss of a scheduler's disk, a modified node can replay 30 minutes.
 
@@ -53,5 +66,7 @@ overdraft for the time until the first grant.
   scheduler's clock now gives the first one.
 - A status listed the lowest ranges. One receipt beyond its quota would have kept all later ones unconfirmed for 10 minutes. It now lists
   the ranges of the reported receipts, and then the highest.
+- `test_match_gets_no_bytes_of_the_previous_one` still found 10 kB in the next match. Its player had run on for a moment, and had received
+  them under the next match's lease. The test now suspends the fog nodes too, and 0.3.0 fails it with 40 kB.
 - Two tests failed that have nothing to do with credit, and the extra bytes on a policed line were the first guess. With receipts turned
   off they failed as often. Both [had passed](bugs/policed-viewer-skips-before-switch.md) by [their timing](bugs/restarts-admit-further-viewers.md) alone.

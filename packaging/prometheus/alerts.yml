@@ -191,3 +191,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This server cannot write to its state directory, so a restart would lose records.
+      - alert: FogrelayCreditNotCopied
+        expr: fogrelay_scheduler_copy_failed == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: This scheduler cannot copy the previous site's credit, which is then on one disk only.

@@ -1,8 +1,10 @@
-// Fuzzes the parsers of check-ins, enrolment codes and enrolments.
+// Fuzzes the parsers of check-ins, enrolment codes, enrolments and delivery files.
 #include <cstdlib>
 #include <tuple>
 
 #include "apps/config/enrolment.h"
+#include "apps/fleet/day_files.h"
+#include "control/json_parser.h"
 #include "transport/check_in.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -15,5 +17,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (open_check_in_reply({data, size}, "token", {}) || config::open_enrolment({}, text))
     std::abort();
   std::ignore = config::parse_enrolment_code(text);
+  if (fleet::is_day_file_name(std::string{text}) &&
+      text.find_first_of(std::string_view{"/\0", 2}) != std::string_view::npos) {
+    std::abort();
+  }
+  fleet::DeliveryTotals totals;
+  try {
+    fleet::add_totals(totals, parse_json(text));
+  } catch (const std::exception&) {
+    return 0;
+  }
+  fleet::DeliveryTotals reread_totals;
+  fleet::add_totals(reread_totals, parse_json(fleet::format_totals(totals)));
+  if (reread_totals != totals) std::abort();
   return 0;
 }

@@ -68,6 +68,18 @@ tests:
           - exp_labels: { severity: warning, job: fogrelay }
             exp_annotations:
               summary: This server cannot write to its state directory, so a restart would lose records.
+  - name: Only a lasting failure of the copy is reported
+    interval: 1m
+    input_series:
+      - { series: 'fogrelay_scheduler_copy_failed{job="fogrelay"}', values: 1x12 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: FogrelayCreditNotCopied, exp_alerts: [] }
+      - eval_time: 11m
+        alertname: FogrelayCreditNotCopied
+        exp_alerts:
+          - exp_labels: { severity: warning, job: fogrelay }
+            exp_annotations:
+              summary: This scheduler cannot copy the previous site's credit, which is then on one disk only.
   - name: The end of the last match is no fault
     interval: 5s
     input_series:
