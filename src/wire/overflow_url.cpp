@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::string_view signed_directory = "/signed/";
 constexpr std::string_view playlist_suffix = "/index.m3u8";
-constexpr std::size_t signature_text_size = 2 * sizeof(Key128);
-// The expiry modulo this is the match's tag.
+constexpr std::size_t id_text_size = 16;
+constexpr std::size_t signature_text_size = 2 * id_text_size;
+// The expiry modulo this is the match's tag, so a cache key that has the expiry separates matches.
 constexpr std::uint32_t match_tag_count = 8;
 
 // How far the tag of `serial` is ahead of that in `expiry_s`. The end of a match keeps the tag, so
@@ -21,11 +22,11 @@ std::uint32_t get_tag_distance(std::uint32_t expiry_s, std::uint32_t serial) {
 }
 
 std::string compute_signature(const Key256& cluster_secret, std::uint32_t expiry_s,
-                              std::string_view stream_name) {
-  const std::string message = fmt::format("{}/{}", expiry_s, stream_name);
-  const Key128 mac =
-      truncate_key(derive_key(cluster_secret, "overflow url", {to_byte_view(message)}));
-  return fmt::format("{:02x}", fmt::join(mac, ""));
+                              std::uint64_t viewer_id, std::string_view stream_name) {
+  const Key256 mac =
+      derive_key(cluster_secret, "overflow url",
+                 {to_big_endian(expiry_s), to_big_endian(viewer_id), to_byte_view(stream_name)});
+  return fmt::format("{:016x}{:016x}", viewer_id, read_big_endian<std::uint64_t>(mac.data()));
 }
 
 }  // namespace
@@ -43,9 +44,10 @@ std::string create_overflow_url(std::string_view operator_url, const OverflowReq
   expiry_s -=
       (match_tag_count - get_tag_distance(expiry_s, request.match_serial)) % match_tag_count;
   const std::size_t base_size = without_query.size() - playlist_suffix.size();
-  return fmt::format("{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory,
-                     expiry_s, compute_signature(keys.get_secret(), expiry_s, request.stream_name),
-                     request.stream_name, operator_url.substr(base_size));
+  return fmt::format(
+      "{}{}{}-{}/{}{}", operator_url.substr(0, base_size), signed_directory, expiry_s,
+      compute_signature(keys.get_secret(), expiry_s, request.viewer_id, request.stream_name),
+      request.stream_name, operator_url.substr(base_size));
 }
 
 std::optional<SignedPath> parse_signed_path(std::string_view path) {
@@ -58,6 +60,7 @@ std::optional<SignedPath> parse_signed_path(std::string_view path) {
     if (error != std::errc{} || !rest.starts_with('-') || rest.find('/') != 1 + signature_text_size)
       continue;
     result.signature = rest.substr(1, signature_text_size);
+    std::from_chars(&rest[1], &rest[1 + id_text_size], result.viewer_id, 16);
     result.resource_path = rest.substr(1 + signature_text_size);
     result.stream_name = result.resource_path.substr(1, result.resource_path.find('/', 1) - 1);
     // Without the final slash, a stream named index.m3u8 would sign the default stream's playlist.
@@ -79,8 +82,8 @@ bool is_of_next_match(const SignedPath& path, std::uint32_t match_serial) {
 bool verify_signed_path(const SignedPath& path, const KeyRing& keys, Duration wall_time) {
   return wall_time < std::chrono::seconds{path.expiry_s} &&
          std::ranges::any_of(keys.get_accepted_generations(), [&](const KeyGeneration& generation) {
-           const std::string expected =
-               compute_signature(generation.secret, path.expiry_s, path.stream_name);
+           const std::string expected = compute_signature(generation.secret, path.expiry_s,
+                                                          path.viewer_id, path.stream_name);
            return are_secrets_equal(to_byte_view(expected), to_byte_view(path.signature));
          });
 }

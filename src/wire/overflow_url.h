@@ -1,7 +1,8 @@
 // The expiring, signed URL at which a waiting viewer plays its stream from a CDN.
 //
 // Its path ends with /signed/EXPIRY-SIGNATURE/STREAM/index.m3u8. The signature is in the path, so
-// that the relative URIs of the playlists inherit it. See journal/signed-overflow-urls.md.
+// that the relative URIs of the playlists inherit it. It is the viewer's id and a MAC. See
+// journal/signed-overflow-urls.md.
 #pragma once
 
 #include <optional>
@@ -18,10 +19,11 @@ struct OverflowRequest {
   std::string_view stream_name;  // Empty if the edge does not know the stream yet.
   std::size_t stream_count = 0;  // Of the cluster.
   Duration wall_time{};          // Since the Unix epoch.
-  // All viewers of a stream get the same URL for this long, so any cache can share its responses.
+  // All viewers of a stream get the same expiry for this long, so a cache can share playlists.
   // Like a content key, the URL expires at the end of the next interval.
   Duration key_rotation_interval{};
   std::uint32_t match_serial = 0;  // Of the stream's MatchId.
+  std::uint64_t viewer_id = 0;
 };
 
 // Returns the URL for one viewer, or an empty string if there is none. An `operator_url` whose path
@@ -34,6 +36,7 @@ struct OverflowRequest {
 struct SignedPath {
   std::uint32_t expiry_s = 0;  // Since the Unix epoch.
   std::string_view signature;
+  std::uint64_t viewer_id = 0;  // What `signature` claims.
   std::string_view stream_name;
   std::string_view resource_path;  // From the slash before the stream's name.
 };

@@ -8,7 +8,7 @@ from cdn import fetch_url, start_cache, start_packager, wait_for_overflow_url
 from cluster import wait_for_log, wait_for_playback
 from media_streams import start_http_player
 from operator_commands import Operator, find_free_address
-from processes import FOGRELAY, wait_until
+from processes import FOGRELAY, wait_for_value, wait_until
 from test_control_replication import ENDED_TEXT
 from test_packager import send_viewers_to_cache
 from test_player_page import wait_for_new_match_clock_frames
@@ -65,6 +65,35 @@ def test_overflow_url_does_not_serve_the_next_match(start_cluster):
     wait_until(lambda: fetch_url(url).status == 403, "the refusal of the earlier match's URL")
     next_url = wait_for_overflow_url(start_http_player(cluster))
     wait_until(lambda: fetch_url(next_url).status == 200, "the next match's playlist")
+
+
+def test_overflow_url_ends_with_its_account_and_shares_the_cache(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    send_viewers_to_cache(cluster, start_cache(cluster, start_packager(cluster)))
+    tokens = [cluster.issue_token("viewer", "--subject", name) for name in ("paid", "unpaid")]
+    paid_url, unpaid_url = (
+        wait_for_overflow_url(start_http_player(cluster, token=token)).replace("index", "0/media")
+        for token in tokens
+    )
+    segment_name = wait_for_value(
+        lambda: re.findall(r"(?m)^segment/\S+", fetch_url(paid_url).body.decode()), bool, "a segment"
+    )[-1]
+
+    def fetch_segment(url):
+        return fetch_url(url.replace("media.m3u8", segment_name))
+
+    assert fetch_segment(paid_url).headers["x-cache"] == "MISS"
+    assert fetch_segment(unpaid_url).headers["x-cache"] == "HIT"
+    paid_expiry, paid_id = re.search(r"/signed/(\d+)-(\w{16})", paid_url).groups()
+    if f"/{paid_expiry}-" in unpaid_url:  # Unless the key interval has just ended.
+        playlist_url = paid_url + "?_HLS_msn=1"
+        wait_until(lambda: fetch_url(playlist_url).status == 200, "the playlist")
+        assert fetch_url(unpaid_url + "?_HLS_msn=1").headers["x-cache"] == "HIT"
+
+    Operator(cluster).send_control("revoke-accounts", "unpaid")
+    wait_until(lambda: fetch_segment(unpaid_url).status == 403, "the refusal", 25)
+    assert fetch_segment(re.sub(r"(/signed/\d+-)\w{16}", rf"\g<1>{paid_id}", unpaid_url)).status == 403
+    assert fetch_segment(paid_url).status == fetch_url(paid_url).status == 200
 
 
 @pytest.mark.slow

@@ -66,6 +66,10 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     server_.set_matches(now.time_since_epoch() + origin_clock_offset_, std::move(matches));
   }
 
+  void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
+    server_.set_revoked_viewers(std::move(viewer_ids));
+  }
+
   [[nodiscard]] TimePoint get_next_timeout() const override {
     return std::min(tick_time_, follower_.get_next_timeout());
   }

@@ -1,6 +1,8 @@
 // The packager: follows the origins as an edge does, and serves every track to a CDN.
 #pragma once
 
+#include <set>
+
 #include "base/node.h"
 #include "media/playback/cdn/match_state.h"
 #include "media/playback/cdn/pull_server_config.h"
@@ -20,6 +22,8 @@ class Packager : public Node {
   // nothing unless that time is recent.
   virtual void set_matches(TimePoint now, playback::MatchStates matches,
                            TimePoint confirmation_time) = 0;
+  // Refuses the signed URLs of these viewers.
+  virtual void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) = 0;
 };
 
 // `network` must outlive the result. Throws std::runtime_error if it cannot listen.

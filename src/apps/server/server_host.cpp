@@ -360,9 +360,13 @@ void run_packager(const PackagerFile& file) {
   KeyWatcher key_watcher{file.keys, loop};
   const std::unique_ptr<packager::Packager> packager =
       packager::create_packager(file.config, loop.get_network(), posix::get_monotonic_time());
+  const auto apply_controls = [&](const Controls& controls) {
+    packager->set_revoked_viewers(controls.revoked_viewer_ids);
+  };
   admin::ReplicaHost replica_host{{.server = static_cast<const ServerConfig&>(file.config),
                                    .name = {Role::packager, file.index},
-                                   .origins = file.config.origins},
+                                   .origins = file.config.origins,
+                                   .apply_controls = apply_controls},
                                   /*state_directory=*/{},
                                   *packager,
                                   loop};

@@ -58,6 +58,16 @@ TEST(OverflowUrlTest, IsValidUntilTheNextMatchStarts) {
   }
 }
 
+TEST(OverflowUrlTest, NamesOneViewerAndSharesOnlyTheExpiry) {
+  for (const std::uint64_t viewer_id : {std::uint64_t{7}, UINT64_MAX}) {
+    const std::string url =
+        create_overflow_url("/index.m3u8", {"second", 2, issue_time, 300s, 0, viewer_id}, keys);
+    EXPECT_TRUE(is_accepted(url));
+    EXPECT_EQ(parse_signed_path(url).value().viewer_id, viewer_id);
+    EXPECT_EQ(parse_signed_path(url).value().expiry_s, 1'800'000'600);
+  }
+}
+
 TEST(OverflowUrlTest, IsValidUntilItsKeyGenerationIsRetired) {
   const std::string url = create_url("/index.m3u8");
   const KeyRing rotated = keys.stage_generation({2}, {3}).activate_generation();

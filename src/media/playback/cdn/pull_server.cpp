@@ -85,6 +85,10 @@ void PullServer::set_keys(KeyRing keys) {
   server_.post([this, keys = std::move(keys)] { keys_ = keys; });
 }
 
+void PullServer::set_revoked_viewers(std::set<std::uint64_t> viewer_ids) {
+  server_.post([this, viewer_ids = std::move(viewer_ids)] { revoked_viewer_ids_ = viewer_ids; });
+}
+
 void PullServer::set_matches(Duration wall_time, MatchStates matches) {
   server_.post([this, wall_time, matches = std::move(matches)] {
     matches_ = matches;
@@ -163,6 +167,9 @@ void PullServer::authorize_request(TimePoint arrival_time, const http::HttpReque
     if (!verify_signed_path(*signed_path, keys_, posix::get_wall_time())) {
       return responder->send(
           {.status = 403, .body = "the URL has expired, or its signature is wrong\n"});
+    }
+    if (revoked_viewer_ids_.contains(signed_path->viewer_id)) {
+      return responder->send({.status = 403, .body = "the account is revoked\n"});
     }
     const std::uint32_t serial = get_match(signed_path->stream_name).serial;
     if (is_of_earlier_match(*signed_path, serial)) {

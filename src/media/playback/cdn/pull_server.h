@@ -34,6 +34,7 @@ class PullServer {
 
   void set_catalog(Catalog catalog);
   void set_keys(KeyRing keys);
+  void set_revoked_viewers(std::set<std::uint64_t> viewer_ids);
   // These three have the preconditions of LadderService.
   void set_matches(Duration wall_time, MatchStates matches);
   void update_timeline(TrackId track_id, TimelineStatus status);
@@ -70,6 +71,7 @@ class PullServer {
   PullReport report_;
   // For the server's thread.
   KeyRing keys_;
+  std::set<std::uint64_t> revoked_viewer_ids_;
   std::optional<MatchStates> matches_;
   Duration matches_wall_time_{};  // When they arrived.
   PullState state_ = PullState::starting;

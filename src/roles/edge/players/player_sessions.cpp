@@ -354,7 +354,8 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
         {stream != nullptr ? std::string_view{stream->name} : "",
          context_.tracks.get_stream_count(), context_.config.get_wall_time(now),
          context_.settings.key_rotation_interval,
-         stream != nullptr ? context_.config.get_current_match(stream->id).serial : 0},
+         stream != nullptr ? context_.config.get_current_match(stream->id).serial : 0,
+         context_.server.get_peer(peer).id},
         *context_.config.keys);
     return status;
   }
