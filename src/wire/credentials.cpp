@@ -9,12 +9,8 @@
 namespace fogrelay::inline wire {
 namespace {
 
-constexpr std::size_t lease_body_size = 42;
+constexpr std::size_t lease_body_size = 46;
 constexpr std::size_t lease_size = lease_body_size + sizeof(Key128) + sizeof(Key256);
-// Released players accept no other size, so MatchId::serial replaces the low bits of Lease::expiry.
-// The marker in those of Lease::access_expiry distinguishes it from microseconds.
-constexpr std::int64_t serial_mask = (1 << 20) - 1;
-constexpr std::int64_t serial_marker = 0x8'5A3D;
 
 std::string format_token_mac(const Key256& mac) {
   return fmt::format("{:02x}", fmt::join(truncate_key(mac), ""));
@@ -137,16 +133,12 @@ std::uint64_t derive_viewer_id(const Key256& cluster_secret, std::string_view su
 Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
   Bytes bytes(lease_size);
   write_big_endian(bytes.data(), lease.viewer_id);
-  const auto encode_time = [&](Duration time, std::int64_t low_bits) -> std::int64_t {
-    if (lease.match.serial == 0) return time.count();
-    // Rounds up, because 0.2.0 takes a token from before `start-match` for an earlier match.
-    return time.count() + ((low_bits - time.count()) & serial_mask);
-  };
-  write_big_endian(&bytes[8], encode_time(lease.expiry, lease.match.serial));
-  write_big_endian(&bytes[16], encode_time(lease.access_expiry, serial_marker));
+  write_big_endian(&bytes[8], lease.expiry.count());
+  write_big_endian(&bytes[16], lease.access_expiry.count());
   write_big_endian(&bytes[24], lease.track_id.value);
   write_big_endian(&bytes[26], lease.match.stream_id);
-  write_big_endian(&bytes[34], lease.player_id);
+  write_big_endian(&bytes[34], lease.match.serial);
+  write_big_endian(&bytes[38], lease.player_id);
   // The MAC is also the id of the key.
   const Key128 mac =
       truncate_key(derive_key(cluster_secret, "lease", {ByteView{bytes}.first(lease_body_size)}));
@@ -156,16 +148,13 @@ Bytes issue_lease(const Key256& cluster_secret, const Lease& lease) {
 
 std::optional<Lease> parse_lease(ByteView bytes) {
   if (bytes.size() != lease_size) return std::nullopt;
-  Lease lease{.viewer_id = read_big_endian<std::uint64_t>(bytes.data()),
-              .expiry = Duration{read_big_endian<std::int64_t>(&bytes[8])},
-              .access_expiry = Duration{read_big_endian<std::int64_t>(&bytes[16])},
-              .track_id = {read_big_endian<std::uint16_t>(&bytes[24])},
-              .match = {read_big_endian<std::uint64_t>(&bytes[26])},
-              .player_id = read_big_endian<std::uint64_t>(&bytes[34])};
-  if ((lease.access_expiry.count() & serial_mask) == serial_marker) {
-    lease.match.serial = static_cast<std::uint32_t>(lease.expiry.count() & serial_mask);
-  }
-  return lease;
+  return Lease{.viewer_id = read_big_endian<std::uint64_t>(bytes.data()),
+               .expiry = Duration{read_big_endian<std::int64_t>(&bytes[8])},
+               .access_expiry = Duration{read_big_endian<std::int64_t>(&bytes[16])},
+               .track_id = {read_big_endian<std::uint16_t>(&bytes[24])},
+               .match = {read_big_endian<std::uint64_t>(&bytes[26]),
+                         read_big_endian<std::uint32_t>(&bytes[34])},
+               .player_id = read_big_endian<std::uint64_t>(&bytes[38])};
 }
 
 std::optional<Lease> open_lease(const Key256& cluster_secret, ByteView bytes) {

@@ -143,6 +143,10 @@ class AdmissionChecker {
     const RunTime end_time = session == nullptr ? never : session->end_time;
     if (end_time <= withdrawal.stop_time + rtt) return;  // The viewer had left.
     if (session != nullptr && may_lack_access(*session, withdrawal.stop_time)) return;
+    if (controls_.may_be_in_force({ControlKind::revoke_nodes, {withdrawal.server}},
+                                  {withdrawal.time - player_silence_timeout, withdrawal.time})) {
+      return;  // The operator has removed the fog node from service.
+    }
     const SourceEnd* end = session == nullptr ? nullptr : find_source_end(*session, withdrawal);
     const RunTime restore_time = end == nullptr ? never : end->restore_time;
     const std::uint32_t stripe_count = count_stripes(withdrawal.grant_mask);

@@ -429,14 +429,12 @@ TEST_F(ChannelTest, RequestForATokenResetsTheClientAtOnce) {
   EXPECT_THAT(requests, ElementsAre("first", "second"));
 }
 
-TEST_F(ChannelTest, SerialNeverDatesALeaseBeforeItsToken) {
+TEST_F(ChannelTest, LeaseKeepsItsExpiryAndItsSerialExactly) {
   const Key256& secret = config.keys->get_secret();
-  for (Duration expiry = 1h; expiry < 1h + 2s; expiry += 100ms) {
-    const Bytes lease = issue_lease(secret, {.access_expiry = expiry, .match = {1, 2}});
-    const Duration error = open_lease(secret, lease).value().access_expiry - expiry;
-    EXPECT_GE(error, 0s);
-    EXPECT_LT(error, 1050ms);
-  }
+  const Bytes bytes = issue_lease(secret, {.access_expiry = 1h + 1us, .match = {1, UINT32_MAX}});
+  const Lease lease = open_lease(secret, bytes).value();
+  EXPECT_EQ(lease.access_expiry, 1h + 1us);
+  EXPECT_EQ(lease.match.serial, UINT32_MAX);
 }
 
 TEST_F(ChannelTest, TokenForOtherStreamsDoesNotExtendALease) {

@@ -132,9 +132,13 @@ void ServerMachine::submit_request(TimePoint now, std::uint32_t command_index,
         {plan_.to_run_time(time - clock_origin_), node_, command_index, is_confirmed});
   };
   record_receipt(now, /*is_confirmed=*/false);
+  // A server that has only the fleet's control cannot pass on the match's.
+  const bool is_main_action =
+      action != ControlAction::idle_fleet && action != ControlAction::wake_fleet;
   replica_->execute_request(now, std::move(control), infinite_future,
-                            [record_receipt](TimePoint time, const std::exception_ptr& error) {
-                              if (!error) record_receipt(time, /*is_confirmed=*/true);
+                            [=](TimePoint time, const std::exception_ptr& error) {
+                              if (!error && is_main_action)
+                                record_receipt(time, /*is_confirmed=*/true);
                             });
 }
 

@@ -242,6 +242,15 @@ TEST_F(WithdrawalTest, AFogNodeMayEndASubscriptionOnlyIfItsUplinkNoLongerCarries
   EXPECT_EQ(json["excused"]["stripes_shed_by_fog_nodes"], 1);
 }
 
+TEST_F(WithdrawalTest, OnlyItsOwnRevocationTakesAFogNodeOutOfService) {
+  for (const NodeIndex node : {fog, second_fog}) {
+    description.commands = {{8s, ControlKind::revoke_nodes, false, {{node}}}};
+    get_recorder().record_control_receipt({8s, scheduler, 0, /*is_confirmed=*/true});
+    stop_subscription(SubscriptionState::ending);
+    EXPECT_EQ(find_violations("admission")["fog_stripe_revoked"], node == fog ? 0 : 1);
+  }
+}
+
 TEST_F(WithdrawalTest, AFogNodeMayRetractItsNoticeOnlyIfItKeepsSending) {
   const auto run_with_retraction = [&](std::uint32_t sent_count) {
     admit_player(player, -1s);
