@@ -23,7 +23,7 @@ viewer who waited for a second match was shown the first, even with a token that
 | nginx's `secure_link` | MD5, and a new secret on every edge and cache that no rotation reaches |
 | The packager, with a key derived from the cluster secret | Chosen. No new secret, and a rotation revokes every URL. nginx asks with `auth_request`, once in 5 s for each signature |
 
-## One URL for each viewer, or for each hour
+## At first, one URL for each hour
 
 A URL for each viewer would name whoever leaks it. But a CDN that keeps the path in its cache key, as one set up for the
 previous release does, would then send every viewer's requests to the packager. With one URL for each stream and hour, such a
@@ -34,6 +34,23 @@ or all waiting viewers would restart on the hour. The cost is that a revoked acc
 
 A URL that does not end with `/index.m3u8` is some other source. It shows one stream, and nothing says which, so a cluster with
 several streams does not offer it.
+
+## One URL for each account, after all
+
+The shared URL served a revoked account for up to 10 minutes. The signature is now the viewer's id and a MAC, of 64 bits each, so
+the path keeps its form, and the pages' pattern still matches. The packager already had the controls, and refuses revoked ids. The
+cache keys playlists by the expiry, which all viewers share and which has the match's tag, so it still holds one copy.
+
+The verdicts are no longer shared. A packager answered 63,000 to 91,000 checks per CPU second in three runs, over 50 HTTP/1.1
+connections on loopback without TLS. The capacities below are computed from the lowest figure.
+
+| Verdicts are cached for | Waiting viewers for each packager | A revoked account is served for |
+|---|---|---|
+| 5 s, as before | 0.3 million | 5 s |
+| 20 s (chosen) | 1.3 million | 20 s |
+| The URL's lifetime, with a second, shared request for the revoked ids | No practical limit | 5 s, but nginx has one `auth_request` for each location, and other CDNs would need code. Not built |
+
+For those 20 s, a URL of the previous match can also fetch cached media of the next one, if it guesses their names.
 
 ## Details that mattered
 
