@@ -39,8 +39,12 @@ struct IndexRecord {
   // record names a lower predecessor. That requires the loss of an origin's disk.
   SequenceNumber recovered_sequence;
 
-  std::optional<TimelinePeriod> period;  // Of a period: it starts in the chunk first_sequence.
-  Bytes cue_section;                     // Of a cue: an SCTE-35 section in that chunk.
+  // Of a period: it starts at the next keyframe from first_sequence on. Of a cue: the current one.
+  std::optional<TimelinePeriod> period;
+  // These three describe a cue: a fragment of an SCTE-35 section, and the next frame's DTS.
+  Bytes cue_section;
+  std::uint32_t cue_offset = 0;
+  std::uint32_t cue_frame_time = 0;
 };
 using IndexRecordMessage = std::variant<IndexRecord>;
 

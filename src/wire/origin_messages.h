@@ -44,8 +44,6 @@ struct OriginPoll {
   TrackId track_id;
   std::optional<TimelineCursor> timeline_cursor;  // From a packager. Zero before its first segment.
   std::optional<Bitrate> committed_rate;          // Of an edge, once it has warmed up.
-  std::vector<TimelinePeriod> timeline_periods;   // From a packager: the leader's latest list.
-  std::vector<SpliceOut> splice_outs;             // From a packager: its open ones.
   std::vector<IndexRequest> index_requests;  // An IndexUpdate precedes the reply if it has records.
   RecordId head_id;  // From an origin: PendingRecords precede the reply if it lacks any.
   std::uint64_t publication_mac = 0;
@@ -77,14 +75,6 @@ struct ChainEnd {
   Duration age{};  // It follows every chunk that was published this long before the status.
 };
 
-// The last chunk that a leader sealed before it applied `end-match`.
-struct MatchEndPosition {
-  std::uint32_t break_serial = 0;  // MatchId::serial after `end-match`.
-  SequenceNumber sequence;
-  std::uint32_t key_id = 0;
-  Duration age{};  // Since the chunk was sealed.
-};
-
 // The state of the origin, and of one track: its sequence numbers are those of `track_id`.
 struct OriginStatus {
   Duration origin_time{};                    // On the origin's clock; orders its statuses.
@@ -109,9 +99,9 @@ struct OriginStatus {
   // The origin is alone by configuration, or has the chunks of another that answers it.
   bool is_current = false;
   TrackId track_id;
-  std::optional<OverloadAges> overload;       // From the polls of all edges.
-  std::vector<TrackId> track_ids;             // All that the origin logs. Not sent to edges.
-  std::optional<TimelineStatus> timeline;     // For a poll with a timeline_cursor.
+  std::optional<OverloadAges> overload;  // From the polls of all edges.
+  std::vector<TrackId> track_ids;        // All that the origin logs. Not sent to edges.
+  std::optional<Duration> wall_time;     // Since the Unix epoch, for a poll with a timeline_cursor.
   std::vector<std::uint16_t> input_programs;  // See Origin::set_input_programs.
   // How long the answers of both other origins have been overdue.
   Duration isolation_duration{};
@@ -128,7 +118,6 @@ struct OriginStatus {
   // Bit n: published_sequence is final for the epoch of stored_ranges[n], as for ended_epoch.
   std::uint64_t ended_range_mask = 0;
   bool has_free_successors = false;  // The winner of `epoch` is known to have reserved none.
-  std::optional<MatchEndPosition> match_end;  // From a leader to an edge, until `start-match`.
   Bytes codec_headers;            // For another origin, if it fits. See Origin::set_codec_headers.
   bool is_track_removed = false;  // For a reader: the origin's configuration omits track_id.
   std::uint32_t damage_mask = 0;  // Bit n: a track's input lost packets about n seconds ago.

@@ -69,6 +69,12 @@ IndexRequest StreamIndex::make_request(TrackId track_id, SequenceNumber position
   return request;
 }
 
+std::vector<IndexRequest> StreamIndex::make_requests(TrackId track_id) const {
+  std::vector<IndexRequest> requests;
+  for (const ChainKind kind : chain_kinds) requests.push_back(make_request(track_id, {}, kind));
+  return requests;
+}
+
 IndexUpdate StreamIndex::make_update(const IndexRequest& request, std::size_t max_size) const {
   const RecordChain& chain = get_chain(request.track_id, request.kind);
   IndexUpdate update{request.track_id, request.kind, chain.get_checkpoint()};

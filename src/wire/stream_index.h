@@ -1,12 +1,15 @@
 // The stream index: signed records of where each epoch, match, rendition, timeline period and cue
 // of a track starts and ends. See journal/stream-index.md.
 //
-// The leader commits a record on two origins after all earlier chunks, and before any later one. It
+// The leader commits a span on two origins after all earlier chunks, and before any later one. It
 // does so without input too. Edges, packagers and players receive only committed records, so what
 // one edge reports is final.
 //
 // A span record starts at each new epoch, at `end-match`, at `start-match`, when the track moves to
 // another stream, when the rendition stops or resumes, and when the content key changes.
+//
+// A period or a cue is a fact about the input, which stays true if its chunk is abandoned. The
+// leader sends such a record at once, before that chunk. Only origins and packagers follow them.
 #pragma once
 
 #include "wire/record_chain.h"
@@ -52,6 +55,8 @@ class StreamIndex {
   // Asks for the records that apply to the chunk `position` and to all later ones.
   [[nodiscard]] IndexRequest make_request(TrackId track_id, SequenceNumber position,
                                           ChainKind kind = ChainKind::span) const;
+  // Asks for all records of each chain.
+  [[nodiscard]] std::vector<IndexRequest> make_requests(TrackId track_id) const;
   // Adds at most `max_size` bytes to a message, but always has the checkpoint.
   [[nodiscard]] IndexUpdate make_update(const IndexRequest& request, std::size_t max_size) const;
 

@@ -4,11 +4,8 @@
 // only on its PTS. See journal/shared-timeline.md. The order of the members is the wire format.
 #pragma once
 
-#include <algorithm>
 #include <optional>
-#include <vector>
 
-#include "base/bytes.h"
 #include "base/units.h"
 
 namespace fogrelay::inline wire {
@@ -53,54 +50,6 @@ struct TimelineCursor {
   std::uint64_t discontinuity_sequence = 0;
   std::uint64_t next_segment_index = 0;
   Duration time_offset{};  // The timeline's time minus the wall time.
-};
-
-// The newest chunk of a track that an origin has sealed during a match, as opposed to a break.
-struct LastMatchChunk {
-  std::uint32_t match_serial = 0;  // MatchId::serial.
-  SequenceNumber sequence;
-};
-
-// An SCTE-35 break. Packagers report it while it is open, and the origin keeps it for a packager
-// whose history starts after its cue.
-struct SpliceOut {
-  Bytes section;
-  std::uint64_t serial = 0;  // In the ID of its date range.
-  Duration start_wall_time{};
-  // Its cue, but no splice in, had arrived from the first of these times to the second.
-  Duration arrival_wall_time{};
-  Duration last_open_wall_time{};
-};
-
-// Removes entries from the end, so that the list takes at most `max_list_size` bytes of a message.
-inline void truncate_splice_outs(std::vector<SpliceOut>& splice_outs, std::size_t max_list_size) {
-  constexpr std::size_t max_entry_overhead = 42;
-  std::size_t size = 0;
-  auto end = splice_outs.begin();
-  for (; end != splice_outs.end(); ++end) {
-    size += end->section.size() + max_entry_overhead;
-    if (size > max_list_size) break;
-  }
-  splice_outs.erase(end, splice_outs.end());
-}
-
-// Returns those that fit into a poll. Consecutive polls start at consecutive entries.
-[[nodiscard]] inline std::vector<SpliceOut> select_splice_outs(std::vector<SpliceOut> splice_outs,
-                                                               std::size_t poll_index) {
-  constexpr std::size_t max_list_size = 500;
-  if (splice_outs.empty()) return {};
-  std::ranges::rotate(splice_outs, splice_outs.begin() + static_cast<std::ptrdiff_t>(
-                                                             poll_index % splice_outs.size()));
-  truncate_splice_outs(splice_outs, max_list_size);
-  return splice_outs;
-}
-
-// The part of an OriginStatus that only packagers get.
-struct TimelineStatus {
-  Duration wall_time{};                 // When the status was sent.
-  std::vector<TimelinePeriod> periods;  // The latest of the track, oldest first.
-  std::optional<LastMatchChunk> last_match_chunk;
-  std::vector<SpliceOut> splice_outs;
 };
 
 }  // namespace fogrelay::inline wire

@@ -5,7 +5,7 @@
 
 #include "transport/origin_client.h"
 #include "wire/coding/chunk.h"
-#include "wire/trusted_keys.h"
+#include "wire/stream_index.h"
 
 namespace fogrelay::packager {
 
@@ -13,11 +13,8 @@ struct SequencedChunk {
   ChunkHeader header;
   Bytes sealed_chunk;
   TimePoint origin_time;
-  TimePoint arrival_time = infinite_past;
-  TimePoint deadline;  // Until then it waits for its predecessor and its period.
+  TimePoint deadline;  // Until then it waits for its predecessor and its index records.
   bool follows_skip = false;
-  // The origin omits a key id at the start and at the end of a match, and at its own start.
-  bool can_change_match = false;
 };
 
 class ChunkSequencer {
@@ -32,9 +29,6 @@ class ChunkSequencer {
   void confirm_periods(SequenceNumber sequence) {
     confirmed_sequence_ = std::max(confirmed_sequence_, sequence);
   }
-  // The controls include those that an origin had at `time`. A chunk that can change the match
-  // waits for controls that are newer than itself.
-  void confirm_controls(TimePoint time) { control_time_ = time; }
   // True while the first chunk waits for its predecessors.
   [[nodiscard]] bool is_starting() const {
     return !released_sequence_.is_set() && !chunks_.empty();
@@ -48,27 +42,38 @@ class ChunkSequencer {
     return ChunkId{header.track_id, header.predecessor};
   }
 
-  [[nodiscard]] std::optional<SequencedChunk> release_chunk(TimePoint now) {
+  [[nodiscard]] std::optional<SequencedChunk> release_chunk(TimePoint now,
+                                                            const StreamIndex& index) {
     if (chunks_.empty()) return std::nullopt;
     SequencedChunk& chunk = chunks_.begin()->second;
     const bool must_wait =
-        chunk.header.predecessor > released_sequence_ ||
+        chunk.header.predecessor > released_sequence_ || !is_indexed(chunk.header, index) ||
         (chunk.header.random_access_offset && chunk.header.sequence > confirmed_sequence_);
     if (must_wait && now < chunk.deadline) return std::nullopt;
-    chunk.can_change_match = !key_id_ || chunk.header.key_id > increment_key_id(*key_id_);
-    if (chunk.can_change_match && chunk.arrival_time > control_time_) return std::nullopt;
-    key_id_ = chunk.header.key_id;
     chunk.follows_skip = chunk.header.predecessor != released_sequence_;
     released_sequence_ = chunk.header.sequence;
     return std::move(chunks_.extract(chunks_.begin()).mapped());
   }
 
  private:
+  [[nodiscard]] bool is_indexed(const ChunkHeader& header, const StreamIndex& index) const {
+    const RecordChain& spans = index.get_chain(header.track_id);
+    // A break can have started long before the first chunk.
+    return std::ranges::none_of(chain_kinds,
+                                [&](ChainKind kind) {
+                                  return index.get_chain(header.track_id, kind)
+                                      .find_missing_id(released_sequence_)
+                                      .is_set();
+                                }) &&
+           (spans.find_record(header.sequence) != nullptr ||
+            // The chunks of 0.3.0 precede the first span.
+            (!spans.get_records().empty() &&
+             spans.find_entry(header.sequence) == spans.get_records().end()));
+  }
+
   std::map<SequenceNumber, SequencedChunk> chunks_;
   SequenceNumber released_sequence_;
   SequenceNumber confirmed_sequence_;
-  std::optional<std::uint32_t> key_id_;  // Of the last released chunk.
-  TimePoint control_time_ = infinite_past;
 };
 
 }  // namespace fogrelay::packager

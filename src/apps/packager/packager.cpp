@@ -43,6 +43,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     const Catalog& catalog = follower_.get_catalog_store().get_catalog();
     if (std::exchange(catalog_version_, catalog.version) != catalog.version) {
       server_.set_catalog(catalog);
+      handle_index_change(now);  // The server ignores a track until a catalog lists it.
     }
   }
 
@@ -58,12 +59,10 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     report_ = server_.get_report();
   }
 
-  void set_matches(TimePoint now, playback::MatchStates matches,
-                   TimePoint confirmation_time) override {
+  void confirm_controls(TimePoint confirmation_time) override {
     control_time_ = confirmation_time;
-    if (matches_ == matches) return;
-    matches_ = matches;
-    server_.set_matches(now.time_since_epoch() + origin_clock_offset_, std::move(matches));
+    if (std::exchange(serials_, *config_.match_serials) != *config_.match_serials)
+      server_.set_matches(serials_);
   }
 
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {
@@ -93,7 +92,6 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
         {.header = header,
          .sealed_chunk = std::move(sealed_chunk),
          .origin_time = origin_time,
-         .arrival_time = now,
          .deadline = std::max(origin_time + config_.cluster->settings.playout_deadline,
                               now + min_reordering_delay)});
     package_chunks(now, sequencer);
@@ -103,25 +101,27 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
     poll.packager_token = derive_packager_token(config_.server.pull_secret);
     const TimelineCursor* cursor = find_value(report_.cursors, poll.track_id);
     poll.timeline_cursor = cursor != nullptr ? *cursor : TimelineCursor{};
-    poll.timeline_periods = periods_[poll.track_id];
-    poll.splice_outs =
-        select_splice_outs(report_.splice_outs[poll.track_id], poll_counts_[poll.track_id]++);
+    poll.index_requests = follower_.get_index().make_requests(poll.track_id);
+  }
+
+  void handle_index_change(TimePoint now) override {
+    const StreamIndex& index = follower_.get_index();
+    for (const auto& [key, chain] : index.get_chains()) {
+      if (key.second == ChainKind::span)
+        server_.update_timeline(key.first, playback::read_timeline(index, key.first));
+    }
+    for (auto& [track_id, sequencer] : sequencers_) package_chunks(now, sequencer);
   }
 
   void handle_status(TimePoint now, const OriginStatus& status) override {
     const bool is_leader = status.role == OriginRole::leader;
-    if (is_leader) {
-      leader_time_ = now;
-      lacks_timeline_ = !status.timeline;
-    }
-    if (is_leader && status.timeline) {
+    if (is_leader) leader_time_ = now;
+    if (is_leader && status.wall_time) {
       // The midpoint of a long round trip says little about the origin's clock.
       const Duration round_trip = now.time_since_epoch() - status.echoed_send_time.value_or(0us);
       if (round_trip < leader_timeout) {
-        origin_clock_offset_ = status.timeline->wall_time + round_trip / 2 - now.time_since_epoch();
+        origin_clock_offset_ = *status.wall_time + round_trip / 2 - now.time_since_epoch();
       }
-      server_.update_timeline(status.track_id, *status.timeline);
-      if (!status.timeline->periods.empty()) periods_[status.track_id] = status.timeline->periods;
     }
     if (!is_leader && now - leader_time_ < leader_timeout) return;
     ChunkSequencer& sequencer = sequencers_[status.track_id];
@@ -135,13 +135,20 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
                                                             ChunkSequencer& sequencer) const {
     const std::optional<ChunkId> predecessor = sequencer.find_missing_predecessor();
     if (predecessor && follower_.is_downloading(*predecessor)) return std::nullopt;
-    return sequencer.release_chunk(now);
+    return sequencer.release_chunk(now, follower_.get_index());
   }
 
   void package_chunks(TimePoint now, ChunkSequencer& sequencer) {
-    sequencer.confirm_controls(control_time_);
     while (const std::optional<SequencedChunk> chunk = release_chunk(now, sequencer)) {
       const ChunkHeader& header = chunk->header;
+      const StreamIndex& index = follower_.get_index();
+      const IndexRecord* span = index.get_chain(header.track_id).find_record(header.sequence);
+      if (span == nullptr) {  // It may belong to a break.
+        unindexed_track_ids_.insert(header.track_id);
+        continue;
+      }
+      const bool follows_skip =
+          unindexed_track_ids_.erase(header.track_id) > 0 || chunk->follows_skip;
       const ContentKey* key = follower_.get_content_keys().find_key(header.track_id, header.key_id);
       const std::optional<ChunkContent> content =
           key != nullptr ? open_chunk(chunk->sealed_chunk, *key, buffer_) : std::nullopt;
@@ -151,7 +158,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
         continue;
       }
       ++chunk_count_;
-      gap_count_ += chunk->follows_skip && state_ != PullState::starting ? 1 : 0;
+      gap_count_ += follows_skip && state_ != PullState::starting ? 1 : 0;
       server_.add_chunk(now.time_since_epoch() + origin_clock_offset_,
                         {.sequence = header.sequence,
                          .payload = content->payload,
@@ -160,26 +167,25 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
                          .is_discontinuity = header.is_discontinuity,
                          .delay = now - chunk->origin_time,
                          .track_id = header.track_id},
-                        chunk->follows_skip, chunk->can_change_match);
+                        follows_skip,
+                        {span->match, cue_readers_[header.track_id].read_cues(
+                                          index, header.track_id, header.sequence, span->match)});
     }
   }
 
   void update_state(TimePoint now) {
-    const bool is_healthy =
-        follower_.is_current(now) && control_time_ > now - max_control_age && !lacks_timeline_ &&
-        std::ranges::none_of(sequencers_,
-                             [](const auto& entry) { return entry.second.is_starting(); });
+    const bool is_healthy = follower_.is_current(now) && control_time_ > now - max_control_age &&
+                            std::ranges::none_of(sequencers_, [](const auto& entry) {
+                              return entry.second.is_starting();
+                            });
     if (is_healthy) {
       healthy_time_ = now;
       state_ = PullState::serving;
     } else if (now - healthy_time_ > playback::stall_timeout && state_ != PullState::stalled) {
       state_ = PullState::stalled;
-      spdlog::error("the packager refuses requests: {}",
-                    lacks_timeline_
-                        ? "the origin takes it for a site; set the same pull_secret_file in the "
-                          "origins' configuration, and restart them"
-                        : "no origin answers, or its chunks fail verification; check "
-                          "`origins` and the cluster secret");
+      spdlog::error(
+          "the packager refuses requests: no origin answers, or its chunks fail verification; "
+          "check `origins` and the cluster secret");
     }
     server_.update_state(state_);
   }
@@ -194,15 +200,14 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   std::uint32_t key_version_;
   TimePoint tick_time_;
   TimePoint healthy_time_;
-  TimePoint leader_time_ = infinite_past;         // Of its latest status.
-  std::optional<playback::MatchStates> matches_;  // As last given to server_.
-  TimePoint control_time_ = infinite_past;        // When an origin last confirmed them.
-  bool lacks_timeline_ = false;
+  TimePoint leader_time_ = infinite_past;   // Of its latest status.
+  MatchSerials serials_;                    // As last given to server_.
+  TimePoint control_time_ = infinite_past;  // When an origin last confirmed them.
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;
   std::map<TrackId, ChunkSequencer> sequencers_;
-  std::map<TrackId, std::vector<TimelinePeriod>> periods_;  // Echoed for the next leader.
-  std::map<TrackId, std::size_t> poll_counts_;
+  std::map<TrackId, playback::IndexedCueReader> cue_readers_;
+  std::set<TrackId> unindexed_track_ids_;  // Their last chunk was discarded.
   Bytes buffer_;
   std::uint64_t chunk_count_ = 0;
   std::uint64_t gap_count_ = 0;

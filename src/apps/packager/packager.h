@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/node.h"
-#include "media/playback/cdn/match_state.h"
 #include "media/playback/cdn/pull_server_config.h"
 #include "wire/cluster.h"
 
@@ -18,10 +17,9 @@ struct PackagerConfig : ServerConfig {
 // is_ready(): it is current with an origin.
 class Packager : public Node {
  public:
-  // `matches` are at least as new as those of an origin at `confirmation_time`. The packager serves
-  // nothing unless that time is recent.
-  virtual void set_matches(TimePoint now, playback::MatchStates matches,
-                           TimePoint confirmation_time) = 0;
+  // ServerConfig::match_serials are at least as new as an origin's at `confirmation_time`. The
+  // packager serves nothing unless that time is recent.
+  virtual void confirm_controls(TimePoint confirmation_time) = 0;
   // Refuses the signed URLs of these viewers.
   virtual void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) = 0;
 };

@@ -40,14 +40,6 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-playback::MatchStates list_matches(const Controls& controls) {
-  playback::MatchStates matches;
-  for (const auto& [name, serial] : controls.match_serials) matches[name].serial = serial;
-  for (const auto& [name, time] : controls.match_start_times) matches[name].start_wall_time = time;
-  for (const std::string& name : controls.ended_streams) matches[name].has_ended = true;
-  return matches;
-}
-
 void run_logged_service(posix::EventLoop& loop, Node& node) {
   loop.add_periodic_task(250ms, [&node, was_ready = false](TimePoint) mutable {
     if (std::exchange(was_ready, node.is_ready()) == node.is_ready()) return;
@@ -371,10 +363,9 @@ void run_packager(const PackagerFile& file) {
                                   *packager,
                                   loop};
   ControlReplica& replica = replica_host.get_replica();
-  loop.add_periodic_task(gossip_tick_interval, [&](TimePoint now) {
+  loop.add_periodic_task(gossip_tick_interval, [&](TimePoint /*now*/) {
     if (replica.is_catching_up()) return;
-    packager->set_matches(now, list_matches(replica.get_controls().state.controls),
-                          replica.get_confirmation_time());
+    packager->confirm_controls(replica.get_confirmation_time());
   });
   const std::unique_ptr<admin::AdminServer> admin_server =
       file.admin_address ? admin::start_admin_server(

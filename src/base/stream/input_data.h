@@ -2,11 +2,18 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/stream/media_time.h"
 
 namespace fogrelay::inline base {
+
+// An SCTE-35 section that is no heartbeat.
+struct InputCue {
+  Bytes section;
+  MediaTime media_time;  // Of the next frame.
+};
 
 // A run of encoder output. The views are valid only during Origin::handle_input.
 struct InputData {
@@ -27,6 +34,7 @@ struct InputData {
   std::optional<MediaTime> media_time;
   bool is_damaged = false;  // Packets were lost on the path from the encoder.
   bool is_late = false;     // A CMAF record that is too late to send, so the origin only stores it.
+  std::vector<InputCue> cues;  // Those that precede a frame that starts in this run.
 
   // The run without its first `size` bytes, and without the marks of its first byte if that is
   // gone.
@@ -36,7 +44,8 @@ struct InputData {
             .has_video = has_video,
             .offset = offset + size,
             .is_audio_only = is_audio_only,
-            .media_time = media_time};
+            .media_time = media_time,
+            .cues = cues};
   }
 };
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "media/containers/ts/splice_cue.h"
+
 namespace fogrelay::ingest {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr std::size_t max_pes_header_count = 8;
 // Every audio frame is a random access point, but each marked one costs a preamble.
 constexpr std::int64_t audio_random_access_interval = containers::ticks_per_second / 2;
 constexpr std::int64_t video_start_timeout = 3 * containers::ticks_per_second;
+constexpr std::size_t max_cue_count_per_frame = 16;
 
 }  // namespace
 
@@ -66,6 +69,7 @@ void TsScanner::scan_packet(ByteView bytes) {
   if (const auto& audio = tracker_.get_program().audio; audio && packet.pid == audio->pid) {
     scan_audio_packet(packet);
   }
+  scan_cue_packet(packet);
   if (pending_start_ && packets_.size() - pending_start_->offset >= max_retained_size) {
     flush_packets();
   }
@@ -75,6 +79,10 @@ void TsScanner::track_program(const containers::TsPacket& packet) {
   const auto previous_stream = tracker_.get_program().get_primary_stream();
   if (!tracker_.handle_packet(packet)) {
     return;
+  }
+  cue_streams_.clear();
+  for (const containers::ElementaryStream& listed : tracker_.get_streams()) {
+    if (listed.codec == containers::Codec::scte35) cue_streams_.try_emplace(listed.pid);
   }
   const auto& stream = tracker_.get_program().get_primary_stream();
   if (stream == previous_stream) {
@@ -86,6 +94,16 @@ void TsScanner::track_program(const containers::TsPacket& packet) {
   }
   if (stream) {
     keyframe_finder_.set_stream(*stream);
+  }
+}
+
+void TsScanner::scan_cue_packet(const containers::TsPacket& packet) {
+  const auto stream = cue_streams_.find(packet.pid);
+  if (stream == cue_streams_.end()) return;
+  for (Bytes& section : stream->second.add_packet(packet)) {
+    if (cue_sections_.size() < max_cue_count_per_frame &&
+        !containers::parse_splice_cues(section).empty())
+      cue_sections_.push_back(std::move(section));
   }
 }
 
@@ -174,6 +192,7 @@ void TsScanner::check_timestamp(std::int64_t dts) {
   last_dts_ = dts;
   timestamps_.push_back(
       {packets_.size() - containers::ts_packet_size, {static_cast<std::uint32_t>(dts)}});
+  timestamps_.back().cue_sections = std::exchange(cue_sections_, {});
 }
 
 // The timestamps of a PES header belong to the first frame that starts in its packet.
@@ -240,8 +259,11 @@ void TsScanner::deliver_packets(std::size_t size) {
   if (size == 0) {
     return;
   }
+  std::vector<InputCue> cues;
   for (; !timestamps_.empty() && timestamps_.front().offset < size; timestamps_.pop_front()) {
     media_time_ = timestamps_.front().media_time;
+    for (Bytes& section : timestamps_.front().cue_sections)
+      cues.push_back({std::move(section), *media_time_});
   }
   for (Timestamp& timestamp : timestamps_) timestamp.offset -= size;
   handle_input_({.bytes = ByteView(packets_).first(size),
@@ -250,7 +272,8 @@ void TsScanner::deliver_packets(std::size_t size) {
                  .is_discontinuity = std::exchange(is_discontinuity_, false),
                  .switch_point = std::exchange(switch_point_, std::nullopt),
                  .media_time = media_time_,
-                 .is_damaged = std::exchange(is_damaged_, false)});
+                 .is_damaged = std::exchange(is_damaged_, false),
+                 .cues = std::move(cues)});
   has_delivered_ = true;
   preamble_.reset();
   containers::erase_prefix(packets_, size);

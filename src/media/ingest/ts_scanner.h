@@ -59,12 +59,14 @@ class TsScanner {
   struct Timestamp {
     std::size_t offset = 0;  // Of its packet in `packets_`.
     MediaTime media_time;
+    std::vector<Bytes> cue_sections;  // Since the previous one.
   };
 
   void scan_packet(ByteView bytes);
   void track_program(const containers::TsPacket& packet);
   void scan_primary_packet(const containers::TsPacket& packet);
   void scan_audio_packet(const containers::TsPacket& packet);
+  void scan_cue_packet(const containers::TsPacket& packet);
   void scan_video_bytes(const containers::TsPacket& packet,
                         const containers::PesFragment& fragment);
   void check_timestamp(std::int64_t dts);
@@ -80,6 +82,8 @@ class TsScanner {
   containers::PesReader pes_reader_;
   containers::KeyframeFinder keyframe_finder_;
   std::optional<Bytes> next_parameter_sets_;
+  std::map<std::uint16_t, containers::SectionAssembler> cue_streams_;  // By PID.
+  std::vector<Bytes> cue_sections_;                                    // Since the last timestamp.
   // The PES headers that no frame has used, by the elementary stream offset of their payload.
   std::map<std::uint64_t, Bytes> pes_headers_;
   std::optional<StartPoint> pending_start_;  // Of the frame that is not yet classified.

@@ -30,11 +30,6 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
       draft.sequence.get_index() == 0 ? 0us : draft.first_byte_time - first_byte_time_;
   first_byte_time_ = draft.first_byte_time;
   header.key_id = rotate_key(now, header.track_id);
-  if (const std::uint32_t serial = get_current_match(header.track_id).serial; serial % 2 == 0) {
-    last_match_chunk_ = {serial, header.sequence};
-    last_match_key_id_ = header.key_id;
-    last_match_seal_time_ = now;
-  }
   header.format = draft.format;
   header.switch_point = draft.switch_point;
   header.random_access_offset = draft.random_access_offset;
@@ -47,14 +42,6 @@ Bytes ChunkSealer::seal_draft(TimePoint now, const ChunkDraft& draft, ChunkHeade
   }
   return seal_chunk(header, content.preamble, content.payload,
                     config_.keys->derive_content_key(header.track_id, header.key_id), signing_key_);
-}
-
-std::optional<MatchEndPosition> ChunkSealer::find_match_end(TimePoint now, TrackId track_id) const {
-  if (!last_match_chunk_) return std::nullopt;
-  const std::uint32_t serial = get_current_match(track_id).serial;
-  if (serial != last_match_chunk_->match_serial + 1) return std::nullopt;
-  return MatchEndPosition{serial, last_match_chunk_->sequence, last_match_key_id_,
-                          now - last_match_seal_time_};
 }
 
 MatchId ChunkSealer::get_current_match(TrackId track_id) const {

@@ -3,7 +3,6 @@
 
 #include "roles/origin/chunker.h"
 #include "roles/origin/packing_monitor.h"
-#include "wire/origin_messages.h"
 
 namespace fogrelay::origin {
 
@@ -27,12 +26,6 @@ class ChunkSealer {
   // The newest key that this or another origin has used. Zero if none is known.
   [[nodiscard]] std::uint32_t get_key_id() const { return key_id_.value_or(0); }
   [[nodiscard]] const PackingMonitor& get_packing_monitor() const { return packing_monitor_; }
-  [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
-    return last_match_chunk_;
-  }
-  // Not set while the match on `track_id` runs, or if this sealer has sealed none of its chunks.
-  [[nodiscard]] std::optional<MatchEndPosition> find_match_end(TimePoint now,
-                                                               TrackId track_id) const;
 
  private:
   [[nodiscard]] std::uint32_t rotate_key(TimePoint now, TrackId track_id);
@@ -44,9 +37,6 @@ class ChunkSealer {
   TimePoint key_start_time_;
   std::optional<MatchId> match_;  // Whose viewers have key_id_ and its successor, if known.
   TimePoint first_byte_time_;     // Of the previous draft.
-  std::optional<LastMatchChunk> last_match_chunk_;
-  std::uint32_t last_match_key_id_ = 0;  // These two are of last_match_chunk_.
-  TimePoint last_match_seal_time_;
   PackingMonitor packing_monitor_;
 };
 

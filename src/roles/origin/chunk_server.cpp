@@ -257,17 +257,14 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
     status.previous_committed_rate = commitment->rate;
     status.previous_commitment_age = now - commitment->report_time;
   }
-  if (poll.timeline_cursor) status.timeline = owner_.get_timeline(now, poll.track_id);
+  if (poll.timeline_cursor) status.wall_time = config_.get_wall_time(now);
   const IndexLog& index_log = log_.get_index_log();
   for (const IndexRequest& request : poll.index_requests) {
     status.checkpoints.push_back(
         index_log.get_index().get_chain(poll.track_id, request.kind).get_checkpoint());
   }
   const TrackLog& log = log_.get_track(poll.track_id);
-  if (poll.kind != OriginClientKind::edge) {
-    status.track_ids = log_.list_track_ids();
-    status.match_end.reset();  // stored_ranges can fill the message.
-  }
+  if (poll.kind != OriginClientKind::edge) status.track_ids = log_.list_track_ids();
   if (poll.kind == OriginClientKind::origin) {
     status.head_id = index_log.get_head_id(poll.track_id);
     status.durable_head_id = index_log.get_durable_head_id(poll.track_id);
@@ -293,13 +290,6 @@ void ChunkServer::send_status(TimePoint now, PeerIndex peer, const OriginPoll& p
   if (!status.codec_headers.empty() && (poll.kind != OriginClientKind::origin ||
                                         encode_origin_message(status).size() > max_message_size)) {
     status.codec_headers.clear();
-  }
-  if (status.timeline && !status.timeline->splice_outs.empty()) {
-    std::vector<SpliceOut> splice_outs = std::exchange(status.timeline->splice_outs, {});
-    const std::size_t used_size = encode_origin_message(status).size();
-    const std::size_t max_size = channels_.get_peer(peer).get_message_limit();
-    truncate_splice_outs(splice_outs, max_size - std::min(used_size, max_size));
-    status.timeline->splice_outs = std::move(splice_outs);
   }
   channels_.send_message(peer, encode_origin_message(std::move(status)));
 }

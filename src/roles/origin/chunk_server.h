@@ -19,7 +19,6 @@ class ChunkServerOwner {
   [[nodiscard]] virtual OriginStatus get_status(TimePoint now, TrackId track_id) const = 0;
   // Like get_status, but is_current and chain_end tell whether and up to where the log is complete.
   [[nodiscard]] virtual OriginStatus get_reader_status(TimePoint now, TrackId track_id) const = 0;
-  [[nodiscard]] virtual TimelineStatus get_timeline(TimePoint now, TrackId track_id) const = 0;
 };
 
 enum class Audience : std::uint8_t { edges, relayed_edges, origins };

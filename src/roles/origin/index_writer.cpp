@@ -24,10 +24,11 @@ IndexWriter::IndexWriter(const OriginConfig& config, ChunkLog& log, ChunkServer&
   inherited_end_ = track.find_chain_end(config.cluster->settings);
 }
 
-SignedRecord IndexWriter::create_record(TimePoint now, IndexRecord record) {
+SignedRecord IndexWriter::create_record(SequenceNumber predecessor, IndexRecord record) {
   record.track_id = track_id_;
   record.id = last_id_ = last_id_.get_next();
-  record.wall_time = config_.get_wall_time(now);
+  record.first_sequence =
+      std::max(predecessor.get_next(), SequenceNumber::from_parts(last_id_.get_epoch(), 0));
   return sign_record(std::move(record),
                      derive_signing_key(config_.keys->get_active().signing_seed.value()));
 }
@@ -45,14 +46,13 @@ void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const M
   }
   inherited_end_ = std::max(inherited_end_, last_earlier);
   const SignedRecord& record = pending_spans_.emplace_back(create_record(
-      now,
-      {.previous_id = span_.id,
-       .first_sequence = std::max(predecessor.get_next(), SequenceNumber::from_parts(epoch, 0)),
-       .predecessor = predecessor,
-       .match = match,
-       .key_id = key_id,
-       .is_stopped = has_stopped,
-       .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
+      predecessor, {.previous_id = span_.id,
+                    .predecessor = predecessor,
+                    .wall_time = config_.get_wall_time(now),
+                    .match = match,
+                    .key_id = key_id,
+                    .is_stopped = has_stopped,
+                    .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
   span_ = record;
   span_generation_ = generation;
   log_.add_record(record, RecordState::pending);
@@ -71,18 +71,26 @@ bool IndexWriter::is_span_durable_on_quorum() const {
 }
 
 void IndexWriter::commit_span(TimePoint now) {
-  const IndexRequest request{
-      track_id_, ChainKind::span,
-      log_.get_index_log().get_index().get_chain(track_id_).get_checkpoint().record_id};
+  const IndexRequest request{track_id_, ChainKind::span, get_newest_id(ChainKind::span)};
   log_.add_record(std::move(pending_spans_.front()), RecordState::committed);
   pending_spans_.pop_front();
   add_publication(log_.get_track(track_id_).get_published_sequence());
   server_.push_records(now, request);
 }
 
+void IndexWriter::add_input_record(TimePoint now, SequenceNumber predecessor, IndexRecord record) {
+  record.previous_id = get_newest_id(record.kind);
+  const IndexRequest request{track_id_, record.kind, record.previous_id};
+  log_.add_record(create_record(predecessor, std::move(record)), RecordState::committed);
+  server_.push_records(now, request);
+}
+
 void IndexWriter::add_publication(SequenceNumber sequence) {
-  const RecordChain& chain = log_.get_index_log().get_index().get_chain(track_id_);
-  log_.add_checkpoint(track_id_, ChainKind::span, {chain.get_checkpoint().record_id, sequence});
+  log_.add_checkpoint(track_id_, ChainKind::span, {get_newest_id(ChainKind::span), sequence});
+}
+
+RecordId IndexWriter::get_newest_id(ChainKind kind) const {
+  return log_.get_index_log().get_index().get_chain(track_id_, kind).get_checkpoint().record_id;
 }
 
 }  // namespace fogrelay::origin

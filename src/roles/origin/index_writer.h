@@ -24,11 +24,14 @@ class IndexWriter {
   // Requires a pending span. These two concern the oldest one.
   [[nodiscard]] bool is_span_durable_on_quorum() const;
   void commit_span(TimePoint now);
+  // Signs and sends a period or a cue, which the input after the chunk `predecessor` has.
+  void add_input_record(TimePoint now, SequenceNumber predecessor, IndexRecord record);
   // Call it once the chunk `sequence` is published.
   void add_publication(SequenceNumber sequence);
 
  private:
-  [[nodiscard]] SignedRecord create_record(TimePoint now, IndexRecord record);
+  [[nodiscard]] SignedRecord create_record(SequenceNumber predecessor, IndexRecord record);
+  [[nodiscard]] RecordId get_newest_id(ChainKind kind) const;  // Of the committed records.
 
   const OriginConfig& config_;
   ChunkLog& log_;

@@ -291,7 +291,7 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
                          {.kind = OriginClientKind::origin,
                           .range_cursor = pager_.get_cursor(index, track_id),
                           .track_id = track_id,
-                          .index_requests = {get_index().make_request(track_id, {})},
+                          .index_requests = get_index().make_requests(track_id),
                           .head_id = log_.get_index_log().get_head_id(track_id)});
       }
     }
@@ -560,8 +560,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (const TrackPublisher* publisher = find_value(publishers_, poll.track_id);
         publisher != nullptr && poll.timeline_cursor) {
       publisher->get_timeline().merge_cursor(*poll.timeline_cursor);
-      publisher->get_timeline().merge_periods(poll.track_id, poll.timeline_periods);
-      publisher->get_timeline().merge_splice_outs(poll.track_id, poll.splice_outs);
     }
     if (term_ && leadership_.get_role() != OriginRole::leader) advance_state(now);
   }
@@ -586,12 +584,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
       status.sealed_sequence = publisher->get_sealed_sequence();
       if (term_) {
         status.chain_end = {publisher->get_chain_end(), now - leadership_.get_quorum_time(now)};
-        // After an earlier epoch, another leader may have continued the match.
-        if (const auto end = publisher->find_match_end(now);
-            end && end->sequence.get_epoch() == status.epoch &&
-            end->sequence <= status.published_sequence) {
-          status.match_end = end;
-        }
       }
     }
     return status;
@@ -618,16 +610,6 @@ class OriginNode final : public Origin, private OriginClientListener, private Ch
     if (const SequenceNumber last = status.chain_end->sequence; last > status.published_sequence) {
       status.is_current &= leadership_.count_responsive_peers(now) == peers_.get_links().size() &&
                            !log_.get_track(track_id).has_epoch_ended(last.get_epoch());
-    }
-    return status;
-  }
-
-  [[nodiscard]] TimelineStatus get_timeline(TimePoint now, TrackId track_id) const override {
-    TimelineStatus status{.wall_time = config_.get_wall_time(now)};
-    if (const TrackPublisher* publisher = find_value(publishers_, track_id)) {
-      status.periods = publisher->get_timeline().list_periods(track_id);
-      status.splice_outs = publisher->get_timeline().list_splice_outs(track_id);
-      status.last_match_chunk = publisher->get_last_match_chunk();
     }
     return status;
   }

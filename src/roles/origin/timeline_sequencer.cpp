@@ -1,17 +1,17 @@
 #include "roles/origin/timeline_sequencer.h"
 
 #include <algorithm>
-#include <ranges>
-
-#include "base/map_lookup.h"
+#include <utility>
 
 namespace fogrelay::origin {
 namespace {
 
 // 2024-01-01. It keeps media sequence numbers below 2^31 for 68 years.
 constexpr Duration zero_wall_time = 1'704'067'200s;
-constexpr std::size_t max_period_count = 8;  // Keeps an OriginStatus within max_message_size.
-constexpr std::size_t max_splice_out_count = 16;
+constexpr std::size_t max_period_count =
+    8;  // For each track. One that lags adopts an earlier period.
+// An IndexUpdate with one such record fits into the smallest message limit.
+constexpr std::size_t max_cue_fragment_size = 600;
 constexpr Duration min_interruption = 300ms;
 // The variation in the arrival of keyframes, above which a marked discontinuity is a jump in PTS.
 constexpr Duration max_arrival_jitter = 500ms;
@@ -34,9 +34,11 @@ TimelineCursor create_initial_cursor(Duration wall_time) {
 void TimelineSequencer::start_term() {
   tracks_.clear();
   periods_.clear();
+  inherited_periods_.clear();
 }
 
-void TimelineSequencer::add_input(Duration wall_time, TrackId track_id, const InputData& input) {
+std::vector<IndexRecord> TimelineSequencer::add_input(Duration wall_time, TrackId track_id,
+                                                      const InputData& input) {
   Track& track = tracks_[track_id];
   track.has_discontinuity |= input.is_discontinuity;
   if (wall_time - input_wall_time_ >= min_interruption ||
@@ -44,7 +46,22 @@ void TimelineSequencer::add_input(Duration wall_time, TrackId track_id, const In
     interruption_wall_time_ = wall_time;
   }
   input_wall_time_ = wall_time;
-  if (input.keyframe_pts) add_keyframe(wall_time, track, *input.keyframe_pts);
+  std::vector<IndexRecord> records;
+  if (input.keyframe_pts && add_keyframe(wall_time, track, *input.keyframe_pts))
+    records.push_back({.kind = ChainKind::period, .wall_time = wall_time, .period = track.period});
+  for (const InputCue& cue : input.cues) {
+    for (std::size_t offset = 0; offset < cue.section.size(); offset += max_cue_fragment_size) {
+      const ByteView fragment = ByteView{cue.section}.subspan(
+          offset, std::min(max_cue_fragment_size, cue.section.size() - offset));
+      records.push_back({.kind = ChainKind::cue,
+                         .wall_time = wall_time,
+                         .period = track.period,
+                         .cue_section = {fragment.begin(), fragment.end()},
+                         .cue_offset = static_cast<std::uint32_t>(offset),
+                         .cue_frame_time = cue.media_time.tick_count});
+    }
+  }
+  return records;
 }
 
 void TimelineSequencer::merge_cursor(const TimelineCursor& cursor) {
@@ -56,74 +73,27 @@ void TimelineSequencer::merge_cursor(const TimelineCursor& cursor) {
   cursor_->time_offset = cursor.time_offset;
 }
 
-void TimelineSequencer::merge_periods(TrackId track_id,
-                                      const std::vector<TimelinePeriod>& periods) {
-  if (periods.empty()) return;
-  std::vector<TimelinePeriod>& echoed_periods = echoed_periods_[track_id];
-  if (echoed_periods.empty() ||
-      periods.back().discontinuity_sequence > echoed_periods.back().discontinuity_sequence) {
-    echoed_periods = periods;
-  }
-}
-
-std::vector<TimelinePeriod> TimelineSequencer::list_periods(TrackId track_id) const {
-  std::vector<TimelinePeriod> periods;
-  if (const Track* track = find_value(tracks_, track_id)) {
-    periods.assign(track->periods.begin(), track->periods.end());
-  }
-  if (const auto* echoed_periods = find_value(echoed_periods_, track_id)) {
-    for (const TimelinePeriod& period : std::views::reverse(*echoed_periods)) {
-      if (periods.empty() ||
-          (periods.size() < max_period_count &&
-           period.discontinuity_sequence < periods.front().discontinuity_sequence)) {
-        periods.insert(periods.begin(), period);
-      }
-    }
-  }
-  return periods;
-}
-
-void TimelineSequencer::merge_splice_outs(TrackId track_id, const std::vector<SpliceOut>& reports) {
-  std::vector<SpliceOut>& splice_outs = splice_outs_[track_id];
-  for (const SpliceOut& report : reports) {
-    const auto known = std::ranges::find(splice_outs, report.serial, &SpliceOut::serial);
-    if (known == splice_outs.end()) {
-      splice_outs.push_back(report);
-    } else if (report.last_open_wall_time > known->last_open_wall_time) {
-      *known = report;
-    }
-  }
-  std::ranges::sort(splice_outs, std::greater{}, &SpliceOut::last_open_wall_time);
-  if (splice_outs.size() > max_splice_out_count) splice_outs.resize(max_splice_out_count);
-}
-
-std::vector<SpliceOut> TimelineSequencer::list_splice_outs(TrackId track_id) const {
-  const auto* splice_outs = find_value(splice_outs_, track_id);
-  return splice_outs != nullptr ? *splice_outs : std::vector<SpliceOut>{};
-}
-
-void TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {
+bool TimelineSequencer::add_keyframe(Duration wall_time, Track& track, std::uint32_t pts) {
   Period& period = select_period(wall_time, track, pts);
-  if (track.periods.empty() ||
-      track.periods.back().discontinuity_sequence != period.discontinuity_sequence) {
-    track.periods.emplace_back(period).entry_wall_time = wall_time;
-    if (track.periods.size() > max_period_count) track.periods.pop_front();
-  }
+  const bool is_entry =
+      !track.period || track.period->discontinuity_sequence != period.discontinuity_sequence;
+  if (is_entry) track.period.emplace(period).entry_wall_time = wall_time;
   const Ticks distance = period.find_distance(pts, wall_time, max_track_drift).value();
   period.max_distance = std::max(period.max_distance, distance);
   track.has_discontinuity = false;
   track.keyframe_distance = distance;
   track.keyframe_wall_time = wall_time;
-  if (distance < -max_keyframe_skew) return;
-  merge_cursor({period.discontinuity_sequence, period.get_segment_index(distance) + 1,
-                duration_cast<Duration>(Ticks{period.timeline_pts} + distance) - wall_time});
+  if (distance >= -max_keyframe_skew) {
+    merge_cursor({period.discontinuity_sequence, period.get_segment_index(distance) + 1,
+                  duration_cast<Duration>(Ticks{period.timeline_pts} + distance) - wall_time});
+  }
+  return is_entry;
 }
 
 TimelineSequencer::Period& TimelineSequencer::select_period(Duration wall_time, const Track& track,
                                                             std::uint32_t pts) {
   const std::optional<Ticks> distance =
-      track.periods.empty() ? std::nullopt
-                            : track.periods.back().find_distance(pts, wall_time, max_track_drift);
+      !track.period ? std::nullopt : track.period->find_distance(pts, wall_time, max_track_drift);
   const Ticks step = distance.value_or(Ticks{}) - track.keyframe_distance;
   const bool keeps_time_base =
       distance && step > 0s &&
@@ -133,16 +103,15 @@ TimelineSequencer::Period& TimelineSequencer::select_period(Duration wall_time, 
                                        : find_newer_period(wall_time, track, pts)) {
     return *period;
   }
-  return create_period(
-      wall_time, pts,
-      keeps_time_base ? std::optional{track.periods.back().time_base_id} : std::nullopt);
+  return create_period(wall_time, pts,
+                       keeps_time_base ? std::optional{track.period->time_base_id} : std::nullopt);
 }
 
 TimelineSequencer::Period* TimelineSequencer::find_continued_period(Duration wall_time,
                                                                     const Track& track,
                                                                     std::uint32_t pts) {
   for (Period& period : periods_) {
-    if (period.time_base_id != track.periods.back().time_base_id) continue;
+    if (period.time_base_id != track.period->time_base_id) continue;
     const std::optional<Ticks> distance = period.find_distance(pts, wall_time, max_track_drift);
     if (!distance) return nullptr;
     if (*distance < -max_keyframe_skew) continue;  // This track lags.
@@ -163,8 +132,8 @@ TimelineSequencer::Period* TimelineSequencer::find_newer_period(Duration wall_ti
                                                                 const Track& track,
                                                                 std::uint32_t pts) {
   const auto period = std::ranges::find_if(periods_, [&](const Period& candidate) {
-    return (track.periods.empty() ||
-            candidate.discontinuity_sequence > track.periods.back().discontinuity_sequence) &&
+    return (!track.period ||
+            candidate.discontinuity_sequence > track.period->discontinuity_sequence) &&
            candidate.find_distance(pts, wall_time, max_timeline_drift);
   });
   return period != periods_.end() ? &*period : nullptr;
@@ -173,7 +142,16 @@ TimelineSequencer::Period* TimelineSequencer::find_newer_period(Duration wall_ti
 TimelineSequencer::Period& TimelineSequencer::create_period(
     Duration wall_time, std::uint32_t pts, std::optional<std::uint64_t> time_base_id) {
   if (!cursor_) cursor_ = create_initial_cursor(wall_time);
-  const Duration timeline_time = wall_time + cursor_->time_offset + period_spacing;
+  Duration timeline_time = wall_time + cursor_->time_offset + period_spacing;
+  // The input can reach this leader earlier than it reached the previous one.
+  for (const TimelinePeriod& period : std::exchange(inherited_periods_, {})) {
+    if (const std::optional<Ticks> distance =
+            period.find_distance(pts, wall_time, max_track_drift)) {
+      timeline_time =
+          std::max(timeline_time, duration_cast<Duration>(Ticks{period.timeline_pts} + *distance) +
+                                      period_spacing);
+    }
+  }
   const std::uint64_t sequence = ++cursor_->discontinuity_sequence;
   periods_.push_front({{.discontinuity_sequence = sequence,
                         .first_segment_index = cursor_->next_segment_index,

@@ -40,9 +40,11 @@ TrackPublisher::TrackPublisher(PublisherServices services, const TrackConfig& tr
 
 void TrackPublisher::handle_live_input(TimePoint arrival_time, const InputData& input) {
   if (!term_) return;
-  services_.timeline.add_input(services_.config.get_wall_time(arrival_time), input_.get_track().id,
-                               input);
   term_->chunker.handle_timeout(arrival_time, draft_handler_);
+  for (IndexRecord& record : services_.timeline.add_input(
+           services_.config.get_wall_time(arrival_time), input_.get_track().id, input)) {
+    term_->index_writer.add_input_record(now_, term_->predecessor, std::move(record));
+  }
   term_->chunker.add_input(arrival_time, input, draft_handler_);
 }
 
@@ -107,6 +109,10 @@ void TrackPublisher::start_term(TimePoint now, std::uint32_t epoch, TimePoint cl
                                     input_.get_track(), epoch},
                      .index_writer = {services_.config, services_.chunk_log, services_.server,
                                       services_.peers, input_.get_track().id, epoch}});
+  const RecordChain& periods = services_.chunk_log.get_index_log().get_index().get_chain(
+      input_.get_track().id, ChainKind::period);
+  if (const IndexRecord* record = periods.find_newest_record(); record != nullptr && record->period)
+    services_.timeline.inherit_period(*record->period);
   const std::vector<ChainLink> chain = log.trace_chain(settings_, term_->predecessor);
   for (const ChainLink& link : chain) {
     if (link.chunk == nullptr || log.is_certainly_published(settings_, link)) break;

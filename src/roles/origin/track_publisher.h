@@ -54,12 +54,6 @@ class TrackPublisher final : private InputListener {
   [[nodiscard]] SequenceNumber get_chain_end() const;
   // This term's newest chunk. Not set if there is none.
   [[nodiscard]] SequenceNumber get_sealed_sequence() const;
-  [[nodiscard]] std::optional<LastMatchChunk> get_last_match_chunk() const {
-    return sealer_.get_last_match_chunk();
-  }
-  [[nodiscard]] std::optional<MatchEndPosition> find_match_end(TimePoint now) const {
-    return sealer_.find_match_end(now, input_.get_track().id);
-  }
   [[nodiscard]] TimelineSequencer& get_timeline() const { return services_.timeline; }
   [[nodiscard]] TrackInput& get_input() { return input_; }
   [[nodiscard]] const TrackInput& get_input() const { return input_; }

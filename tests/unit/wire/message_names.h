@@ -119,28 +119,22 @@ BOOST_DESCRIBE_STRUCT(OverloadAges, (), (saturation_age, skip_age))
 BOOST_DESCRIBE_STRUCT(OriginPoll, (),
                       (send_time, kind, needs_relay, latest_sequence, key_id, range_cursor,
                        catalog_version, overload, track_id, timeline_cursor, committed_rate,
-                       timeline_periods, splice_outs, index_requests, head_id, publication_mac,
-                       catalog_mac, packager_token))
+                       index_requests, head_id, publication_mac, catalog_mac, packager_token))
 BOOST_DESCRIBE_STRUCT(TimelinePeriod, (),
                       (discontinuity_sequence, first_segment_index, encoder_pts, timeline_pts,
                        wall_time, entry_wall_time))
 BOOST_DESCRIBE_STRUCT(TimelineCursor, (), (discontinuity_sequence, next_segment_index, time_offset))
-BOOST_DESCRIBE_STRUCT(LastMatchChunk, (), (match_serial, sequence))
-BOOST_DESCRIBE_STRUCT(SpliceOut, (),
-                      (section, serial, start_wall_time, arrival_wall_time, last_open_wall_time))
-BOOST_DESCRIBE_STRUCT(TimelineStatus, (), (wall_time, periods, last_match_chunk, splice_outs))
 BOOST_DESCRIBE_STRUCT(SequenceRange, (), (first, count))
 BOOST_DESCRIBE_STRUCT(ClockReading, (), (epoch, stream_time, uncertainty))
 BOOST_DESCRIBE_ENUM(OriginRole, recovering, standby, candidate, leader)
 BOOST_DESCRIBE_STRUCT(ChainEnd, (), (sequence, age))
-BOOST_DESCRIBE_STRUCT(MatchEndPosition, (), (break_serial, sequence, key_id, age))
 BOOST_DESCRIBE_STRUCT(OriginStatus, (),
                       (origin_time, echoed_send_time, role, epoch, published_sequence, clocks,
                        stored_ranges, sealed_sequence, has_leader, input_count, is_storage_healthy,
                        has_failed_recently, ended_epoch, is_current, track_id, overload, track_ids,
-                       timeline, input_programs, isolation_duration, retained_sequence, chain_end,
+                       wall_time, input_programs, isolation_duration, retained_sequence, chain_end,
                        epoch_starts, unverified_epoch, previous_committed_rate,
-                       previous_commitment_age, ended_range_mask, has_free_successors, match_end,
+                       previous_commitment_age, ended_range_mask, has_free_successors,
                        codec_headers, is_track_removed, damage_mask, checkpoints, head_id,
                        durable_head_id))
 BOOST_DESCRIBE_STRUCT(MatchId, (), (stream_id, serial))
@@ -150,7 +144,8 @@ BOOST_DESCRIBE_STRUCT(IndexCheckpoint, (), (record_id, sequence))
 BOOST_DESCRIBE_STRUCT(IndexUpdate, (), (track_id, kind, checkpoint, signed_records))
 BOOST_DESCRIBE_STRUCT(IndexRecord, (),
                       (track_id, kind, id, previous_id, first_sequence, predecessor, wall_time,
-                       match, key_id, is_stopped, recovered_sequence, period, cue_section))
+                       match, key_id, is_stopped, recovered_sequence, period, cue_section,
+                       cue_offset, cue_frame_time))
 BOOST_DESCRIBE_STRUCT(PendingRecords, (), (signed_records))
 BOOST_DESCRIBE_STRUCT(ChunkFetch, (), (sequence, mask, track_id))
 BOOST_DESCRIBE_STRUCT(FetchRefusal, (), (sequence, track_id))

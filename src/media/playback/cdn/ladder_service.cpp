@@ -2,102 +2,101 @@
 
 #include <fmt/format.h>
 
+#include "base/map_lookup.h"
+
 namespace fogrelay::playback {
 namespace {
 
-// Servers replace the time of a control that is further from their own.
-constexpr Duration max_operator_clock_error = 10s;
-// For a leader's status after the end of the match. An earlier one does not name the last chunk.
-constexpr Duration final_status_timeout = 3s;
+// For the record of the end of the match, which needs a leader.
+constexpr Duration end_record_timeout = 3s;
 
 std::string get_directory(TrackId track_id) { return fmt::format("{}/", track_id.value); }
 
 }  // namespace
 
-void LadderService::update_timeline(TrackId track_id, const TimelineStatus& status) {
-  timelines_[track_id] = status;
-  get_track(track_id).grid.add_periods(status.periods);
-}
-
-std::optional<SequenceNumber> LadderService::find_end_sequence(TrackId track_id) {
-  const std::optional<LastMatchChunk>& last_chunk = timelines_[track_id].last_match_chunk;
-  if (!last_chunk || last_chunk->match_serial + 1 != match_.value().serial) return std::nullopt;
-  return last_chunk->sequence;
-}
-
-bool LadderService::extends_ended_match(const PlayedChunk& chunk, bool can_change_match) {
-  const Track& track = get_track(chunk.track_id);
-  if (track.service.get_playlist().has_ended()) return false;
-  if (track.last_sequence && !can_change_match) return true;
-  // An origin knows only of the chunks of its own epoch whether they belong to the match.
-  const std::optional<SequenceNumber> end_sequence = find_end_sequence(chunk.track_id);
-  return end_sequence && chunk.sequence.get_epoch() == end_sequence->get_epoch() &&
-         chunk.sequence <= *end_sequence;
+void LadderService::update_timeline(TrackId track_id, TrackTimeline timeline) {
+  if (Track* track = find_value(tracks_, get_directory(track_id)))
+    track->grid.add_periods(timeline.periods);
+  timelines_[track_id] = std::move(timeline);
 }
 
 void LadderService::end_complete_playlists(TimePoint now) {
-  if (!has_ended()) return;
   for (const auto& [track_id, timeline] : timelines_) {
-    Track& track = get_track(track_id);
-    if (!track.last_sequence || track.service.get_playlist().has_ended()) continue;
-    const std::optional<SequenceNumber> end_sequence = find_end_sequence(track_id);
-    const bool is_final =
-        timeline.wall_time >= end_wall_time_ || now >= end_time_ + final_status_timeout;
-    if (!end_sequence || (is_final && *track.last_sequence >= *end_sequence)) {
-      track.service.end_playlist(now);
+    Track* track = find_value(tracks_, get_directory(track_id));
+    if (track == nullptr || track->service.get_playlist().has_ended()) continue;
+    const bool is_end_recorded =
+        is_break(timeline.match) && timeline.match.serial > track->match.serial;
+    if (is_end_recorded ? track->last_sequence >= timeline.last_sequence
+                        : has_ended() && match_.serial > track->match.serial &&
+                              now >= end_time_ + end_record_timeout) {
+      track->service.end_playlist(now);
     }
   }
 }
 
-void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
-                              bool can_change_match) {
-  const TrackId track_id = chunk.get_view().track_id;
-  const Duration origin_wall_time = wall_time - chunk.get_view().delay;
-  if (origin_wall_time < min_start_wall_time_) return;
-  end_complete_playlists(now);
-  if (has_ended() && !extends_ended_match(chunk.get_view(), can_change_match)) {
-    Track& track = get_track(track_id);
-    if (track.last_sequence && !track.service.get_playlist().has_ended())
-      track.service.end_playlist(now);
-    return;
+LadderService::Track* LadderService::select_track(TimePoint now, TrackId track_id,
+                                                  const MatchId& match) {
+  const std::string directory = get_directory(track_id);
+  if (Track* track = find_value(tracks_, directory)) {
+    // A new leader may not yet have the latest controls.
+    const bool is_later = match.serial > track->match.serial;
+    const bool is_open = !track->service.get_playlist().has_ended();
+    if (!is_later) return is_open ? track : nullptr;
+    if (is_break(match)) {
+      if (is_open) track->service.end_playlist(now);
+      return nullptr;
+    }
+    track->service.reject_blocked_requests(get_unavailable_response());
+    tracks_.erase(directory);
   }
-  if (can_change_match && origin_wall_time < max_start_wall_time_) {
-    get_track(track_id).service.reject_blocked_requests(get_unavailable_response());
-    tracks_.erase(get_directory(track_id));
-  }
-  Track& track = get_track(track_id);
-  if (chunk.follows_skip()) {
-    track.service.truncate_segment();
-    track.grid.hide_segments_before(wall_time - max_history_age);
-    track.awaits_random_access = true;
-  }
-  if (chunk.get_view().random_access_offset && std::exchange(track.awaits_random_access, false)) {
-    std::vector<SpliceOut> splice_outs = timelines_[track_id].splice_outs;
-    std::erase_if(splice_outs, [this](const SpliceOut& splice_out) {
-      return splice_out.arrival_wall_time < min_start_wall_time_;
-    });
-    track.service.restore_splice_outs(splice_outs, track.last_read_wall_time, origin_wall_time);
-  }
-  if (!track.awaits_random_access) track.last_read_wall_time = origin_wall_time;
-  track.source.add_chunk(now, wall_time, chunk);
-  track.last_sequence = chunk.get_view().sequence;
-  end_complete_playlists(now);
-  track.service.answer_blocked_requests(now);
+  if (is_break(match) || match.serial / 2 < match_.serial / 2) return nullptr;
+  const auto format_reports = [this, directory](const RenditionName& name) {
+    return format_rendition_reports(directory + name);
+  };
+  Track& track = tracks_.try_emplace(directory, format_reports).first->second;
+  track.match = match;
+  track.grid.add_periods(timelines_[track_id].periods);
+  return &track;
 }
 
-void LadderService::set_match(TimePoint now, Duration wall_time, const MatchState& match) {
-  const std::optional<MatchState> previous = std::exchange(match_, match);
-  if (!previous || previous->serial / 2 != match.serial / 2 ||
-      (previous->has_ended && !match.has_ended)) {
-    min_start_wall_time_ = std::min(match.start_wall_time, wall_time);
-    max_start_wall_time_ = std::min(match.start_wall_time + max_operator_clock_error, wall_time);
-    reject_blocked_requests(get_unavailable_response());
-    tracks_.clear();
+void LadderService::add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
+                              const ChunkContext& context) {
+  Track* track = select_track(now, chunk.get_view().track_id, context.match);
+  if (track == nullptr) return;
+  if (chunk.follows_skip()) {
+    track->service.truncate_segment();
+    track->grid.hide_segments_before(wall_time - max_history_age);
   }
-  if (!match.has_ended || previous == match) return;
-  end_time_ = now;
-  end_wall_time_ = wall_time;
+  DateRanges& ranges = track->service.get_date_ranges();
+  for (const DatedCue& cue : context.cues) {
+    // The first chunk has all earlier cues of the match, and no segment has expired their ranges.
+    if (!track->last_sequence.is_set())
+      ranges.remove_ranges_before(cue.arrival_time - max_history_age);
+    ranges.add_cue(cue.cue, cue.wall_time, cue.arrival_time);
+  }
+  if (!track->last_sequence.is_set()) {
+    const Duration first_age = std::min(chunk.get_view().delay, max_history_age);
+    ranges.remove_ranges_before(wall_time - first_age - max_timeline_drift);
+  }
+  track->source.add_chunk(now, wall_time, chunk);
+  track->last_sequence = chunk.get_view().sequence;
   end_complete_playlists(now);
+  track->service.answer_blocked_requests(now);
+}
+
+void LadderService::set_match(TimePoint now, const MatchId& match) {
+  const MatchId previous = std::exchange(match_, match);
+  if (match == previous) return;
+  end_time_ = now;
+  // The serial decreases only if all servers have lost their controls.
+  const auto is_obsolete = [&](const auto& entry) {
+    return entry.second.match.serial / 2 < match.serial / 2 || match.serial < previous.serial;
+  };
+  for (auto& entry : tracks_) {
+    if (is_obsolete(entry))
+      entry.second.service.reject_blocked_requests(get_unavailable_response());
+  }
+  std::erase_if(tracks_, is_obsolete);
 }
 
 void LadderService::reject_blocked_requests(const http::HttpResponse& response) {
@@ -109,25 +108,9 @@ std::optional<TimelineCursor> LadderService::get_cursor(TrackId track_id) const 
   return entry != tracks_.end() ? entry->second.grid.get_cursor() : std::nullopt;
 }
 
-std::vector<SpliceOut> LadderService::list_splice_outs(TrackId track_id) const {
-  const auto entry = tracks_.find(get_directory(track_id));
-  return entry != tracks_.end() ? entry->second.service.list_splice_outs()
-                                : std::vector<SpliceOut>{};
-}
-
 http::HttpResponse LadderService::get_unavailable_response() const {
   if (has_ended()) return {.status = 410, .body = "the match has ended\n"};
   return {.status = 503, .body = "the stream has no video yet\n"};
-}
-
-LadderService::Track& LadderService::get_track(TrackId track_id) {
-  const std::string directory = get_directory(track_id);
-  const auto format_reports = [this, directory](const RenditionName& name) {
-    return format_rendition_reports(directory + name);
-  };
-  const auto [entry, is_new] = tracks_.try_emplace(directory, format_reports);
-  if (is_new) entry->second.grid.add_periods(timelines_[track_id].periods);
-  return entry->second;
 }
 
 // It flushes no frames, because another packager need not have seen a pause.

@@ -1,7 +1,7 @@
 // Serves every rendition of one stream as Low-Latency HLS, aligned so that clients can switch.
 #pragma once
 
-#include "media/playback/cdn/match_state.h"
+#include "media/playback/cdn/index_reader.h"
 #include "media/playback/hls/hls_service.h"
 #include "wire/catalog.h"
 
@@ -16,23 +16,20 @@ class LadderService {
   // The multivariant playlist lists these. A track that leaves keeps its resources.
   void set_renditions(std::vector<CatalogTrack> renditions) { renditions_ = std::move(renditions); }
   // A period must be added before the chunk with its first keyframe.
-  void update_timeline(TrackId track_id, const TimelineStatus& status);
+  void update_timeline(TrackId track_id, TrackTimeline timeline);
   // The chunks of each track must be in order. `wall_time` is the present time since the Unix
-  // epoch, on the origin's clock. Without `can_change_match`, the origin has sealed the chunk for
-  // the same match as its predecessor.
+  // epoch, on the origin's clock. A chunk of a break ends its track's playlist, and one of a later
+  // match starts an empty one.
   void add_chunk(TimePoint now, Duration wall_time, const OwnedChunk& chunk,
-                 bool can_change_match = false);
+                 const ChunkContext& context);
   void handle_timeout(TimePoint now);  // Call it several times a second.
-  // After the end of the match, a playlist ends at TimelineStatus::last_match_chunk, or at once if
-  // the leader reports none. Later chunks are discarded. The next match starts with
-  // empty playlists, and gets no chunk from before its start. `wall_time` is when the packager has
-  // learned of `match`.
-  void set_match(TimePoint now, Duration wall_time, const MatchState& match);
+  // `match` is that of the controls. It discards the playlists of earlier matches. After its end,
+  // a playlist ends where the index says, or after a timeout if no leader records that.
+  void set_match(TimePoint now, const MatchId& match);
   void reject_blocked_requests(const http::HttpResponse& response);
 
-  [[nodiscard]] bool has_ended() const { return match_ && match_->has_ended; }
+  [[nodiscard]] bool has_ended() const { return is_break(match_); }
   [[nodiscard]] std::optional<TimelineCursor> get_cursor(TrackId track_id) const;
-  [[nodiscard]] std::vector<SpliceOut> list_splice_outs(TrackId track_id) const;
   // Returns nullopt until a rendition has a segment. `uri_prefix` leads to the stream's directory.
   [[nodiscard]] std::optional<std::string> get_multivariant_playlist(
       std::string_view uri_prefix) const;
@@ -50,27 +47,19 @@ class LadderService {
     SegmentGrid grid;
     FrameSource source{containers::AudioTiming::encoder};
     HlsService service;
-    std::optional<SequenceNumber> last_sequence;
-    bool awaits_random_access = true;  // Until then, `source` discards cues.
-    Duration last_read_wall_time{};    // Of the latest chunk whose cues it has read.
+    MatchId match;
+    SequenceNumber last_sequence;
   };
 
-  // These two require has_ended().
-  [[nodiscard]] std::optional<SequenceNumber> find_end_sequence(TrackId track_id);
-  [[nodiscard]] bool extends_ended_match(const PlayedChunk& chunk, bool can_change_match);
+  // Returns nullptr if no playlist takes a chunk of `match`.
+  [[nodiscard]] Track* select_track(TimePoint now, TrackId track_id, const MatchId& match);
   void end_complete_playlists(TimePoint now);
-  [[nodiscard]] Track& get_track(TrackId track_id);
   [[nodiscard]] const HlsService* find_listed_service(const CatalogTrack& rendition) const;
   [[nodiscard]] std::string format_rendition_reports(const std::string& own_directory) const;
 
-  std::optional<MatchState> match_;
-  // The origin has started the match between these two.
-  Duration min_start_wall_time_{};
-  Duration max_start_wall_time_{};
-  // These two are when the packager has learned of the end of the match.
-  TimePoint end_time_;
-  Duration end_wall_time_{};
-  std::map<TrackId, TimelineStatus> timelines_;  // The latest.
+  MatchId match_;
+  TimePoint end_time_;  // When match_ became a break.
+  std::map<TrackId, TrackTimeline> timelines_;
   std::vector<CatalogTrack> renditions_;
   std::map<std::string, Track, std::less<>> tracks_;  // By directory, with the final slash.
 };

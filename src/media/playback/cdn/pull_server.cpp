@@ -8,6 +8,7 @@
 #include "drivers/posix/clock.h"
 #include "media/playback/cdn/cdn_responder.h"
 #include "wire/overflow_url.h"
+#include "wire/stream_access.h"
 
 namespace fogrelay::playback {
 namespace {
@@ -89,27 +90,26 @@ void PullServer::set_revoked_viewers(std::set<std::uint64_t> viewer_ids) {
   server_.post([this, viewer_ids = std::move(viewer_ids)] { revoked_viewer_ids_ = viewer_ids; });
 }
 
-void PullServer::set_matches(Duration wall_time, MatchStates matches) {
-  server_.post([this, wall_time, matches = std::move(matches)] {
-    matches_ = matches;
-    matches_wall_time_ = wall_time;
+void PullServer::set_matches(MatchSerials serials) {
+  server_.post([this, serials = std::move(serials)] {
+    serials_ = serials;
     apply_matches();
   });
 }
 
-void PullServer::update_timeline(TrackId track_id, TimelineStatus status) {
-  server_.post([this, track_id, status = std::move(status)] {
+void PullServer::update_timeline(TrackId track_id, TrackTimeline timeline) {
+  server_.post([this, track_id, timeline = std::move(timeline)] {
     if (LadderService* stream = find_track_stream(track_id))
-      stream->update_timeline(track_id, status);
+      stream->update_timeline(track_id, timeline);
   });
 }
 
 void PullServer::add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
-                           bool can_change_match) {
-  server_.post([this, wall_time, can_change_match,
+                           ChunkContext context) {
+  server_.post([this, wall_time, context = std::move(context),
                 owned_chunk = std::make_shared<const OwnedChunk>(chunk, follows_skip)] {
     if (LadderService* stream = find_track_stream(owned_chunk->get_view().track_id)) {
-      stream->add_chunk(posix::get_monotonic_time(), wall_time, *owned_chunk, can_change_match);
+      stream->add_chunk(posix::get_monotonic_time(), wall_time, *owned_chunk, context);
     }
   });
 }
@@ -130,7 +130,6 @@ void PullServer::update_state(PullState state) {
       const LadderService* stream = find_track_stream(track_id);
       if (const auto cursor = stream != nullptr ? stream->get_cursor(track_id) : std::nullopt) {
         report.cursors[track_id] = *cursor;
-        report.splice_outs[track_id] = stream->list_splice_outs(track_id);
       }
     }
     const std::scoped_lock lock{report_mutex_};
@@ -214,15 +213,15 @@ void PullServer::serve_resource(TimePoint arrival_time, const http::HttpRequest&
 }
 
 void PullServer::apply_matches() {
-  if (!matches_) return;
   for (auto& [name, stream] : streams_) {
-    stream.set_match(posix::get_monotonic_time(), matches_wall_time_, get_match(name));
+    stream.set_match(posix::get_monotonic_time(), get_match(name));
   }
 }
 
-MatchState PullServer::get_match(std::string_view stream_name) const {
-  const MatchState* match = matches_ ? find_value(*matches_, std::string{stream_name}) : nullptr;
-  return match != nullptr ? *match : MatchState{};
+MatchId PullServer::get_match(std::string_view stream_name) const {
+  const std::uint64_t stream_id = derive_stream_id(stream_name);
+  const std::uint32_t* serial = find_value(serials_, stream_id);
+  return {stream_id, serial != nullptr ? *serial : 0};
 }
 
 // After a pause of the process, requests can precede the next update_state().

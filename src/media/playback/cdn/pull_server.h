@@ -22,7 +22,6 @@ enum class PullState : std::uint8_t {
 struct PullReport {
   bool is_ready = false;  // The answer of /readyz.
   std::map<TrackId, TimelineCursor> cursors;
-  std::map<TrackId, std::vector<SpliceOut>> splice_outs;
 };
 
 // The methods pass their work to the server's thread, and never wait for it.
@@ -36,10 +35,10 @@ class PullServer {
   void set_keys(KeyRing keys);
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids);
   // These three have the preconditions of LadderService.
-  void set_matches(Duration wall_time, MatchStates matches);
-  void update_timeline(TrackId track_id, TimelineStatus status);
+  void set_matches(MatchSerials serials);
+  void update_timeline(TrackId track_id, TrackTimeline timeline);
   void add_chunk(Duration wall_time, const PlayedChunk& chunk, bool follows_skip,
-                 bool can_change_match);
+                 ChunkContext context);
   // Also answers the requests that have timed out. Call it several times a second.
   void update_state(PullState state);
   // As of the last update_state() that the server's thread has run.
@@ -60,7 +59,7 @@ class PullServer {
   void serve_resource(TimePoint arrival_time, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
   void apply_matches();
-  [[nodiscard]] MatchState get_match(std::string_view stream_name) const;
+  [[nodiscard]] MatchId get_match(std::string_view stream_name) const;
   [[nodiscard]] bool is_serving() const;
   [[nodiscard]] LadderService* find_track_stream(TrackId track_id);
   [[nodiscard]] bool is_ready() const;
@@ -71,9 +70,8 @@ class PullServer {
   PullReport report_;
   // For the server's thread.
   KeyRing keys_;
+  MatchSerials serials_;
   std::set<std::uint64_t> revoked_viewer_ids_;
-  std::optional<MatchStates> matches_;
-  Duration matches_wall_time_{};  // When they arrived.
   PullState state_ = PullState::starting;
   TimePoint state_time_ = infinite_past;
   std::vector<PendingRequest> pending_requests_;

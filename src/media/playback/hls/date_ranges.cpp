@@ -3,8 +3,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include <ranges>
-
 #include "media/containers/timeline/frame_sink.h"
 
 namespace fogrelay::playback {
@@ -16,8 +14,6 @@ constexpr Duration max_break_duration = 3600s;
 // A serial divided by this is the index of the cue in its section. It exceeds a date in
 // milliseconds.
 constexpr std::uint64_t cue_index_stride = 10'000'000'000'000;
-// A cue's arrival time is that of the next frame.
-constexpr Duration max_arrival_error = 1s;
 
 std::string format_section(containers::SpliceCue::Kind kind, ByteView section) {
   constexpr std::array<std::string_view, 3> kind_names = {"OUT", "IN", "CMD"};
@@ -80,49 +76,7 @@ void DateRanges::add_cue(const containers::SpliceCue& cue, Duration wall_time,
   });
   const auto serial =
       (find_cue_index(cue) * cue_index_stride) + (wall_time / 1ms) + simultaneous_count;
-  add_range(cue, serial, wall_time, arrival_time);
-}
-
-void DateRanges::restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration gap_start_time,
-                                     Duration arrival_time) {
-  if (ranges_.empty() && !splice_outs.empty())
-    min_listed_end_time_ = arrival_time - max_timeline_drift;
-  std::ranges::sort(splice_outs, {}, [](const SpliceOut& splice_out) {
-    return std::pair{splice_out.start_wall_time, splice_out.serial};
-  });
-  for (const SpliceOut& splice_out : splice_outs) {
-    // Another packager has received the skipped chunks, and has stopped reporting the break there.
-    if (splice_out.last_open_wall_time > gap_start_time + max_arrival_error &&
-        splice_out.last_open_wall_time < arrival_time - max_arrival_error) {
-      std::erase_if(ranges_, [&](const Range& range) {
-        return range.is_open() && range.serial == splice_out.serial;
-      });
-    }
-    const auto cues = containers::parse_splice_cues(splice_out.section);
-    const std::size_t index = splice_out.serial / cue_index_stride;
-    if (index < cues.size() && splice_out.arrival_wall_time <= arrival_time + max_arrival_error &&
-        splice_out.last_open_wall_time >= arrival_time &&
-        !is_repetition(cues[index], splice_out.start_wall_time)) {
-      add_range(cues[index], splice_out.serial, splice_out.start_wall_time,
-                splice_out.arrival_wall_time);
-    }
-  }
-}
-
-std::vector<SpliceOut> DateRanges::list_splice_outs(Duration arrival_time) const {
-  std::vector<SpliceOut> splice_outs;
-  // Many breaks with a planned duration get no splice in, so only the latest can be overrunning.
-  std::optional<Duration> overrun_start_time;
-  for (const Range& range : std::views::reverse(ranges_)) {
-    if (!range.is_open()) continue;
-    if (!is_listed(range)) {
-      if (overrun_start_time.value_or(range.start_time) != range.start_time) continue;
-      overrun_start_time = range.start_time;
-    }
-    splice_outs.push_back(
-        {range.cue.section, range.serial, range.start_time, range.arrival_time, arrival_time});
-  }
-  return splice_outs;
+  add_range(cue, serial, wall_time);
 }
 
 // RFC 8216 forbids removing or changing a listed tag, so a second tag ends the range. It has the
@@ -139,10 +93,8 @@ void DateRanges::cancel_pending_ranges(const containers::SpliceCue& cue, Duratio
 }
 
 void DateRanges::add_range(const containers::SpliceCue& cue, std::uint64_t serial,
-                           Duration wall_time, Duration arrival_time) {
+                           Duration wall_time) {
   Range range{.cue = cue,
-              .serial = serial,
-              .arrival_time = arrival_time,
               .start_time = wall_time,
               .end_time = wall_time,
               .common_attributes = fmt::format(R"(#EXT-X-DATERANGE:ID="{}-{}",START-DATE="{}")",

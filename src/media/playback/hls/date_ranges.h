@@ -6,7 +6,6 @@
 
 #include "base/units.h"
 #include "media/containers/ts/splice_cue.h"
-#include "wire/stream_timeline.h"
 
 namespace fogrelay::playback {
 
@@ -17,20 +16,12 @@ class DateRanges {
  public:
   // Ignores the repetition of a listed cue. A splice in ends the range of its splice out.
   void add_cue(const containers::SpliceCue& cue, Duration wall_time, Duration arrival_time);
-  // Adds the breaks that were open at `arrival_time`, from which on add_cue gets every cue.
-  // Removes those that ended between `gap_start_time` and then.
-  void restore_splice_outs(std::vector<SpliceOut> splice_outs, Duration gap_start_time,
-                           Duration arrival_time);
-  // The breaks without a splice in, newest first. add_cue has got every cue up to `arrival_time`.
-  [[nodiscard]] std::vector<SpliceOut> list_splice_outs(Duration arrival_time) const;
   void remove_ranges_before(Duration wall_time);
   [[nodiscard]] std::string format_tags() const;
 
  private:
   struct Range {
     containers::SpliceCue cue;
-    std::uint64_t serial;
-    Duration arrival_time;
     Duration start_time;
     Duration end_time;
     std::string common_attributes;
@@ -45,8 +36,7 @@ class DateRanges {
 
   // Gives a duration of zero to each break that `cue` cancels or replaces before its start.
   void cancel_pending_ranges(const containers::SpliceCue& cue, Duration arrival_time);
-  void add_range(const containers::SpliceCue& cue, std::uint64_t serial, Duration wall_time,
-                 Duration arrival_time);
+  void add_range(const containers::SpliceCue& cue, std::uint64_t serial, Duration wall_time);
   [[nodiscard]] bool is_listed(const Range& range) const {
     return range.end_time >= min_listed_end_time_;
   }

@@ -136,12 +136,12 @@ void HlsPackager::divide_frames(const containers::FrameGroup& group) {
   }
 }
 
+// With a grid, the cues come from the stream index.
 void HlsPackager::add_cue(const containers::SpliceCue& cue) {
-  const std::optional<Duration> wall_time =
-      grid_ != nullptr
-          ? grid_->find_wall_time(*cue.pts)
-          : wall_time_offset_ + containers::to_duration(*cue.pts - composition_offset_);
-  if (wall_time) playlist_.get_date_ranges().add_cue(cue, *wall_time, capture_time_);
+  if (grid_ != nullptr) return;
+  playlist_.get_date_ranges().add_cue(
+      cue, wall_time_offset_ + containers::to_duration(*cue.pts - composition_offset_),
+      capture_time_);
 }
 
 // Only the grid ends its segments.

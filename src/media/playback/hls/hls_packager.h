@@ -20,9 +20,6 @@ class HlsPackager final : public containers::FrameSink {
   void flush_frames() override;
 
   [[nodiscard]] const Presentation& get_presentation() const { return presentation_; }
-  [[nodiscard]] std::vector<SpliceOut> list_splice_outs() const {
-    return playlist_.get_date_ranges().list_splice_outs(capture_time_);
-  }
 
  private:
   // The frames of the incomplete part, for a strict decoder.

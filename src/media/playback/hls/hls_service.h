@@ -53,14 +53,8 @@ class HlsService {
   void end_playlist(TimePoint now);
   // While it is set, new clients are redirected to the overflow URL, and other requests fail soon.
   void set_admission_wait(std::optional<AdmissionWait> wait) { admission_wait_ = std::move(wait); }
-  void restore_splice_outs(const std::vector<SpliceOut>& splice_outs, Duration gap_start_time,
-                           Duration arrival_time) {
-    playlist_.get_date_ranges().restore_splice_outs(splice_outs, gap_start_time, arrival_time);
-  }
 
-  [[nodiscard]] std::vector<SpliceOut> list_splice_outs() const {
-    return packager_.list_splice_outs();
-  }
+  [[nodiscard]] DateRanges& get_date_ranges() { return playlist_.get_date_ranges(); }
   [[nodiscard]] const HlsPlaylist& get_playlist() const { return playlist_; }
   [[nodiscard]] Variant get_variant(std::string uri_prefix) const;
 

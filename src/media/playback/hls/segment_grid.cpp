@@ -50,13 +50,6 @@ std::optional<TimelineCursor> SegmentGrid::get_cursor() const {
   return TimelineCursor{segment_->discontinuity_sequence, segment_->index + 1, time_offset_};
 }
 
-std::optional<Duration> SegmentGrid::find_wall_time(std::int64_t pts) const {
-  if (!segment_) return std::nullopt;
-  return period_.wall_time +
-         containers::to_duration(pts + segment_->time_shift -
-                                 static_cast<std::int64_t>(period_.timeline_pts));
-}
-
 std::optional<SegmentGrid::KeyframePosition> SegmentGrid::locate_keyframe(
     const containers::FrameGroup& keyframe) const {
   for (const TimelinePeriod& period : std::views::reverse(periods_)) {

@@ -39,8 +39,6 @@ class SegmentGrid {
   [[nodiscard]] const SegmentStart& get_segment() const { return segment_.value(); }
   // Returns nullopt before the first segment.
   [[nodiscard]] std::optional<TimelineCursor> get_cursor() const;
-  // The date of `pts` in the latest period, even if its segments are hidden. nullopt without one.
-  [[nodiscard]] std::optional<Duration> find_wall_time(std::int64_t pts) const;
 
  private:
   struct KeyframePosition {

@@ -7,6 +7,7 @@ namespace fogrelay::edge {
 namespace {
 
 constexpr Duration poll_interval = 100ms;
+constexpr Duration paging_interval = 10ms;
 constexpr Duration answer_timeout = 1s;
 constexpr Duration leader_silence_timeout = 300ms;
 // A download that takes longer than this is no longer considered to be in flight.
@@ -103,7 +104,11 @@ void OriginFollower::add_catalog_tracks(TimePoint now) {
 }
 
 void OriginFollower::handle_index_update(TimePoint now, const IndexUpdate& update) {
-  if (index_.apply_update(update, keys_.get_origin_keys())) listener_.handle_index_change(now);
+  if (!index_.apply_update(update, keys_.get_origin_keys())) return;
+  // A new packager serves nothing until it has all pages.
+  if (index_.get_chain(update.track_id, update.kind).find_missing_id().is_set())
+    poll_time_ = std::min(poll_time_, now + paging_interval);
+  listener_.handle_index_change(now);
 }
 
 void OriginFollower::exchange_index(TimePoint now, std::size_t link_index,

@@ -9,6 +9,14 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
+// One span has all chunks up to `last_sequence`.
+StreamIndex make_index(SequenceNumber last_sequence) {
+  StreamIndex index;
+  index.add_record({{.id = {1}, .first_sequence = {1}}, {}});
+  index.add_checkpoint({}, ChainKind::span, {{1}, last_sequence});
+  return index;
+}
+
 TEST(ChunkSequencerTest, WaitsForAPredecessorUntilTheDeadline) {
   ChunkSequencer sequencer;
   // Returns the sequence number and follows_skip of each released chunk.
@@ -16,7 +24,7 @@ TEST(ChunkSequencerTest, WaitsForAPredecessorUntilTheDeadline) {
     sequencer.add_chunk({.header = {.sequence = {sequence}, .predecessor = {predecessor}},
                          .deadline = TimePoint{now + 2s}});
     std::vector<std::pair<std::uint64_t, bool>> released;
-    while (const auto chunk = sequencer.release_chunk(TimePoint{now})) {
+    while (const auto chunk = sequencer.release_chunk(TimePoint{now}, make_index({100}))) {
       released.emplace_back(chunk->header.sequence.value, chunk->follows_skip);
     }
     return released;
@@ -34,28 +42,23 @@ TEST(ChunkSequencerTest, AKeyframeWaitsUntilItsPeriodIsKnown) {
   ChunkSequencer sequencer;
   sequencer.add_chunk(
       {.header = {.sequence = {1}, .random_access_offset = 0}, .deadline = TimePoint{2s}});
-  EXPECT_FALSE(sequencer.release_chunk(TimePoint{1s}));
+  EXPECT_FALSE(sequencer.release_chunk(TimePoint{1s}, make_index({100})));
   sequencer.confirm_periods({1});
-  EXPECT_TRUE(sequencer.release_chunk(TimePoint{1s}));
+  EXPECT_TRUE(sequencer.release_chunk(TimePoint{1s}, make_index({100})));
 }
 
-TEST(ChunkSequencerTest, AChunkThatCanChangeTheMatchWaitsForNewerControls) {
+TEST(ChunkSequencerTest, AChunkWaitsForItsSpanAndForEveryEarlierCue) {
   ChunkSequencer sequencer;
-  std::uint64_t sequence = 0;
-  for (const std::uint32_t key_id : {70, 71, 73}) {
-    sequencer.add_chunk(
-        {.header = {.sequence = {sequence + 1}, .predecessor = {sequence}, .key_id = key_id},
-         .arrival_time = TimePoint{key_id * 1s}});
-    ++sequence;
-  }
-  const TimePoint now{100s};
-  EXPECT_FALSE(sequencer.release_chunk(now));
-  sequencer.confirm_controls(TimePoint{70s});
-  EXPECT_TRUE(sequencer.release_chunk(now).value().can_change_match);
-  EXPECT_FALSE(sequencer.release_chunk(now).value().can_change_match);
-  EXPECT_FALSE(sequencer.release_chunk(now));
-  sequencer.confirm_controls(TimePoint{73s});
-  EXPECT_TRUE(sequencer.release_chunk(now).value().can_change_match);
+  sequencer.add_chunk({.header = {.sequence = {2}}, .deadline = TimePoint{2s}});
+  const TimePoint now{1s};
+  EXPECT_FALSE(sequencer.release_chunk(now, {}));
+  EXPECT_FALSE(sequencer.release_chunk(now, make_index({1})));
+  StreamIndex index = make_index({2});
+  index.add_record(
+      {{.kind = ChainKind::cue, .id = {3}, .previous_id = {2}, .first_sequence = {1}}, {}});
+  EXPECT_FALSE(sequencer.release_chunk(now, index));
+  index.add_record({{.kind = ChainKind::cue, .id = {2}, .first_sequence = {1}}, {}});
+  EXPECT_TRUE(sequencer.release_chunk(now, index));
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-target_link_libraries(playback_tests PRIVATE fogrelay_origin)
+target_link_libraries(playback_tests PRIVATE fogrelay_origin fogrelay_ingest)

@@ -59,47 +59,11 @@ TEST(DateRangesTest, ABreakThatOutlastsItsPlannedDurationKeepsItsId) {
       testing::HasSubstr(R"(ID="7-1000",START-DATE="1970-01-01T00:00:01.000Z",DURATION=60.000)"));
 }
 
-TEST(DateRangesTest, RestoresEachSpliceOutOfOneSection) {
-  DateRanges ranges;
-  for (const auto& cue : parse_time_signal({{1, 0x30}, {2, 0x30}})) ranges.add_cue(cue, 1s, 0s);
-  ASSERT_EQ(std::ranges::count(ranges.format_tags(), '\n'), 2);
-  DateRanges restored_ranges;
-  restored_ranges.restore_splice_outs(ranges.list_splice_outs(40s), 0s, 8s);
-  EXPECT_EQ(restored_ranges.format_tags(), ranges.format_tags());
-}
-
 TEST(DateRangesTest, TheEndOfAMissedAdvertisementEndsNoOtherRange) {
   DateRanges ranges;
   for (const auto& cue : parse_time_signal({{1, 0x22}})) ranges.add_cue(cue, 1s, 0s);
   for (const auto& cue : parse_time_signal({{3, 0x30}, {2, 0x31}})) ranges.add_cue(cue, 9s, 0s);
   EXPECT_THAT(ranges.format_tags(), testing::Not(testing::HasSubstr("DURATION")));
-}
-
-TEST(DateRangesTest, ReportsOnlyTheLatestBreakThatOutlastsItsPlannedDuration) {
-  DateRanges ranges;
-  for (const std::uint8_t event_id : {1, 2}) {
-    containers::SpliceCue cue = parse_time_signal({{event_id, 0x22}}).at(0);
-    cue.duration = 90000;
-    ranges.add_cue(cue, event_id * 10s, 0s);
-  }
-  ranges.remove_ranges_before(30s);
-  EXPECT_THAT(ranges.list_splice_outs(60s),
-              testing::ElementsAre(testing::Field(&SpliceOut::start_wall_time, 20s)));
-}
-
-TEST(DateRangesTest, ConsecutivePollsReportEveryOpenRange) {
-  DateRanges ranges;
-  for (std::uint8_t index = 0; index < 4; ++index) {
-    ranges.add_cue({.section = Bytes(200, index), .kind = splice_out, .event_id = index},
-                   index * 1s, 0s);
-  }
-  std::set<std::uint64_t> serials;
-  for (std::size_t poll_index = 0; poll_index < 4; ++poll_index) {
-    const auto reports = select_splice_outs(ranges.list_splice_outs(5s), poll_index);
-    EXPECT_EQ(reports.size(), 2U);
-    for (const SpliceOut& report : reports) serials.insert(report.serial);
-  }
-  EXPECT_EQ(serials.size(), 4U);
 }
 
 TEST(DateRangesTest, ListsAtMost64Ranges) {

@@ -7,6 +7,7 @@
 #include <regex>
 #include <sstream>
 
+#include "media/ingest/ts_scanner.h"
 #include "roles/origin/timeline_sequencer.h"
 #include "unit/media/containers/ts_builder.h"
 #include "unit/media/playback/playlist_checker.h"
@@ -28,8 +29,11 @@ struct Encoder {
   int scene_cut_interval = 1'000'000;  // In frames.
   std::int64_t pts_offset = 0;
   bool is_running = true;
-  bool has_stopped = false;  // These two concern the time since its last frame.
-  bool changes_match = false;
+  bool has_stopped = false;  // Since its last frame.
+  std::size_t cue_padding_size = 0;
+  std::vector<InputCue> cues;  // Of its last frame.
+  ingest::TsScanner scanner{
+      [this](const InputData& input) { std::ranges::copy(input.cues, std::back_inserter(cues)); }};
   // One audio stream for each, whose frames contain the code. Empty: one stream without a language.
   std::vector<std::string> languages;
   bool has_splice_stream = false;
@@ -41,8 +45,8 @@ struct Encoder {
         {0xe1, 0, 0xf0, 0, 0x1b, 0xe1, 0, 0xf0, 0, 0x0f, 0xe1, 1, 0xf0, 0, 0x86, 0xe2, 0, 0xf0, 0});
     if (starts_break || ends_break) {
       const std::uint8_t flags = starts_break ? 0xdf : 0x5f;
-      const Bytes immediate_splice{0, 0,    0xff,  0xf0, 10, 5, 0, 0, 0,
-                                   1, 0x7f, flags, 0,    1,  0, 0, 0, 0};
+      Bytes immediate_splice{0, 0, 0xff, 0xf0, 10, 5, 0, 0, 0, 1, 0x7f, flags, 0, 1, 0, 0, 0, 0};
+      immediate_splice.resize(immediate_splice.size() + cue_padding_size);
       append_bytes(packets, builder.build_section(0x200, 0xfc, immediate_splice));
       starts_break = ends_break = false;
     }
@@ -81,7 +85,7 @@ struct LoggedChunk {
   Bytes packets;
   bool is_keyframe = false;
   bool follows_gap = false;
-  bool can_change_match = false;
+  MatchId match;
 };
 
 struct SegmentPosition {
@@ -96,14 +100,47 @@ class LadderServiceTest : public testing::TestWithParam<int> {
  protected:
   LadderServiceTest() {
     encoders.at(GetParam()).lag_frame_count = 7;
+    start_span(0);
     start_packager();
   }
 
   // The packager gets only the later chunks.
-  void start_packager(const MatchState& match = {}) {
+  void start_packager(std::uint32_t match_serial = 0) {
     packagers.emplace_back().set_renditions({{.id = {0}, .mean_rate = Bitrate::from_mbps(4)},
                                              {.id = {1}, .mean_rate = Bitrate::from_mbps(1)}});
-    packagers.back().set_match(get_time(), get_wall_time(), match);
+    packagers.back().set_match(get_time(), {.serial = match_serial});
+    std::erase_if(cue_readers,
+                  [&](const auto& entry) { return entry.first.first + 1 >= packagers.size(); });
+  }
+
+  void add_record(TrackId track_id, IndexRecord record) {
+    record.track_id = track_id;
+    record.id = {++record_count};
+    record.previous_id = stream_index.get_chain(track_id, record.kind).get_committed_id();
+    record.first_sequence = {log.size() + 1};
+    stream_index.add_record({std::move(record), {}});
+  }
+
+  // The origin applies a control.
+  void start_span(std::uint32_t match_serial) {
+    match.serial = match_serial;
+    for (const std::uint16_t id : {0, 1})
+      add_record({id}, {.predecessor = last_sequences[{id}], .match = match});
+  }
+
+  // The origin and all packagers apply a control. One that is isolated gets the index later.
+  void set_match(std::uint32_t match_serial) {
+    start_span(match_serial);
+    for (std::size_t index = 0; index < packagers.size(); ++index) {
+      packagers[index].set_match(get_time(), match);
+      if (index == isolated_index) continue;
+      for (const std::uint16_t id : {0, 1}) deliver_timeline(index, {id});
+      packagers[index].handle_timeout(get_time());
+    }
+  }
+
+  void deliver_timeline(std::size_t packager_index, TrackId track_id) {
+    packagers.at(packager_index).update_timeline(track_id, read_timeline(stream_index, track_id));
   }
 
   void run_for(Duration duration) {
@@ -134,12 +171,18 @@ class LadderServiceTest : public testing::TestWithParam<int> {
                                                               : containers::h264_predicted_slice));
     const bool follows_gap = std::exchange(encoder.has_stopped, false);
     const Duration wall_time = get_wall_time();
-    origin.add_input(wall_time, track_id,
-                     {.is_discontinuity = follows_gap || index == 0,
-                      .keyframe_pts = is_keyframe ? std::optional<std::uint32_t>(pts & 0x7fff'ffff)
-                                                  : std::nullopt});
+    if (encoder.has_splice_stream) encoder.scanner.scan_packets(packets);
+    for (IndexRecord& record : origin.add_input(
+             wall_time, track_id,
+             {.is_discontinuity = follows_gap || index == 0,
+             .keyframe_pts = is_keyframe ? std::optional<std::uint32_t>(pts & 0x7fff'ffff)
+                                         : std::nullopt,
+             .cues = std::exchange(encoder.cues, {})})) {
+      add_record(track_id, std::move(record));
+    }
     log.push_back({wall_time, track_id, std::move(packets), is_keyframe,
-                   follows_gap && are_gaps_skips, std::exchange(encoder.changes_match, false)});
+                   follows_gap && are_gaps_skips, match});
+    last_sequences[track_id] = {log.size()};
     for (std::size_t packager_index = 0; packager_index < packagers.size(); ++packager_index) {
       if (packager_index != isolated_index)
         deliver_chunk(packager_index, log.back(), log.back().follows_gap);
@@ -148,21 +191,17 @@ class LadderServiceTest : public testing::TestWithParam<int> {
 
   void deliver_chunk(std::size_t packager_index, const LoggedChunk& chunk, bool follows_skip) {
     const PlayedChunk view{
-        .sequence = {static_cast<std::uint64_t>(&chunk - log.data())},
+        .sequence = {static_cast<std::uint64_t>(&chunk - log.data()) + 1},
         .payload = chunk.packets,
         .random_access_offset = chunk.is_keyframe ? std::optional(0U) : std::nullopt,
         .delay = get_wall_time() - chunk.wall_time,
         .track_id = chunk.track_id};
     const Duration clock_error = static_cast<int>(packager_index + 1) * 17ms;
-    LadderService& packager = packagers.at(packager_index);
-    packager.update_timeline(chunk.track_id,
-                             {.wall_time = get_wall_time(),
-                              .periods = origin.list_periods(chunk.track_id),
-                              .last_match_chunk = last_match_chunks[chunk.track_id],
-                              .splice_outs = origin.list_splice_outs(chunk.track_id)});
-    packager.add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
-                       chunk.can_change_match);
-    origin.merge_splice_outs(chunk.track_id, packager.list_splice_outs(chunk.track_id));
+    deliver_timeline(packager_index, chunk.track_id);
+    packagers.at(packager_index)
+        .add_chunk(get_time(), get_wall_time() + clock_error, OwnedChunk(view, follows_skip),
+                   {chunk.match, cue_readers[{packager_index, chunk.track_id}].read_cues(
+                                     stream_index, chunk.track_id, view.sequence, chunk.match)});
   }
 
   void restart_packager_in_break(Duration outage_duration) {
@@ -295,8 +334,12 @@ class LadderServiceTest : public testing::TestWithParam<int> {
   }
 
   origin::TimelineSequencer origin;
-  std::vector<LoggedChunk> log;  // The index is the sequence number.
-  std::map<TrackId, std::optional<LastMatchChunk>> last_match_chunks;
+  std::vector<LoggedChunk> log;  // The sequence numbers start at 1.
+  StreamIndex stream_index;
+  std::uint64_t record_count = 0;
+  MatchId match;  // At the origin.
+  std::map<TrackId, SequenceNumber> last_sequences;
+  std::map<std::pair<std::size_t, TrackId>, IndexedCueReader> cue_readers;  // By packager.
   std::deque<LadderService> packagers;
   std::optional<std::size_t> isolated_index;
   std::array<Encoder, 2> encoders;
@@ -455,9 +498,7 @@ TEST_P(LadderServiceTest, TheEndOfTheMatchEndsThePlaylistAndTheNextMatchHasNoneO
   const auto hint = request_resource(
       "0/" + playlist.substr(hint_offset, playlist.find('"', hint_offset) - hint_offset));
   start_packager();
-  for (LadderService& packager : packagers) {
-    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
-  }
+  set_match(1);
   EXPECT_TRUE(hint->response);
   const std::string last_playlist = get_resource("0/media.m3u8");
   EXPECT_THAT(last_playlist, testing::AllOf(HasSubstr("#EXT-X-ENDLIST"), Not(HasSubstr("HINT"))));
@@ -467,29 +508,34 @@ TEST_P(LadderServiceTest, TheEndOfTheMatchEndsThePlaylistAndTheNextMatchHasNoneO
   EXPECT_EQ(request_resource("0/media.m3u8", 1)->response.value().status, 404);
   EXPECT_EQ(packagers[1].get_unavailable_response().status, 410);
 
-  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 2});
+  set_match(2);
   run_for(6s);
   EXPECT_GT(read_positions("0/").begin()->first, last_number + 3);
 }
 
 TEST_P(LadderServiceTest, APackagerThatHasMissedTheBreakServesNothingFromBeforeTheStart) {
   run_for(10s);
-  const Duration start_time = get_wall_time() + 3s;
   isolated_index = 0;
-  run_for(10s);
-  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 2, .start_wall_time = start_time});
+  run_for(1s);
+  start_span(1);
+  run_for(2s);
+  const Duration start_time = get_wall_time();
+  start_span(2);
+  run_for(7s);
+  packagers[0].set_match(get_time(), match);
   replay_log(0, 10s);
   EXPECT_GT(read_positions("0/").begin()->second.date, format_hls_date(start_time - 300ms));
 }
 
 TEST_P(LadderServiceTest, ARestartedPackagerServesNothingFromBeforeTheStart) {
-  for (const Duration operator_clock_error : {0s, -9s}) {
+  // The packager can get the chunks before the controls.
+  for (const bool has_controls : {true, false}) {
     run_for(25s);
     const Duration start_time = get_wall_time();
-    for (Encoder& encoder : encoders) encoder.changes_match = operator_clock_error != 0s;
+    start_span(match.serial + 2);
     run_for(7s);
     packagers.resize(1);
-    start_packager({.serial = 2, .start_wall_time = start_time + operator_clock_error});
+    start_packager(has_controls ? match.serial : 0);
     replay_log(1, 20s);
     EXPECT_THAT(read_positions("0/", 1).begin()->second.date,
                 testing::AllOf(testing::Gt(format_hls_date(start_time - 300ms)),
@@ -511,10 +557,11 @@ TEST_P(LadderServiceTest, AnOutageOfOnePackagerGivesNoNameOtherMedia) {
 TEST_P(LadderServiceTest, PackagersThatEndAtDifferentFramesGiveNoNameOtherMedia) {
   start_packager();
   run_for(11s);
-  for (LadderService& packager : packagers) {
-    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  for (LadderService& packager : packagers) {  // No leader records the end.
+    packager.set_match(get_time(), {.serial = 1});
     run_for(400ms);
   }
+  run_for(3s);
   EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
   const std::string playlist = get_resource("0/media.m3u8");
   const std::size_t offset = playlist.rfind("segment/");
@@ -626,10 +673,9 @@ TEST_P(LadderServiceTest, APartBeforeMissingFramesIsWithinTheTarget) {
 TEST_P(LadderServiceTest, ARestartedPackagerListsThePreviousLeadersSegments) {
   run_for(20s);
   interrupt_encoders(1s);
-  const origin::TimelineSequencer previous_leader = std::exchange(origin, {});
+  origin = {};
   for (const std::uint16_t id : {0, 1}) {
     origin.merge_cursor(*packagers[0].get_cursor({id}));
-    origin.merge_periods({id}, previous_leader.list_periods({id}));
   }
   run_for(7s);
   start_packager();
@@ -669,36 +715,26 @@ TEST_P(LadderServiceTest, AnAudioPlaylistKeepsItsLanguageIfThePmtReordersThem) {
 
 TEST_P(LadderServiceTest, ARestartedPackagerServesTheEndOfTheMatch) {
   run_for(20s + 400ms);
-  const MatchState match{.serial = 1, .has_ended = true};
-  packagers[0].set_match(get_time(), get_wall_time(), match);
-  last_match_chunks[{0}] = {.match_serial = 0, .sequence = {log.size() - 2}};
+  set_match(1);
   run_for(5s);
-  start_packager(match);
+  start_packager(1);
   replay_log(1, 32s);
   EXPECT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
   EXPECT_EQ(read_positions("0/", 1), read_positions("0/"));
   EXPECT_THAT(find_conflicting_names("0/"), testing::IsEmpty());
-  EXPECT_EQ(request_resource("1/media.m3u8", 1)->response.value().status, 404);
+  EXPECT_EQ(read_positions("1/", 1), read_positions("1/"));
 
-  start_packager({.serial = 3, .has_ended = true});
+  start_packager(3);
   replay_log(2, 32s);
   EXPECT_EQ(request_resource("0/media.m3u8", 2)->response.value().status, 404);
 }
 
 TEST_P(LadderServiceTest, APackagerThatLagsAtTheEndOfTheMatchServesAllOfIt) {
-  const auto report_last_chunk = [this] {
-    last_match_chunks[{0}] = {.match_serial = 0, .sequence = {log.size() - 2}};
-  };
   start_packager();
-  run_for(10s);
-  report_last_chunk();
-  run_for(1s);
+  run_for(11s);
   isolated_index = 1;
   run_for(5s + 400ms);
-  report_last_chunk();
-  for (LadderService& packager : packagers) {
-    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
-  }
+  set_match(1);
   run_for(2s);
   replay_log(1, 7s + 400ms);
   EXPECT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
@@ -707,15 +743,12 @@ TEST_P(LadderServiceTest, APackagerThatLagsAtTheEndOfTheMatchServesAllOfIt) {
 }
 
 TEST_P(LadderServiceTest, ThePlaylistEndsIfNoLeaderReportsTheEndOfTheMatch) {
-  last_match_chunks[{0}].emplace();
   run_for(10s);
   isolated_index = 0;
-  packagers[0].set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
+  packagers[0].set_match(get_time(), {.serial = 1});
   run_for(4s);
   EXPECT_THAT(get_resource("0/media.m3u8"), HasSubstr("#EXT-X-ENDLIST"));
 }
-
-// The last expectation of each following test is expected to fail.
 
 // journal/bugs/audio-differs-after-packager-loss.md
 TEST_P(LadderServiceTest, OpenBugIrregularAudioDoesNotDependOnAPackagersLoss) {
@@ -778,25 +811,38 @@ TEST_P(LadderServiceTest, TheOnlyPackagerKeepsABreakAcrossItsRestart) {
 }
 
 // See journal/bugs/packager-outage-loses-splice-out.md.
-TEST_P(LadderServiceTest, OpenBugABreakOutlastsALongOutageOfAllPackagers) {
+TEST_P(LadderServiceTest, ABreakOutlastsALongOutageOfAllPackagers) {
   restart_packager_in_break(40s);
-  const std::string tags = get_date_ranges(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(tags, HasSubstr("SCTE35-OUT")), "SCTE35-OUT");
+  EXPECT_THAT(get_date_ranges(0), HasSubstr("SCTE35-OUT"));
+}
+
+TEST_P(LadderServiceTest, ACueOfSeveralRecordsOutlastsARestart) {
+  encoders[0].cue_padding_size = 1500;
+  restart_packager_in_break(40s);
+  EXPECT_THAT(get_date_ranges(0),
+              testing::AllOf(HasSubstr("SCTE35-OUT"), HasSubstr(std::string(3000, '0'))));
+}
+
+TEST_P(LadderServiceTest, TheNextMatchListsNoBreakOfThePreviousOne) {
+  restart_packager_in_break(0s);
+  set_match(2);
+  run_for(8s);
+  start_packager(2);
+  replay_log(1, 32s, /*has_loss=*/true);
+  for (const std::size_t index : {0, 1}) EXPECT_EQ(get_date_ranges(index), "");
 }
 
 // See journal/bugs/lagging-packager-ends-early-after-failover.md.
-TEST_P(LadderServiceTest, OpenBugALaggingPackagerServesTheEndOfTheMatchAfterAFailover) {
+TEST_P(LadderServiceTest, ALaggingPackagerServesTheEndOfTheMatchAfterAFailover) {
   start_packager();
   run_for(10s);
   isolated_index = 1;
   run_for(5s);
-  for (LadderService& packager : packagers) {  // The new leader names no last chunk.
-    packager.set_match(get_time(), get_wall_time(), {.serial = 1, .has_ended = true});
-  }
+  start_span(0);  // The new leader seals no chunk of the match.
+  set_match(1);
   replay_log(1, 5s);
   ASSERT_THAT(get_resource("0/media.m3u8", 1), HasSubstr("#EXT-X-ENDLIST"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_positions("0/", 1), read_positions("0/")),
-                          "read_positions");
+  EXPECT_EQ(read_positions("0/", 1), read_positions("0/"));
 }
 
 }  // namespace

@@ -89,6 +89,31 @@ TEST_P(IndexReplicationTest, RecordsOfARetiredKeyReachANewEdge) {
                             {&cluster.keys->get_active().certificate.origin_public_key, 1}));
 }
 
+TEST_P(IndexReplicationTest, PeriodsAndCuesOutlastARestartOfAllNodes) {
+  const Bytes section(4096, 0xfc);
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    cluster.get_host(index).modify_input = [&, has_cue = true](InputData& input) mutable {
+      if (std::exchange(has_cue, false)) input.cues = {{section}};
+    };
+  }
+  cluster.run_for(100s);
+  restart_all_nodes(cluster);
+  cluster.get_edge(0).timeline_cursor.emplace();
+  cluster.run_for(5s);
+  Bytes indexed_section;
+  for (const auto& [id, record] :
+       get_edge_index(cluster).get_chain({}, ChainKind::cue).get_records())
+    indexed_section.insert(indexed_section.end(), record.cue_section.begin(),
+                           record.cue_section.end());
+  EXPECT_EQ(indexed_section, section);
+  EXPECT_EQ(get_edge_index(cluster).get_chain({}, ChainKind::period).get_records().size(), 2U);
+  EXPECT_TRUE(cluster.get_edge(1)
+                  .follower->get_index()
+                  .get_chain({}, ChainKind::cue)
+                  .get_records()
+                  .empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(OriginCounts, IndexReplicationTest, testing::Values(1, 3));
 
 // journal/bugs/lone-origin-repeats-an-epoch.md

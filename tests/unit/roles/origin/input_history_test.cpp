@@ -104,22 +104,7 @@ TEST_P(InputHistoryTest, KeyframesOfTheFailoverStartOnePeriodForAllRenditions) {
   start_stream(4800ms);
   cluster_.kill_origin(0, fakes::DiskState::kept);
   expect_lossless_failover();
-  EXPECT_EQ(packager.timeline_periods.at({0}).at(0), packager.timeline_periods.at({1}).at(0));
-}
-
-TEST_P(InputHistoryTest, NewLeaderListsTheLatestBreaksThatPackagersHaveReported) {
-  TestHost& packager = cluster_.get_edge(1);
-  packager.timeline_cursor.emplace();
-  for (std::uint64_t serial = 1; serial <= 8; ++serial) {
-    packager.reported_splice_outs.push_back(
-        {.section = Bytes(110), .serial = serial, .last_open_wall_time = serial * 1s});
-  }
-  start_stream();
-  packager.reported_splice_outs.clear();
-  cluster_.kill_origin(0, fakes::DiskState::kept);
-  expect_lossless_failover();
-  ASSERT_EQ(packager.received_splice_outs.size(), 6U);  // No more fit into a status.
-  EXPECT_EQ(packager.received_splice_outs[0].serial, 8U);
+  EXPECT_EQ(packager.get_newest_period({0}), packager.get_newest_period({1}));
 }
 
 TEST_P(InputHistoryTest, LeaderWithoutOneInputLosesNoInput) {

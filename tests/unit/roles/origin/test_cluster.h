@@ -73,13 +73,12 @@ class TestHost final : public Network, public edge::ChunkListener {
   void prepare_poll(OriginPoll& poll) override {
     if (timeline_cursor) poll.packager_token = test_packager_token;
     poll.timeline_cursor = timeline_cursor;
-    poll.splice_outs = reported_splice_outs;
+    if (timeline_cursor) poll.index_requests = follower->get_index().make_requests(poll.track_id);
   }
-  void handle_status(TimePoint /*now*/, const OriginStatus& status) override {
-    if (status.timeline && status.role == OriginRole::leader) {
-      timeline_periods[status.track_id] = status.timeline->periods;
-      received_splice_outs = status.timeline->splice_outs;
-    }
+  // Requires timeline_cursor.
+  [[nodiscard]] TimelinePeriod get_newest_period(TrackId track_id) const {
+    const RecordChain& chain = follower->get_index().get_chain(track_id, ChainKind::period);
+    return chain.get_records().at(chain.get_committed_id()).period.value();
   }
 
   [[nodiscard]] Node* find_node() const { return origin ? origin.get() : reader.get(); }
@@ -118,9 +117,6 @@ class TestHost final : public Network, public edge::ChunkListener {
   std::set<ChunkId> received_chunk_ids;
   std::map<std::uint32_t, SequenceNumber> epoch_predecessors;
   std::optional<TimelineCursor> timeline_cursor;  // Set it to poll like a packager.
-  std::map<TrackId, std::vector<TimelinePeriod>> timeline_periods;
-  std::vector<SpliceOut> reported_splice_outs;
-  std::vector<SpliceOut> received_splice_outs;
   std::vector<std::string> log_messages;
 };
 

@@ -1,5 +1,5 @@
-// Each expectation here is expected to fail. journal/bugs/ describes the bugs.
-#include <gtest/gtest-spi.h>
+// The HLS timeline across a failover.
+#include <gtest/gtest.h>
 
 #include "test_cluster.h"
 
@@ -30,14 +30,14 @@ std::ptrdiff_t run_failover(TestCluster& cluster) {
 }
 
 // journal/bugs/hls-timestamps-decrease-at-skewed-failover.md
-TEST(OpenOriginBugTest, OpenBugStandbyWithEarlierInputKeepsTheTimelineMonotonic) {
+TEST(TimelineFailoverTest, StandbyWithEarlierInputKeepsTheTimelineMonotonic) {
   // Returns the change of the timeline's PTS minus the encoder's PTS at the failover.
   const auto measure_step_ms = [](Duration delay) {
     TestCluster cluster{{.origin_count = 3}};
     TestHost& packager = cluster.get_edge(1);
     packager.timeline_cursor.emplace();
     delay_leader_input(cluster, delay);
-    const TimelinePeriod old_period = packager.timeline_periods.at({0}).at(0);
+    const TimelinePeriod old_period = packager.get_newest_period({0});
     // As in a SegmentGrid, time_offset is that of the latest keyframe, which `delay` affects.
     packager.timeline_cursor = {
         .discontinuity_sequence = old_period.discontinuity_sequence,
@@ -46,15 +46,14 @@ TEST(OpenOriginBugTest, OpenBugStandbyWithEarlierInputKeepsTheTimelineMonotonic)
             duration_cast<Duration>(Ticks{old_period.timeline_pts}) - old_period.wall_time - delay};
     cluster.run_for(1s);
     EXPECT_EQ(run_failover(cluster), 0);
-    const TimelinePeriod new_period = packager.timeline_periods.at({0}).at(0);
+    const TimelinePeriod new_period = packager.get_newest_period({0});
     EXPECT_EQ(new_period.discontinuity_sequence, old_period.discontinuity_sequence + 1);
     return (Ticks{new_period.timeline_pts - old_period.timeline_pts} -
             Ticks{new_period.encoder_pts - old_period.encoder_pts}) /
            1ms;
   };
   ASSERT_GE(measure_step_ms(0ms), 0);
-  const auto step_ms = measure_step_ms(1300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(step_ms, 0), "step_ms");
+  EXPECT_GE(measure_step_ms(1300ms), 0);
 }
 
 }  // namespace
