@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "drivers/posix/text_file.h"
-#include "drivers/posix/worker_pool.h"
 #include "wire/jwt_encoding.h"
 #include "wire/stream_access.h"
 
@@ -87,9 +87,13 @@ void persist_stream_index(edge::EdgeConfig& config, const std::filesystem::path&
   const std::filesystem::path path = state_directory / "stream-index.json";
   read_file(state_directory / "match-breaks.json", config, read_match_breaks);
   read_file(path, config, read_records);
-  config.save_index = [path,
-                       worker = std::make_shared<posix::WorkerPool>(1)](const StreamIndex& index) {
-    worker->post_task([path, index] { write_records(path, index); });
+  config.save_index = [path, last_write =
+                                 std::make_shared<std::future<void>>()](const StreamIndex& index) {
+    *last_write = std::async(std::launch::async,
+                             [path, index, previous_write = std::move(*last_write)]() mutable {
+                               if (previous_write.valid()) previous_write.get();
+                               write_records(path, index);
+                             });
   };
 }
 

@@ -29,11 +29,12 @@ void add_keys(const EdgeContext& context, PeerIndex peer, const EdgeTrack& track
               const PlayerUpdate& update, EdgeStatus& status) {
   const ChunkStore::ChunkMap& chunks = track.store.get_chunks();
   if (chunks.empty()) return;
-  // The origin can be ahead of this edge's controls and catalog.
+  // The origin can be ahead of this edge's controls and catalog. A token that is valid in a break
+  // opens no key either.
   const IndexRecord* span =
       context.index->get_chain(track.id).find_record(track.store.get_latest_header().sequence);
   const std::optional<MatchId>& match = context.server.get_peer(peer).match;
-  if (span == nullptr || (match && !match->covers_match(span->match))) return;
+  if (span == nullptr || (match && (is_break(*match) || !match->covers_match(span->match)))) return;
   const std::uint32_t oldest_id = chunks.begin()->second.get_header().key_id;
   const std::uint32_t current_id = track.store.get_latest_header().key_id;
   const auto add_key = [&](std::uint32_t id) {
