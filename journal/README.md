@@ -143,6 +143,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [fog-token-renewal](fog-token-renewal.md): Renewing only the fog tokens of enrolled nodes.
 - [site-list](site-list.md): Adding and removing sites during a match.
 - [match-end](match-end.md): Ending a match for players and fog nodes.
+- [stream-index](stream-index.md): One signed, replicated index of epochs, matches, periods and cues replaces the guesses of edges and packagers.
 - [playback-log](playback-log.md): One source of plays, skips and gaps, and the causes of unlogged skips.
 - [cumulative-counts](cumulative-counts.md): Chunk totals that `sessions` merges, and the size of a week of records.
 - [session-records](session-records.md): Recording what each account saw.
@@ -206,11 +207,11 @@ model testers and a code review made at that commit.
 - [failover-loses-input](bugs/failover-loses-input.md): The input that arrived during a failover was lost, although the standbys had received it.
 - [failover-misaligns-renditions](bugs/failover-misaligns-renditions.md): After a failover, renditions whose input was aligned could be published seconds apart.
 - [fetch-copies-removed-track](bugs/fetch-copies-removed-track.md): `fetch` copied the old video of a removed track 0 by default.
-- [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published. *Open.*
+- [fetch-during-failover-lists-abandoned-chunks](bugs/fetch-during-failover-lists-abandoned-chunks.md): `fetch` can list the last chunks of a failed leader, although they were never published.
 - [fetch-includes-unpublished-chunks](bugs/fetch-includes-unpublished-chunks.md): `fetch` included chunks that were never published.
 - [fetch-refused-without-input](bugs/fetch-refused-without-input.md): Without input, `fetch` stays refused after an origin is replaced while the third is down. *A limit.*
 - [fetch-succeeds-with-missing-chunks](bugs/fetch-succeeds-with-missing-chunks.md): `fetch` exited with 0 although chunks were missing from the minute.
-- [hls-timestamps-decrease-at-skewed-failover](bugs/hls-timestamps-decrease-at-skewed-failover.md): HLS timestamps decrease at a failover to a standby whose input is earlier than the leader's. *Open.*
+- [hls-timestamps-decrease-at-skewed-failover](bugs/hls-timestamps-decrease-at-skewed-failover.md): HLS timestamps decrease at a failover to a standby whose input is earlier than the leader's.
 - [impaired-origin-blocks-healthy-ones](bugs/impaired-origin-blocks-healthy-ones.md): One origin that could not send chunks kept the two healthy ones from publishing, and from answering `fetch`.
 - [input-skew-causes-repeated-failovers](bugs/input-skew-causes-repeated-failovers.md): With bursty input and a skew of 0.3 s, origins replaced each other twice per burst.
 - [input-skew-over-one-second](bugs/input-skew-over-one-second.md): A failover lost input if the standby received it over 1 s before the leader.
@@ -220,7 +221,7 @@ model testers and a code review made at that commit.
 - [leader-pause-without-etcd-stops-stream](bugs/leader-pause-without-etcd-stops-stream.md): While etcd is down, a pause of the leader of 2 s stops the stream until etcd returns.
 - [leader-without-input-confirms-nothing](bugs/leader-without-input-confirms-nothing.md): After an origin restarted while the encoder was off, each viewer reserved two whole streams.
 - [leader-without-reserved-epoch-needs-etcd](bugs/leader-without-reserved-epoch-needs-etcd.md): While etcd is down, the stream stays stopped after a fault if the leader has no reserved epoch left. *Open.*
-- [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock. *Open.*
+- [lone-origin-repeats-an-epoch](bugs/lone-origin-repeats-an-epoch.md): A lone origin could reuse sequence numbers after a lost disk and a step of the clock.
 - [new-edge-cannot-name-lost-chunks](bugs/new-edge-cannot-name-lost-chunks.md): An edge that started over 75 s after an epoch began could not name the chunks before it.
 - [one-second-bursts-count-as-stalls](bugs/one-second-bursts-count-as-stalls.md): Input in bursts that are 1 s apart and exceed the declared buffer can be discarded as a stall.
 - [origin-misjudges-input-after-pause-or-restart](bugs/origin-misjudges-input-after-pause-or-restart.md): An origin discarded live input long after a pause, and published a stall's burst after a restart.
@@ -287,7 +288,7 @@ model testers and a code review made at that commit.
 - [link-below-declared-rate-plays-nothing](bugs/link-below-declared-rate-plays-nothing.md): A link below the declared rate played nothing, although the actual stream fitted.
 - [long-rendition-outage-admits-joins](bugs/long-rendition-outage-admits-joins.md): After the highest rendition had been stopped for 60 s, new viewers took its viewers' capacity.
 - [match-end-lost-when-all-edges-restart](bugs/match-end-lost-when-all-edges-restart.md): A player that is offline from before `end-match` until all its edges have restarted logs only a `gap`.
-- [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`. *Open.*
+- [match-end-lost-with-leader-and-all-edges](bugs/match-end-lost-with-leader-and-all-edges.md): If neither an edge nor the leader observes where a match ends, an offline player logs only a `gap`.
 - [nearly-full-uplink](bugs/nearly-full-uplink.md): A fog node does not yield on a nearly full uplink. *Open.*
 - [new-track-id-strands-single-rendition](bugs/new-track-id-strands-single-rendition.md): Viewers of a single rendition stopped for good when it got a new track id.
 - [one-way-delay-advances-edge-clock](bugs/one-way-delay-advances-edge-clock.md): Players skip up to 0.4 s early if an origin fails over while an edge's outgoing packets are delayed by 0.8 s. *Open.*
@@ -364,7 +365,7 @@ model testers and a code review made at that commit.
 - [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips. *Open.*
 - [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
-- [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match. *Open.*
+- [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match.
 - [named-viewer-plays-renamed-track](bugs/named-viewer-plays-renamed-track.md): A viewer who had selected a stream by name played the stream that took its track.
 - [new-token-ignored-for-five-minutes](bugs/new-token-ignored-for-five-minutes.md): A new token that listed the stream was ignored for 5 minutes.
 - [offline-account-change-logs-wrong-skips](bugs/offline-account-change-logs-wrong-skips.md): A player that changes its account while it is offline can omit skips, or log a break as skips.
@@ -603,7 +604,7 @@ model testers and a code review made at that commit.
 - [irregular-audio-differs-between-packagers](bugs/irregular-audio-differs-between-packagers.md): Audio that drifted, had lost frames or was converted differed between two packagers under one name.
 - [isolated-packager-serves-previous-match](bugs/isolated-packager-serves-previous-match.md): A packager that was cut off between two matches served the previous match with 200.
 - [lagging-packager-ends-early](bugs/lagging-packager-ends-early.md): A packager that lagged at `end-match` ended its playlists early.
-- [lagging-packager-ends-early-after-failover](bugs/lagging-packager-ends-early-after-failover.md): A packager that lags across both an origin failover and `end-match` ends its playlists early. *Open.*
+- [lagging-packager-ends-early-after-failover](bugs/lagging-packager-ends-early-after-failover.md): A packager that lags across both an origin failover and `end-match` ends its playlists early.
 - [live-button-seeks-outside-the-buffer](bugs/live-button-seeks-outside-the-buffer.md): The live button could seek to a position without media.
 - [long-break-loses-its-id](bugs/long-break-loses-its-id.md): The `SCTE35-IN` of a break that outlasted its planned duration got another `ID`.
 - [looped-file-loses-its-only-tag](bugs/looped-file-loses-its-only-tag.md): A looped file with a single ID3 tag gave that cue only in the first loop.
@@ -625,7 +626,7 @@ model testers and a code review made at that commit.
 - [overflow-stays-behind](bugs/overflow-stays-behind.md): The overflow stayed 16 s or more behind.
 - [packager-holds-request-past-cache-timeout](bugs/packager-holds-request-past-cache-timeout.md): A packager held a request for 25 s, so one rendition stopped other streams at the CDN.
 - [packager-language-follows-pmt-order](bugs/packager-language-follows-pmt-order.md): The packager's audio playlists changed their languages if a backup's PMT had another order.
-- [packager-outage-loses-splice-out](bugs/packager-outage-loses-splice-out.md): If all packagers are down for about 30 s in an SCTE-35 break, its `SCTE35-OUT` is lost. *Open.*
+- [packager-outage-loses-splice-out](bugs/packager-outage-loses-splice-out.md): If all packagers are down for about 30 s in an SCTE-35 break, its `SCTE35-OUT` is lost.
 - [packager-outage-reuses-part-names](bugs/packager-outage-reuses-part-names.md): After a short outage of one packager, an immutable name had different video in two packagers.
 - [packager-restart-without-input-stops-ffmpeg](bugs/packager-restart-without-input-stops-ffmpeg.md): FFmpeg stopped if a packager restarted while the encoder was silent.
 - [packager-skips-available-chunks](bugs/packager-skips-available-chunks.md): A packager skipped chunks that the origin had, after which its audio could differ from another packager's.

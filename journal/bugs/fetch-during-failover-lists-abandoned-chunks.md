@@ -1,6 +1,6 @@
 # `fetch` can list the last chunks of a failed leader, although they were never published.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a model tester, in about one of 2,000 fetches under random faults. If the leader heard no other origin, 3 of 3
 fetches from a standby had 2 to 4 chunks that no player and no later fetch had.
@@ -22,5 +22,9 @@ write, so every restart of all servers without input then withheld the whole min
 The leader publishes them with its next input.
 
 **Tests.** `PublishedChainTest.CopyDuringAFailoverOmitsTheChunksThatTheLeaderAbandons`,
-`CopyWithoutInputNeverHasTheChunksThatAnIsolatedLeaderAbandons`, `CopySucceedsWithoutInputAfterAllServersRestart`, and
-`OpenBugCopyWithoutInputOmitsTheUnpublishedChunksOfACrashedLeader`, which is expected to fail.
+`CopyWithoutInputNeverHasTheChunksThatAnIsolatedLeaderAbandons`, `CopySucceedsWithoutInputAfterAllServersRestart`.
+
+**Fix in 0.4.0.** A term's first record of the [stream index](../stream-index.md) commits the inherited chunks without input, so the copy and the
+published chunks agree. The count of unconfirmed chunks remains for an origin that cannot lead.
+
+**Test.** `PublishedChainTest.CopyWithoutInputHasExactlyThePublishedChunksAfterALeadersCrash`.

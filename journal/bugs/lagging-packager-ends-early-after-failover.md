@@ -1,6 +1,6 @@
 # A packager that lags across both an origin failover and `end-match` ends its playlists early.
 
-Status: open. Area: Page and packager.
+Status: fixed. Area: Page and packager.
 
 **Found by** a model tester. A packager that was paused for 10 s served `EXT-X-ENDLIST` 3 to 5 s before the other one, with the
 failover before or after the end of the match.
@@ -10,4 +10,6 @@ The run with the earlier failover was not traced.
 
 **Not attempted.** The last chunk would have to be replicated between the origins.
 
-**Test.** `LadderServiceTest.OpenBugALaggingPackagerServesTheEndOfTheMatchAfterAFailover`.
+**Fix in 0.4.0.** The last chunk is in the replicated [stream index](../stream-index.md).
+
+**Test.** `LadderServiceTest.ALaggingPackagerServesTheEndOfTheMatchAfterAFailover`.

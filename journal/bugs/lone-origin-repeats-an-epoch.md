@@ -1,6 +1,6 @@
 # A lone origin could reuse sequence numbers after a lost disk and a step of the clock.
 
-Status: open. Area: Origin.
+Status: fixed. Area: Origin.
 
 **Found by** a code review: K2. A unit test reproduces it with a clock that returns to the second of the previous start.
 
@@ -18,5 +18,9 @@ have the problem. Chunks that the origin stored before a witness reached it keep
 A second review confirmed this. Players and fog nodes are no further witnesses: they can all be offline during the start, and return
 later with the old chunks. Finer clock units only shorten the interval that the clock must hit, and released players fix the epoch at 32 bits.
 
-**Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, `LeavesAnEpochOfWhichALaterEdgeHasMoreChunks`, and
-`OpenOriginBugTest.LoneOriginWithoutDiskClockOrEdgeTakesANewEpoch`, which is expected to fail.
+**Tests.** `LoneOriginChainTest.LeavesAnEpochThatItsFirstEdgeAlreadyKnows`, `LeavesAnEpochOfWhichALaterEdgeHasMoreChunks`.
+
+**Fix in 0.4.0.** The claim above assumed that a restarted edge knows nothing. Edges now store the [stream index](../stream-index.md), so a repetition
+also needs the loss of their disks, or that none reaches the origin within 0.4 s.
+
+**Test.** `LostIndexTest.LoneOriginWithoutDiskOrClockTakesANewEpochFromARestartedEdge`.
