@@ -38,6 +38,19 @@ needs a node that has missed a boundary. Uniform times were not measured. A sche
 | `moment_played_twice` | 4 | A change of account that starts on another rendition |
 | `skip_logged_between_matches` | 3 | |
 
+## The next 300 schedules
+
+60 failed. These causes were new:
+
+| Rule | Seeds after 100,000,000 | Cause |
+|---|---|---|
+| `admitted_after_match_end`, `match_ended_without_cause` | 341, 375, 445 | The harness. No edge was reachable, and a scheduler's confirmation of `idle-fleet` or `wake-fleet` counted for the match's control |
+| `revoked_node_fed`, `revoked_node_assigned` | 395, 405 | Servers applied a revocation only at the node's next message |
+| `player_not_playing` | 289 | [Restarted players starve](bugs/restarted-players-starve-in-a-full-system.md) |
+
+Of the 106 schedules that still failed in the two runs, 47 fail after these corrections of the harness, and with edges that take the
+end of a match from the stream index. Schedules with an `expired_account_*` violation fell from 16 to 1.
+
 ## Exemptions
 
 The first version of the checker had exemptions that no promise states. Each was removed, and the same seeds were run again.
@@ -49,6 +62,8 @@ The first version of the checker had exemptions that no promise states. Each was
 | No join needs an answer after a denial | Removed. A denial packet with a true cause is an answer |
 | No chunk is due from a revocation until its denial | Removed |
 | A server may stop the stripes of an ended match or a revoked account | Kept: that is the purpose of those controls |
+| A revoked fog node may end its subscriptions | Added: the operator has taken it out of service |
+| Fog stripes for the subscriptions of another account or match are not delivered | Added: the new session has no ticket for them. `decodable_chunk_skipped` fell from 17 schedules to 1 |
 | A chunk that may lie between two matches is not due | Kept: it belongs to no match |
 
 ## What failed
