@@ -77,6 +77,14 @@ void visit_settings(SettingsType& settings, Visitor&& visit) {
         "Audience forecast for all streams, which sets the renditions of joins. 0 means none.");
   visit("overflow_url", settings.overflow_url, Range{0, 512},
         "URL that a waiting player is offered, such as a conventional CDN.");
+  visit("cdn_playlist_url", settings.cdn_playlist_url, Range{0, 512},
+        "Public HLS playlist that players know without an edge. {stream} is the stream's name.");
+  visit("backup_cdn_playlist_url", settings.backup_cdn_playlist_url, Range{0, 512},
+        "The same on a second CDN, for when the first fails.");
+  visit("cdn_spread_ms", settings.cdn_spread, Range{0, 600'000},
+        "In an outage, each player adds a random part of this time before it uses the CDN.");
+  visit("cdn_max_bitrate_kbps", settings.cdn_max_bitrate_kbps, Range{0, 1'000'000},
+        "Highest rate that a player takes from the CDN while no edge answers. 0 means no limit.");
   visit("receipt_interval_ms", settings.report_interval, Range{500, 600'000},
         "Time between a player's reports on its fog nodes.");
 }

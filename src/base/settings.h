@@ -58,6 +58,12 @@ struct Settings {
   std::uint32_t expected_viewers = 0;
   std::string overflow_url;
 
+  // The CDN as the way back. See journal/cdn-fallback.md.
+  std::string cdn_playlist_url;
+  std::string backup_cdn_playlist_url;
+  Duration cdn_spread = 1s;
+  std::uint32_t cdn_max_bitrate_kbps = 0;
+
   // Reporting.
   Duration report_interval = 5s;
 };

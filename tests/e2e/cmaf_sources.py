@@ -237,5 +237,6 @@ class Gateway(Player):
     def wait_for_path(self, path):
         wait_until(lambda: self.open_path(path).status == 200, f"{path} at the gateway")
 
-    def get_counters(self):
-        return json.loads(self.read_object("/status.json"))["gateway"]
+    def get_status(self):
+        with self.open_path("/status.json") as response:
+            return json.load(response)

@@ -85,7 +85,9 @@ def start_receiver(start_cluster, ports, path="/hls/live.mpd"):
 
 
 def start_ffmpeg(source, url, options=""):
-    source.start_ffmpeg(f"{DASH_OPTIONS} {LOW_LATENCY_OPTIONS} {options} {url}/hls/live.mpd".split())
+    source.start_ffmpeg(
+        f"{DASH_OPTIONS} {LOW_LATENCY_OPTIONS} {options} {url}/hls/live.mpd".split()
+    )
 
 
 def kill_packager(source):
@@ -136,7 +138,9 @@ def test_direct_uploads_reach_the_gateway(source, start_cluster, packager):
         encrypted_source.install_packages()
         port = find_free_port()
         arguments = encrypted_source.list_packager_arguments(port, f"{url}/hls", "cbcs")
-        source.start_process("shaka", [text.replace(f"{url}/hls/time", source.url) for text in arguments])
+        source.start_process(
+            "shaka", [text.replace(f"{url}/hls/time", source.url) for text in arguments]
+        )
         source.start_ffmpeg(encrypted_source.list_udp_output_arguments(port))
     elif packager == "ffmpeg-dash":
         start_ffmpeg(source, url, "-http_persistent 1 -window_size 3")

@@ -80,7 +80,9 @@ def test_packager_names_a_cmaf_stream(source, pool, start_cluster):
     message = "stream main is CMAF, and a packager handles only MPEG-TS"
     wait_for_log(packager, message)
     secret = (cluster.directory / "keys" / "pull_secret").read_text().strip()
-    request = urllib.request.Request(f"http://{address}/index.m3u8", None, {"X-Pull-Secret": secret})
+    request = urllib.request.Request(
+        f"http://{address}/index.m3u8", None, {"X-Pull-Secret": secret}
+    )
     with pytest.raises(urllib.error.HTTPError) as error:
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=20)
     assert error.value.status == 404 and message in error.value.read().decode()

@@ -7,7 +7,9 @@ const REQUEST_TIMEOUT_MS = 2500;
  * @property {string} message
  * @property {string} interruption
  * @property {string} overflow_url
+ * @property {string[]} overflow_urls
  * @property {number} max_bitrate_kbps
+ * @property {number} cdn_max_bitrate_kbps
  * @property {string} media_limits
  * @property {number} skipped_count
  * @property {number} fog_bytes

@@ -1,6 +1,7 @@
 // How both pages load the operator's overflow URL with hls.js.
 
 const SIGNATURE_PATTERN = /\/signed\/\d+-[0-9a-f]{32}\//;
+const FAILURE_HOLD_MS = 3000;
 
 /** @param {string} url */
 export const isSignedUrl = (url) => SIGNATURE_PATTERN.test(url);
@@ -51,3 +52,36 @@ export class CdnCredentials {
     return true;
   }
 }
+
+/** Changes to the next CDN after a failure. */
+export class CdnSelector {
+  #index = 0;
+  #urlCount = 0;
+  /** @type {number[]} By index. */
+  #failureTimes = [];
+
+  /**
+   * Returns an empty text if there is no URL.
+   * @param {string[]} urls The preferred one first.
+   */
+  selectUrl(urls) {
+    this.#urlCount = urls.length;
+    if (this.#index >= urls.length) this.#index = 0;
+    return urls[this.#index] ?? "";
+  }
+
+  handleFailure() {
+    const now = performance.now();
+    this.#failureTimes[this.#index] = now;
+    const nextIndex = (this.#index + 1) % Math.max(1, this.#urlCount);
+    // A change starts a playback at once, so two failing CDNs would get requests without a pause.
+    if (now - (this.#failureTimes[nextIndex] ?? -Infinity) > FAILURE_HOLD_MS) this.#index = nextIndex;
+  }
+}
+
+/**
+ * Returns the lower of two limits, of which 0 means none.
+ * @param {number} limit
+ * @param {number} otherLimit
+ */
+export const combineLimits = (limit, otherLimit) => Math.min(limit || otherLimit, otherLimit || limit);

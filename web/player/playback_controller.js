@@ -1,6 +1,6 @@
 // Starts, pauses and restarts the engine. It restarts only while fogrelay play receives new media,
 // so an interruption leaves a still picture and repeats nothing.
-import { isSameStreamUrl } from "./cdn_source.js";
+import { CdnSelector, combineLimits, isSameStreamUrl } from "./cdn_source.js";
 import { FragmentEngine, MediaSourceClass } from "./fragment_engine.js";
 import { HlsEngine, startNativeHls } from "./hls_engine.js";
 import { OverflowMonitor } from "./overflow_monitor.js";
@@ -36,7 +36,8 @@ export class PlaybackController {
   #maxBitrateKbps = 0;
   #needsRestart = true;
   #hasOpenGop = false;
-  #overflowUrl = ""; // Plays while the viewer waits for admission.
+  #overflowUrl = ""; // Plays while the viewer waits for admission, or no edge answers.
+  #cdnSelector = new CdnSelector();
   #overflowRetryTime = 0;
   #overflowMonitor = new OverflowMonitor();
   #liveDurationMs = 0;
@@ -125,14 +126,16 @@ export class PlaybackController {
       const kind = hasNoPicture ? "undecodable" : "interrupted";
       this.#handleFailure({ kind, detail: "its decoder produced no picture" });
     }
-    if (!isSameStreamUrl(status.overflow_url, this.#overflowUrl)) {
+    const overflowUrl = this.#cdnSelector.selectUrl(status.overflow_urls);
+    if (!isSameStreamUrl(overflowUrl, this.#overflowUrl)) {
       // After an admission, the engine keeps playing until fogrelay play has media.
       if (status.interruption) this.#engine?.stopLoading();
       this.#needsRestart = true;
       this.#overflowMonitor = new OverflowMonitor();
+      this.#overflowRetryTime = 0;
     }
-    this.#overflowUrl = status.overflow_url;
-    this.#maxBitrateKbps = status.max_bitrate_kbps;
+    this.#overflowUrl = overflowUrl;
+    this.#maxBitrateKbps = combineLimits(status.max_bitrate_kbps, status.cdn_max_bitrate_kbps);
     const languages = this.#engine?.getLanguages?.() ?? this.overflowLanguages;
     this.overflowLanguages = this.hasOverflowSource ? languages : undefined;
     const playsOverflow = this.#overflowUrl && !this.#needsRestart;
@@ -166,6 +169,7 @@ export class PlaybackController {
     this.#engine?.stopLoading();
     // The random part keeps all waiting viewers from returning to a failed CDN at once.
     this.#overflowRetryTime = performance.now() + (1 + Math.random()) * OVERFLOW_RETRY_INTERVAL_MS;
+    if (this.#overflowUrl) this.#cdnSelector.handleFailure();
     if (kind === "interrupted" || this.#overflowUrl) return;
     if (this.transcodingCause || !MediaSourceClass) {
       this.mediaError = detail;

@@ -10,6 +10,7 @@
 #include "apps/cli/commands.h"
 #include "apps/cli/listen_flag.h"
 #include "apps/player_host/player_session.h"
+#include "base/random.h"
 #include "media/playback/play_output.h"
 
 namespace fogrelay::cli {
@@ -69,6 +70,10 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
                                       .is_token_renewable = file.token_file.has_value(),
                                       .max_rate = file.config.max_rate,
                                       .cdn = {file.cdn_routes, file.cdn_ca_path}};
+  options.cdn_fallback =
+      playback::create_cdn_fallback(file.config.cluster->settings, file.config.stream_name,
+                                    Random{generate_system_seed()}.generate_fraction());
+  options.cdn.timeout = file.cdn_timeout + options.cdn_fallback.delay;
   for (const Site& site : file.config.cluster->sites) {
     options.edge_names.push_back(site.edge_hosts.empty() ? format_address(site.edge)
                                                          : site.edge_hosts.front());

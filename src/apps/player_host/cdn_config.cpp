@@ -20,18 +20,26 @@ std::string read_origin(const config_file::ConfigTable& table, std::string_view 
   return url;
 }
 
+CdnRoute read_route(const config_file::ConfigTable& table, std::string prefix,
+                    const std::string& key) {
+  const std::string backup_key = "backup_" + key;
+  return {std::move(prefix), read_origin(table, key),
+          table.has_key(backup_key) ? read_origin(table, backup_key) : ""};
+}
+
 }  // namespace
 
 std::vector<CdnRoute> read_cdn_routes(const config_file::ConfigTable& table) {
   std::vector<CdnRoute> routes;
-  if (table.has_key("cdn_url")) routes.push_back({"/", read_origin(table, "cdn_url")});
+  if (table.has_key("cdn_url") || table.has_key("backup_cdn_url"))
+    routes.push_back(read_route(table, "/", "cdn_url"));
   for (const config_file::ConfigTable& entry : table.get_tables("cdn_routes")) {
     const std::string prefix = entry.get_string("path_prefix");
     if (!prefix.starts_with('/'))
       entry.reject_value("path_prefix", "expected a path that starts with '/'");
     if (std::ranges::count(routes, prefix, &CdnRoute::path_prefix) > 0)
       entry.reject_value("path_prefix", "another route has this prefix");
-    routes.push_back({prefix, read_origin(entry, "url")});
+    routes.push_back(read_route(entry, prefix, "url"));
   }
   return routes;
 }

@@ -45,6 +45,8 @@ PlayerFile read_player_config(const config_file::ConfigTable& table) {
   config.resolve_address = posix::create_address_resolver(file.bind_address);
   file.cdn_routes = read_cdn_routes(table);
   file.cdn_ca_path = table.find_path("cdn_ca_file");
+  if (const auto timeout_ms = table.find_integer("cdn_timeout_ms", 500, 20'000))
+    file.cdn_timeout = std::chrono::milliseconds{*timeout_ms};
   table.reject_unknown_keys();
   return file;
 }

@@ -19,6 +19,7 @@ struct PlayerFile {
   std::optional<TokenFile> token_file;
   std::vector<CdnRoute> cdn_routes;
   std::optional<std::filesystem::path> cdn_ca_path;
+  Duration cdn_timeout = 1s;
 };
 
 // Throws ConfigError, also for an unknown key. Pass ConfigTable::read_file(path).

@@ -112,10 +112,12 @@ void PageOutput::handle_timeout() {
 nlohmann::json PageOutput::describe_status() const {
   std::vector<std::string> languages;
   for (const auto& track : segment_writer_.get_tracks().audio) languages.push_back(track.language);
-  const std::optional<std::string> overflow_url = messages_.get_overflow_url(now_);
   return {{"interruption", messages_.get_interruption()},
           {"interruptionCause", messages_.get_interruption_cause()},
-          {"overflowUrl", overflow_url ? nlohmann::json(*overflow_url) : nlohmann::json()},
+          {"overflowUrls", messages_.get_overflow_url(now_)
+                               ? nlohmann::json(messages_.list_overflow_urls(now_))
+                               : nlohmann::json()},
+          {"cdnMaxBitrateKbps", messages_.get_cdn_max_rate().bits_per_second / 1000},
           {"unplayableVideo", find_unplayable_video()},
           {"isIntraRefresh", frame_source_.is_intra_refresh()},
           {"unplayableAudio", find_unplayable_audio()},

@@ -20,6 +20,9 @@ class PageOutput final : public PlayerOutput {
   void report_notice(PlayerNotice notice, std::string_view detail) override;
   void report_rendition(const RenditionChange& change) override;
 
+  void set_cdn_fallback(playback::CdnFallback fallback) {
+    messages_.set_cdn_fallback(std::move(fallback));
+  }
   void set_time(TimePoint now) { now_ = now; }  // For all following calls.
   void handle_timeout();                        // Call it several times a second.
   [[nodiscard]] nlohmann::json describe_status() const;

@@ -89,6 +89,9 @@ PageSession::PageSession(TimePoint now, const nlohmann::json& options)
     stream_name_error_ = fmt::format("\"{:.64}\" is not a stream name", config.stream_name);
     config.stream_name = unknown_stream_name;
   }
+  output_.set_cdn_fallback(
+      playback::create_cdn_fallback(config.cluster->settings, config.stream_name,
+                                    Random{generate_system_seed()}.generate_fraction()));
   config.max_rate = read_max_rate(options);
   config.excluded_track_ids = read_excluded_tracks(options);
   set_decodable_audio(options.at("audioCodecs"));

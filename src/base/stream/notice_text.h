@@ -44,7 +44,8 @@ inline std::string_view get_notice_sentence(PlayerNotice notice) {
 inline std::string describe_notice(PlayerNotice notice, std::string_view detail) {
   std::string text(get_notice_sentence(notice));
   if (!detail.empty()) {
-    const bool is_url = notice == PlayerNotice::waiting;
+    const bool is_url =
+        notice == PlayerNotice::waiting || notice == PlayerNotice::servers_unreachable;
     const std::string_view label = notice == PlayerNotice::gap ? " First chunk: " : " Cause: ";
     text.append(is_url ? " Also available at: " : label).append(detail).append(is_url ? "" : ".");
   }

@@ -68,7 +68,7 @@ void ObjectStore::handle_gap() {
 }
 
 void ObjectStore::handle_timeout(TimePoint now) {
-  if (now - chunk_time_ >= silence_timeout) {
+  if (now - chunk_time_ >= limits_.silence_timeout) {
     handle_gap();
     for (auto& [id, document] : documents_) document.is_current = false;
   }

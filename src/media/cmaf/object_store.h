@@ -71,14 +71,13 @@ struct StoredDocument : Document {
 struct StoreLimits {
   Duration retention = 30s;
   std::size_t max_size = std::size_t{128} << 20;  // Of the media bytes.
+  // After this time without a chunk, no byte is pending and no document is current.
+  Duration silence_timeout = 3s;
 };
 
 // `now` must not decrease.
 class ObjectStore {
  public:
-  // After this time without a chunk, no byte is pending and no document is current.
-  static constexpr Duration silence_timeout = 3s;
-
   // `handle_restart` runs before the store discards the objects of a packager that has restarted.
   explicit ObjectStore(StoreLimits limits = {}, std::function<void()> handle_restart = {})
       : limits_{limits}, handle_restart_{std::move(handle_restart)} {}

@@ -6,41 +6,47 @@
 #include <thread>
 
 #include "base/stream/cdn_route.h"
-#include "drivers/http/http_server.h"
-#include "drivers/http_client/http_client.h"
+#include "base/token_bucket.h"
+#include "media/cmaf_gateway/cdn_exchange.h"
 
 namespace fogrelay::cmaf_gateway {
-
-inline constexpr http::QueueLimits response_queue_limits{std::size_t{64} << 20, 30s};
 
 struct CdnOptions {
   std::vector<CdnRoute> routes;
   std::optional<std::filesystem::path> ca_path;
+  Duration timeout = 1s;  // After this time without a chunk, the CDN takes over.
 };
 
-// A replacement in the body of a response.
-struct UrlRewrite {
-  std::string old_prefix;
-  std::string new_prefix;
-};
-
+// Call the methods on the server's thread.
 class CdnProxy {
  public:
   CdnProxy(http::HttpServer& server, CdnOptions options);  // `server` must outlive *this.
 
-  // Returns false, with no effect, if no route matches. Call it on the server's thread.
+  [[nodiscard]] bool has_route(const http::HttpRequest& request) const {
+    return find_route(request) != nullptr;
+  }
+  // Returns false, with no effect, if no route matches.
   [[nodiscard]] bool forward_request(const http::HttpRequest& request,
                                      std::shared_ptr<http::HttpResponder> responder,
-                                     std::optional<UrlRewrite> rewrite);
+                                     std::optional<UrlRewrite> rewrite, ResponsePrefix prefix = {});
+  // Limits all responses together, so that the player selects a lower rendition. Zero: no limit.
+  void set_max_rate(Bitrate rate) { max_byte_rate_ = rate.get_bytes_per_second(); }
 
  private:
+  [[nodiscard]] const CdnRoute* find_route(const http::HttpRequest& request) const;
+  // These three run on thread_.
   void run_requests(const std::stop_token& stop_token);
+  [[nodiscard]] std::vector<std::string> list_origins(const CdnRoute& route) const;
+  void pace_body(std::size_t size);
 
   http::HttpServer& server_;
   std::vector<CdnRoute> routes_;  // Longest prefix first.
+  std::atomic<double> max_byte_rate_ = 0;
+  TokenBucket rate_limit_{0, 0};                    // These two are for thread_.
+  std::map<std::string, TimePoint> failure_times_;  // By origin.
   http_client::HttpClient client_;
   std::mutex mutex_;
-  std::vector<http_client::Request> new_requests_;
+  std::vector<std::pair<const CdnRoute*, std::shared_ptr<CdnExchange>>> new_exchanges_;
   std::jthread thread_;  // Starts with the first request.
 };
 

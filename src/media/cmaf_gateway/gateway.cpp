@@ -10,7 +10,7 @@ namespace fogrelay::cmaf_gateway {
 namespace {
 
 constexpr Duration response_timeout = 25s;  // Below HttpServerConfig::request_timeout.
-constexpr Duration join_timeout = 3s;       // The first requests wait this long for the stream.
+constexpr Duration join_timeout = 3s;  // Without a CDN, the first requests wait for the stream.
 // A client that reads several renditions in turn must not cause a switch with each request.
 constexpr Duration track_request_window = 3s;
 
@@ -61,13 +61,18 @@ bool Gateway::advance_request(TimePoint now, OpenRequest& open) {
   }
   if (state == ResponseState::waiting
           ? now < open.deadline
-          : get_manifest_path().empty() && now - start_time_ < join_timeout)
+          : get_manifest_path().empty() && now - start_time_ < join_timeout &&
+                !proxy_.has_route(open.http_request))
     return false;
-  // The player repeats an aborted request, which is then forwarded.
-  if (open.response.abort_response()) {
-    ++counters_.aborted_count;
-  } else {
+  const ResponsePrefix& prefix = open.response.get_prefix();
+  if (!prefix.stream) {
     forward_request(open);
+  } else if (state != ResponseState::failed &&
+             proxy_.forward_request(open.http_request, open.responder, std::nullopt, prefix)) {
+    ++counters_.continued_count;
+  } else {
+    prefix.stream->abort_response();
+    ++counters_.aborted_count;
   }
   return true;
 }

@@ -12,6 +12,7 @@ namespace fogrelay::cmaf_gateway {
 struct GatewayCounters {
   std::uint64_t served_count = 0;  // Of requests.
   std::uint64_t forwarded_count = 0;
+  std::uint64_t continued_count = 0;  // Begun from the store, and then passed to the CDN.
   std::uint64_t aborted_count = 0;
 };
 
@@ -19,12 +20,16 @@ struct GatewayCounters {
 class Gateway {
  public:
   Gateway(http::HttpServer& server, CdnOptions options, TimePoint now)
-      : proxy_{server, std::move(options)}, start_time_{now} {}
+      : store_{options.routes.empty() ? cmaf::StoreLimits{}
+                                      : cmaf::StoreLimits{.silence_timeout = options.timeout}},
+        proxy_{server, std::move(options)},
+        start_time_{now} {}
 
   void handle_request(TimePoint now, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_gap() { store_.handle_gap(); }
+  void set_cdn_max_rate(Bitrate rate) { proxy_.set_max_rate(rate); }
   void handle_timeout(TimePoint now);  // Call it several times a second.
 
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }

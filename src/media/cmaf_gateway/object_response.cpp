@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/cors.h"
 
 namespace fogrelay::cmaf_gateway {
@@ -53,10 +52,11 @@ http::HttpResponse create_content_response(const ObjectRequest& request, std::st
 ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
                                          const cmaf::StoredObject& object,
                                          http::HttpResponder& responder) {
-  if (std::exchange(version_, object.get_version()) != object.get_version() && stream_)
+  std::shared_ptr<http::HttpStream>& stream = prefix_.stream;
+  if (std::exchange(version_, object.get_version()) != object.get_version() && stream)
     return ResponseState::missing;
   const auto [offset, end_offset] = resolve_range(request.range, object.get_size());
-  std::uint64_t position = stream_ ? position_ : offset;
+  std::uint64_t position = offset + prefix_.body.size;
   std::vector<ByteView> blocks;
   while (position < end_offset) {
     const cmaf::ReadResult result = object.read_bytes(position);
@@ -67,7 +67,7 @@ ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
     position += blocks.back().size();
   }
   const bool is_complete = position >= end_offset;
-  if (!stream_) {
+  if (!stream) {
     // The head of a closed range must state where the object really ends.
     if (!is_complete && (blocks.empty() || end_offset <= max_object_size))
       return ResponseState::waiting;
@@ -79,20 +79,15 @@ ResponseState ObjectResponse::send_bytes(const ObjectRequest& request,
       return ResponseState::complete;
     }
     head.is_chunked = true;
-    stream_ = responder.start_stream(std::move(head), response_queue_limits);
+    stream = responder.start_stream(std::move(head), response_queue_limits);
   }
-  position_ = position;
   for (const ByteView block : blocks) {
-    if (!stream_->write(http::copy_to_shared_bytes(block))) return ResponseState::missing;
+    if (!stream->write(http::copy_to_shared_bytes(block))) return ResponseState::failed;
+    prefix_.body.add_bytes(block);
   }
-  if (!is_complete && stream_->is_open()) return ResponseState::waiting;
-  stream_->finish();
+  if (!is_complete && stream->is_open()) return ResponseState::waiting;
+  stream->finish();
   return ResponseState::complete;
-}
-
-bool ObjectResponse::abort_response() {
-  if (stream_) stream_->abort_response();
-  return stream_ != nullptr;
 }
 
 }  // namespace fogrelay::cmaf_gateway

@@ -3,6 +3,7 @@
 
 #include "media/cmaf/object_store.h"
 #include "media/cmaf_gateway/object_request.h"
+#include "media/cmaf_gateway/response_prefix.h"
 
 namespace fogrelay::cmaf_gateway {
 
@@ -10,6 +11,7 @@ enum class ResponseState : std::uint8_t {
   waiting,
   complete,
   missing,  // The store cannot complete the response.
+  failed,   // The player reads too slowly, and bytes were discarded.
 };
 
 class ObjectResponse {
@@ -18,13 +20,11 @@ class ObjectResponse {
   [[nodiscard]] ResponseState send_bytes(const ObjectRequest& request,
                                          const cmaf::StoredObject& object,
                                          http::HttpResponder& responder);
-  // Returns false, with no effect, if nothing has been sent.
-  bool abort_response();
+  [[nodiscard]] const ResponsePrefix& get_prefix() const { return prefix_; }
 
  private:
-  std::shared_ptr<http::HttpStream> stream_;
-  std::uint64_t position_ = 0;  // Of the next byte for stream_.
-  std::uint64_t version_ = 0;   // Of the object in stream_.
+  ResponsePrefix prefix_;
+  std::uint64_t version_ = 0;  // Of the object in prefix_.
 };
 
 // A response with `content`, or with the requested range of it.

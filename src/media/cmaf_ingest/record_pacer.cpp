@@ -9,7 +9,7 @@ constexpr Duration max_backlog = 3s;  // Or one segment, if that is longer.
 constexpr std::size_t measured_segment_count = 4;
 constexpr double catch_up_ratio = 1.05;  // For a source that exceeds its declared rate.
 constexpr Duration heartbeat_interval = 100ms;
-constexpr Duration padding_interval = 500ms;
+constexpr Duration padding_interval = 200ms;  // A viewer uses the CDN after a silence of 1 s.
 constexpr Duration delivery_tolerance = 300ms;
 
 }  // namespace

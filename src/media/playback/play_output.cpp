@@ -25,6 +25,7 @@ std::string format_sequence_fields(SequenceNumber sequence) {
 PlayOutput::PlayOutput(const PlayOutputOptions& options)
     : exits_on_denial_(!options.listen_address && !options.is_token_renewable),
       messages_(options.edge_names) {
+  messages_.set_cdn_fallback(options.cdn_fallback);
   // The address is bound first, so that a failure there truncates no file.
   if (options.listen_address) {
     server_.emplace(*options.listen_address, options.max_rate, options.cdn);
@@ -81,6 +82,7 @@ void PlayOutput::log_skip(SequenceNumber sequence, SkipReason reason,
 
 void PlayOutput::report_notice(PlayerNotice notice, std::string_view detail) {
   messages_.handle_notice(posix::get_monotonic_time(), notice, detail);
+  if (notice == PlayerNotice::waiting && server_) server_->report_gap();
   if (notice == PlayerNotice::gap && !has_ended_) {
     splicer_.handle_gap();
     if (server_) server_->report_gap();

@@ -21,6 +21,7 @@ struct PlayOutputOptions {
   bool is_token_renewable = false;      // The player rereads a token file.
   Bitrate max_rate;                     // The page applies it to the overflow.
   cmaf_gateway::CdnOptions cdn;
+  CdnFallback cdn_fallback;
 };
 
 // No method blocks, except finish_output().

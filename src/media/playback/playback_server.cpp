@@ -85,7 +85,12 @@ void PlaybackServer::end_match() {
 void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages) {
   server_.post([this, message = messages.get_last_message(),
                 interruption = messages.get_interruption(),
-                overflow_url = messages.get_overflow_url(now)] {
+                overflow_url = messages.get_overflow_url(now),
+                overflow_urls = messages.list_overflow_urls(now),
+                cdn_max_rate = messages.get_cdn_max_rate()] {
+    status_.overflow_urls = overflow_urls;
+    status_.cdn_max_rate = cdn_max_rate;
+    gateway_.set_cdn_max_rate(cdn_max_rate);
     status_.message = message;
     status_.interruption = interruption;
     status_.overflow_url = overflow_url.value_or("");
@@ -134,11 +139,14 @@ http::HttpResponse PlaybackServer::get_status_response() const {
       {"delay_ms", status_.delay / 1ms},      {"interruption", status_.interruption},
       {"overflow_url", status_.overflow_url}, {"time_ms", posix::get_wall_time() / 1ms}};
   document["max_bitrate_kbps"] = status_.max_rate.bits_per_second / 1000;
+  document["cdn_max_bitrate_kbps"] = status_.cdn_max_rate.bits_per_second / 1000;
+  document["overflow_urls"] = status_.overflow_urls;
   if (is_gateway_active_) {
     const cmaf_gateway::GatewayCounters& counters = gateway_.get_counters();
     document["gateway"] = {{"manifest_path", gateway_.get_manifest_path()},
                            {"served_count", counters.served_count},
                            {"forwarded_count", counters.forwarded_count},
+                           {"continued_count", counters.continued_count},
                            {"aborted_count", counters.aborted_count}};
   }
   document.update(page_service_.describe_media());

@@ -40,7 +40,9 @@ class PlaybackServer {
     std::string message = "Connecting.";
     std::string interruption;
     std::string overflow_url;
+    std::vector<std::string> overflow_urls;
     Bitrate max_rate;
+    Bitrate cdn_max_rate;
     std::uint64_t played_count = 0;
     std::uint64_t skipped_count = 0;
     std::uint64_t fog_bytes = 0;

@@ -32,6 +32,7 @@ void ViewerMessages::handle_chunk(TimePoint now, const PlayedChunk& chunk) {
     return entry.first != Cause::starved && (entry.first != Cause::silence || !is_video_missing);
   });
   denial_deadline_ = infinite_future;
+  if (!is_waiting_) overflow_time_ = infinite_future;
   if (is_video_missing) return;
   silence_deadline_ = now + silence_timeout;
   if (std::exchange(is_stopped_, false)) {
@@ -59,10 +60,18 @@ void ViewerMessages::handle_notice(TimePoint now, PlayerNotice notice, std::stri
   auto level = spdlog::level::warn;
   std::string log_suffix;
   if (notice == PlayerNotice::waiting) {
+    is_waiting_ = true;
     overflow_url_ = is_http_url(detail) ? detail : "";
     overflow_time_ = std::min(overflow_time_, now + overflow_delay);
   } else if (notice == PlayerNotice::admitted || notice == PlayerNotice::access_denied) {
     overflow_time_ = infinite_future;
+    overflow_url_.clear();
+    is_waiting_ = false;
+  } else if (notice == PlayerNotice::servers_unreachable &&
+             !interruptions_.contains(Cause::denied)) {
+    if (is_http_url(detail)) overflow_url_ = detail;
+    if (!overflow_url_.empty() || !fallback_.playlist_urls.empty())
+      overflow_time_ = std::min(overflow_time_, now + fallback_.delay);
   }
   if (notice == PlayerNotice::waiting || notice == PlayerNotice::admitted ||
       notice == PlayerNotice::restored) {
@@ -133,7 +142,16 @@ void ViewerMessages::handle_timeout(TimePoint now) {
 }
 
 std::optional<std::string> ViewerMessages::get_overflow_url(TimePoint now) const {
-  return now >= overflow_time_ ? std::optional(overflow_url_) : std::nullopt;
+  if (now < overflow_time_) return std::nullopt;
+  const std::vector<std::string> urls = list_overflow_urls(now);
+  return urls.empty() ? "" : urls.front();
+}
+
+std::vector<std::string> ViewerMessages::list_overflow_urls(TimePoint now) const {
+  if (now < overflow_time_) return {};
+  std::vector<std::string> urls = fallback_.playlist_urls;
+  if (!overflow_url_.empty()) urls.insert(urls.begin(), overflow_url_);
+  return urls;
 }
 
 std::string ViewerMessages::get_interruption() const {

@@ -5,6 +5,7 @@
 
 #include "base/stream/player_output.h"
 #include "media/containers/ts/program_tracker.h"
+#include "media/playback/cdn_fallback.h"
 
 namespace fogrelay::playback {
 
@@ -17,6 +18,7 @@ class ViewerMessages {
                               "Get a new viewer token for this stream from its provider. Put it in "
                               "the token file, or restart fogrelay play with it.");
 
+  void set_cdn_fallback(CdnFallback fallback) { fallback_ = std::move(fallback); }
   void handle_chunk(TimePoint now, const PlayedChunk& chunk = {});
   void handle_notice(TimePoint now, PlayerNotice notice, std::string_view detail);
   void handle_timeout(TimePoint now);  // Call it several times a second.
@@ -26,9 +28,15 @@ class ViewerMessages {
   [[nodiscard]] std::string get_interruption() const;
   // The name of its Cause, or an empty text.
   [[nodiscard]] std::string_view get_interruption_cause() const;
-  // Set while the player waits for admission, once the other edges have had time to admit it. The
-  // value is the operator's overflow URL if that is an HTTP URL, and otherwise empty.
+  // Set while the player waits for admission, once the other edges have had time to admit it, and
+  // in an outage if a CDN is known. The value is the first of list_overflow_urls, or empty.
   [[nodiscard]] std::optional<std::string> get_overflow_url(TimePoint now) const;
+  // The edges' overflow URL, and then the configured ones. Empty unless get_overflow_url is set.
+  [[nodiscard]] std::vector<std::string> list_overflow_urls(TimePoint now) const;
+  // The operator's present limit on the CDN. Zero: none.
+  [[nodiscard]] Bitrate get_cdn_max_rate() const {
+    return interruptions_.contains(Cause::unreachable) ? fallback_.max_rate : Bitrate{};
+  }
   // True if an edge refused the token, and no other has accepted it within a timeout.
   [[nodiscard]] bool is_access_denied(TimePoint now) const { return now >= denial_deadline_; }
 
@@ -45,10 +53,12 @@ class ViewerMessages {
   std::string edge_list_;
   std::string last_message_ = "Connecting.";
   std::map<Cause, std::string> interruptions_;
+  CdnFallback fallback_;
   std::string overflow_url_;
   TimePoint overflow_time_ = infinite_future;
   TimePoint silence_deadline_ = infinite_future;
   TimePoint denial_deadline_ = infinite_future;
+  bool is_waiting_ = false;
   bool is_stopped_ = false;  // The next chunk is announced.
 };
 

@@ -2,6 +2,7 @@
 import { Cta608Parser } from "@svta/cml-608";
 import { AddressRefresh } from "./address_refresh.js";
 import { CaptionTracks } from "../../player/caption_tracks.js";
+import { combineLimits } from "../../player/cdn_source.js";
 import { describeAudioSupport, MediaSourceClass } from "./media_buffer.js";
 import { MediaElement } from "./media_element.js";
 import { PeerConnections } from "./peer_connections.js";
@@ -234,13 +235,13 @@ export class FogrelayPlayer extends EventTarget {
     this.#counters.handleStatus(status);
     // After admission the overflow continues until the player's own first segment.
     if (["denied", "ended"].includes(status.interruptionCause)) {
-      this.#media.setOverflowUrl("");
-    } else if (status.interruption && status.overflowUrl !== null) {
-      this.#media.setOverflowUrl(status.overflowUrl);
+      this.#media.setOverflowUrls([]);
+    } else if (status.interruption && status.overflowUrls !== null) {
+      this.#media.setOverflowUrls(status.overflowUrls);
     }
     this.#media.checkProgress({
       audioIndex: this.#audioIndex,
-      maxBitrateKbps: this.#ceiling.maxBitrateKbps,
+      maxBitrateKbps: combineLimits(this.#ceiling.maxBitrateKbps, status.cdnMaxBitrateKbps),
       bitratesKbps: this.#getAllRenditions().map(({ bitrateKbps }) => bitrateKbps),
     });
     this.#tokens.renewToken(status.metrics.player_access_denied === 1).then((token) => {

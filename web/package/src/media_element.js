@@ -1,5 +1,5 @@
 // Feeds the video element from the player's segments or from the overflow URL, and restarts it.
-import { isSameStreamUrl } from "../../player/cdn_source.js";
+import { CdnSelector, isSameStreamUrl } from "../../player/cdn_source.js";
 import { OverflowMonitor } from "../../player/overflow_monitor.js";
 import { copyPictureToPoster } from "../../player/poster.js";
 import { MediaBuffer, MediaSourceClass } from "./media_buffer.js";
@@ -33,6 +33,7 @@ export class MediaElement {
   /** @type {OverflowPlayback | undefined} */
   #overflow;
   #overflowUrl = "";
+  #cdnSelector = new CdnSelector();
   #overflowStartTime = -Infinity;
   #overflowMonitor = new OverflowMonitor();
   #mediaTime = 0;
@@ -145,8 +146,9 @@ export class MediaElement {
     this.#overflow?.setSelection(selection);
   }
 
-  /** @param {string} url Plays until the next segment, unless it is empty. */
-  setOverflowUrl(url) {
+  /** @param {string[]} urls One of them plays until the next segment. */
+  setOverflowUrls(urls) {
+    const url = this.#cdnSelector.selectUrl(urls);
     const isRenewal = isSameStreamUrl(url, this.#overflowUrl);
     this.#overflowUrl = url;
     if (isRenewal) return;
@@ -191,7 +193,7 @@ export class MediaElement {
     if (!this.#overflow) return;
     this.overflowLanguages = this.#overflow.languages ?? this.overflowLanguages;
     this.#overflow.followLivePosition();
-    if (this.#overflowMonitor.detectStop(this.#video, this.isPaused)) this.#removeSource();
+    if (this.#overflowMonitor.detectStop(this.#video, this.isPaused)) this.#handleFailure();
   }
 
   /**
@@ -222,6 +224,7 @@ export class MediaElement {
 
   #handleFailure() {
     if (this.#buffer) this.#requestInitialization();
+    if (this.#overflow) this.#cdnSelector.handleFailure();
     this.#removeSource();
   }
 

@@ -61,7 +61,8 @@ export interface Status {
   interruption: string;
   interruptionCause: string;
   // Null unless the player waits for admission, and empty if there is no HTTP URL.
-  overflowUrl: string | null;
+  overflowUrls: string[] | null;
+  cdnMaxBitrateKbps: number;
   // The name of a format that needs transcoding, or an empty text.
   unplayableVideo: string;
   unplayableAudio: string;

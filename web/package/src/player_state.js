@@ -102,8 +102,9 @@ function explainUnsupportedMedia(status, media) {
  */
 function explainPlayback(status, media) {
   if (media.hasOverflowSource) {
-    const message =
-      "This video is a few seconds behind while you wait for admission. It then catches up by itself.";
+    const cause =
+      status.interruptionCause === "unreachable" ? "the stream's servers do not answer" : "you wait for admission";
+    const message = `This video is a few seconds behind while ${cause}. It then catches up by itself.`;
     return createState("overflow", message);
   }
   if (!media.hasPicture)

@@ -73,5 +73,38 @@ TEST(ViewerMessagesTest, VideoThatStopsIsExplainedWhileTheAudioContinues) {
   }
 }
 
+TEST(ViewerMessagesTest, OutageOffersTheCdnsAfterThePlayersDelayAndUntilAChunkPlays) {
+  ViewerMessages messages({});
+  messages.set_cdn_fallback(create_cdn_fallback({.cdn_playlist_url = "https://a/{stream}/i.m3u8",
+                                                 .backup_cdn_playlist_url = "https://b/{stream}",
+                                                 .cdn_spread = 8s,
+                                                 .cdn_max_bitrate_kbps = 900},
+                                                "derby", 0.25));
+  messages.handle_notice(TimePoint{0s}, PlayerNotice::servers_unreachable, "https://signed/");
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{1999ms}), std::nullopt);
+  EXPECT_EQ(
+      messages.list_overflow_urls(TimePoint{2s}),
+      (std::vector<std::string>{"https://signed/", "https://a/derby/i.m3u8", "https://b/derby"}));
+  EXPECT_EQ(messages.get_cdn_max_rate(), Bitrate{900'000});
+  messages.handle_chunk(TimePoint{3s});
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{3s}), std::nullopt);
+
+  messages.handle_notice(TimePoint{4s}, PlayerNotice::access_denied, "");
+  messages.handle_notice(TimePoint{5s}, PlayerNotice::servers_unreachable, "");
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{20s}), std::nullopt);
+  messages.handle_notice(TimePoint{21s}, PlayerNotice::waiting, "");
+  EXPECT_EQ(messages.get_overflow_url(TimePoint{22s}), "https://a/derby/i.m3u8");
+  EXPECT_EQ(messages.get_cdn_max_rate(), Bitrate{});
+}
+
+TEST(ViewerMessagesTest, CdnUrlWithoutAStreamNameServesOnlyTheFirstStream) {
+  const Settings settings{.cdn_playlist_url = "https://a/i.m3u8",
+                          .backup_cdn_playlist_url = "https://b/{stream}/i.m3u8"};
+  EXPECT_EQ(create_cdn_fallback(settings, "", 0).playlist_urls,
+            (std::vector<std::string>{"https://a/i.m3u8", "https://b/i.m3u8"}));
+  EXPECT_EQ(create_cdn_fallback(settings, "derby", 0).playlist_urls,
+            std::vector<std::string>{"https://b/derby/i.m3u8"});
+}
+
 }  // namespace
 }  // namespace fogrelay::playback

@@ -1,0 +1,149 @@
+#include "media/cmaf_gateway/cdn_exchange.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <set>
+#include <utility>
+
+#include "media/cmaf/document.h"
+#include "media/cmaf_gateway/cors.h"
+
+namespace fogrelay::cmaf_gateway {
+namespace {
+
+constexpr Duration idle_timeout = 20s;
+constexpr Duration failover_timeout = 4s;  // A CDN may hold a request until its part exists.
+
+// Cookies for the gateway's host belong to other local programs, not to the CDN.
+bool is_forwarded_header(const std::string& name) {
+  static const std::set<std::string> names{"accept-encoding",
+                                           "alt-svc",
+                                           "cache-control",
+                                           "connection",
+                                           "content-length",
+                                           "cookie",
+                                           "expect",
+                                           "host",
+                                           "keep-alive",
+                                           "set-cookie",
+                                           "strict-transport-security",
+                                           "te",
+                                           "timing-allow-origin",
+                                           "trailer",
+                                           "transfer-encoding",
+                                           "upgrade",
+                                           "x-content-type-options"};
+  return !names.contains(name) && !name.starts_with("access-control-") &&
+         !name.starts_with("proxy-");
+}
+
+}  // namespace
+
+CdnExchange::CdnExchange(http::HttpServer& server, http_client::Requester& client,
+                         ExchangeOptions options)
+    : server_{server},
+      client_{client},
+      options_{std::move(options)},
+      has_sent_head_{options_.prefix.stream != nullptr},
+      sent_body_{options_.prefix.body},
+      stream_{std::move(options_.prefix.stream)} {}
+
+void CdnExchange::send_request(std::vector<std::string> origins) {
+  origins_ = std::move(origins);
+  received_body_ = {};
+  response_error_.clear();
+  body_.clear();
+  const http::HttpRequest& request = options_.request;
+  http_client::Request forwarded{
+      .url = origins_.front() + request.target,
+      .method = request.method,
+      .headers = request.headers,
+      .body = request.body,
+      .idle_timeout = origins_.size() > 1 ? failover_timeout : idle_timeout,
+      .handle_head = std::bind_front(&CdnExchange::handle_head, shared_from_this()),
+      .handle_body = std::bind_front(&CdnExchange::handle_body, shared_from_this()),
+      .handle_end = std::bind_front(&CdnExchange::handle_end, shared_from_this())};
+  std::erase_if(forwarded.headers,
+                [](const auto& header) { return !is_forwarded_header(header.first); });
+  client_.start_request(std::move(forwarded));
+}
+
+bool CdnExchange::handle_head(unsigned status, const http_client::Headers& headers) {
+  if (has_sent_head_ ? status != 200 && status != 206 : status >= 500 && origins_.size() > 1) {
+    response_error_ = fmt::format("HTTP status {}", status);
+    return false;
+  }
+  if (std::exchange(has_sent_head_, true)) return true;
+  http::HttpResponse head = add_cors_headers(
+      {.status = status, .content_type = "application/octet-stream", .is_chunked = true});
+  for (const auto& [name, value] : headers) {
+    if (name == "content-type") {
+      head.content_type = value;
+    } else if (is_forwarded_header(name)) {
+      head.headers.emplace_back(name, value);
+    }
+  }
+  if (status == 204 || status == 304) {  // These have no body.
+    head.is_chunked = false;
+    options_.responder->send(std::move(head));
+    return false;
+  }
+  server_.post([self = shared_from_this(), head] {
+    self->stream_ = self->options_.responder->start_stream(head, response_queue_limits);
+  });
+  return true;
+}
+
+bool CdnExchange::handle_body(ByteView bytes) {
+  options_.pace_body(bytes.size());
+  if (!options_.rewrite) return write_bytes(bytes);
+  body_ += to_string_view(bytes);
+  if (body_.size() <= cmaf::max_document_size) return true;
+  options_.rewrite.reset();
+  return write_bytes(to_byte_view(body_));
+}
+
+void CdnExchange::handle_end(std::string error) {
+  if (error.empty()) error = response_error_;
+  if (!error.empty()) {
+    options_.handle_failure(origins_.front());
+    if (origins_.size() > 1 && !is_abandoned_)
+      return send_request({origins_.begin() + 1, origins_.end()});
+  } else if (const std::optional<UrlRewrite>& rewrite = options_.rewrite) {
+    write_bytes(
+        to_byte_view(boost::replace_all_copy(body_, rewrite->old_prefix, rewrite->new_prefix)));
+  }
+  if (received_body_ != sent_body_) is_abandoned_ = true;
+  server_.post([self = shared_from_this(), error] {
+    if (!self->stream_) {
+      self->options_.responder->send(add_cors_headers(
+          {.status = 502,
+           .body = fmt::format("cannot reach {}: {}\n", self->origins_.front(), error)}));
+    } else if (error.empty() && !self->is_abandoned_) {
+      self->stream_->finish();
+    } else {
+      self->stream_->abort_response();
+    }
+  });
+}
+
+// Omits the bytes that the player has, and returns false if they are of another version.
+bool CdnExchange::write_bytes(ByteView bytes) {
+  const auto known_size = static_cast<std::size_t>(
+      std::min<std::uint64_t>(bytes.size(), sent_body_.size - received_body_.size));
+  received_body_.add_bytes(bytes.first(known_size));
+  if (received_body_.size < sent_body_.size) return true;
+  if (received_body_ != sent_body_) return false;
+  bytes = bytes.subspan(known_size);
+  if (bytes.empty()) return true;
+  received_body_.add_bytes(bytes);
+  sent_body_ = received_body_;
+  server_.post([self = shared_from_this(), block = http::copy_to_shared_bytes(bytes)] {
+    if (self->is_abandoned_ || !self->stream_->is_open() || !self->stream_->write(block))
+      self->is_abandoned_ = true;
+  });
+  return !is_abandoned_;
+}
+
+}  // namespace fogrelay::cmaf_gateway

@@ -1,0 +1,55 @@
+// One request that is forwarded to a CDN, and to its backup if that fails.
+#pragma once
+
+#include <atomic>
+
+#include "drivers/http_client/http_client.h"
+#include "media/cmaf_gateway/response_prefix.h"
+
+namespace fogrelay::cmaf_gateway {
+
+// A replacement in the body of a response.
+struct UrlRewrite {
+  std::string old_prefix;
+  std::string new_prefix;
+};
+
+struct ExchangeOptions {
+  http::HttpRequest request;
+  std::shared_ptr<http::HttpResponder> responder;
+  std::optional<UrlRewrite> rewrite;
+  // The response is aborted unless the CDN's body starts with the same bytes.
+  ResponsePrefix prefix;
+  // These two run on the client's thread.
+  std::function<void(const std::string& origin)> handle_failure;
+  std::function<void(std::size_t size)> pace_body;
+};
+
+// Except for the constructor, use it on the client's thread. The references must outlive it.
+class CdnExchange : public std::enable_shared_from_this<CdnExchange> {
+ public:
+  CdnExchange(http::HttpServer& server, http_client::Requester& client, ExchangeOptions options);
+
+  // Tries `origins` in their order.
+  void send_request(std::vector<std::string> origins);
+
+ private:
+  bool handle_head(unsigned status, const http_client::Headers& headers);
+  bool handle_body(ByteView bytes);
+  void handle_end(std::string error);
+  bool write_bytes(ByteView bytes);
+
+  http::HttpServer& server_;
+  http_client::Requester& client_;
+  ExchangeOptions options_;
+  std::vector<std::string> origins_;  // The first is the present one.
+  bool has_sent_head_;
+  BodyDigest sent_body_;
+  BodyDigest received_body_;  // These three are of the present origin's response.
+  std::string response_error_;
+  std::string body_;                          // Only with a rewrite.
+  std::shared_ptr<http::HttpStream> stream_;  // For the server's thread.
+  std::atomic<bool> is_abandoned_ = false;
+};
+
+}  // namespace fogrelay::cmaf_gateway
