@@ -1,37 +1,42 @@
-// What a player's updates prove about when its stream began, and until when it has run.
+// What an edge has observed of one session: when its stream began, until when it has run, and the
+// repairs that it has used.
 #pragma once
 
 #include "wire/messages.h"
 
 namespace fogrelay::inline policy {
 
-// An edge claims a stream at the player's first update after this time.
+// An edge claims each running session once in this time.
 inline constexpr Duration stream_claim_interval = 3s;
 
 // The times are on the edge's clock.
 struct RunningStream {
-  std::uint64_t viewer_id = 0;
-  std::uint64_t player_id = 0;
+  StreamClaim claim;  // Without its ages.
   TimePoint start_time;
-  TimePoint update_time;  // When the player sent its latest update.
+  TimePoint update_time;  // When the player last showed that it runs.
 
   // For a report that leaves at `now`.
   [[nodiscard]] StreamClaim make_claim(TimePoint now) const;
 };
 
-// For one session at one edge.
 class StreamEvidence {
  public:
-  // Returns the stream if a claim is due. `admission_time` is set if this edge admitted the player.
-  [[nodiscard]] std::optional<RunningStream> add_update(TimePoint now, std::uint64_t viewer_id,
-                                                        const PlayerUpdate& update,
-                                                        std::optional<TimePoint> admission_time);
+  void add_update(TimePoint now, const PlayerUpdate& update);
+  // The edge has accepted a repair of `stripe_count` stripes of a current chunk.
+  void add_repair(TimePoint now, std::uint32_t stripe_count);
+  // Call once per stream_claim_interval. Completes `claim`, whose stripe_count has the direct
+  // stripes. Returns nullopt if the session has neither stripes nor new evidence.
+  [[nodiscard]] std::optional<RunningStream> take_claim(StreamClaim claim, Duration chunk_interval);
 
  private:
-  TimePoint first_time_ = infinite_future;  // These two are when an update was sent.
-  TimePoint update_time_ = infinite_future;
-  Duration send_time_{};  // update_time_ on the player's clock.
-  TimePoint claim_time_ = infinite_past;
+  TimePoint start_time_ = infinite_future;
+  TimePoint update_time_ = infinite_future;  // When the latest update was sent.
+  Duration send_time_{};                     // update_time_ on the player's clock.
+  TimePoint run_time_ = infinite_past;       // RunningStream::update_time.
+  std::uint32_t repair_count_ = 0;           // These three cover the time since the last claim.
+  bool has_evidence_ = false;
+  bool has_delayed_update_ = false;
+  std::uint8_t delayed_claim_count_ = 0;
 };
 
 }  // namespace fogrelay::inline policy

@@ -1,7 +1,6 @@
 #include "transport/gossip.h"
 
-#include <sodium.h>
-
+#include "transport/cluster_datagram.h"
 #include "wire/codec.h"
 #include "wire/stripe_packet.h"
 
@@ -26,11 +25,7 @@ constexpr std::size_t reply_margin = 32;  // For the fields that only a reply ha
 constexpr std::size_t max_snapshot_count = 16;
 constexpr std::size_t max_merged_count = 64;
 constexpr std::uint32_t no_peer_index = UINT32_MAX;
-constexpr std::size_t header_size = 1 + crypto_secretbox_NONCEBYTES;
-
-Key256 derive_gossip_key(const Key256& cluster_secret) {
-  return derive_key(cluster_secret, "gossip");
-}
+constexpr ClusterDatagramKind gossip_kind{PacketType::gossip, "gossip"};
 
 std::uint64_t hash_snapshot(std::string_view snapshot) {
   return read_big_endian<std::uint64_t>(
@@ -327,28 +322,14 @@ bool Gossip::is_merged(std::uint64_t digest) const {
 }
 
 Bytes Gossip::seal_message(const Message& message) {
-  const ByteView plaintext = encode_message<std::variant<Message>>(message);
-  Bytes packet(header_size + crypto_secretbox_MACBYTES + plaintext.size(),
-               static_cast<std::uint8_t>(PacketType::gossip));
-  random_.fill_bytes({&packet[1], crypto_secretbox_NONCEBYTES});
-  crypto_secretbox_easy(&packet[header_size], plaintext.data(), plaintext.size(), &packet[1],
-                        derive_gossip_key(keys_.get_secret()).data());
-  return packet;
+  return seal_cluster_datagram(gossip_kind, keys_, random_,
+                               encode_message<std::variant<Message>>(message));
 }
 
 std::optional<Gossip::Message> Gossip::open_message(ByteView packet) const {
-  if (packet.size() <= header_size + crypto_secretbox_MACBYTES) return std::nullopt;
-  const ByteView box = packet.subspan(header_size);
-  Bytes plaintext(box.size() - crypto_secretbox_MACBYTES);
-  for (const KeyGeneration& generation : keys_.get_accepted_generations()) {
-    if (crypto_secretbox_open_easy(plaintext.data(), box.data(), box.size(), &packet[1],
-                                   derive_gossip_key(generation.secret).data()) != 0) {
-      continue;
-    }
-    auto message = decode_message<std::variant<Message>>(plaintext);
-    if (message) return std::get<Message>(std::move(*message));
-  }
-  return std::nullopt;
+  const std::optional<Bytes> plaintext = open_cluster_datagram(gossip_kind, keys_, packet);
+  auto message = plaintext ? decode_message<std::variant<Message>>(*plaintext) : std::nullopt;
+  return message ? std::optional{std::get<Message>(std::move(*message))} : std::nullopt;
 }
 
 }  // namespace fogrelay::inline transport

@@ -58,6 +58,7 @@ Bytes LeaseIssuer::refresh_lease(const ServerConfig& config, TimePoint now, cons
   issue_time_ = now;
   lease.expiry = wall_time + lease_lifetime;
   lease.track_id = track_id;
+  lease.player_id = player_id;
   return issue_lease(select_secret(*config.keys, viewer), lease);
 }
 

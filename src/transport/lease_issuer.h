@@ -17,6 +17,8 @@ class LeaseIssuer {
   [[nodiscard]] Bytes refresh_lease(const ServerConfig& config, TimePoint now, const Peer& viewer,
                                     bool is_required, TrackId track_id = {});
 
+  std::uint64_t player_id = 0;  // As in Lease.
+
  private:
   TimePoint issue_time_ = infinite_past;
   std::optional<Duration> wall_clock_offset_;  // At the previous call.

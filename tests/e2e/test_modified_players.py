@@ -1,9 +1,12 @@
 """The servers' limits on modified players, on the processes of the test's own cluster."""
 
 import json
+import tomllib
 
-from cluster import wait_for_playback
+import pytest
+from cluster import wait_for_log, wait_for_playback
 from processes import BUILD_DIRECTORY, wait_until
+from stream_checks import assert_no_skips
 
 
 class ModifiedPlayer:
@@ -52,3 +55,48 @@ def test_reports_of_unmodified_players_ban_a_corrupt_node(start_cluster, stream_
     cluster.start_fog_nodes(1, program=[BUILD_DIRECTORY / "bin/faulty_fog"])
     wait_for_playback([cluster.start_player() for _ in range(4)], 1)
     wait_until(lambda: scheduler.get_metrics()["scheduler_banned_nodes"] == 1, "the ban")
+
+
+def count_streams(players):
+    return sum(player.get_metric("stream_count") for player in players)
+
+
+def wait_for_stream_count(players, is_expected, description):
+    wait_until(lambda: is_expected(count_streams(players)), description, 100, interval_s=0.2)
+
+
+@pytest.mark.slow
+def test_one_lease_keeps_only_one_stream(start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, "--site-count", 6, "--fog-count", 0)
+    flags = ["--request-direct-stream", "--reuse-lease"]
+    players = [
+        ModifiedPlayer(cluster, "direct", *flags),
+        ModifiedPlayer(cluster, "repairs", *flags, "--use-repair-requests"),
+    ]
+    wait_for_stream_count(players, lambda count: count == 12, "a stream from each edge")
+    unmodified_player = cluster.start_player()
+    for player in players:
+        wait_for_stream_count([player], lambda count: count <= 1, "the end of five streams")
+    wait_for_playback([unmodified_player], 8)  # They request the streams again each second.
+    assert all(player.get_metric("stream_count") <= 1 for player in players)
+    assert_no_skips(unmodified_player)
+
+
+@pytest.mark.slow
+def test_one_account_keeps_four_streams_by_default(start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, "--site-count", 2, "--fog-count", 0)
+    token = cluster.issue_token("viewer", "--subject", "family")
+    household = [cluster.start_player(token=token) for _ in range(4)]
+    shared_token = tomllib.loads((cluster.directory / "player.toml").read_text())["token"]
+    exempt_players = [cluster.start_player(token=shared_token) for _ in range(5)]
+    wait_for_playback(household + exempt_players, 3)
+    fifth_player = cluster.start_player(token=token)
+    modified_players = [
+        ModifiedPlayer(cluster, "family", "--request-direct-stream", "--home-index", index, flag)
+        for index, flag in enumerate(["--freeze-clock", "--clear-is-home"])
+    ]
+    wait_for_stream_count(modified_players, lambda count: count == 2, "two further streams")
+    wait_for_log(fifth_player.process, "too many streams", 40)
+    wait_for_stream_count(modified_players, lambda count: count == 0, "their end")
+    wait_for_playback(household + exempt_players, 5)
+    assert count_streams(modified_players) == 0

@@ -22,6 +22,8 @@
 namespace fogrelay::launcher {
 namespace {
 
+// The subject of the token in player.toml, which any number of players may use.
+constexpr const char* shared_account = "local viewer";
 constexpr Duration viewer_token_lifetime = 365 * 24h;
 // With the edges of `up --demo`, the surge needs the ladder. See journal/demo-audience.md.
 constexpr std::string_view demo_config_text = R"(cluster_file = "cluster.toml"
@@ -185,8 +187,8 @@ class ClusterWriter {
     const std::string viewer_tokens =
         fmt::format("\n[viewer_tokens]\nkey_file = \"keys/{}\"\n", viewer_token_secret_file_name);
     add_server(Role::edge, id, layout_.edges[id],
-               fmt::format("site_id = {}\n{}egress_mbps = {}\n{}", id, origins_line_,
-                           options_.edge_mbps, viewer_tokens));
+               fmt::format("site_id = {}\n{}egress_mbps = {}\nunlimited_accounts = [\"{}\"]\n{}",
+                           id, origins_line_, options_.edge_mbps, shared_account, viewer_tokens));
     add_server(Role::scheduler, id, layout_.schedulers[id],
                fmt::format("site_id = {}\n{}", id, viewer_tokens));
   }
@@ -209,7 +211,7 @@ class ClusterWriter {
                  config::format_cluster_info(cluster));
     };
     posix::write_text_file(options_.state_directory / "player.toml",
-                           format_player_config("local viewer"), posix::FileAccess::owner_only);
+                           format_player_config(shared_account), posix::FileAccess::owner_only);
     ProcessSpecification& process =
         add_process("player", "player-page", "play", format_player_config("player page"));
     process.arguments.insert(process.arguments.end(),

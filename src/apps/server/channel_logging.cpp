@@ -14,6 +14,13 @@ namespace {
 
 constexpr Duration denial_log_interval = 10s;
 
+std::string_view get_denial_advice(DenialCause cause) {
+  if (cause == DenialCause::old_protocol) return "; upgrade this incompatible peer";
+  if (cause == DenialCause::too_many_streams)
+    return "; to allow more, raise max_streams_per_account or set unlimited_accounts";
+  return "";
+}
+
 void enable_key_log(ServerConfig& config, const std::string& path) {
   const auto file = std::make_shared<posix::FileDescriptor>(
       posix::check_system_call(open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600),
@@ -38,8 +45,7 @@ void enable_channel_logging(ServerConfig& config) {
     if (now < next_log_times[cause]) return;
     next_log_times[cause] = now + denial_log_interval;
     spdlog::warn("refused a connection from {}: {}{}", format_address(source),
-                 get_denial_cause_name(cause),
-                 cause == DenialCause::old_protocol ? "; upgrade this incompatible peer" : "");
+                 get_denial_cause_name(cause), get_denial_advice(cause));
   };
   if (const char* path = std::getenv("FOGRELAY_KEY_LOG_FILE")) enable_key_log(config, path);
 }

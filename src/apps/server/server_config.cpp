@@ -238,8 +238,10 @@ EdgeFile read_edge_config(const config_file::ConfigTable& table,
   config.site_id = site.id;
   config.origins = read_origins(table);
   config.egress_cap = Bitrate::from_mbps(table.get_number("egress_mbps", 1, 1e6));
-  config.max_stream_count =
-      static_cast<std::uint32_t>(table.find_integer("max_streams_per_account", 0, 100).value_or(0));
+  config.max_stream_count = static_cast<std::uint32_t>(
+      table.find_integer("max_streams_per_account", 0, 100).value_or(config.max_stream_count));
+  if (table.has_key("unlimited_accounts"))
+    config.unlimited_accounts = table.get_strings("unlimited_accounts");
   file.session_limits = read_session_limits(table);
 
   file.host = read_host_options(table, get_listen_address(table, site.edge, site.edge_hosts));

@@ -11,6 +11,7 @@
 #include "apps/admin/replica_host.h"
 #include "apps/server/admin_targets.h"
 #include "apps/server/codec_header_file.h"
+#include "apps/server/disclosure_file.h"
 #include "apps/server/fleet_records.h"
 #include "apps/server/index_file.h"
 #include "apps/server/mixed_ingest.h"
@@ -331,6 +332,7 @@ void run_edge(EdgeFile file) {
 
 void run_scheduler(SchedulerFile file) {
   ServerHost host{file.host, file.keys, {Role::scheduler, file.config.site_id}};
+  persist_disclosure_records(file.config, file.host.state_directory / "disclosed-nodes.json");
   file.config.receipt_key = load_receipt_key(file.host.state_directory);
   const std::jthread login_watcher =
       file.login_keys->watch_keys(file.host.state_directory, host.get_loop());

@@ -61,7 +61,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     if (!follower_.handle_datagram(now, source, datagram) &&
         !exchange_.handle_datagram(now, source, datagram) &&
         !probes_.handle_datagram(now, source, datagram) &&
-        !streams_.handle_datagram(now, source, datagram)) {
+        !streams_.handle_datagram(now, datagram)) {
       context_.server.handle_datagram(now, source, datagram);
     }
   }
@@ -312,7 +312,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     renditions_.set_remote_audience(exchange_.estimate_audience(now_));
     update_conditions();
     players_.run_tick(now_);
-    streams_.send_claims(now_, players_.take_stream_claims());
+    streams_.send_claims(now_, players_.get_limiter().collect_claims(now_));
     if (now_ >= maintenance_time_) {
       maintenance_time_ = now_ + maintenance_interval;
       measure_saturation();
@@ -330,6 +330,10 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     context_.ledger.set_fog_stripes_verified(now_ - break_time_ > warm_up_duration);
     const OverloadHistory remote_history =
         exchange_.has_silent_neighbor(now_) ? follower_.get_cluster_overload() : OverloadHistory{};
+    const bool is_overloaded = overload_.is_overloaded(now_, remote_history);
+    context_.may_have_starved_players = context_.ledger.get_starved_count() > 0 ||
+                                        exchange_.has_starved_players(now_) || is_overloaded ||
+                                        exchange_.has_silent_neighbor(now_) || now_ < warm_time_;
     context_.ledger.set_conditions(
         now_, {.foreign_rate = exchange_.get_deficit_share(now_, get_largest_stream_rate()),
                .backlog = context_.get_excess_backlog(),
@@ -338,8 +342,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
                .is_warm = now_ >= warm_time_,
                .are_joins_frozen = are_joins_frozen_,
                .has_debt = renditions_.has_own_lowered_players() ||
-                           exchange_.has_uncovered_players(now_) ||
-                           overload_.is_overloaded(now_, remote_history)});
+                           exchange_.has_uncovered_players(now_) || is_overloaded});
   }
 
   void measure_population() {
@@ -498,9 +501,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   FeedService feeds_;
   PlayerService players_;
   RenditionPlanner& renditions_ = players_.get_renditions();
-  StreamReporter streams_{context_.config, context_.config.max_stream_count, identity_,
-                          context_.paced_network,
-                          std::bind_front(&PlayerService::end_excess_stream, &players_)};
+  StreamReporter streams_{context_.config, context_.paced_network,
+                          std::bind_front(&StreamLimiter::handle_verdict, &players_.get_limiter())};
   EgressMonitor egress_;
   OverloadDetector overload_;
   std::set<std::uint64_t> revoked_nodes_;

@@ -28,8 +28,9 @@ struct PlayerSample {
 struct EdgeConfig : ServerConfig {
   std::uint32_t site_id = 0;
   std::vector<Address> origins;
-  Bitrate egress_cap;                  // Wire rate, control traffic included.
-  std::uint32_t max_stream_count = 0;  // Per account, over all edges. 0 means no limit.
+  Bitrate egress_cap;                           // Wire rate, control traffic included.
+  std::uint32_t max_stream_count = 4;           // Per account, over all edges. 0 means no limit.
+  std::vector<std::string> unlimited_accounts;  // Token subjects without that limit.
   std::function<void(TimePoint now, const PlayerSample& sample)> observe_player;  // Optional.
   // The streams of the previous process's catalog, of which the first is the default. They count
   // until an origin sends a catalog.

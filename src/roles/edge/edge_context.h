@@ -82,6 +82,8 @@ struct EdgeContext {
   TimePoint stale_input_end_time;  // Until then, input may have queued while the edge stalled.
   // The measured egress is below the cap, or the stream is above its declared rate.
   bool has_lost_capacity = false;
+  // An admitted player may lack stripes that the edges refuse. Fog nodes get this.
+  bool may_have_starved_players = true;
   bool is_egress_delayed = false;
   std::optional<std::uint32_t> referral_site_id;  // Changes often, which spreads the clients.
   bool is_unavailable = true;                     // Draining, or behind the origin.

@@ -4,8 +4,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <list>
+#include <set>
 #include <vector>
 
+#include "roles/scheduler/disclosure_record.h"
 #include "transport/channel_server.h"
 
 namespace fogrelay::scheduler {
@@ -29,11 +31,23 @@ class DisclosureLimiter {
 
   // Returns false, and records nothing, if the account must not learn the node's address.
   [[nodiscard]] bool try_disclose_node(TimePoint now, std::uint64_t account_id, PeerIndex node);
-  // The ids of the live nodes that the account knows.
+  // The ids of the live and the restored nodes that the account knows.
   [[nodiscard]] std::vector<std::uint64_t> list_disclosed_nodes(TimePoint now,
                                                                 std::uint64_t account_id) const;
 
+  // The accounts that know many nodes, or nullopt if none of them has learned a node since the last
+  // call. `wall_time` is `now` as the time since the Unix epoch.
+  [[nodiscard]] std::optional<std::vector<DisclosureRecord>> take_records(TimePoint now,
+                                                                          Duration wall_time);
+  // Counts the nodes of the previous process's `records` until they expire.
+  void restore_records(TimePoint now, Duration wall_time,
+                       const std::vector<DisclosureRecord>& records);
+
  private:
+  struct RestoredNodes {
+    std::vector<std::uint64_t> node_ids;  // Those that this process has not disclosed again.
+    TimePoint expiry;
+  };
   // A node counts for this long after the account's last ticket for it.
   static constexpr std::chrono::minutes retention = 2h;
 
@@ -53,6 +67,9 @@ class DisclosureLimiter {
     void remove_expired(TimePoint now);
   };
   [[nodiscard]] Account& touch_account(std::uint64_t account_id);
+  // Removes `node` from the account's restored nodes, and returns how many others remain.
+  [[nodiscard]] std::size_t count_other_restored_nodes(TimePoint now, std::uint64_t account_id,
+                                                       PeerIndex node);
   void remove_failed_nodes(TimePoint now, Account& account) const;
 
   DisclosureLimits limits_;
@@ -60,6 +77,9 @@ class DisclosureLimiter {
   std::list<Account> accounts_;  // The most recently active first.
   boost::unordered_flat_map<std::uint64_t, std::list<Account>::iterator> accounts_by_id_;
   std::size_t memory_size_ = 0;
+  boost::unordered_flat_map<std::uint64_t, RestoredNodes> restored_nodes_;  // By account id.
+  std::set<std::uint64_t> recorded_account_ids_;
+  bool have_records_changed_ = false;
 };
 
 }  // namespace fogrelay::scheduler

@@ -1,9 +1,9 @@
 #include "roles/scheduler/scheduler.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fixed_token_bucket.h"
-#include "policy/stream_counter.h"
 #include "roles/scheduler/box_registry.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/grant_receipts.h"
@@ -11,6 +11,7 @@
 #include "roles/scheduler/matcher.h"
 #include "roles/scheduler/pool_exchange.h"
 #include "roles/scheduler/reputation.h"
+#include "roles/scheduler/stream_service.h"
 #include "roles/scheduler/traffic_meter.h"
 #include "transport/site_list.h"
 #include "transport/site_probe.h"
@@ -21,6 +22,7 @@ namespace fogrelay::scheduler {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
+constexpr Duration disclosure_save_interval = 3s;
 // A node that has left submits its receipts here once their players have accepted new serials.
 constexpr Duration credit_handover_duration = 2 * subscription_renewal_interval;
 constexpr Duration max_receipt_gap = 1s;  // Between the reports of that handover.
@@ -63,6 +65,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
                 *config_.keys, now),
         sweep_time_(now) {
     viewer_limits_.reserve(ChannelServerOptions{}.max_peer_count);  // As ChannelServer does.
+    disclosure_limiter_.restore_records(now, config_.get_wall_time(now),
+                                        std::exchange(config_.disclosure_records, {}));
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -77,7 +81,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       return registry_.handle_check_in(now, source, datagram,
                                        site_list_.get_cluster().site_list_version);
     }
-    if (!exchange_.handle_datagram(now, source, datagram)) {
+    if (!streams_.handle_datagram(now, source, datagram) &&
+        !exchange_.handle_datagram(now, source, datagram)) {
       server_.handle_datagram(now, source, datagram);
     }
   }
@@ -90,6 +95,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     pool_.withdraw_silent_nodes(now);
     reputation_.remove_expired(now);
     streams_.remove_expired(now);
+    save_disclosure_records(now);
     registry_.remove_expired(now, std::bind_front(&SchedulerImpl::is_first_scheduler, this),
                              site_list_.get_cluster().site_list_version);
     ledger_.run_tick(now);
@@ -142,6 +148,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     sink.add_count("scheduler_prefixes", "Prefixes in the prefix table.",
                    config_.prefix_table->get_prefix_count());
     sink.add_count("scheduler_heartbeats_total", "Heartbeats received.", heartbeat_count_);
+    streams_.collect_metrics(sink);
     traffic_.collect_metrics(sink);
     registry_.collect_metrics(sink);
     ledger_.collect_metrics(sink);
@@ -187,6 +194,14 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
     FixedTokenBucket<50, 150> introductions;
   };
 
+  void save_disclosure_records(TimePoint now) {
+    if (now < disclosure_save_time_) return;
+    disclosure_save_time_ = now + disclosure_save_interval;
+    auto records = disclosure_limiter_.take_records(now, config_.get_wall_time(now));
+    if (records && config_.save_disclosure_records)
+      config_.save_disclosure_records(std::move(*records));
+  }
+
   void handle_open(TimePoint /*now*/, PeerIndex peer) override {
     if (peer >= viewer_limits_.size()) viewer_limits_.resize(peer + 1);
     viewer_limits_[peer] = {};
@@ -209,11 +224,6 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       if (sender.role == PeerRole::fog) handle_heartbeat(now, peer, *heartbeat);
     } else if (const auto* poll = std::get_if<PoolReport>(&*message)) {
       if (sender.role == PeerRole::server) handle_poll(peer, *poll);
-    } else if (const auto* claims = std::get_if<StreamReport>(&*message)) {
-      if (sender.role != PeerRole::server) return;
-      server_.send_message(peer, encode_control_message(streams_.handle_report(now, *claims)));
-    } else if (const auto* requests = std::get_if<QuotaTransfer>(&*message)) {
-      if (sender.role == PeerRole::server) grant_quotas(now, peer, *requests);
     } else if (sender.role != PeerRole::viewer) {
       if (sender.role == PeerRole::server && handle_file_message_) handle_file_message_(*message);
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
@@ -478,7 +488,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   DisclosureLimiter disclosure_limiter_;
   SiteListServer site_list_{*config_.cluster, {}};
   TrafficMeter traffic_{pool_};
-  StreamCounter streams_;
+  StreamService streams_{config_, network_};
   LenderDirectory lenders_;
   DeliveryLedger ledger_;
   PoolExchange exchange_{config_, config_.site_id, network_,
@@ -502,6 +512,7 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   std::uint64_t referral_count_ = 0;
   std::uint64_t heartbeat_count_ = 0;
   TimePoint sweep_time_;
+  TimePoint disclosure_save_time_ = infinite_past;
 };
 
 }  // namespace

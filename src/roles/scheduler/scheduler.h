@@ -1,4 +1,4 @@
-// The scheduler role: matches the players of one pool with its fog nodes. All state is soft.
+// The scheduler role: matches the players of one pool with its fog nodes.
 #pragma once
 
 #include <memory>
@@ -7,6 +7,7 @@
 
 #include "base/node.h"
 #include "policy/prefix_table.h"
+#include "roles/scheduler/disclosure_record.h"
 #include "wire/messages.h"
 
 namespace fogrelay::scheduler {
@@ -19,7 +20,9 @@ class Reputation;
 struct SchedulerConfig : ServerConfig {
   std::uint32_t site_id = 0;
   std::shared_ptr<const PrefixTable> prefix_table = std::make_shared<PrefixTable>();
-  Key256 receipt_key{};  // Must outlast a restart; see DeliveryLedger.
+  Key256 receipt_key{};                              // Must outlast a restart; see DeliveryLedger.
+  std::vector<DisclosureRecord> disclosure_records;  // Of the previous process.
+  std::function<void(std::vector<DisclosureRecord> records)> save_disclosure_records;  // Optional.
 };
 
 class Scheduler : public Node {

@@ -15,7 +15,7 @@ constexpr std::uint64_t ticks_per_request = 4;
 constexpr std::uint64_t ticks_per_report = 8;  // The highest rate that a scheduler accepts.
 constexpr std::size_t max_excluded_count = 100;
 constexpr std::size_t max_reported_count = 40;
-constexpr std::uint64_t max_repair_chunk_count = 16;
+constexpr std::uint64_t max_repair_chunk_count = 30;
 
 class ModifiedPlayer final : public Node {
  public:
@@ -223,7 +223,7 @@ class ModifiedPlayer final : public Node {
   Connection scheduler_;
   std::vector<Edge> edges_;  // The home edge is the first.
   Bytes lease_;
-  TrackId track_id_;
+  TrackId track_id_ = config_.cluster->initial_track_id;
   SequenceNumber latest_sequence_;
   std::map<std::uint64_t, std::uint32_t> receipts_;  // By node id.
   std::deque<std::uint64_t> recent_node_ids_;

@@ -18,7 +18,7 @@ struct UniformRange {
 
 enum class NatKind : std::uint8_t { open, cone, port_restricted, symmetric };
 enum class JoinShape : std::uint8_t { uniform, front_loaded };
-enum class ClientKind : std::uint8_t { native, browser };
+enum class ClientKind : std::uint8_t { native, browser, modified, token_sharing };
 
 inline constexpr std::uint32_t frames_per_second = 50;
 inline constexpr std::size_t max_rendition_count = 8;

@@ -14,14 +14,12 @@ class StreamEvidenceTest : public testing::Test {
   bool report_update(std::uint64_t player_id, Duration admission_time, Duration send_time,
                      Duration edge_delay = {}, Duration scheduler_delay = {}) {
     const TimePoint edge_time{send_time + edge_delay};
-    const std::optional<RunningStream> stream = evidence.at(player_id).add_update(
-        edge_time, 7,
-        {.send_time = send_time,
-         .player_id = player_id,
-         .session_age = admission_time == 0s ? 0s : send_time - admission_time},
-        std::nullopt);
-    StreamReport report{{stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
-    report.claims.front().max_stream_count = 1;
+    evidence.at(player_id).add_update(
+        edge_time, {.send_time = send_time,
+                    .session_age = admission_time == 0s ? 0s : send_time - admission_time});
+    const std::optional<RunningStream> stream = evidence.at(player_id).take_claim(
+        {.viewer_id = 7, .player_id = player_id, .max_stream_count = 1}, 50ms);
+    const StreamReport report{{stream.value().make_claim(edge_time)}, edge_time.time_since_epoch()};
     return !counter.handle_report(edge_time + scheduler_delay, report).claims.empty();
   }
 
@@ -53,6 +51,20 @@ TEST_F(StreamEvidenceTest, StreamThatStatesNoAgeStartsAtItsFirstUpdate) {
     EXPECT_FALSE(report_update(1, 50s, time));
     EXPECT_EQ(report_update(0, 0s, time + 1s), time >= 112s);
   }
+}
+
+TEST_F(StreamEvidenceTest, StoppedClockDoesNotHideAStream) {
+  for (Duration delay = 0s; delay < 40s; delay += 3s) {
+    EXPECT_FALSE(report_update(0, 1s, 100s + delay));
+    EXPECT_EQ(report_update(1, 99s, 100s, delay), delay >= 18s);
+  }
+}
+
+TEST_F(StreamEvidenceTest, ClaimsRepairsAsStripesPerChunkAndOmitsASilentSession) {
+  evidence[0].add_repair(TimePoint{1s}, 600);
+  EXPECT_EQ(evidence[0].take_claim({.stripe_count = 5}, 50ms).value().claim.stripe_count, 15);
+  EXPECT_EQ(evidence[0].take_claim({.stripe_count = 5}, 50ms).value().claim.stripe_count, 5);
+  EXPECT_FALSE(evidence[0].take_claim({}, 50ms));
 }
 
 }  // namespace

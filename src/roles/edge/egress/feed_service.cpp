@@ -86,7 +86,8 @@ FeedStatus FeedService::make_status(TimePoint now, const FeedUpdate& update, boo
                     .is_unavailable = is_unavailable,
                     .edge_time = now < context_.stale_input_end_time ? 0us : now.time_since_epoch(),
                     .referral_site_id = is_unavailable ? context_.referral_site_id : std::nullopt,
-                    .track_id = update.track_id};
+                    .track_id = update.track_id,
+                    .may_have_starved_players = context_.may_have_starved_players};
   // The node's players may have other edges, which have at least their reserve to spare.
   const ByteRate fog_rate = std::max(ByteRate{1}, context_.ledger.get_rates().fog);
   status.drain_share = static_cast<std::uint32_t>(

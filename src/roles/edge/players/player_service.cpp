@@ -27,6 +27,7 @@ const std::string& get_stream_name(const EdgeConfig& config, const PlayerUpdate&
 }  // namespace
 
 void PlayerService::handle_message(TimePoint now, PeerIndex peer, const ControlMessage& message) {
+  if (!limiter_.accept_message(now, peer, message)) return;
   if (const auto* update = std::get_if<PlayerUpdate>(&message)) {
     handle_update(now, peer, *update);
   } else if (const auto* repair = std::get_if<RepairRequest>(&message)) {
@@ -358,25 +359,13 @@ void PlayerService::update_supply(TimePoint now, PeerIndex peer, const PlayerUpd
   }
   if (session.needs_start) choose_start(now, peer, update.admission_sequence);
   if (session.is_home) record_playback(now, peer, update);
-}
-
-void PlayerService::end_excess_stream(TimePoint now, const StreamClaim& claim) {
-  const std::optional<PeerIndex> peer = sessions_.find_peer({claim.viewer_id, claim.player_id});
-  if (!peer) return;
-  sessions_.end_session(now, *peer);
-  context_.server.deny_channel(now, *peer, DenialCause::too_many_streams);
+  // An update that has waited in the socket does not show that its player still runs.
+  if (now >= context_.stale_input_end_time) session.stream_evidence.add_update(now, update);
 }
 
 void PlayerService::record_playback(TimePoint now, PeerIndex peer, const PlayerUpdate& update) {
   playback_.add_update(now, peer, update,
                        sessions_.get_session(peer).track->meter.get_planning_cost().chunk_interval);
-  // An update that has waited in the socket does not show that its player still runs.
-  if (context_.config.max_stream_count == 0 || now < context_.stale_input_end_time) return;
-  EdgeSession& session = sessions_.get_session(peer);
-  if (const auto stream = session.stream_evidence.add_update(now, session.key->viewer_id, update,
-                                                             session.admission_time)) {
-    stream_claims_.push_back(*stream);
-  }
 }
 
 void PlayerService::push_chunk(TimePoint now, const ChunkHeader& header) {
@@ -452,6 +441,8 @@ void PlayerService::admit_player(TimePoint now, PeerIndex peer) {
   session.state = SessionState::announced;
   session.is_home = session.needs_start = true;
   session.admission_time = now;
+  session.lease_issuer.player_id = session.key.value().player_id;
+  session.stream_evidence = {};
   sessions_.update_reservations(now, peer);
   choose_start(now, peer, {});
   ++admitted_count_;

@@ -9,6 +9,7 @@
 #include "roles/edge/players/join_queue.h"
 #include "roles/edge/players/playback_statistics.h"
 #include "roles/edge/players/player_sessions.h"
+#include "roles/edge/players/stream_limiter.h"
 #include "roles/edge/renditions/rendition_planner.h"
 #include "roles/edge/stream/match_tracker.h"
 #include "wire/catalog.h"
@@ -34,10 +35,6 @@ class PlayerService {
   void run_tick(TimePoint now);
   // Call a few times per second.
   void run_maintenance(TimePoint now);
-  [[nodiscard]] std::vector<RunningStream> take_stream_claims() {
-    return std::exchange(stream_claims_, {});
-  }
-  void end_excess_stream(TimePoint now, const StreamClaim& claim);
   void set_ended_streams(TimePoint now, const std::set<std::string>& names);
 
   [[nodiscard]] std::size_t get_skipping_count() const { return playback_.get_skipping_count(); }
@@ -46,6 +43,7 @@ class PlayerService {
   [[nodiscard]] std::size_t get_silent_count() const { return silent_count_; }
   [[nodiscard]] bool has_direct_stripes() const { return !sessions_.list_direct_peers().empty(); }
   [[nodiscard]] RenditionPlanner& get_renditions() { return renditions_; }
+  [[nodiscard]] StreamLimiter& get_limiter() { return limiter_; }
   [[nodiscard]] JoinQueue& get_queue() { return queue_; }
   [[nodiscard]] const JoinQueue& get_queue() const { return queue_; }
   void collect_metrics(MetricSink& sink) const;
@@ -104,12 +102,12 @@ class PlayerService {
   MatchTracker matches_;
   PlayerSessions sessions_;
   DirectAllocator allocator_;
+  StreamLimiter limiter_{context_, sessions_};
   TrackSwitcher switcher_{context_, sessions_};
   JoinClasses join_classes_{context_.ledger};
   RenditionPlanner renditions_{context_, sessions_, switcher_, join_classes_};
   JoinQueue queue_{context_, sessions_, join_classes_, renditions_};
   std::deque<std::pair<TimePoint, PacedStripes>> paced_stripes_;  // With their due times.
-  std::vector<RunningStream> stream_claims_;
   // They wait for the track's next random access point.
   std::map<TrackId, std::set<PeerIndex>> seeking_peers_;
   std::set<PeerIndex> announced_peers_;        // They may not have received their admission.

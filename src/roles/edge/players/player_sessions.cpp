@@ -175,11 +175,6 @@ std::optional<JoinPriority> PlayerSessions::take_over_session(TimePoint now, Pee
   return std::nullopt;
 }
 
-std::optional<PeerIndex> PlayerSessions::find_peer(const PlayerKey& key) const {
-  const auto entry = attached_peers_.find(key);
-  return entry == attached_peers_.end() ? std::nullopt : std::optional{entry->second};
-}
-
 void PlayerSessions::remove_expired(TimePoint now) {
   // A player that stays out of contact for longer ends its lease itself.
   std::erase_if(takeover_times_, [&](const auto& entry) {

@@ -144,6 +144,8 @@ class PlayerSessions {
   }
 
   [[nodiscard]] EdgeSession& get_session(PeerIndex peer);
+  // One more than the highest index that has had a session.
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   // Applies authorize_viewer to the stream of `track`. Call it before a key, a stripe or a lease of
   // `track` goes to `peer`.
   [[nodiscard]] MatchAccess authorize_track(TimePoint now, PeerIndex peer, const EdgeTrack& track,
@@ -166,7 +168,6 @@ class PlayerSessions {
   // if there is none. A player that has run beside a session is another device, and does not
   // replace it.
   [[nodiscard]] std::optional<JoinPriority> take_over_session(TimePoint now, PeerIndex peer);
-  [[nodiscard]] std::optional<PeerIndex> find_peer(const PlayerKey& key) const;
   // Ends the held sessions whose grace period is over.
   void remove_expired(TimePoint now);
   [[nodiscard]] bool is_lease_valid(TimePoint time, PeerIndex peer, ByteView lease) const;

@@ -95,6 +95,7 @@ void handle_repair_request(EdgeContext& context, PlayerSessions& sessions, TimeP
                        try_reserve_repair(context, session, now, *track, *chunk, stripe_count))) {
       context.queue.add_stripes(peer, {track->id, sequence}, mask,
                                 request.is_catch_up ? Delivery::catch_up : Delivery::repair);
+      session.stream_evidence.add_repair(now, stripe_count);
     } else {
       refusal.sequences.push_back(sequence);
       if (chunk == nullptr) continue;

@@ -1,37 +1,45 @@
-// Sends the claim of each running stream to the scheduler that counts its account, and to that
-// scheduler's successors while it does not answer.
+// Sends the claim of each running stream to its account's home scheduler, and to that scheduler's
+// successors while it does not answer. It opens no channel.
 #pragma once
 
+#include "base/node.h"
+#include "base/random.h"
 #include "policy/stream_evidence.h"
-#include "transport/peer_set.h"
+#include "wire/cluster.h"
 
 namespace fogrelay::edge {
 
 class StreamReporter {
  public:
-  using ExcessHandler = std::function<void(TimePoint now, const StreamClaim& claim)>;
+  using VerdictHandler = std::function<void(TimePoint now, const StreamClaim& claim)>;
 
-  // With a `max_stream_count` of 0, it sends nothing. The references must outlive *this.
-  StreamReporter(const NodeConfig& config, std::uint32_t max_stream_count,
-                 const ClientIdentity& identity, Network& network, ExcessHandler handle_excess);
+  // The references must outlive *this.
+  StreamReporter(const ServerConfig& config, Network& network, VerdictHandler handle_verdict);
 
   void set_sites(const ClusterInfo& cluster);
-  // Returns false if the datagram is not from a scheduler.
-  [[nodiscard]] bool handle_datagram(TimePoint now, const Address& source, ByteView datagram);
+  // Returns false if the datagram has another type.
+  [[nodiscard]] bool handle_datagram(TimePoint now, ByteView datagram);
   // Queues `claims`, and sends the batches that are due. Call many times per second.
   void send_claims(TimePoint now, const std::vector<RunningStream>& claims);
 
  private:
-  struct SchedulerConnection : PeerConnection {
+  struct Scheduler {
+    Site site;
     std::vector<RunningStream> claims;
     TimePoint due_time;
+    TimePoint unanswered_time = infinite_future;  // Of the oldest report since the last reply.
     Duration clock_offset{};  // The scheduler's clock is at least this far ahead.
-  };
-  void send_batch(TimePoint now, SchedulerConnection& scheduler);
+    std::size_t address_round = 0;
 
-  std::uint32_t max_stream_count_;
-  PeerSet<SchedulerConnection> schedulers_;
-  ExcessHandler handle_excess_;
+    [[nodiscard]] bool is_silent(TimePoint now) const;
+  };
+  void send_batch(TimePoint now, Scheduler& scheduler);
+
+  const ServerConfig& config_;
+  Network& network_;
+  Random random_;
+  VerdictHandler handle_verdict_;
+  std::vector<Scheduler> schedulers_;  // Sorted by site id, as get_home_index requires.
 };
 
 }  // namespace fogrelay::edge

@@ -5,6 +5,7 @@
 #include "testing/harness/browser/browser_model.h"
 #include "testing/harness/browser/endpoint_model.h"
 #include "testing/harness/host/join_probe.h"
+#include "testing/harness/host/modified_client.h"
 #include "testing/harness/host/origin_harness.h"
 #include "testing/harness/host/server_machine.h"
 
@@ -29,7 +30,7 @@ Address get_peer(Address source) {
   return source;
 }
 
-// A JoinProbe plays nothing, so the checker does not see it as a viewer.
+// A JoinProbe or a modified client plays nothing, so the checker does not see it as a viewer.
 checker::NodeRecorder& get_node_recorder(HostServices& services, NodeIndex node) {
   struct NullRecorder final : checker::NodeRecorder {
     void record_send(checker::RunTime /*now*/, std::optional<NodeIndex> /*destination*/,
@@ -39,7 +40,8 @@ checker::NodeRecorder& get_node_recorder(HostServices& services, NodeIndex node)
   const RunPlan& plan = services.plan;
   const bool is_probe =
       !plan.options.has_payloads && plan.world.get_node(node).role == Role::player;
-  return is_probe ? null_recorder : services.recorder.add_node(node);
+  return is_probe || is_modified_client(plan, node) ? null_recorder
+                                                    : services.recorder.add_node(node);
 }
 
 std::unique_ptr<NodeProxy> create_webrtc_model(const RunPlan& plan, NodeIndex node,
@@ -263,6 +265,7 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation,
     default:
       break;
   }
+  if (is_modified_client(plan, node_)) return create_modified_client(plan, incarnation, network);
   player::PlayerConfig config = create_player_config(plan, incarnation);
   if (!plan.options.has_payloads)
     return create_join_probe(std::move(config), network, services_.result, now);

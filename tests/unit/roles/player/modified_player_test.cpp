@@ -1,48 +1,84 @@
 // What a player that lies in its updates can take from edges and fog nodes.
+#include "testing/fakes/modified_player.h"
+
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/fog/fog_node.h"
 #include "small_cluster.h"
-#include "transport/connection.h"
 #include "transport/subscription_packet.h"
 
 namespace fogrelay::player {
 namespace {
 
-// journal/bugs/modified-player-exceeds-its-share.md
-TEST(ModifiedPlayerTest, OpenBugOneLeaseHoldsAtMostTwoStreams) {
-  SmallCluster cluster({}, 40, 0, 4);
-  TestNode& host = cluster.add_viewer("", "viewer");
-  PlayerUpdate update{.direct_mask = all_data_stripes_mask, .track_id = SmallCluster::track_id};
-  host.observe_message = [&](const ControlMessage& message) {
-    const auto* status = std::get_if<EdgeStatus>(&message);
-    if (status != nullptr && !status->lease.empty()) update.lease = status->lease;
-  };
-  cluster.run_for(2s);
-  cluster.remove_player(host);
-  Random random{expand_test_seed(7)};
-  ClientIdentity identity{PeerRole::viewer, "viewer",
-                          cluster.get_keys().get_active().certificate.server_public_key, random};
-  std::uint32_t granted_count = 0;
-  for (const TestNode* edge : cluster.get_edges()) {
-    Connection connection{identity, host, edge->address};
-    host.filter_datagram = [&](const Address& source, Bytes& datagram) {
-      if (source != edge->address) return false;
-      const Reception reception = connection.receive_datagram(cluster.get_time(), datagram);
-      if (const auto* status = reception.find_message<EdgeStatus>())
-        granted_count += count_stripes(status->direct_mask);
-      return false;
-    };
-    update.send_time = cluster.get_time().time_since_epoch();
-    connection.send_request(cluster.get_time(), update);
-    cluster.run_for(1s);
+class MetricReader final : MetricSink {
+ public:
+  explicit MetricReader(const TestNode& host) { host.node->collect_metrics(*this); }
+  std::map<std::string, double, std::less<>> values;
+
+ private:
+  void add_metric(std::string_view name, std::string_view /*help*/, double value) override {
+    values.emplace(name, value);
   }
-  ASSERT_GE(granted_count, data_stripe_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(granted_count, 2 * data_stripe_count), "granted_count");
+};
+
+TestNode& add_modified_player(SmallCluster& cluster, fakes::ModifiedPlayerConfig config) {
+  TestNode& host = cluster.add_viewer("", "viewer");
+  ClusterInfo info{.server_public_key =
+                       cluster.get_keys().get_active().certificate.server_public_key};
+  for (std::uint32_t id = 0; id < cluster.get_edges().size(); ++id) {
+    info.sites.push_back({.id = id,
+                          .edge = cluster.get_edges()[id]->address,
+                          .scheduler = cluster.get_schedulers()[id]->address});
+  }
+  info.initial_track_id = SmallCluster::track_id;
+  config.cluster = std::make_shared<ClusterInfo>(std::move(info));
+  config.random_seed = derive_key({}, "seed", {host.address.to_bytes()});
+  config.token = "viewer";
+  host.node = fakes::create_modified_player(std::move(config), host);
+  return host;
 }
 
-// journal/bugs/modified-player-exceeds-its-share.md
+double count_streams(const std::vector<const TestNode*>& hosts) {
+  double count = 0;
+  for (const TestNode* host : hosts) count += MetricReader{*host}.values.at("stream_count");
+  return count;
+}
+
+TEST(ModifiedPlayerTest, OneLeaseKeepsOnlyOneStream) {
+  for (const bool uses_repair_requests : {false, true}) {
+    SmallCluster cluster({}, 40, 0, 4);
+    const TestNode& host =
+        add_modified_player(cluster, {.requests_direct_stream = true,
+                                      .reuses_lease = true,
+                                      .uses_repair_requests = uses_repair_requests});
+    cluster.run_for(10s);
+    ASSERT_EQ(count_streams({&host}), 4);
+    cluster.run_for(80s);
+    for (int second = 0; second < 60; ++second) {
+      cluster.run_for(1s);
+      ASSERT_EQ(count_streams({&host}), 1) << uses_repair_requests;
+    }
+  }
+}
+
+TEST(ModifiedPlayerTest, FalseUpdatesDoNotEvadeTheStreamLimit) {
+  for (fakes::ModifiedPlayerConfig config : {fakes::ModifiedPlayerConfig{},
+                                             {.freezes_clock = true},
+                                             {.clears_is_home = true},
+                                             {.player_id = 1}}) {
+    SmallCluster cluster({}, 40, 0, 4, true, {SmallCluster::default_track}, 1);
+    std::vector<const TestNode*> hosts;
+    config.requests_direct_stream = true;
+    for (; config.home_index < 4; ++config.home_index)
+      hosts.push_back(&add_modified_player(cluster, config));
+    cluster.run_for(5s);
+    ASSERT_EQ(count_streams(hosts), 4);
+    cluster.run_for(config.player_id ? 120s : 35s);
+    EXPECT_EQ(count_streams(hosts), 1);
+  }
+}
+
 TEST(ModifiedPlayerTest, OpenBugFalseLackOfAReplacementDoesNotCloseAFogNode) {
   SmallCluster cluster({}, 40, 1);
   TestNode& host = cluster.add_player();

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -31,6 +30,8 @@ class DisclosureTest : public testing::Test {
     Bytes stripe_indices;
   };
 
+  std::vector<DisclosureRecord> saved_records;
+
   DisclosureTest() { start_scheduler(); }
 
   void start_scheduler() {
@@ -41,6 +42,8 @@ class DisclosureTest : public testing::Test {
     config.verify_viewer_token = [](std::string_view token, Duration) {
       return std::string{token};
     };
+    config.disclosure_records = saved_records;
+    config.save_disclosure_records = [this](const auto& records) { saved_records = records; };
     scheduler = create_scheduler(config, network, now);
     while (fog_nodes.size() < 600) {
       fog_nodes.emplace_back(*this, PeerRole::fog, issue_fog_token({}, fog_nodes.size()));
@@ -183,19 +186,32 @@ TEST(DisclosureLimiterTest, ForgetsOnlyTheLeastRecentlyActiveAccountsAtTheMemory
   }
 }
 
-// journal/bugs/modified-player-exceeds-its-share.md
-TEST_F(DisclosureTest, OpenBugLimitOutlastsARestart) {
+TEST(DisclosureLimiterTest, RestoredNodesCountAndStayFreeUntilTheirRecordExpires) {
+  DisclosureLimiter limiter{{.max_nodes_per_account = 2}, find_live_node};
+  limiter.restore_records(TimePoint{0h}, 100h, {{1, 101h, {10, 11}}});
+  EXPECT_FALSE(limiter.try_disclose_node(TimePoint{0h}, 1, 12));
+  EXPECT_TRUE(limiter.try_disclose_node(TimePoint{0h}, 1, 10));
+  EXPECT_FALSE(limiter.try_disclose_node(TimePoint{59min}, 1, 12));
+  EXPECT_TRUE(limiter.try_disclose_node(TimePoint{1h}, 1, 12));
+}
+
+TEST_F(DisclosureTest, LimitOutlastsARestart) {
   std::set<std::uint64_t> node_ids;
   for (int index = 0; index < 40; ++index) {
     if (index == 20) {
       ASSERT_LE(node_ids.size(), max_node_count);
+      request_tickets("other");
+      scheduler->handle_timeout(now);
+      EXPECT_EQ(saved_records.size(), 1);
       start_scheduler();
       // The load of other viewers changes which nodes are assigned first.
       for (int count = 0; count < 10; ++count) request_tickets("other");
     }
-    for (const std::uint64_t id : request_tickets("account")) node_ids.insert(id);
+    const std::vector<std::uint64_t> granted_ids = request_tickets("account");
+    EXPECT_GE(granted_ids.size(), data_stripe_count);
+    node_ids.insert(granted_ids.begin(), granted_ids.end());
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(node_ids.size(), max_node_count), "max_node_count");
+  EXPECT_LE(node_ids.size(), max_node_count);
 }
 
 }  // namespace

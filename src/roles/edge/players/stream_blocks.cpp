@@ -1,0 +1,34 @@
+#include "roles/edge/players/stream_blocks.h"
+
+#include "base/map_lookup.h"
+
+namespace fogrelay::edge {
+namespace {
+
+constexpr Duration excess_block_duration = 1min;
+constexpr Duration overuse_block_duration = 10min;
+constexpr std::size_t max_block_count = 100'000;
+
+}  // namespace
+
+void StreamBlocks::add_verdict(TimePoint now, const StreamClaim& claim) {
+  if (blocks_.size() >= max_block_count) return;
+  const TimePoint end_time =
+      now + (claim.verdict == StreamVerdict::overused_lease ? overuse_block_duration
+                                                            : excess_block_duration);
+  blocks_[{claim.viewer_id, claim.player_id}] = {claim.verdict, end_time};
+  if (claim.verdict == StreamVerdict::too_many_starts)
+    account_end_times_[claim.viewer_id] = end_time;
+}
+
+StreamVerdict StreamBlocks::find_verdict(std::uint64_t viewer_id, std::uint64_t player_id) const {
+  const Block* block = find_value(blocks_, std::pair{viewer_id, player_id});
+  return block != nullptr ? block->verdict : StreamVerdict::none;
+}
+
+void StreamBlocks::remove_expired(TimePoint now) {
+  std::erase_if(blocks_, [&](const auto& entry) { return now >= entry.second.end_time; });
+  std::erase_if(account_end_times_, [&](const auto& entry) { return now >= entry.second; });
+}
+
+}  // namespace fogrelay::edge
