@@ -9,6 +9,8 @@ import time
 from cdn import fetch_url, read_pull_secret, start_packager
 from operator_commands import Operator
 from processes import wait_until
+from repackaging import encode_source
+from ts_remuxer import TICKS_PER_SECOND, VIDEO_PID, Multiplex
 
 CLUSTER_OPTIONS = "--site-count 1 --fog-count 0 --mean-rate-kbps 1500".split()
 
@@ -98,3 +100,26 @@ def test_packager_that_starts_in_the_break_serves_the_end_of_the_match(start_clu
     assert abs(read_duration(packager) - expected_duration) < 1
     name = list_segments(cluster, reference)[-2]
     assert fetch_resource(cluster, packager, name) == fetch_resource(cluster, reference, name)
+
+
+def test_every_packager_dates_a_splice_cue_at_its_frame(start_cluster, tmp_path):
+    multiplex = Multiplex(encode_source("h264_pyramid"))
+    pts = multiplex.streams[VIDEO_PID][100].pts  # The first frame of a segment.
+    command = f"05 0000002a 7f ef fe{pts:08x} fe{300 * TICKS_PER_SECOND:08x} 0001 0000"
+    multiplex.add_section_stream(
+        0x86, 0x200, bytes.fromhex(f"fc3000 00 0000000000 00 fff014 {command} 0000")
+    )
+    (tmp_path / "cue.ts").write_bytes(multiplex.serialize_stream())
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--input", tmp_path / "cue.ts")
+
+    def read_dates(packager, tag):
+        playlist = fetch_resource(cluster, packager, "media.m3u8").decode()
+        return set(re.findall(tag + r"([\dT:.-]+Z)", playlist))
+
+    reference = start_packager(cluster)
+    wait_until(
+        lambda: read_dates(reference, 'START-DATE="') & read_dates(reference, "DATE-TIME:"),
+        "a segment that starts at the splice point",
+    )
+    expected_dates = read_dates(reference, 'START-DATE="')
+    assert expected_dates <= read_dates(start_packager(cluster), 'START-DATE="')

@@ -12,6 +12,8 @@ constexpr std::size_t max_period_count =
     8;  // For each track. One that lags adopts an earlier period.
 // An IndexUpdate with one such record fits into the smallest message limit.
 constexpr std::size_t max_cue_fragment_size = 600;
+// Encoders repeat a cue, and the copies would evict an open break from the index.
+constexpr Duration min_cue_repetition_interval = 2s;
 constexpr Duration min_interruption = 300ms;
 // The variation in the arrival of keyframes, above which a marked discontinuity is a jump in PTS.
 constexpr Duration max_arrival_jitter = 500ms;
@@ -50,6 +52,11 @@ std::vector<IndexRecord> TimelineSequencer::add_input(Duration wall_time, TrackI
   if (input.keyframe_pts && add_keyframe(wall_time, track, *input.keyframe_pts))
     records.push_back({.kind = ChainKind::period, .wall_time = wall_time, .period = track.period});
   for (const InputCue& cue : input.cues) {
+    if (cue.section == track.cue_section &&
+        wall_time - track.cue_wall_time < min_cue_repetition_interval)
+      continue;
+    track.cue_section = cue.section;
+    track.cue_wall_time = wall_time;
     for (std::size_t offset = 0; offset < cue.section.size(); offset += max_cue_fragment_size) {
       const ByteView fragment = ByteView{cue.section}.subspan(
           offset, std::min(max_cue_fragment_size, cue.section.size() - offset));

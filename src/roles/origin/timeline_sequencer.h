@@ -34,6 +34,8 @@ class TimelineSequencer {
     bool has_discontinuity = false;  // These three are relative to the latest keyframe.
     Ticks keyframe_distance{};
     Duration keyframe_wall_time{};
+    Bytes cue_section;  // These two are of the last cue that has a record.
+    Duration cue_wall_time{};
   };
 
   // Returns true if the track enters a period.

@@ -1,10 +1,23 @@
-// The HLS timeline across a failover.
+// The periods and cues that an origin records.
 #include <gtest/gtest.h>
 
+#include "roles/origin/timeline_sequencer.h"
 #include "test_cluster.h"
 
 namespace fogrelay::origin {
 namespace {
+
+TEST(TimelineSequencerTest, RecordsAnImmediateCopyOfACueOnlyAfterAnotherCue) {
+  TimelineSequencer sequencer;
+  const auto count_records = [&](Duration wall_time, std::uint8_t content) {
+    return sequencer.add_input(wall_time, {}, {.cues = {{Bytes(30, content)}}}).size();
+  };
+  EXPECT_EQ(count_records(10s, 1), 1U);
+  EXPECT_EQ(count_records(11s, 1), 0U);
+  EXPECT_EQ(count_records(12s, 1), 1U);
+  EXPECT_EQ(count_records(12s, 2), 1U);
+  EXPECT_EQ(count_records(12s, 1), 1U);
+}
 
 // Origin 0 receives its input `delay` later than the others. Steps of 100 ms cause no failover.
 void delay_leader_input(TestCluster& cluster, Duration delay) {
