@@ -129,6 +129,7 @@ The [manual](../README.md#documentation) describes the present product, and [res
 - [token-expiry](token-expiry.md): Reconnecting with an expired token, and stepped clocks.
 - [viewer-accounts](viewer-accounts.md): Required claims, revocation, concurrent streams and restarted apps.
 - [address-disclosure](address-disclosure.md): Limiting how many fog nodes' addresses one account can learn.
+- [modified-players](modified-players.md): Limits on false reports, reused leases and shared tokens.
 - [input-limits](input-limits.md): Limits on what a peer can make a process buffer.
 
 ## Operations
@@ -364,7 +365,7 @@ model testers and a code review made at that commit.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
 - [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
 - [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips. *Open.*
-- [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player can hold four streams, close a fog node to joins, and list more homes after a restart. *Open.*
+- [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player could hold four streams, close a fog node to joins, and list more homes after a restart.
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
 - [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match.
 - [named-viewer-plays-renamed-track](bugs/named-viewer-plays-renamed-track.md): A viewer who had selected a stream by name played the stream that took its track.

@@ -1,6 +1,6 @@
-# A modified player can hold four streams, close a fog node to joins, and list more homes after a restart.
+# A modified player could hold four streams, close a fog node to joins, and list more homes after a restart.
 
-Status: open. Area: Access.
+Status: fixed. Area: Access.
 
 **Found by** a code review (K16). Each needs a valid account, and revoking it ends them.
 
@@ -18,5 +18,6 @@ Status: open. Area: Access.
 | After 19 s, a debt reserves one slot and no longer closes the node | The test passes. But the node then accepts joins while a starved player lacks stripes, which `join_took_withdrawn_room` forbids. The node receives the same messages from both, so no rule in the node alone satisfies that promise and the test |
 | Each account may learn only a subset of about 224 nodes, selected by a hash | The test passes, but two other scheduler tests fail: the scan of the emptiest nodes misses the subset, and an account's later players get no tickets. Storing the table was not tried |
 
-**Tests.** Both tests of `ModifiedPlayerTest`, and `DisclosureTest.OpenBugLimitOutlastsARestart`, are expected
-failures.
+**Fix.** Each now takes the missing fact from a server: see [modified-players](../modified-players.md).
+
+**Tests.** `ModifiedPlayerTest`, `DisclosureTest.LimitOutlastsARestart` and `test_modified_players.py`.
