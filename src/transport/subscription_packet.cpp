@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t header_size = 13;
 constexpr std::size_t mac_size = subscription_packet_overhead - header_size;
-constexpr std::size_t max_packet_size = 256;
+constexpr std::size_t max_packet_size = 512;  // Only a status with index records exceeds 256.
 
 }  // namespace
 

@@ -7,7 +7,7 @@
 namespace fogrelay::fog {
 
 // A subscriber gets at most one reply of this size in this interval, which is 4 kbit/s.
-inline constexpr std::size_t max_index_reply_size = 512;
+inline constexpr std::size_t max_index_reply_size = 448;
 inline constexpr Duration min_index_reply_interval = 1s;
 
 // It follows each chain from the record that was the newest at the first request. No player's

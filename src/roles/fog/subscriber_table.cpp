@@ -98,6 +98,7 @@ std::optional<RetransmitRequest> SubscriberTable::handle_update(TimePoint now,
     change_track(now, subscriber, *update, find_start);
     return std::nullopt;
   }
+  if (update->index_request) send_index_records(now, subscriber, *update->index_request);
   if (subscriber.state == SubscriberState::ending) {
     send_status(subscriber, SubscriptionState::ending, offer);
     return std::nullopt;
@@ -300,6 +301,21 @@ bool SubscriberTable::validate_address(const Address& source, const Key128& key,
     send_subscription_packet(network_, source, PacketType::subscription_status, key, 0, message);
   }
   return false;
+}
+
+void SubscriberTable::send_index_records(TimePoint now, Subscriber& subscriber,
+                                         const IndexRequest& request) {
+  if (now - subscriber.index_reply_time < min_index_reply_interval) return;
+  const SubscriptionStatus status{.state = subscriber.state == SubscriberState::ending
+                                               ? SubscriptionState::ending
+                                               : SubscriptionState::accepted,
+                                  .first_sequence = subscriber.first_sequence,
+                                  .session_id = subscriber.session_id,
+                                  .index_records = tracks_.get_index_relay().find_records(request)};
+  if (status.index_records.empty()) return;
+  subscriber.index_reply_time = now;
+  send_subscription_packet(network_, subscriber.path.address, PacketType::subscription_status,
+                           subscriber.key, subscriber.counter, encode_control_message(status));
 }
 
 void SubscriberTable::send_status(const Subscriber& subscriber, SubscriptionState state,

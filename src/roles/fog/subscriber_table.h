@@ -37,6 +37,7 @@ struct Subscriber {
   TimePoint admission_time;  // Of the player.
   TimePoint renewal_time;
   TimePoint retransmit_time = infinite_past;
+  TimePoint index_reply_time = infinite_past;
   TimePoint ending_time;  // When the subscriber lost its slot.
   std::bitset<128> request_flags;
 
@@ -124,6 +125,7 @@ class SubscriberTable {
   // Sends a challenge unless `update` echoes the right one.
   [[nodiscard]] bool validate_address(const Address& source, const Key128& key,
                                       const SubscriptionUpdate& update, std::size_t request_size);
+  void send_index_records(TimePoint now, Subscriber& subscriber, const IndexRequest& request);
   void send_status(const Subscriber& subscriber, SubscriptionState state,
                    const std::optional<ReceiptOffer>& offer = {});
 

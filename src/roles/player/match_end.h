@@ -13,26 +13,20 @@ class MatchEnd {
 
   // `status` has StreamError::ended.
   void handle_report(TimePoint now, EdgeConnection& edge, const EdgeStatus& status);
-  // Returns true once the match has ended, and each of its chunks is played or logged.
+  // Returns true once the match has ended, and each of its known chunks is played or logged.
   [[nodiscard]] bool run_tick(TimePoint now);
 
  private:
-  // Releases the held skips that an edge has named without reporting an end soon afterwards.
-  void release_named_skips(TimePoint now);
-  // True if the edges agree that the match has ended. One edge may have missed its start.
-  [[nodiscard]] bool is_end_confirmed(TimePoint now) const;
-  // True if report_ is only a lower bound, or if the player has missed chunks and an edge has yet
-  // to report where the match ended.
-  [[nodiscard]] bool needs_further_reports(TimePoint now) const;
+  // The index's record of the end of the player's match, or nullptr.
+  [[nodiscard]] const IndexRecord* find_end_record() const;
+  // Reports are unsigned, so one edge alone cannot end a match that has no record of its end.
+  [[nodiscard]] bool is_report_confirmed(TimePoint now) const;
 
   const Settings& settings_;
   Timeline& timeline_;
   EdgeClient& client_;
-  std::unique_ptr<EdgeStatus> report_;  // The one that locates the end best.
-  bool has_new_report_ = false;         // Since the last tick.
-  std::optional<TimePoint> confirmation_time_;
-  SequenceNumber named_sequence_;  // StreamInfo::get_edge_named_sequence at naming_time_.
-  TimePoint naming_time_ = infinite_past;
+  std::optional<TimePoint> report_time_;  // When an edge's report of the end was first accepted.
+  std::optional<TimePoint> record_time_;  // When the index first had the end.
 };
 
 }  // namespace fogrelay::player

@@ -12,9 +12,6 @@ namespace {
 
 // The whole audience ends at once, so its new handshakes are spread out.
 constexpr Duration max_restart_delay = 5s;
-// The lease ends with the session, and many tokens have expired by then. That denial concerns only
-// the next match, so it does not replace the news of the end for this long.
-constexpr Duration denial_delay = 10min;
 // An edge starts no session at a chunk that is older than the playout deadline plus this margin.
 constexpr Duration start_age_margin = 5s;
 
@@ -26,23 +23,26 @@ class MatchFollower final : public Player, PlayerOutput {
         output_(output),
         create_session_(std::move(create_session)),
         account_(hash_token_subject(config_.token)),
-        session_(create_session_(config_, *this, log_, now)) {}
+        session_(create_session_(config_, {*this, log_}, now)) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     if (!restart_time_) session_->handle_datagram(now, source, datagram);
   }
 
   void handle_timeout(TimePoint now) override {
-    try_change_account(now);
-    run_session(now);
-    try_change_account(now);  // The session may have ended, or been denied.
+    if (std::exchange(has_new_account_, false)) change_account(now);
+    log_.expire_overlap(now);
+    if (now < restart_time_) return;
+    if (std::exchange(restart_time_, std::nullopt)) start_session(now);
+    session_->handle_timeout(now);
+    if (std::exchange(is_session_obsolete_, false)) end_session(now);
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
     if (!restart_time_) session_->handle_resume(now, pause_duration);
   }
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    if (has_new_account_ && !account_change_time_) return TimePoint{};
+    if (has_new_account_) return TimePoint{};
     return restart_time_ ? *restart_time_ : session_->get_next_timeout();
   }
   [[nodiscard]] bool can_defer_input() const override {
@@ -77,37 +77,12 @@ class MatchFollower final : public Player, PlayerOutput {
   [[nodiscard]] bool are_servers_unreachable() const override {
     return session_->are_servers_unreachable();
   }
-  [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
-    return session_->confirm_position(now, request_time);
-  }
 
  private:
-  void try_change_account(TimePoint now) {
-    if (!has_new_account_) return;
-    if (!account_change_time_) account_change_time_ = now;
-    // Edges name the breaks of an outage only to the session that has missed them.
-    if (!restart_time_ && log_.has_position() &&
-        !session_->confirm_position(now, *account_change_time_))
-      return;
-    has_new_account_ = false;
-    account_change_time_.reset();
+  void change_account(TimePoint now) {
     if (!restart_time_) end_session(now);
+    previous_lease_.clear();
     restart_time_ = now;
-  }
-
-  void run_session(TimePoint now) {
-    log_.expire_overlap(now);
-    if (now < restart_time_) return;
-    if (std::exchange(restart_time_, std::nullopt)) start_session(now);
-    session_->handle_timeout(now);
-    if (denial_time_ && now >= *denial_time_) {
-      denial_time_.reset();
-      if (const auto detail = std::exchange(held_denial_, std::nullopt))
-        report_notice(PlayerNotice::access_denied, *detail);
-    }
-    if (!std::exchange(is_session_obsolete_, false)) return;
-    denial_time_ = now + denial_delay;
-    end_session(now);
   }
 
   void start_session(TimePoint now) {
@@ -115,11 +90,12 @@ class MatchFollower final : public Player, PlayerOutput {
     if (&get_cluster() != config_.cluster.get())
       config_.cluster = std::make_shared<ClusterInfo>(get_cluster());
     log_.reset_counters();
-    session_ = create_session_(config_, *this, log_, now);
+    session_ = create_session_(config_, {*this, log_, previous_lease_}, now);
   }
 
   void end_session(TimePoint now) {
     session_->shut_down(now);
+    previous_lease_ = session_->get_lease();
     log_.end_session(now + config_.cluster->settings.playout_deadline + start_age_margin);
     Random random{derive_key(config_.random_seed, "next session")};
     config_.random_seed = random.generate_key<Key256>();
@@ -137,11 +113,6 @@ class MatchFollower final : public Player, PlayerOutput {
     using enum PlayerNotice;
     if (has_new_account_ && notice == access_denied) return;  // It concerns the previous account.
     if (notice == access_denied) log_.clear_position();
-    if (has_ended_ && notice == access_denied && denial_time_) {
-      held_denial_ = detail;
-      return;
-    }
-    if (notice == ended || notice == waiting || notice == admitted) held_denial_.reset();
     // Servers may be stopped between matches, which interrupts nothing.
     if (has_ended_ &&
         (notice == ended || notice == servers_unreachable || notice == servers_reachable))
@@ -157,13 +128,11 @@ class MatchFollower final : public Player, PlayerOutput {
   SessionFactory create_session_;
   std::optional<std::uint64_t> account_;  // From hash_token_subject.
   bool has_new_account_ = false;
-  std::optional<TimePoint> account_change_time_;  // Set while the change waits for session_.
-  bool has_ended_ = false;                        // As last reported.
+  bool has_ended_ = false;  // As last reported.
   bool is_session_obsolete_ = false;
-  std::optional<TimePoint> denial_time_;  // Denials are held until then.
-  std::optional<std::string> held_denial_;
+  Bytes previous_lease_;
   std::optional<TimePoint> restart_time_;  // Set while session_ is shut down.
-  std::unique_ptr<Player> session_;
+  std::unique_ptr<Session> session_;
 };
 
 }  // namespace

@@ -6,9 +6,23 @@
 
 namespace fogrelay::player {
 
-// The session passes its plays, skips and gaps to `log`, and its other notices to `output`.
-using SessionFactory = std::function<std::unique_ptr<Player>(
-    PlayerConfig config, PlayerOutput& output, PlaybackLog& log, TimePoint now)>;
+// A player for one admission of one account.
+class Session : public Player {
+ public:
+  // The newest lease that an edge has issued. It is empty if there is none.
+  [[nodiscard]] virtual Bytes get_lease() const = 0;
+};
+
+struct SessionContext {
+  PlayerOutput& output;  // For the notices other than gaps.
+  PlaybackLog& log;      // For plays, skips and gaps.
+  // Of the account's previous session. It admits to no later match, but it opens a channel after
+  // the token has expired, on which edges say whether that match has started.
+  Bytes previous_lease;
+};
+
+using SessionFactory = std::function<std::unique_ptr<Session>(
+    PlayerConfig config, const SessionContext& context, TimePoint now)>;
 
 // Runs the result of `create_session`, and replaces it after each PlayerNotice::ended, so that the
 // chunks between two matches do not count as skipped. `output` must outlive the result.

@@ -1,36 +1,48 @@
 #include "roles/player/playback_log.h"
 
+#include <algorithm>
 #include <utility>
-
-#include "base/invariant.h"
 
 namespace fogrelay::player {
 namespace {
 
-constexpr std::size_t max_open_range_count = 64;
-// Edges that still lack an epoch's start after this time cannot fetch it any more.
-constexpr Duration listing_timeout = 30s;
-// Without an answer of an edge for this long, held skips count as chunks of the match.
-constexpr Duration skip_hold_timeout = 5s;
+// No session starts this long before the last played frame, so a timestamp that does has been
+// reset.
+constexpr Duration max_overlap = 10s;
+
+constexpr Duration skip_hold_timeout = 1s;
+
+// `time` minus `reference` in the 31 bits of a switch point.
+Duration subtract_media_times(MediaTime time, MediaTime reference) {
+  return (MediaTime{time.tick_count * 2} - MediaTime{reference.tick_count * 2}) / 2;
+}
 
 }  // namespace
 
-void PlaybackLog::play_chunk(const StreamInfo& stream, PlayedChunk chunk) {
+void PlaybackLog::play_chunk(const StreamInfo& stream, const ChunkHeader& header,
+                             PlayedChunk chunk) {
   select_track(stream.get_track_id());
   if (is_repeated(chunk.sequence)) {
-    needs_keyframe_ = !has_position();
+    needs_keyframe_ = !position_.is_set();
     return;
   }
   if (needs_keyframe_ && !chunk.random_access_offset) return;
-  record_release(stream, chunk.sequence);
-  flush_held_skips();
+  advance_position(chunk.sequence);
+  resolve_ranges(stream);
   resume_sequences_.clear();
-  released_sequences_[track_id_] = chunk.sequence;
   chunk.track_id = track_id_;
   chunk.can_switch = can_switch_;
-  chunk.is_discontinuity |= std::exchange(has_discontinuity_, false) && has_played_;
+  chunk.is_discontinuity |= std::exchange(has_discontinuity_, false) && has_played();
   needs_keyframe_ = is_in_gap_ = false;
-  has_played_ = true;
+  played_track_id_ = track_id_;
+  late_end_ = position_;
+  // A switch point is a presentation time, which may follow the next frames' decoding times.
+  if (header.switch_point) played_media_time_ = MediaTime{*header.switch_point};
+  if (header.media_time) {
+    const Duration step =
+        subtract_media_times(*header.media_time, played_media_time_.value_or(*header.media_time));
+    if (step >= 0us || step < -max_overlap) played_media_time_ = header.media_time;
+  }
   ++counters_.played_count;
   counters_.fog_byte_count += chunk.fog_bytes;
   counters_.edge_byte_count += chunk.edge_bytes;
@@ -40,8 +52,11 @@ void PlaybackLog::play_chunk(const StreamInfo& stream, PlayedChunk chunk) {
 void PlaybackLog::skip_chunk(const StreamInfo& stream, SequenceNumber sequence, SkipCause cause) {
   select_track(stream.get_track_id());
   if (is_repeated(sequence)) return;
-  record_release(stream, sequence);
-  queue_skip(stream, sequence, cause);
+  advance_position(sequence);
+  add_range(sequence, position_, cause);
+  resolve_ranges(stream);
+  const std::vector<MissedRange>& ranges = missed_.get_ranges();
+  if (!ranges.empty() && ranges.back().end == position_) emit_gap(ranges.back().first);
 }
 
 void PlaybackLog::report_gap(const StreamInfo& stream, SequenceNumber first_sequence) {
@@ -49,69 +64,108 @@ void PlaybackLog::report_gap(const StreamInfo& stream, SequenceNumber first_sequ
   emit_gap(first_sequence);
 }
 
-void PlaybackLog::cross_epoch(const StreamInfo& stream, SequenceNumber position,
-                              std::uint32_t epoch) {
-  check_invariant(epoch > position.get_epoch(), "the position never returns to an epoch");
+void PlaybackLog::pass_range(const StreamInfo& stream, SequenceNumber first, SequenceNumber end) {
   select_track(stream.get_track_id());
-  const auto end = SequenceNumber::from_parts(epoch, 0);
-  if (is_repeated(end) || position_ == end) return;  // An earlier session has crossed there.
-  skip_to(stream, position);
-  if (is_repeated(position)) position = resume_sequences_.at(track_id_).get_next();
-  open_range({position_ < end ? std::max(position, position_) : position, end});
-  if (has_position()) position_ = end;
+  if (is_repeated(end) || position_ == end) return;  // An earlier session has passed the range.
+  if (is_repeated(first)) first = resume_sequences_.at(track_id_).get_next();
+  if (position_.is_set()) {
+    has_discontinuity_ |= position_ < first;
+    if (position_ < end) first = position_;
+    position_ = end;
+  } else {
+    late_end_ = std::min(late_end_, first);
+  }
+  add_range(first, end);
+  resolve_ranges(stream);
 }
 
-std::uint64_t PlaybackLog::resolve_ranges(TimePoint now, const StreamInfo& stream) {
-  if (open_ranges_.empty() || stream.get_track_id() != track_id_) return 0;
-  advance_open_epoch(now, stream);
-  return skip_existing_chunks(stream);
+void PlaybackLog::resolve_ranges(const StreamInfo& stream) {
+  if (!has_open_range()) return;
+  bound_ = {stream.get_track_id(), match_.value_or(MatchId{}), stream.get_match_sequence()};
+  index_.add_chunk(bound_.track_id, stream.get_verified_sequence(), stream.get_verified_key_id());
+  log_missed_chunks();
 }
 
-void PlaybackLog::set_live_track(TrackId track_id) {
-  flush_held_skips();
-  live_track_id_ = track_id;
-  pending_renditions_.erase(track_id);
+void PlaybackLog::expire_hold(TimePoint now, const StreamInfo& stream) {
+  if (now >= hold_end_time_) release_held_skips(stream);
+  const bool has_held_skip = std::ranges::any_of(
+      missed_.get_ranges(),
+      [](const MissedRange& range) { return !range.is_indexed && range.end.get_index() > 0; });
+  hold_end_time_ =
+      has_held_skip ? std::min(hold_end_time_, now + skip_hold_timeout) : infinite_future;
+}
+
+void PlaybackLog::release_held_skips(const StreamInfo& stream) {
+  if (!has_open_range() || stream.get_track_id() != track_id_ || !position_.is_set()) return;
+  // Within an epoch, a player gets each key of its match in advance.
+  const SequenceNumber verified = stream.get_verified_sequence();
+  const SequenceNumber known = stream.get_match_sequence();
+  if (verified > known && verified.get_epoch() == known.get_epoch()) return;
+  bound_ = {track_id_, match_.value_or(MatchId{}), {position_.value - 1}};
+  log_missed_chunks();
+}
+
+void PlaybackLog::add_named_chunk(TrackId track_id, SequenceNumber sequence) {
+  if (const auto range =
+          missed_.take_named_chunks({track_id, match_.value_or(MatchId{}), sequence}))
+    emit_skips(*range);
 }
 
 void PlaybackLog::set_rendition(const RenditionChange& rendition) {
   pending_renditions_[rendition.track_id] = rendition;
 }
 
-void PlaybackLog::release_held_skips(TimePoint now, const StreamInfo& stream) {
-  flush_held_skips(stream.get_match_sequence());
-  if (now >= hold_end_time_ && !stream.has_break_chunk()) flush_held_skips();
-  hold_end_time_ =
-      held_skips_.empty() ? infinite_future : std::min(hold_end_time_, now + skip_hold_timeout);
+void PlaybackLog::update_index(const IndexUpdate& update, std::span<const Key256> origin_keys) {
+  if (update.kind != ChainKind::span) return;
+  if (index_.apply_update(update, origin_keys) || has_open_range()) log_missed_chunks();
 }
 
-void PlaybackLog::flush_held_skips(SequenceNumber last_sequence) {
-  while (!held_skips_.empty() && held_skips_.begin()->first <= last_sequence) {
-    const auto [sequence, cause] = *held_skips_.begin();
-    held_skips_.erase(held_skips_.begin());
-    released_sequences_[track_id_] = std::max(released_sequences_[track_id_], sequence);
-    ++counters_.skipped_count;
-    ++counters_.evidence_counts.at(static_cast<std::size_t>(cause.evidence));
-    counters_.refused_skip_count += cause.reason == SkipReason::refused ? 1 : 0;
-    counters_.corrupt_skip_count += cause.reason == SkipReason::corrupt ? 1 : 0;
-    output_.report_skip(sequence, cause.reason);
+std::vector<IndexRequest> PlaybackLog::make_index_requests(TrackId track_id,
+                                                           SequenceNumber position) const {
+  std::vector<IndexRequest> requests{
+      {.track_id = track_id, .position = position.is_set() ? position : live_position}};
+  const auto add_position = [&](TrackId other_id, SequenceNumber sequence) {
+    const auto request = std::ranges::find(requests, other_id, &IndexRequest::track_id);
+    if (request != requests.end()) {
+      request->position = std::min(request->position, sequence);
+    } else if (requests.size() < max_index_request_count) {
+      requests.push_back({.track_id = other_id, .position = sequence});
+    }
+  };
+  if (is_position_inherited_) add_position(track_id_, position_);
+  for (auto range = missed_.get_ranges().rbegin(); range != missed_.get_ranges().rend(); ++range) {
+    if (!range->is_indexed) add_position(range->track_id, range->first);
   }
+  for (IndexRequest& request : requests)
+    request = index_.make_request(request.track_id, request.position);
+  return requests;
 }
 
-void PlaybackLog::discard_held_skips(SequenceNumber first_sequence) {
-  held_skips_.erase(held_skips_.lower_bound(first_sequence), held_skips_.end());
+void PlaybackLog::start_match(const MatchId& match) {
+  if (match_ && !match_->covers_match(match)) end_match();
+  match_ = match;
 }
 
 void PlaybackLog::end_match() {
-  flush_held_skips();
-  drop_open_ranges();
+  if (position_.is_set()) {
+    missed_.add_range({.track_id = track_id_,
+                       .match = match_.value_or(MatchId{}),
+                       .first = position_,
+                       .end = unbounded_end,
+                       .awaits_match_end = true});
+    const RangeResolution resolution = find_chunks(track_id_, position_);
+    if (resolution.open_sequence || resolution.has_unknown_chunks) emit_gap(position_);
+    log_missed_chunks();
+  }
+  match_.reset();
   clear_position();
 }
 
 void PlaybackLog::end_session(TimePoint overlap_end_time) {
   resume_sequences_ = released_sequences_;
   overlap_end_time_ = overlap_end_time;
-  is_position_inherited_ = has_position();
-  has_discontinuity_ |= !has_position();
+  is_position_inherited_ = position_.is_set();
+  has_discontinuity_ |= !position_.is_set();
   pending_renditions_.clear();
   can_switch_ = is_in_gap_ = false;
 }
@@ -123,19 +177,28 @@ void PlaybackLog::expire_overlap(TimePoint now) {
 void PlaybackLog::clear_position() {
   has_discontinuity_ |= std::exchange(is_position_inherited_, false);
   position_ = {};
+  late_end_ = unbounded_end;
 }
 
-void PlaybackLog::drop_open_ranges() {
-  open_ranges_.clear();
-  open_epoch_.reset();
+bool PlaybackLog::has_played_media(const ChunkHeader& header) const {
+  if (!overlap_end_time_ || !played_media_time_ || !header.switch_point ||
+      header.track_id == played_track_id_) {
+    return false;
+  }
+  const Duration overlap = subtract_media_times(*played_media_time_, {*header.switch_point});
+  return overlap >= 0us && overlap <= max_overlap;
+}
+
+bool PlaybackLog::precedes_match(TrackId track_id, SequenceNumber sequence) const {
+  const IndexRecord* span = index_.get_chain(track_id).find_record(sequence);
+  return span != nullptr && match_ && span->match.serial < match_->serial;
 }
 
 void PlaybackLog::select_track(TrackId track_id) {
   if (track_id != track_id_) {
-    // Edges name only the chunks of the subscribed track.
+    // No server knows which chunk of the previous session's track precedes the new one's first.
     if (is_position_inherited_) emit_gap(position_);
     clear_position();
-    drop_open_ranges();
     can_switch_ = is_in_gap_ = false;
     track_id_ = track_id;
   }
@@ -154,70 +217,45 @@ bool PlaybackLog::is_repeated(SequenceNumber sequence) const {
          (overlap_end_time_ || sequence.get_epoch() == entry->second.get_epoch());
 }
 
-void PlaybackLog::skip_to(const StreamInfo& stream, SequenceNumber sequence) {
-  if (!has_position() || sequence <= position_) return;
-  has_discontinuity_ = true;
-  if (position_.get_epoch() != sequence.get_epoch()) emit_gap(position_);
-  open_range({std::exchange(position_, sequence), sequence});
-  skip_existing_chunks(stream);
-}
-
-void PlaybackLog::record_release(const StreamInfo& stream, SequenceNumber sequence) {
-  skip_to(stream, sequence);
-  has_discontinuity_ |= sequence < position_;
+void PlaybackLog::advance_position(SequenceNumber sequence) {
+  if (!position_.is_set()) {
+    missed_.limit_ranges(track_id_, sequence);
+    late_end_ = std::min(late_end_, sequence);
+  } else if (position_ != sequence) {
+    has_discontinuity_ = true;
+    if (position_.get_epoch() < sequence.get_epoch()) emit_gap(position_);
+    add_range(position_, sequence);
+  }
+  released_sequences_[track_id_] = sequence;
   position_ = sequence.get_next();
   is_position_inherited_ = false;
 }
 
-void PlaybackLog::open_range(const OpenRange& range) {
-  while (open_ranges_.size() >= max_open_range_count) open_ranges_.erase(open_ranges_.begin());
-  open_ranges_.push_back(range);
-  if (range.first.get_epoch() == range.end.get_epoch()) return;
-  open_epoch_ = open_epoch_.value_or(range.first.get_epoch());
-  listing_time_.reset();
+void PlaybackLog::add_range(SequenceNumber first, SequenceNumber end, SkipCause cause) {
+  missed_.add_range({track_id_, match_.value_or(MatchId{}), first, end, cause});
 }
 
-// The numbers after an epoch's last known chunk stay open, because another edge may know more.
-std::uint64_t PlaybackLog::skip_existing_chunks(const StreamInfo& stream) {
-  std::uint64_t skip_count = 0;
-  const auto& last_sequences = stream.get_epochs().get_last_sequences();
-  for (auto range = open_ranges_.begin(); range != open_ranges_.end();) {
-    const auto [first, end] = *range;
-    auto entry = last_sequences.lower_bound(first.get_epoch());
-    if (entry != last_sequences.end() && entry->second < first) ++entry;
-    const bool has_earlier_epoch = entry != last_sequences.end() && entry->first < end.get_epoch();
-    if (!has_earlier_epoch && end.get_index() == 0) {
-      ++range;
-      continue;
-    }
-    const SequenceNumber run_end = has_earlier_epoch ? entry->second.get_next() : end;
-    const auto run_start = std::max(first, SequenceNumber::from_parts(run_end.get_epoch(), 0));
-    for (SequenceNumber sequence = run_start; sequence < run_end; sequence = sequence.get_next())
-      queue_skip(stream, sequence, {});
-    skip_count += run_end.value - run_start.value;
-    range = open_ranges_.erase(range);
-    if (run_end < end) range = open_ranges_.insert(range, {run_end, end});
-    if (first < run_start) range = std::next(open_ranges_.insert(range, {first, run_start}));
+void PlaybackLog::log_missed_chunks() {
+  for (const MissedRange& range : missed_.take_chunks(index_, bound_)) emit_skips(range);
+}
+
+void PlaybackLog::emit_skips(const MissedRange& range) {
+  SequenceNumber& released_sequence = released_sequences_[range.track_id];
+  released_sequence = std::max(released_sequence, {range.end.value - 1});
+  for (SequenceNumber sequence = range.first; sequence < range.end; ++sequence.value)
+    emit_skip(range.track_id, sequence, range.cause);
+}
+
+void PlaybackLog::emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause cause) {
+  ++counters_.skipped_count;
+  ++counters_.evidence_counts.at(static_cast<std::size_t>(cause.evidence));
+  counters_.refused_skip_count += cause.reason == SkipReason::refused ? 1 : 0;
+  counters_.corrupt_skip_count += cause.reason == SkipReason::corrupt ? 1 : 0;
+  if (track_id == track_id_ && sequence >= late_end_) {
+    output_.report_skip(sequence, cause.reason);
+  } else {
+    output_.report_late_skip(track_id, sequence, cause.reason);
   }
-  return skip_count;
-}
-
-void PlaybackLog::advance_open_epoch(TimePoint now, const StreamInfo& stream) {
-  const std::uint32_t epoch = open_ranges_.back().end.get_epoch();
-  if (!listing_time_ && stream.is_epoch_listed(epoch)) listing_time_ = now;
-  if (now - listing_time_.value_or(now) > listing_timeout) open_epoch_.reset();
-  while (open_epoch_) {
-    const std::optional<EpochStart> start = stream.find_epoch_start_after(*open_epoch_);
-    if (!start || start->predecessor.get_epoch() > *open_epoch_) return;
-    open_epoch_ = start->epoch < epoch ? std::optional{start->epoch} : std::nullopt;
-  }
-}
-
-void PlaybackLog::queue_skip(const StreamInfo& stream, SequenceNumber sequence, SkipCause cause) {
-  held_skips_.emplace(sequence, cause);
-  const bool is_in_match = track_id_ != live_track_id_ || cause.reason == SkipReason::corrupt;
-  flush_held_skips(is_in_match ? sequence : stream.get_match_sequence());
-  if (!held_skips_.empty()) emit_gap(held_skips_.begin()->first);
 }
 
 void PlaybackLog::emit_gap(SequenceNumber first_sequence) {

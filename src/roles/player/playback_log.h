@@ -4,9 +4,8 @@
 #include <map>
 #include <vector>
 
-#include "base/stream/player_output.h"
-#include "roles/player/chunks/pending_chunk.h"
 #include "roles/player/chunks/stream_info.h"
+#include "roles/player/missed_ranges.h"
 
 namespace fogrelay::player {
 
@@ -22,41 +21,43 @@ struct PlaybackCounters {
   std::array<std::uint64_t, skip_evidence_names.size()> evidence_counts{};  // By SkipEvidence.
 };
 
-struct SkipCause {
-  SkipReason reason = SkipReason::deadline;
-  SkipEvidence evidence = SkipEvidence::unseen;
-};
-
-// The log outlives sessions and subscriptions, and has one position. Sequence numbers that the
-// position passes without a play or a skip form an open range, whose chunks are logged as skips
-// once they are known to exist. Each `stream` parameter identifies the track of the event.
+// The log outlives sessions and subscriptions, and has one position. It logs a skip only for a
+// sequence number that is known to be a chunk of the match, and keeps the others as missed ranges
+// until the stream index decides. Each `stream` parameter identifies the track of the event.
 class PlaybackLog {
  public:
   // `output` must outlive *this.
   explicit PlaybackLog(PlayerOutput& output) : output_(output) {}
 
   // Both ignore a chunk that an earlier session has released.
-  void play_chunk(const StreamInfo& stream, PlayedChunk chunk);
+  void play_chunk(const StreamInfo& stream, const ChunkHeader& header, PlayedChunk chunk);
   void skip_chunk(const StreamInfo& stream, SequenceNumber sequence, SkipCause cause);
   // Logs that the chunks from `first_sequence` to the next played one may be lost.
   void report_gap(const StreamInfo& stream, SequenceNumber first_sequence);
-  // Opens the range from `position` to the first chunk of `epoch`, which must be a later one.
-  void cross_epoch(const StreamInfo& stream, SequenceNumber position, std::uint32_t epoch);
-  // Skips the chunks of open ranges that `stream` shows to exist, and returns their number.
-  std::uint64_t resolve_ranges(TimePoint now, const StreamInfo& stream);
-
-  // Names the track of the newest subscription. Its skips are held while they may follow the end of
-  // the match, unless the chunk was corrupt.
-  void set_live_track(TrackId track_id);
+  // Moves the position to `end`, past the sequence numbers from `first` on, which need not exist.
+  void pass_range(const StreamInfo& stream, SequenceNumber first, SequenceNumber end);
+  // Logs the missed chunks that `stream` or the index shows to be in their match.
+  void resolve_ranges(const StreamInfo& stream);
+  // A skip is held while its chunk may follow the end of the match. If neither an edge nor a fog
+  // node says so within a timeout, this calls release_held_skips.
+  void expire_hold(TimePoint now, const StreamInfo& stream);
+  // Logs the held skips, unless a verified chunk of `stream` suggests the end of the match.
+  void release_held_skips(const StreamInfo& stream);
+  // Call with each latest chunk that an edge names. It may be of an epoch that the player has left.
+  void add_named_chunk(TrackId track_id, SequenceNumber sequence);
   // The output receives `rendition` before the next play, skip or gap of its track.
   void set_rendition(const RenditionChange& rendition);
-  // Logs the held skips that `stream` shows to be in the match, and all of them after a timeout.
-  void release_held_skips(TimePoint now, const StreamInfo& stream);
-  // Logs the held skips up to `last_sequence`.
-  void flush_held_skips(SequenceNumber last_sequence = {UINT64_MAX});
-  void discard_held_skips(SequenceNumber first_sequence);
 
-  // Logs the held skips, and drops the open ranges, which may extend into the break.
+  // Takes the records of `update` that any of `origin_keys` has signed, and its checkpoint.
+  void update_index(const IndexUpdate& update, std::span<const Key256> origin_keys);
+  // The first request is for `track_id`, from `position` on if that is set. The others are for the
+  // tracks that the player has left with open ranges.
+  [[nodiscard]] std::vector<IndexRequest> make_index_requests(TrackId track_id,
+                                                              SequenceNumber position) const;
+
+  // Call at each admission. It ends an earlier match.
+  void start_match(const MatchId& match);
+  // The match's chunks after the position are logged once the index says where it has ended.
   void end_match();
   // The next session may repeat chunks until `overlap_end_time`.
   void end_session(TimePoint overlap_end_time);
@@ -65,52 +66,55 @@ class PlaybackLog {
   // No chunk is due until the next play or skip, because the match has ended or access is denied.
   void clear_position();
 
-  // True from a play or a skip until clear_position.
-  [[nodiscard]] bool has_position() const { return position_.is_set(); }
+  // True if the previous session has played, in another rendition, the start of that chunk.
+  [[nodiscard]] bool has_played_media(const ChunkHeader& header) const;
+  // True if the index puts `sequence` before the start of the match.
+  [[nodiscard]] bool precedes_match(TrackId track_id, SequenceNumber sequence) const;
+  // The match of the latest admission, until end_match.
+  [[nodiscard]] const std::optional<MatchId>& get_match() const { return match_; }
+  [[nodiscard]] const StreamIndex& get_index() const { return index_; }
+  // What the index knows of the track's chunks of the match from `first` on.
+  [[nodiscard]] RangeResolution find_chunks(TrackId track_id, SequenceNumber first) const {
+    return index_.resolve_range(track_id, match_.value_or(MatchId{}), first, unbounded_end);
+  }
   // True from a gap of the track until its next played chunk.
   [[nodiscard]] bool is_in_gap(TrackId track_id) const {
     return track_id == track_id_ && is_in_gap_;
   }
-  // The track's first epoch in an open range whose end no edge has named.
-  [[nodiscard]] std::optional<std::uint32_t> find_open_epoch(TrackId track_id) const {
-    return track_id == track_id_ ? open_epoch_ : std::nullopt;
-  }
-  [[nodiscard]] bool has_played() const { return has_played_; }
+  [[nodiscard]] bool has_open_range() const { return missed_.find_open_range() != nullptr; }
+  [[nodiscard]] bool has_played() const { return played_track_id_.has_value(); }
   [[nodiscard]] const PlaybackCounters& get_counters() const { return counters_; }
 
  private:
-  struct OpenRange {
-    SequenceNumber first;
-    SequenceNumber end;  // Exclusive. The earlier chunks of its epoch exist.
-  };
-
-  void drop_open_ranges();
   void select_track(TrackId track_id);
   [[nodiscard]] bool is_repeated(SequenceNumber sequence) const;
-  // Accounts for the chunks between position_ and `sequence`, which no session has released.
-  void skip_to(const StreamInfo& stream, SequenceNumber sequence);
-  void record_release(const StreamInfo& stream, SequenceNumber sequence);
-  void open_range(const OpenRange& range);
-  std::uint64_t skip_existing_chunks(const StreamInfo& stream);
-  void advance_open_epoch(TimePoint now, const StreamInfo& stream);
-  void queue_skip(const StreamInfo& stream, SequenceNumber sequence, SkipCause cause);
+  // Accounts for the sequence numbers between position_ and `sequence`, which no session has
+  // released.
+  void advance_position(SequenceNumber sequence);
+  void add_range(SequenceNumber first, SequenceNumber end, SkipCause cause = {});
+  void log_missed_chunks();
+  void emit_skips(const MissedRange& range);
+  void emit_skip(TrackId track_id, SequenceNumber sequence, SkipCause cause);
   void emit_gap(SequenceNumber first_sequence);
 
   PlayerOutput& output_;
   PlaybackCounters counters_;
   std::map<TrackId, RenditionChange> pending_renditions_;
-  std::optional<TrackId> live_track_id_;
-  bool has_played_ = false;
+  std::optional<MatchId> match_;
+  StreamIndex index_;
+  MissedRanges missed_;
+  MatchBound bound_;
+  TimePoint hold_end_time_ = infinite_future;
 
   TrackId track_id_;  // Of the latest event, and of the members of this group.
   bool can_switch_ = false;
   SequenceNumber position_;  // The next due chunk.
   bool is_in_gap_ = false;
-  std::vector<OpenRange> open_ranges_;  // In sequence order.
-  std::optional<std::uint32_t> open_epoch_;
-  std::optional<TimePoint> listing_time_;  // When an edge first listed the epochs of all ranges.
-  std::map<SequenceNumber, SkipCause> held_skips_;
-  TimePoint hold_end_time_ = infinite_future;
+  // The skip of an earlier chunk is late: it precedes a played chunk or the present subscription.
+  SequenceNumber late_end_ = unbounded_end;
+
+  std::optional<TrackId> played_track_id_;      // Of the last played chunk.
+  std::optional<MediaTime> played_media_time_;  // Of the newest played frame.
 
   std::map<TrackId, SequenceNumber> released_sequences_;  // The highest played or skipped.
   std::map<TrackId, SequenceNumber> resume_sequences_;    // Their values at the end of a session.

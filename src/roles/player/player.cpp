@@ -1,19 +1,17 @@
 #include "roles/player/player.h"
 
-#include <fmt/format.h>
-
-#include <list>
-
 #include "base/input_deferral.h"
+#include "roles/player/delivery_metrics.h"
 #include "roles/player/edges/edge_client.h"
 #include "roles/player/edges/transport_selector.h"
 #include "roles/player/fog/scheduler_client.h"
 #include "roles/player/match_end.h"
 #include "roles/player/match_follower.h"
+#include "roles/player/renditions/link_prober.h"
 #include "roles/player/renditions/rendition_switcher.h"
 #include "roles/player/repair/deadline_guard.h"
 #include "roles/player/repair/repair_scheduler.h"
-#include "wire/jwt_encoding.h"
+#include "roles/player/status_notices.h"
 
 namespace fogrelay::player {
 namespace {
@@ -24,15 +22,12 @@ constexpr Duration max_tick_deferral = 100ms;
 constexpr Duration max_discovery_duration = 1200ms;
 constexpr Duration max_join_tick_interval = 150ms;
 constexpr Duration pause_threshold = 700ms;
-constexpr Duration max_edge_backlog = 100ms;  // A longer one delays a train beyond its timeout.
 constexpr Duration fetch_poll_interval = 100ms;
 constexpr Duration idle_poll_interval = 250ms;
 // A WebRTC handshake delivers about 1.5 kB, which takes 0.1 s at this rate.
 constexpr Bitrate rate_per_handshake{125'000};
 constexpr std::uint64_t min_fog_batch_size = 4;  // A smaller one needs direct stripes for longer.
-constexpr std::size_t max_held_stripe_count = 2048;  // Over 2 s of 4 Mbps from each of two edges.
 constexpr Duration min_accusation_interval = 200ms;
-constexpr Duration position_timeout = 5s;  // For confirm_position, from the first reply.
 
 // With this supply, the player requests no direct stripe.
 FogSupply make_complete_supply() {
@@ -40,26 +35,27 @@ FogSupply make_complete_supply() {
   return {stripes, stripes, stripes, stripes};
 }
 
-class PlayerImpl final : public Player {
+class PlayerImpl final : public Session {
  public:
-  PlayerImpl(PlayerConfig config, Network& network, PlayerOutput& output, PlaybackLog& log,
-             TimePoint now, PlayerHooks hooks)
+  PlayerImpl(PlayerConfig config, Network& network, const SessionContext& context, TimePoint now,
+             PlayerHooks hooks)
       : config_(std::move(config)),
         hooks_(std::move(hooks)),
         settings_(config_.cluster->settings),
-        output_(output),
+        output_(context.output),
         random_(config_.random_seed),
         sites_(*config_.cluster, config_.ranking_key.value_or(random_.generate_integer()),
                config_.location, config_.resolve_address),
         identity_(PeerRole::viewer, config_.token, config_.cluster->server_public_key, random_,
                   config_.cluster->origin_public_key),
-        timeline_(*config_.cluster, hooks_, network, random_, log),
+        timeline_(*config_.cluster, hooks_, network, random_, context.log),
         edges_(sites_.get_sites(SiteService::edge), identity_, network, lease_, timeline_),
         schedulers_(config_, sites_, identity_, network, random_, fog_),
         transport_(settings_, network, random_, client_, now),
         next_timeout_(now),
         tick_time_(now) {
     hooks_.trusted_keys = &identity_.keys;
+    lease_.accept_queue_lease(context.previous_lease);
   }
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
@@ -68,16 +64,13 @@ class PlayerImpl final : public Player {
     if (packet) {
       link_.add_packet(now, *packet, datagram.size() + ipv4_udp_overhead);
       handle_retired_stripe(now, source, *packet);
-      if (lease_.has_ended()) {
-        if (held_stripes_.size() == max_held_stripe_count) held_stripes_.pop_front();
-        held_stripes_.emplace_back(source, Bytes{datagram.begin(), datagram.end()});
-      }
     }
     EdgeConnection* edge = edges_.find_server(source);
     if (packet && edge == nullptr) {
       fog_.handle_stripe_packet(now, *packet);
     } else if (has_packet_type(datagram, PacketType::subscription_status)) {
-      fog_.handle_status_packet(now, source, datagram);
+      timeline_.handle_index_update(now, fog_.handle_status_packet(now, source, datagram),
+                                    identity_.keys.get_accepted_origin_keys());
     } else if (has_packet_type(datagram, PacketType::punch)) {
       fog_.handle_punch(now, source, datagram);
     } else if (packet) {
@@ -103,13 +96,14 @@ class PlayerImpl final : public Player {
     if (can_use_fog()) schedulers_.locate_site(now);
     update_sites(now, has_switched && !transport_.has_reached_server());
     if (std::exchange(needs_hello_, false) && !lease_.is_active()) schedulers_.send_hello();
-    report_network_state(now);
-    report_denial(now);
+    notices_.report_network_state(now, transport_, link_);
+    notices_.report_denial(now);
     if (match_end_.run_tick(now)) return output_.report_notice(PlayerNotice::ended, {});
     if (!client_.is_discovery_complete())
       client_.set_nat_type(schedulers_.detect_nat_type(edges_.get_current()));
     timeline_.run_tick(now);
-    if (lease_.is_active()) estimate_link(now);
+    if (lease_.is_active())
+      LinkProber{settings_, timeline_, client_, link_}.run_tick(now, switcher_.is_lowering());
     if (switcher_.run_tick(now)) start_track();
     if (!lease_.is_active()) {
       if (report_time_ && now >= *report_time_ + report_interval_) send_report(now);
@@ -132,6 +126,8 @@ class PlayerImpl final : public Player {
     } else if (fog_.has_sources()) {
       fog_.leave_all(now);  // An assignment may also arrive after the change to TCP.
     }
+    if (timeline_.needs_relayed_index(now))
+      fog_.request_index(now, timeline_.make_index_requests().front());
     const FogSupply& supply = fog_.get_supply();
     const bool has_connected = schedulers_.has_searched() && supply.live == supply.expected;
     if (!client_.is_discovery_complete()) check_discovery(now, has_connected);
@@ -179,7 +175,7 @@ class PlayerImpl final : public Player {
   }
 
   void shut_down(TimePoint now) override {
-    timeline_.get_log().flush_held_skips();
+    timeline_.get_log().release_held_skips(timeline_.get_stream());
     send_report(now);
     fog_.leave_all(now);
     schedulers_.send_final_receipts(now);
@@ -209,52 +205,17 @@ class PlayerImpl final : public Player {
   void set_sites(const ClusterInfo& cluster) override {
     if (cluster.sites != get_cluster().sites) sites_.get_site_list().set_sites(cluster);
   }
-  [[nodiscard]] bool are_servers_unreachable() const override { return are_servers_unreachable_; }
-
-  [[nodiscard]] bool confirm_position(TimePoint now, TimePoint request_time) override {
-    if (denial_cause_ || (!lease_.is_active() && !lease_.has_ended())) return true;
-    bool has_match_ended = false;
-    for (const EdgeConnection& edge : edges_) {
-      if (edge.echo_time >= request_time)
-        position_reply_time_ = std::min(position_reply_time_, now);
-      has_match_ended |= edge.match_end_time > now - max_retry_after;
-    }
-    if (position_reply_time_ > now) {
-      client_.probe_edge(now, edges_.get_current());
-      return false;
-    }
-    return now - position_reply_time_ > position_timeout ||
-           (!has_match_ended && timeline_.get_stream().get_status_time() > request_time &&
-            !timeline_.get_log().find_open_epoch(client_.get_track_id()));
+  [[nodiscard]] bool are_servers_unreachable() const override {
+    return notices_.are_servers_unreachable();
+  }
+  [[nodiscard]] Bytes get_lease() const override {
+    return lease_.get_queue_bytes().empty() ? lease_.get_bytes() : lease_.get_queue_bytes();
   }
 
   void collect_metrics(MetricSink& sink) const override {
-    const PlaybackCounters& counters = timeline_.get_counters();
-    const AssemblyCounters assembly = timeline_.sum_assembly_counters();
     switcher_.collect_metrics(sink);
-    sink.add_count("player_played_chunks_total", "Chunks played.", counters.played_count);
-    sink.add_count("player_skipped_chunks_total", "Chunks skipped.", counters.skipped_count);
-    for (std::size_t index = 0; index < skip_evidence_names.size(); ++index) {
-      sink.add_labeled_metric("player_skip_evidence_total",
-                              "Skipped chunks, by what the player had requested from edges.",
-                              {{"evidence", std::string{skip_evidence_names.at(index)}}},
-                              static_cast<double>(counters.evidence_counts.at(index)));
-    }
-    sink.add_count("player_corrupt_chunks_total", "Failed verifications.", assembly.corrupt_count);
-    sink.add_count("player_fog_bytes_total", "Played bytes from fog nodes.",
-                   counters.fog_byte_count);
-    sink.add_count("player_edge_bytes_total", "Played bytes from edges.", counters.edge_byte_count);
-    sink.add_count("player_received_stripes_total", "Stripes received.", assembly.stripe_count);
-    sink.add_count("player_requested_stripes_total", "Stripes requested from edges as repairs.",
-                   client_.get_requested_count());
-    sink.add_count("player_source_failures_total", "Fog subscriptions that failed or were refused.",
-                   fog_.get_failure_count());
-    sink.add_count("player_fog_stripes", "Live fog stripes.", fog_.get_supply().live.count());
-    sink.add_count("player_access_denied", "1 while edges refuse the viewer token.",
-                   denial_cause_.has_value() ||
-                       (stream_error_ == StreamError::forbidden && !lease_.is_active()));
-    sink.add_count("player_starved", "1 while edges refuse stripes that the player lacks.",
-                   is_starved_);
+    collect_delivery_metrics(timeline_, fog_, client_, sink);
+    notices_.collect_metrics(sink);
   }
 
  private:
@@ -268,11 +229,6 @@ class PlayerImpl final : public Player {
     return !config_.is_edge_only &&
            (edges_.get_current().get_path().can_reach_fog_nodes() ||
             (transport_.may_reach_fog_nodes(tick_time_) && fog_.get_supply().live.any()));
-  }
-  [[nodiscard]] std::size_t count_supplied_stripes() const {
-    std::size_t count = fog_.get_supply().live.count();
-    for (const EdgeConnection& edge : edges_) count += count_stripes(edge.granted_mask);
-    return count;
   }
   // True if live stripes would take the share of the line that the older chunks need.
   [[nodiscard]] bool has_backlog(TimePoint now) const {
@@ -300,15 +256,7 @@ class PlayerImpl final : public Player {
       if (retired.get_server_address() == source)
         timeline_.handle_edge_stripe(now, retired, packet);
     }
-    if (!lease_.is_active()) return;
     timeline_.handle_retired_stripe(now, packet);
-  }
-
-  void replay_held_stripes(TimePoint now) {
-    for (const auto& [source, datagram] : std::exchange(held_stripes_, {})) {
-      if (const auto packet = parse_stripe_packet(datagram))
-        handle_retired_stripe(now, source, *packet);
-    }
   }
 
   void handle_edge_control(TimePoint now, EdgeConnection& edge, ByteView datagram) {
@@ -317,7 +265,6 @@ class PlayerImpl final : public Player {
     const Reception reception = client_.handle_control_packet(now, edge, datagram);
     if (const auto* status = reception.find_message<EdgeStatus>())
       handle_status(now, edge, *status);
-    if (lease_.is_active()) replay_held_stripes(now);
     if (reception.message) switcher_.handle_message(now, edge, *reception.message);
     if (const auto* refusal = reception.find_message<RepairRefusal>()) {
       for (Subscription* subscription : {timeline_.find_previous(), &timeline_.get_current()}) {
@@ -336,29 +283,12 @@ class PlayerImpl final : public Player {
     if (status.stream_error == StreamError::ended) {
       match_end_.handle_report(now, edge, status);
     } else if (!lease_.is_active()) {
-      report_stream_error(status);
+      notices_.report_stream_error(status);
     } else if (status.echoed_send_time != 0us && &edge == &edges_.get_current()) {
       link_.add_rtt_sample(now, edge.site.id,
                            now - edge.get_departure_time(TimePoint{status.echoed_send_time}),
                            timeline_.get_stream().get_min_rtt(), status.is_delayed);
     }
-  }
-
-  void report_stream_error(const EdgeStatus& status) {
-    const StreamError error = status.stream_error;
-    // An unavailable edge may not have checked the stream.
-    if (error == StreamError::none && status.is_unavailable) return;
-    if (std::exchange(stream_error_, error) == error) return;
-    if (error == StreamError::none) return;
-    lease_.forget_reported_wait();
-    if (error == StreamError::forbidden) {
-      return output_.report_notice(PlayerNotice::access_denied,
-                                   "the viewer token does not list this stream");
-    }
-    std::string detail = "the streams are";
-    for (const CatalogStream& stream : get_catalog().streams)
-      detail.append(" ").append(stream.name).append(",");
-    output_.report_notice(PlayerNotice::unknown_stream, detail + " and not " + config_.stream_name);
   }
 
   // On a long path, the fallback to other sites or to TCP can precede an edge's first answer.
@@ -370,48 +300,6 @@ class PlayerImpl final : public Player {
     timeline_.forget_repairs();
     edges_.resume_handshake(now, *site, cookie);
     client_.probe_all_edges(now);
-  }
-
-  // An edge sends the oldest chunk first, and keeps none beyond its deadline.
-  [[nodiscard]] SequenceNumber choose_train_sequence(TimePoint now) const {
-    const ChunkAssembler& assembler = timeline_.get_assembler();
-    const SequenceNumber next = assembler.get_next_sequence();
-    if (assembler.is_started() && !timeline_.has_released() && !link_.is_measured()) return next;
-    return next.get_index() > 0 &&
-                   now - assembler.get_played_origin_time() < settings_.playout_deadline / 2
-               ? SequenceNumber{next.value - 1}
-               : timeline_.get_stream().get_confirmed_sequence();
-  }
-
-  void estimate_link(TimePoint now) {
-    const StreamInfo& stream = timeline_.get_stream();
-    const CatalogStream* ladder = find_stream_of_track(get_catalog(), stream.get_track_id());
-    if (ladder == nullptr || !stream.get_confirmed_sequence().is_set()) return;
-    const Bitrate rate = find_track(get_catalog(), stream.get_track_id())->mean_rate;
-    EdgeConnection& edge = edges_.get_current();
-    StripeMask ungranted_mask = all_data_stripes_mask;
-    for (const EdgeConnection& other : edges_) ungranted_mask &= ~other.granted_mask;
-    const LinkRequests requests = link_.run_tick(
-        now, {.renditions = ladder->renditions,
-              .current_rate = rate,
-              .chunk_interval = stream.get_chunk_interval(),
-              .train_sequence = choose_train_sequence(now),
-              .playback_delay = timeline_.get_playback_delay(now),
-              .edge_rtt = edge.get_rtt(),
-              .is_edge_ready = edge.is_usable(now) && edge.queue_delay <= max_edge_backlog &&
-                               !client_.get_planner().is_refused(now),
-              .supplied_count = count_supplied_stripes(),
-              .has_released = timeline_.has_released(),
-              .is_switching = switcher_.is_lowering(),
-              .ungranted_mask = ungranted_mask,
-              .recent_wire_rate = stream.get_recent_wire_rate()});
-    if (!requests.trains.requests.empty()) client_.send_with_lease(now, edge, requests.trains);
-    if (requests.poll_interval) edge.expedite_request(now, *requests.poll_interval);
-    if (!timeline_.has_switched())
-      timeline_.get_current().get_start().limit_backlog(now, link_.get_load(rate));
-    fog_.set_takes_extras(!link_.get_window_size());
-    client_.describe_downlink(link_.get_rate().value_or(Bitrate{}), link_.is_insufficient(),
-                              link_.get_queue_delay(now));
   }
 
   void request_repairs(TimePoint now) {
@@ -447,7 +335,7 @@ class PlayerImpl final : public Player {
   // replace the later batches, so a player that the edges refuse connects to all nodes at once.
   [[nodiscard]] std::uint32_t get_fog_batch_size(TimePoint now) const {
     const std::optional<Bitrate> rate = link_.get_rate();
-    if (!rate || !edges_.front().get_network().has_socket_per_peer() || is_starved_ ||
+    if (!rate || !edges_.front().get_network().has_socket_per_peer() || notices_.is_starved() ||
         client_.get_planner().is_refused(now)) {
       return data_stripe_count;
     }
@@ -464,9 +352,10 @@ class PlayerImpl final : public Player {
 
   void restart_join(TimePoint now) {
     timeline_.run_tick(now);
+    timeline_.set_suspended(true);
     fog_.leave_all(now);
     schedulers_.restart_search();
-    is_starved_ = false;
+    notices_.clear_starvation();
     catch_up_end_time_.reset();
     reconnect_edges(now);
   }
@@ -504,67 +393,24 @@ class PlayerImpl final : public Player {
 
   // Fog nodes and the keys already received would sustain the stream, so the player ends it itself.
   [[nodiscard]] bool stop_if_denied(TimePoint now) {
-    // A refused handshake from before the admission is outdated, because an edge has accepted one.
-    const auto edge = std::ranges::find_if(edges_, [&](const EdgeConnection& candidate) {
-      return candidate.is_denied() && ends_session(candidate.get_denial_cause()) &&
-             candidate.get_denial_time() > lease_.get_admission_time();
-    });
-    if (edge == edges_.end() || !lease_.is_active()) return false;
-    denial_cause_ = edge->get_denial_cause();
+    const std::optional<DenialCause> cause = notices_.find_session_denial();
+    if (!cause) return false;
     shut_down(now);
     is_stopped_ = true;
     can_defer_tick_ = false;
     next_timeout_ = infinite_future;
-    output_.report_notice(
-        PlayerNotice::access_denied,
-        fmt::format("an edge ended the session: {}", get_denial_cause_name(*denial_cause_)));
+    notices_.report_session_denial(*cause);
     return true;
   }
 
-  void report_denial(TimePoint now) {
-    std::optional<DenialCause> cause;
-    for (const EdgeConnection& edge : edges_) {
-      // While one edge accepts the viewer, another's wrong key or clock is of no concern.
-      if (edge.is_established() && !edge.is_silent(now)) {
-        if (std::exchange(denial_cause_, std::nullopt) && lease_.is_active() && !is_starved_) {
-          output_.report_notice(PlayerNotice::restored, {});
-        }
-        return;
-      }
-      if (edge.is_denied() && !cause) cause = edge.get_denial_cause();
-    }
-    if (!cause || std::exchange(denial_cause_, cause) == cause) return;
-    lease_.forget_reported_wait();
-    output_.report_notice(
-        PlayerNotice::access_denied,
-        fmt::format("an edge refused the viewer token: {}", get_denial_cause_name(*cause)));
-  }
-
-  void report_network_state(TimePoint now) {
-    const bool is_unreachable = transport_.are_servers_unreachable(now);
-    if (std::exchange(are_servers_unreachable_, is_unreachable) != is_unreachable) {
-      output_.report_notice(
-          is_unreachable ? PlayerNotice::servers_unreachable : PlayerNotice::servers_reachable, {});
-    }
-    if (!lease_.is_active() || transport_.is_testing_tcp()) return;
-    if (const auto reason = transport_.take_fallback_reason()) {
-      output_.report_notice(PlayerNotice::tcp_fallback, *reason);
-    }
-    if (!std::exchange(is_downlink_slow_, link_.is_insufficient()) && is_downlink_slow_) {
-      output_.report_notice(PlayerNotice::downlink_too_slow,
-                            "the connection delivers less than the stream's rate");
-    }
-  }
-
   void report_starvation(TimePoint now) {
-    if (is_starved_ == client_.get_planner().is_starved()) return;
-    is_starved_ = !is_starved_;
+    if (!notices_.report_starvation()) return;
     // A player that is restored before its first skip repairs its gap at full priority.
     const std::uint64_t skipped_count = timeline_.get_assembler().get_counters().skipped_count;
-    if (std::exchange(notice_skipped_count_, skipped_count) != skipped_count && !is_starved_) {
+    if (std::exchange(notice_skipped_count_, skipped_count) != skipped_count &&
+        !notices_.is_starved()) {
       catch_up_end_time_ = now;
     }
-    output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
   }
 
   void send_report(TimePoint now) {
@@ -596,25 +442,18 @@ class PlayerImpl final : public Player {
   RenditionSwitcher switcher_{config_, timeline_, client_, link_};
   SchedulerClient schedulers_;
   FogSupply planned_supply_;
-  // What an ended session delivers while the player waits. Its chunks may be due after readmission.
-  std::list<std::pair<Address, Bytes>> held_stripes_;
   // The player has no fog or direct stripes, and requests chunks at the rate of its line.
   bool must_avoid_sources_ = false;
   TimePoint avoidance_time_ = infinite_past;
   std::optional<TimePoint> catch_up_end_time_;  // As in RepairLimits.
   TransportSelector transport_;
-  bool needs_hello_ = true;               // To a scheduler, whose answer reveals the NAT type.
-  bool are_servers_unreachable_ = false;  // These five are as last reported.
-  bool is_downlink_slow_ = false;
-  std::optional<DenialCause> denial_cause_;
-  bool is_starved_ = false;
-  StreamError stream_error_{};
-  std::uint64_t notice_skipped_count_ = 0;  // When is_starved_ last changed.
+  bool needs_hello_ = true;  // To a scheduler, whose answer reveals the NAT type.
+  StatusNotices notices_{config_, output_, lease_, client_};
+  std::uint64_t notice_skipped_count_ = 0;  // At the last start or end of starvation.
   Duration report_interval_{};
   TimePoint next_timeout_;
   TimePoint tick_time_;
   TimePoint edge_contact_time_ = infinite_past;  // The latest echo_time, also of replaced edges.
-  TimePoint position_reply_time_ = infinite_future;  // Of the first reply to confirm_position.
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
   std::optional<TimePoint> report_time_;
@@ -624,13 +463,13 @@ class PlayerImpl final : public Player {
 
 std::unique_ptr<Player> create_player(PlayerConfig config, Network& network, PlayerOutput& output,
                                       TimePoint now, PlayerHooks hooks) {
-  return follow_matches(std::move(config), output, now,
-                        [&network, hooks = std::move(hooks)](PlayerConfig session_config,
-                                                             PlayerOutput& session_output,
-                                                             PlaybackLog& log, TimePoint time) {
-                          return std::make_unique<PlayerImpl>(std::move(session_config), network,
-                                                              session_output, log, time, hooks);
-                        });
+  return follow_matches(
+      std::move(config), output, now,
+      [&network, hooks = std::move(hooks)](PlayerConfig session_config,
+                                           const SessionContext& context, TimePoint time) {
+        return std::make_unique<PlayerImpl>(std::move(session_config), network, context, time,
+                                            hooks);
+      });
 }
 
 }  // namespace fogrelay::player

@@ -52,9 +52,6 @@ class Player : public Node {
   virtual void set_sites(const ClusterInfo& cluster) = 0;
   // Also holds between two matches, when PlayerNotice::servers_unreachable is not reported.
   [[nodiscard]] virtual bool are_servers_unreachable() const = 0;
-  // Asks an edge for the stream's position. Returns true once the session has logged the chunks
-  // that had expired at `request_time`, or if it cannot. Repeat the call until then.
-  [[nodiscard]] virtual bool confirm_position(TimePoint now, TimePoint request_time) = 0;
 };
 
 // Starts to join at its first timeout. is_ready(): it has played a chunk.

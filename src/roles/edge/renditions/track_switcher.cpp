@@ -17,6 +17,15 @@ constexpr double max_deferral_ratio = 0.5;  // Of the playout deadline.
 constexpr Duration switch_duration = 1s;    // A switch takes about this much stream from the edge.
 constexpr double switching_share = 0.5;     // Of the spare capacity. Repairs need the rest.
 
+// The successor of a stopped track's last published chunk, which the edge itself may lack.
+std::optional<SequenceNumber> find_stopped_end(const StreamIndex& index, TrackId track_id) {
+  const IndexRecord* span = index.get_chain(track_id).find_newest_record();
+  if (span == nullptr || !span->is_stopped) return std::nullopt;
+  // The leader seals a partial chunk after the record.
+  const SequenceNumber last_sequence = index.find_last_chunk(track_id, span->match);
+  return last_sequence.is_set() ? std::optional{last_sequence.get_next()} : std::nullopt;
+}
+
 }  // namespace
 
 std::size_t find_rendition_index(const EdgeStream& stream, Bitrate max_rate,
@@ -138,8 +147,6 @@ void TrackSwitcher::send_switch(TimePoint now, PeerIndex peer, TimePoint min_ori
                                                   successor_skew_ratio * max_skew);
   }
   if (!position) return;
-  // A new origin does not publish the last chunks of a stopped track again, so a restarted edge may
-  // lack chunks that the player has played.
   if (has_gap && position->end_sequence.get_epoch() < position->start_sequence.get_epoch())
     position->end_sequence = std::max(position->end_sequence, session.playback_sequence);
   send_offer(
@@ -186,11 +193,10 @@ void TrackSwitcher::send_pending_offer(TimePoint now, PeerIndex peer, const Pend
 void TrackSwitcher::send_offer(TimePoint now, PeerIndex peer, const EdgeTrack& target,
                                TrackSwitch message) {
   if (sessions_.authorize_track(now, peer, target) != MatchAccess::granted) return;
-  // No status names the last chunks of an earlier epoch until the stopped track resumes.
-  if (const EdgeTrack* previous = context_.tracks.find_track(message.previous_track_id);
-      message.has_gap && previous != nullptr && previous->chain_end.is_set() &&
-      previous->chain_end.get_epoch() < message.status.start_sequence.get_epoch()) {
-    message.end_sequence = std::max(message.end_sequence, previous->chain_end.get_next());
+  // Without a record, the end is the later of the edge's last chunk and the player's position.
+  if (message.has_gap) {
+    message.end_sequence =
+        find_stopped_end(*context_.index, message.previous_track_id).value_or(message.end_sequence);
   }
   EdgeStatus& status = message.status;
   status.is_admitted = true;

@@ -72,7 +72,7 @@ std::optional<TimePoint> ChunkAssembler::add_stripe(TimePoint now, const Stripe&
 void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
                                         TimePoint announcement_time) {
   if (sequence >= end_sequence_) {
-    if (end_sequence_.get_index() == 0) return;  // Only an EpochStart names its predecessor.
+    if (end_sequence_.get_index() == 0) return;  // Its predecessor is in another epoch.
     sequence.value = end_sequence_.value - 1;
     announcement_time = infinite_future;
   }
@@ -94,6 +94,18 @@ void ChunkAssembler::add_known_sequence(TimePoint now, SequenceNumber sequence,
       chunk.reference_time = now + get_reference_wait();
     }
     if (sequence.get_index() == 0 || !is_started()) return;
+  }
+}
+
+void ChunkAssembler::add_indexed_chunks(TimePoint now) {
+  if (!is_started()) return;
+  for (const ChunkRange& range : log_.find_chunks(stream_.get_track_id(), next_sequence_).ranges) {
+    // A chunk is older than any later one, which the player may have known for long.
+    const auto later =
+        std::find_if(chunks_.upper_bound(range.last), chunks_.end(),
+                     [](const auto& entry) { return entry.second.header.has_value(); });
+    add_known_sequence(now, range.last,
+                       later == chunks_.end() ? infinite_future : later->second.known_time);
   }
 }
 
@@ -154,9 +166,7 @@ void ChunkAssembler::set_end_sequence(TimePoint now, SequenceNumber end_sequence
 
 void ChunkAssembler::release_chunks(TimePoint now) {
   if (is_paused_) return;
-  // Any other open range is that of an earlier session.
-  if (const std::uint64_t count = log_.resolve_ranges(now, stream_); has_crossed_epoch_)
-    counters_.skipped_count += count;
+  log_.resolve_ranges(stream_);
   while (is_started() && !is_finished() && !find_held_origin_time() && release_next(now)) {
   }
 }
@@ -211,6 +221,18 @@ void ChunkAssembler::forget_repairs() {
     chunk.edge_requests = {};
   }
   cancellations_.clear();
+}
+
+void ChunkAssembler::abandon_chunks() {
+  if (is_finished()) return;
+  report_gap(next_sequence_);
+  log_.pass_range(stream_, std::exchange(next_sequence_, end_sequence_), end_sequence_);
+}
+
+SequenceNumber ChunkAssembler::find_newest_span_start() const {
+  const SignedRecord* record =
+      log_.get_index().get_chain(stream_.get_track_id()).find_newest_record();
+  return record == nullptr ? SequenceNumber{} : record->first_sequence;
 }
 
 void ChunkAssembler::set_start(SequenceNumber sequence) {
@@ -318,7 +340,8 @@ bool ChunkAssembler::release_next(TimePoint now) {
     return true;
   }
   PendingChunk& chunk = entry->second;
-  if (chunk.header && !chunk.header->random_access_offset && !has_released() && !has_crossed_gap_) {
+  if (chunk.header && !has_released() && !has_crossed_gap_ &&
+      (!chunk.header->random_access_offset || log_.has_played_media(*chunk.header))) {
     set_start(entry->first.get_next());
   } else if (!chunk.header || !play_pending(now, chunk, *chunk.header)) {
     if (!is_past_deadline(now, entry)) return false;
@@ -327,19 +350,22 @@ bool ChunkAssembler::release_next(TimePoint now) {
     skip_next(chunk.was_corrupt() ? SkipReason::corrupt
               : was_refused       ? SkipReason::refused
                                   : SkipReason::deadline,
-              chunk.header ? SkipEvidence::missing_key : chunk.evidence);
+              chunk.header && !is_suspended_ ? SkipEvidence::missing_key : chunk.evidence);
   }
   remove_chunk(entry);
   return true;
 }
 
-// Nothing is known of the next chunk. Its epoch may have ended: the first chunk of a later epoch
-// names its predecessor, which tells a gap that never existed from one that must be filled.
+// Nothing is known of the next chunk. Its epoch may have ended. The index, or the first chunk of a
+// later epoch, tells a gap that never existed from one that must be filled.
 bool ChunkAssembler::cross_epoch(TimePoint now) {
   const std::uint32_t epoch = get_next_sequence().get_epoch();
   const auto entry = std::ranges::find_if(
       chunks_, [](const auto& candidate) { return candidate.second.is_known(); });
-  const std::optional<EpochStart> start = stream_.find_epoch_start_after(epoch);
+  const auto start = std::ranges::find_if(chunks_, [](const auto& candidate) {
+    return candidate.second.header && candidate.first.get_index() == 0;
+  });
+  const RangeResolution indexed = log_.find_chunks(stream_.get_track_id(), get_next_sequence());
   // The first chunk from the next one on whose existence is certain.
   std::optional<SequenceNumber> successor;
   const auto add_candidate = [&](SequenceNumber sequence) {
@@ -348,9 +374,10 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
   };
   add_candidate(stream_.get_expired_sequence());
   if (entry != chunks_.end()) add_candidate(entry->first);
-  if (start) {
-    add_candidate(start->predecessor);
-    add_candidate(SequenceNumber::from_parts(start->epoch, 0));
+  if (!indexed.ranges.empty()) add_candidate(indexed.ranges.front().last);
+  if (start != chunks_.end()) {
+    add_candidate(start->second.header->predecessor);
+    add_candidate(start->first);
   }
   if (!successor) return false;
 
@@ -362,29 +389,34 @@ bool ChunkAssembler::cross_epoch(TimePoint now) {
     return true;
   }
   const auto epoch_start = SequenceNumber::from_parts(successor->get_epoch(), 0);
-  if (!start || start->epoch != epoch_start.get_epoch()) {
+  const bool is_indexed = indexed.open_sequence.value_or(epoch_start) >= epoch_start;
+  if (!is_indexed && (start == chunks_.end() || start->first != epoch_start)) {
     const bool awaits_first_chunk = entry != chunks_.end() && !entry->second.header &&
                                     epoch_start > stream_.get_expired_sequence() &&
                                     !is_past_deadline(now, entry);
     if (awaits_epoch_start(now) || awaits_first_chunk) return false;
     report_gap(get_next_sequence());
-  } else if (!start->predecessor.is_set() || epoch_start <= stream_.get_expired_sequence() ||
+  } else if ((is_indexed ? indexed.has_unknown_chunks
+                         : !start->second.header->predecessor.is_set()) ||
+             epoch_start <= stream_.get_expired_sequence() ||
              now - played_origin_time_ > cluster_.settings.playout_deadline / 2) {
     // A new leader inherits only recent chunks. After a longer stall, the old one may have
     // published chunks after the predecessor that reached no edge. A first chunk without a
     // discontinuity rules that out.
     const bool has_first_chunk = entry != chunks_.end() && entry->first == epoch_start;
-    const auto header = has_first_chunk ? entry->second.header : std::nullopt;
-    if (has_first_chunk && !header &&
+    const bool has_header = has_first_chunk && entry->second.header;
+    if (has_first_chunk && !has_header &&
         (was_predecessor_played_
              ? !is_past_deadline(now, entry)
              : now - played_origin_time_ < cluster_.settings.playout_deadline)) {
       return false;
     }
-    if (!header || header->is_discontinuity) report_gap(get_next_sequence());
+    const bool is_match_start = is_indexed && !has_released() &&
+                                log_.precedes_match(stream_.get_track_id(), next_sequence_);
+    if (!is_match_start && (!has_header || entry->second.header->is_discontinuity))
+      report_gap(get_next_sequence());
   }
-  log_.cross_epoch(stream_, std::exchange(next_sequence_, epoch_start), epoch_start.get_epoch());
-  has_crossed_epoch_ = true;
+  log_.pass_range(stream_, std::exchange(next_sequence_, epoch_start), epoch_start);
   has_crossed_gap_ |= log_.is_in_gap(stream_.get_track_id());
   epoch_wait_time_.reset();
   while (!chunks_.empty() && chunks_.begin()->first < epoch_start) remove_chunk(chunks_.begin());
@@ -397,6 +429,7 @@ bool ChunkAssembler::awaits_epoch_start(TimePoint now) {
 }
 
 bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header) {
+  if (is_suspended_) return false;
   const ContentKey* key = stream_.find_key(header.key_id);
   thread_local Bytes buffer;
   const auto content = key == nullptr ? std::nullopt : open_chunk(chunk.sealed_chunk, *key, buffer);
@@ -410,15 +443,17 @@ bool ChunkAssembler::play_pending(TimePoint now, PendingChunk& chunk, const Chun
   next_sequence_ = next_sequence_.get_next();
   ++counters_.played_count;
   was_predecessor_played_ = true;
-  log_.play_chunk(stream_, {.sequence = header.sequence,
-                            .payload = content->payload,
-                            .random_access_offset = header.random_access_offset,
-                            .preamble = content->preamble,
-                            .is_discontinuity = header.is_discontinuity,
-                            .delay = delay,
-                            .fog_bytes = fog_size,
-                            .edge_bytes = size - fog_size,
-                            .format = header.format});
+  stream_.add_match_sequence(header.sequence);
+  log_.play_chunk(stream_, header,
+                  {.sequence = header.sequence,
+                   .payload = content->payload,
+                   .random_access_offset = header.random_access_offset,
+                   .preamble = content->preamble,
+                   .is_discontinuity = header.is_discontinuity,
+                   .delay = delay,
+                   .fog_bytes = fog_size,
+                   .edge_bytes = size - fog_size,
+                   .format = header.format});
   played_origin_time_ = now - delay;
   is_near_deadline_ =
       delay > scale_duration(cluster_.settings.playout_deadline, near_deadline_ratio);

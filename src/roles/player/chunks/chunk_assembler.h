@@ -41,6 +41,8 @@ class ChunkAssembler {
   // Records that `sequence` and the earlier chunks of its epoch exist.
   void add_known_sequence(TimePoint now, SequenceNumber sequence,
                           TimePoint announcement_time = infinite_future);
+  // Makes the chunks known that the stream index names.
+  void add_indexed_chunks(TimePoint now);
   // Returns the fog nodes that sent corrupt stripes.
   [[nodiscard]] std::vector<std::uint64_t> handle_audit_reply(const AuditReply& reply);
   // Gives up the pending audit of `chunk`, and moves the fog nodes' stripes to suspect_stripes.
@@ -54,6 +56,8 @@ class ChunkAssembler {
   void hold_keyframes(SequenceNumber first_sequence) { hold_sequence_ = first_sequence; }
   // While it is paused, the assembler releases and logs nothing.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  // While it is suspended, the assembler plays nothing, and skips each chunk at its deadline.
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   // Without fog nodes, a chunk's first stripe from an edge sets its reference time.
   void set_has_fog(bool has_fog) { has_fog_ = has_fog; }
   // Only such a round trip bounds that of the path. Those over TCP may all include retransmissions.
@@ -67,6 +71,10 @@ class ChunkAssembler {
   void forget_repairs();
   // Logs that the chunks from `first_sequence` to the next played one may be lost.
   void report_gap(SequenceNumber first_sequence) { log_.report_gap(stream_, first_sequence); }
+  // Leaves the remaining chunks to the log, as a gap. Requires set_end_sequence.
+  void abandon_chunks();
+  // The first sequence number of the track's newest span in the stream index, if it has one.
+  [[nodiscard]] SequenceNumber find_newest_span_start() const;
 
   [[nodiscard]] bool is_started() const { return get_next_sequence().is_set(); }
   [[nodiscard]] bool is_finished() const { return get_next_sequence() >= end_sequence_; }
@@ -129,7 +137,7 @@ class ChunkAssembler {
   [[nodiscard]] bool release_next(TimePoint now);
   [[nodiscard]] bool cross_epoch(TimePoint now);
   [[nodiscard]] bool play_pending(TimePoint now, PendingChunk& chunk, const ChunkHeader& header);
-  // True while an edge may yet name the predecessor of the next epoch's first chunk.
+  // True while the index may yet name the predecessor of the next epoch's first chunk.
   [[nodiscard]] bool awaits_epoch_start(TimePoint now);
   [[nodiscard]] bool is_past_deadline(TimePoint now, ChunkMap::const_iterator entry) const;
   // When to skip `sequence`. `successor` is the first verified chunk from `sequence` on.
@@ -146,8 +154,7 @@ class ChunkAssembler {
   SequenceNumber next_sequence_;
   AssemblyCounters counters_;
   bool was_predecessor_played_ = false;  // The chunk before next_sequence_.
-  bool has_crossed_epoch_ = false;
-  bool has_crossed_gap_ = false;  // The first random access point may have been in that gap.
+  bool has_crossed_gap_ = false;         // The first random access point may have been in that gap.
   ChunkMap chunks_;
   // Of the latest failed verifications. An audit's reply may come after its chunk has been
   // replaced.
@@ -159,6 +166,7 @@ class ChunkAssembler {
   SequenceNumber end_sequence_{UINT64_MAX};
   SequenceNumber hold_sequence_{UINT64_MAX};
   bool is_paused_ = false;
+  bool is_suspended_ = false;
   std::optional<TimePoint> epoch_wait_time_;
   TimePoint played_origin_time_ = infinite_past;
   bool has_fog_ = false;

@@ -25,11 +25,6 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   status_time_ = now;
   add_status_bounds(now, status, rtt);
   if (!status.latest_sequence.is_set() || status.chunk_interval <= 0us) return;
-  for (const EpochStart& start : status.epoch_starts) epochs_.add_start(start);
-  epochs_.add_sequence(status.latest_sequence);
-  listed_epoch_ = std::max(listed_epoch_, status.epoch_starts.size() < max_status_epoch_count
-                                              ? status.latest_sequence.get_epoch()
-                                              : status.epoch_starts.back().epoch);
   // An edge that lags understates the age of its latest chunk.
   const bool is_news = status.latest_sequence > std::max(latest_sequence_, verified_sequence_);
   latest_sequence_ = std::max(latest_sequence_, status.latest_sequence);
@@ -46,36 +41,18 @@ void StreamInfo::handle_status(TimePoint now, const EdgeStatus& status, Duration
   deadlines_.remove_before(expired_sequence_);
 }
 
-void StreamInfo::handle_match_end(const EdgeStatus& status) {
-  if (!status.expired_sequence.is_set()) return;
-  for (const EpochStart& start : status.epoch_starts) epochs_.add_start(start);
-  epochs_.add_sequence(status.expired_sequence);
-  add_expired_sequence(status.expired_sequence);
-}
-
 void StreamInfo::add_verified_chunk(const ChunkHeader& header) {
   // An earlier chunk may hold this one back until it is too late to ask for its key.
   const bool has_key = std::ranges::count(keys_, header.key_id, &ContentKey::id) > 0;
   if (!missing_key_id_ && !has_key) missing_key_id_ = header.key_id;
-  // A rotation advances the key id by one. The end of a match and a new epoch advance it by two.
-  if (header.sequence > match_sequence_ &&
-      (has_key || header.key_id <= match_key_id_ + 1 ||
-       (header.sequence.get_epoch() != match_sequence_.get_epoch() && !has_break_chunk()))) {
-    match_sequence_ = header.sequence;
-    match_key_id_ = header.key_id;
-  }
-  verified_sequence_ = std::max(verified_sequence_, header.sequence);
-  if (header.sequence.get_index() == 0) {
-    epochs_.add_start({header.sequence.get_epoch(), header.predecessor});
+  if (has_key) add_match_sequence(header.sequence);
+  if (header.sequence > verified_sequence_) {
+    verified_sequence_ = header.sequence;
+    verified_key_id_ = header.key_id;
   }
   if (const std::optional<TimePoint> origin_time = get_origin_time(header)) {
     deadlines_.add_bound(header.sequence, *origin_time - get_clock_error());
   }
-}
-
-std::optional<EpochStart> StreamInfo::find_epoch_start_after(std::uint32_t epoch) const {
-  const std::vector<EpochStart> starts = epochs_.list_starts_after(epoch, 1);
-  return starts.empty() ? std::nullopt : std::optional{starts.front()};
 }
 
 void StreamInfo::add_status_bounds(TimePoint now, const EdgeStatus& status, Duration rtt) {

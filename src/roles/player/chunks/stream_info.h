@@ -4,7 +4,7 @@
 #include "base/settings.h"
 #include "roles/player/chunks/deadline_estimator.h"
 #include "wire/coding/chunk.h"
-#include "wire/epoch_history.h"
+#include "wire/messages.h"
 
 namespace fogrelay::player {
 
@@ -18,13 +18,11 @@ class StreamInfo {
   void copy_clock(const StreamInfo& other) { clock_ = other.clock_; }
   // `rtt` is the round trip that `status` completed, or an estimate.
   void handle_status(TimePoint now, const EdgeStatus& status, Duration rtt);
-  // `status` has StreamError::ended.
-  void handle_match_end(const EdgeStatus& status);
   void add_edge_sequence(SequenceNumber sequence) {
     edge_sequence_ = std::max(edge_sequence_, sequence);
   }
   void add_match_sequence(SequenceNumber sequence) {
-    named_match_sequence_ = std::max(named_match_sequence_, sequence);
+    match_sequence_ = std::max(match_sequence_, sequence);
   }
   void add_verified_chunk(const ChunkHeader& header);
 
@@ -62,26 +60,17 @@ class StreamInfo {
   [[nodiscard]] Bitrate get_recent_wire_rate() const { return recent_wire_rate_; }
   [[nodiscard]] SequenceNumber get_latest_sequence() const { return latest_sequence_; }
   [[nodiscard]] SequenceNumber get_verified_sequence() const { return verified_sequence_; }
+  [[nodiscard]] std::uint32_t get_verified_key_id() const { return verified_key_id_; }
   // The highest chunk that an edge has named or the player has verified.
   [[nodiscard]] SequenceNumber get_confirmed_sequence() const {
     return std::max({latest_sequence_, edge_sequence_, verified_sequence_});
   }
-  // The highest chunk that is known to precede the end of the match.
+  // The highest chunk that is known to be in the session's match. A status names no other chunk and
+  // has the key of no other, but a stripe or a refusal may be of a later match.
   [[nodiscard]] SequenceNumber get_match_sequence() const {
-    return std::max({latest_sequence_, named_match_sequence_, match_sequence_});
-  }
-  // True if the key id of a verified chunk shows the end of the match.
-  [[nodiscard]] bool has_break_chunk() const { return verified_sequence_ > get_match_sequence(); }
-  // The highest chunk that an edge's stripe or refusal has named. It may be of a later match.
-  [[nodiscard]] SequenceNumber get_edge_named_sequence() const {
-    return std::max(edge_sequence_, expired_sequence_);
+    return std::max(latest_sequence_, match_sequence_);
   }
   [[nodiscard]] SequenceNumber get_expired_sequence() const { return expired_sequence_; }
-  // The first known start of an epoch after `epoch`.
-  [[nodiscard]] std::optional<EpochStart> find_epoch_start_after(std::uint32_t epoch) const;
-  [[nodiscard]] const EpochHistory& get_epochs() const { return epochs_; }
-  // True if a status has listed all the starts up to `epoch` that its edge knew.
-  [[nodiscard]] bool is_epoch_listed(std::uint32_t epoch) const { return epoch <= listed_epoch_; }
   void add_expired_sequence(SequenceNumber sequence) {
     expired_sequence_ = std::max(expired_sequence_, sequence);
   }
@@ -117,14 +106,11 @@ class StreamInfo {
   Duration chunk_interval_ = 100ms;
   Bitrate recent_wire_rate_;
   SequenceNumber latest_sequence_;
-  SequenceNumber verified_sequence_;  // The highest.
-  SequenceNumber edge_sequence_;      // The highest of which an edge has sent a stripe.
+  SequenceNumber verified_sequence_;  // These two are of the highest verified chunk.
+  std::uint32_t verified_key_id_ = 0;
+  SequenceNumber edge_sequence_;  // The highest of which an edge has sent a stripe.
   SequenceNumber expired_sequence_;
-  SequenceNumber named_match_sequence_;  // From add_match_sequence.
-  SequenceNumber match_sequence_;  // These two are of the highest verified chunk of the match.
-  std::uint32_t match_key_id_ = 0;
-  EpochHistory epochs_;
-  std::uint32_t listed_epoch_ = 0;
+  SequenceNumber match_sequence_;
   std::vector<ContentKey> keys_;
   std::uint32_t newest_key_id_ = 0;
   std::optional<std::uint32_t> missing_key_id_;

@@ -11,6 +11,7 @@ constexpr std::int64_t keyframe_chunk_count = 3;  // They share one deadline.
 Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const PlayerHooks& hooks,
                            PlaybackLog& log)
     : settings_(cluster.settings),
+      log_(log),
       stream_(settings_, track_id),
       assembler_(cluster, hooks, stream_, log),
       receiver_(track_id) {}
@@ -18,7 +19,10 @@ Subscription::Subscription(TrackId track_id, const ClusterInfo& cluster, const P
 void Subscription::set_end_sequence(TimePoint now, SequenceNumber end_sequence) {
   end_sequence_ = end_sequence;
   // The chunk before the first one of an epoch is known only from that one.
-  if (end_sequence.get_index() > 0) stream_.add_edge_sequence({end_sequence.value - 1});
+  if (end_sequence.get_index() > 0) {
+    stream_.add_edge_sequence({end_sequence.value - 1});
+    stream_.add_match_sequence({end_sequence.value - 1});
+  }
   assembler_.set_end_sequence(now, end_sequence);
 }
 
@@ -26,7 +30,7 @@ void Subscription::expire_chunks(TimePoint now) {
   const SequenceNumber end = end_sequence_.value_or(SequenceNumber{});
   stream_.add_expired_sequence({end.value - (end.get_index() > 0 ? 1 : 0)});
   assembler_.release_chunks(now);
-  if (!assembler_.is_finished()) assembler_.report_gap(assembler_.get_next_sequence());
+  assembler_.abandon_chunks();
 }
 
 void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Duration rtt) {
@@ -34,9 +38,8 @@ void Subscription::handle_status(TimePoint now, const EdgeStatus& status, Durati
   start_.handle_status(now, status);
   assembler_.add_known_sequence(now, status.latest_sequence,
                                 stream_.get_latest_send_time(status) - status.latest_age);
-  for (const EpochStart& start : status.epoch_starts) {
-    if (start.predecessor.is_set()) assembler_.add_known_sequence(now, start.predecessor);
-  }
+  assembler_.add_indexed_chunks(now);
+  log_.add_named_chunk(stream_.get_track_id(), status.latest_sequence);
   assembler_.release_chunks(now);
 }
 

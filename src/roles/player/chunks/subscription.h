@@ -42,6 +42,7 @@ class Subscription {
 
  private:
   const Settings& settings_;
+  PlaybackLog& log_;
   StreamInfo stream_;
   ChunkAssembler assembler_;
   StartSelector start_{settings_, stream_, assembler_};

@@ -22,9 +22,7 @@ Timeline::Timeline(const ClusterInfo& cluster, const PlayerHooks& hooks, Network
       hooks_(hooks),
       log_(log),
       current_{std::make_unique<Subscription>(cluster.initial_track_id, cluster, hooks, log_)},
-      fog_(cluster.settings, network, random, get_stream(), get_assembler()) {
-  log_.set_live_track(cluster.initial_track_id);
-}
+      fog_(cluster.settings, network, random, get_stream(), get_assembler()) {}
 
 void Timeline::select_track(TimePoint now, TrackId track_id) {
   check_invariant(!has_released(), "only a switch changes the track of a player that has released");
@@ -58,7 +56,7 @@ void Timeline::switch_track(TimePoint now, const TrackSwitch& offer, TimePoint r
 void Timeline::append_segment(TimePoint now, TrackId track_id) {
   previous_ =
       std::exchange(current_, {std::make_unique<Subscription>(track_id, cluster_, hooks_, log_)});
-  log_.set_live_track(track_id);
+  get_assembler().set_suspended(is_suspended_);
   get_stream().copy_clock(find_previous()->get_stream());
   fog_.change_track(now, get_stream(), get_assembler());
   switch_time_ = start_time_ = now;
@@ -100,7 +98,6 @@ void Timeline::set_match_end(TimePoint now, SequenceNumber end_sequence) {
   if (start.get_playback_position() <= get_stream().get_expired_sequence())
     start.search_keyframe(now);
   if (std::exchange(current_.match_end_sequence, end_sequence) == end_sequence) return;
-  log_.discard_held_skips(end_sequence);
   get_current().set_end_sequence(now, end_sequence);
 }
 
@@ -117,6 +114,39 @@ void Timeline::end_match(TimePoint now) {
   log_.end_match();
 }
 
+void Timeline::handle_index_update(TimePoint now, const IndexUpdate& update,
+                                   std::span<const Key256> origin_keys) {
+  if (update.signed_records.empty() && !update.checkpoint.record_id.is_set()) return;
+  log_.update_index(update, origin_keys);
+  for (Subscription* subscription : {find_previous(), &get_current()}) {
+    if (subscription != nullptr && !update.signed_records.empty() &&
+        subscription->get_stream().get_track_id() == update.track_id) {
+      subscription->get_assembler().add_indexed_chunks(now);
+    }
+  }
+}
+
+std::vector<IndexRequest> Timeline::make_index_requests() const {
+  return log_.make_index_requests(get_stream().get_track_id(), find_match_position());
+}
+
+bool Timeline::needs_relayed_index(TimePoint now) const {
+  return get_stream().is_status_stale(now) && log_.is_in_gap(get_stream().get_track_id());
+}
+
+SequenceNumber Timeline::find_match_position() const {
+  const SequenceNumber position = get_current().get_start().get_playback_position();
+  const SequenceNumber match_sequence = get_stream().get_match_sequence();
+  return position.is_set() ? std::min(position, match_sequence) : match_sequence;
+}
+
+void Timeline::set_suspended(bool is_suspended) {
+  is_suspended_ = is_suspended;
+  get_assembler().set_suspended(is_suspended);
+  if (Subscription* previous = find_previous())
+    previous->get_assembler().set_suspended(is_suspended);
+}
+
 void Timeline::forget_repairs() {
   get_assembler().forget_repairs();
   if (Subscription* previous = find_previous()) previous->get_assembler().forget_repairs();
@@ -128,7 +158,7 @@ void Timeline::run_tick(TimePoint now) {
   });
   if (find_previous() != nullptr) finish_previous(now);
   get_assembler().run_tick(now);
-  log_.release_held_skips(now, get_stream());
+  log_.expire_hold(now, get_stream());
   if (find_previous() == nullptr) get_current().report_gap(now);
   if (!get_assembler().is_started()) start_time_ = now;
 }

@@ -37,6 +37,18 @@ class Timeline {
   [[nodiscard]] bool has_unreleased_chunks() const;
   // Logs the remaining chunks of the match as skips.
   void end_match(TimePoint now);
+  // See PlaybackLog::update_index.
+  void handle_index_update(TimePoint now, const IndexUpdate& update,
+                           std::span<const Key256> origin_keys);
+  // The first one is for the current track.
+  [[nodiscard]] std::vector<IndexRequest> make_index_requests() const;
+  // True if the player has missed chunks, and no edge with the stream answers.
+  [[nodiscard]] bool needs_relayed_index(TimePoint now) const;
+  // A sequence number of the current track within the match, at or before the playback position.
+  // It is not set until an edge has named a chunk.
+  [[nodiscard]] SequenceNumber find_match_position() const;
+  // A player without an admission plays nothing, but logs the chunks that it still receives.
+  void set_suspended(bool is_suspended);
   // Call when the indices of the edges change.
   void forget_repairs();
   // Plays, skips and logs what is due.
@@ -97,6 +109,7 @@ class Timeline {
   TimePoint start_time_;  // When the current subscription last lacked its start.
   AssemblyCounters earlier_counters_;
   bool has_switched_ = false;
+  bool is_suspended_ = false;
 };
 
 }  // namespace fogrelay::player

@@ -97,6 +97,9 @@ Reception EdgeClient::handle_control_packet(TimePoint now, EdgeConnection& edge,
     if (edge.site.id == report_site_id_ && status->echoed_send_time == report_send_time_)
       base_totals_ = acknowledged_totals_ = reported_totals_;
     catalog_.update_catalog(status->catalog, edge.get_trusted_keys());
+    for (const IndexUpdate& update : status->index_updates)
+      timeline_.handle_index_update(now, update,
+                                    edge.get_trusted_keys().get_accepted_origin_keys());
     // The edge selects the track of a first join.
     const bool is_first_join = !lease_.is_active() && !lease_.has_ended();
     const bool is_own_track = status->track_id == timeline_.get_stream().get_track_id();
@@ -180,7 +183,8 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
     sites_.follow_referral(now, *status.referral_site_id);
   }
   // The log of skips goes on while the player waits.
-  if (lease_.has_ended()) timeline_.get_current().handle_status(now, status, rtt);
+  if (lease_.has_ended() && status.stream_error != StreamError::ended)
+    timeline_.get_current().handle_status(now, status, rtt);
   if ((lease_.has_ended() || !status.is_admitted) && status.stream_error == StreamError::none)
     lease_.report_wait(status.overflow_url);
   if (!status.is_admitted) {
@@ -194,6 +198,10 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   const bool is_admission = !lease_.is_active();
   if (is_admission && status.lease.empty()) return;
 
+  if (is_admission) {
+    if (status.match) timeline_.get_log().start_match(*status.match);
+    timeline_.set_suspended(false);
+  }
   if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
   if (is_admission)
     timeline_.get_current().get_start().record_admission(now, status.latest_sequence);
@@ -501,10 +509,7 @@ void EdgeClient::send_update(TimePoint now, EdgeConnection& edge) {
     update.running_duration = now - start_time_;
     update.queue_lease = lease_.get_queue_bytes();
   }
-  update.playback_epoch =
-      timeline_.get_log()
-          .find_open_epoch(get_track_id())
-          .value_or(timeline_.get_current().get_start().get_playback_position().get_epoch());
+  update.index_requests = timeline_.make_index_requests();
   update.player_id = player_id_;
   update.track_id = timeline_.get_stream().get_track_id();
   update.catalog_version = catalog_.get_catalog().version;

@@ -78,8 +78,7 @@ std::span<EdgeConnection> EdgeSet::get_retired_edges(TimePoint now) {
   std::erase_if(retired_edges_, [&](const EdgeConnection& edge) {
     return now - edge.use_time > retirement_duration;
   });
-  // A player that waits to rejoin must not play what its old session still delivers.
-  return std::span{retired_edges_}.first(lease_.is_active() ? retired_edges_.size() : 0);
+  return retired_edges_;
 }
 
 void EdgeSet::connect_sites(TimePoint now, const std::vector<Site>& sites) {

@@ -13,6 +13,7 @@ constexpr std::uint64_t suspect_chunk_count = 3;
 constexpr Duration suspect_timeout = 2500ms;
 constexpr Duration suspect_update_interval = 500ms;
 constexpr Duration max_check_interval = 100ms;
+constexpr Duration index_request_interval = 100ms;
 constexpr double max_excess_loss = 0.2;
 constexpr double max_tolerated_loss = 0.7;
 constexpr double max_tolerated_corruption = 0.3;  // Each corrupt stripe also costs an audit.
@@ -96,13 +97,15 @@ void FogSources::handle_stripe_packet(TimePoint now, const StripePacket& packet)
 // A node may retransmit a chunk of an earlier epoch, and may have missed a new epoch's long
 // headers.
 void FogSources::add_references(FogSource& source) const {
+  source.receiver.add_reference(assembler_->find_newest_span_start());
   source.receiver.add_reference(assembler_->get_next_sequence());
   source.receiver.add_reference(stream_->get_confirmed_sequence());
 }
 
-void FogSources::handle_status_packet(TimePoint now, const Address& address, ByteView datagram) {
+IndexUpdate FogSources::handle_status_packet(TimePoint now, const Address& address,
+                                             ByteView datagram) {
   const auto packet = parse_subscription_packet(datagram);
-  if (!packet) return;
+  if (!packet) return {};
   const auto source = std::ranges::find_if(sources_, [&](const FogSource& candidate) {
     return candidate.grant.address.ip == address.ip &&
            verify_subscription_packet(datagram, candidate.grant.key);
@@ -110,43 +113,56 @@ void FogSources::handle_status_packet(TimePoint now, const Address& address, Byt
   const auto message =
       source == sources_.end() ? std::nullopt : decode_control_message(packet->message);
   const auto* status = message ? std::get_if<SubscriptionStatus>(&*message) : nullptr;
-  if (status == nullptr) return;
+  if (status == nullptr) return {};
   network_.trace_message(Direction::received, address, packet->message);
+  handle_status(now, static_cast<std::size_t>(source - sources_.begin()), *status);
+  return {.track_id = stream_->get_track_id(), .signed_records = status->index_records};
+}
+
+void FogSources::request_index(TimePoint now, const IndexRequest& request) {
+  if (sources_.empty() || now - index_request_time_ < index_request_interval) return;
+  index_request_time_ = now;
+  FogSource& source = sources_[++index_request_count_ % sources_.size()];
+  if (source.state != SourceState::connecting) send_update(now, source, {.index_request = request});
+}
+
+void FogSources::handle_status(TimePoint now, std::size_t index, const SubscriptionStatus& status) {
+  FogSource& source = sources_[index];
   // The node submits the previous serial's receipt once it has one for the new serial.
-  if (status->receipt_offer && source->receipts.handle_offer(*status->receipt_offer) &&
-      source->state != SourceState::connecting)
-    source->next_update_time = now;
-  if (status->state == SubscriptionState::accepted && status->session_id != source->session_id) {
+  if (status.receipt_offer && source.receipts.handle_offer(*status.receipt_offer) &&
+      source.state != SourceState::connecting)
+    source.next_update_time = now;
+  if (status.state == SubscriptionState::accepted && status.session_id != source.session_id) {
     // The node continues the previous track.
     check_time_ = now;
-    return leave_source(now, static_cast<std::size_t>(source - sources_.begin()));
+    return leave_source(now, index);
   }
 
-  switch (status->state) {
+  switch (status.state) {
     case SubscriptionState::accepted:
-      source->has_answered = true;
-      if (std::exchange(source->is_handed_over, false)) source->replacement = Replacement::none;
-      if (source->state != SourceState::connecting) break;
-      source->rtt = now - source->update_time;
-      source->first_sequence = status->first_sequence;
-      source->due_count = assembler_->get_due_count();
-      set_state(now, *source, SourceState::live);
+      source.has_answered = true;
+      if (std::exchange(source.is_handed_over, false)) source.replacement = Replacement::none;
+      if (source.state != SourceState::connecting) break;
+      source.rtt = now - source.update_time;
+      source.first_sequence = status.first_sequence;
+      source.due_count = assembler_->get_due_count();
+      set_state(now, source, SourceState::live);
       break;
     case SubscriptionState::challenged:
-      if (std::exchange(source->challenge, status->challenge) != status->challenge) {
-        send_update(now, *source);
+      if (std::exchange(source.challenge, status.challenge) != status.challenge) {
+        send_update(now, source);
       }
       break;
     case SubscriptionState::ending:
-      source->is_handed_over |= !source->is_ending();
-      mark_ending(*source, false);
+      source.is_handed_over |= !source.is_ending();
+      mark_ending(source, false);
       update_supply(now);  // The next tick must not take the supply for complete.
       break;
     default:
-      record_answer(*source);
-      if (source->is_handed_over) history_.add_departure(*source);
-      history_.failure_count += source->is_healthy() && !source->grant.is_revocable ? 1 : 0;
-      remove_source(now, static_cast<std::size_t>(source - sources_.begin()));
+      record_answer(source);
+      if (source.is_handed_over) history_.add_departure(source);
+      history_.failure_count += source.is_healthy() && !source.grant.is_revocable ? 1 : 0;
+      remove_source(now, index);
       break;
   }
   check_time_ = now;

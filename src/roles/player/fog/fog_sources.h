@@ -27,7 +27,10 @@ class FogSources {
   void add_source(TimePoint now, const FogGrant& grant, std::size_t scheduler_index,
                   const Address& own_address);
   void handle_stripe_packet(TimePoint now, const StripePacket& packet);
-  void handle_status_packet(TimePoint now, const Address& source, ByteView datagram);
+  // Returns the unverified index records of the current track that the packet carries.
+  IndexUpdate handle_status_packet(TimePoint now, const Address& source, ByteView datagram);
+  // Sends `request` to the next source in turn, unless the previous request is recent.
+  void request_index(TimePoint now, const IndexRequest& request);
   void handle_punch(TimePoint now, const Address& source, ByteView datagram);
   // `is_complete`: the player has 20 stripes without the sources that are to be replaced.
   void run_tick(TimePoint now, bool is_complete);
@@ -78,6 +81,7 @@ class FogSources {
   [[nodiscard]] bool has_new_accusation() const { return has_new_accusation_; }
 
  private:
+  void handle_status(TimePoint now, std::size_t index, const SubscriptionStatus& status);
   void send_update(TimePoint now, FogSource& source, SubscriptionUpdate update = {});
   void set_state(TimePoint now, FogSource& source, SourceState state);
   void add_references(FogSource& source) const;
@@ -98,6 +102,8 @@ class FogSources {
   Random& random_;
   ReceiptSigner receipt_signer_;
   FogHistory history_;
+  TimePoint index_request_time_ = infinite_past;
+  std::size_t index_request_count_ = 0;
   const StreamInfo* stream_;
   ChunkAssembler* assembler_;
   RetiredSources retired_sources_;

@@ -45,11 +45,9 @@ void apply_exclusions(const Catalog& catalog, const std::vector<TrackId>& exclud
 bool is_offer_usable(Subscription& subscription, const TrackSwitch& offer) {
   const StreamInfo& stream = subscription.get_stream();
   if (offer.has_gap) return true;
-  // The previous subscription gets no statuses, which name the first keyframe and the ends of
-  // epochs.
+  // The previous subscription gets no statuses, which name the first keyframe and date a new epoch.
   const std::uint32_t epoch = offer.end_sequence.get_epoch();
   return subscription.get_assembler().get_next_sequence().get_epoch() == epoch &&
-         stream.is_epoch_listed(epoch) &&
          stream.get_latest_send_time(offer.status) != infinite_future;
 }
 

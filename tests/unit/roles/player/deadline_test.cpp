@@ -3,6 +3,7 @@
 
 #include "roles/player/chunks/chunk_assembler.h"
 #include "small_cluster.h"
+#include "test_index.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -176,8 +177,13 @@ class EpochEndTest : public DeadlineTest {
     assembler.start_playback(now, SequenceNumber::from_parts(1, 100));
     status.latest_sequence = SequenceNumber::from_parts(2, 40);
     status.expired_sequence = SequenceNumber::from_parts(2, 4);
-    status.epoch_starts = {{2, SequenceNumber::from_parts(1, 109)}};
     status.chunk_interval = 50ms;
+    index.add_epoch(2, SequenceNumber::from_parts(1, 109));
+  }
+  // Delivers `status` with the answer to the player's request for the index.
+  void receive_status(TimePoint time, Duration rtt) {
+    index.answer_requests(log, assembler.get_next_sequence());
+    stream.handle_status(time, status, rtt);
   }
 
   const TimePoint now{10s};
@@ -188,13 +194,14 @@ class EpochEndTest : public DeadlineTest {
   PlaybackLog log{output};
   ChunkAssembler assembler{*info, hooks, stream, log};
   EdgeStatus status;
+  TestIndex index{{}};
 };
 
 TEST_F(EpochEndTest, LogsItIfARefusalPrecedesTheStatus) {
   stream.add_expired_sequence(status.expired_sequence);
   assembler.add_known_sequence(now, status.latest_sequence);
   assembler.release_chunks(now);
-  stream.handle_status(now + 300ms, status, 300ms);
+  receive_status(now + 300ms, 300ms);
   assembler.release_chunks(now + 300ms);
   EXPECT_EQ(output.skipped_count, 10 + 5);
 }
@@ -202,24 +209,20 @@ TEST_F(EpochEndTest, LogsItIfARefusalPrecedesTheStatus) {
 TEST_F(EpochEndTest, LogsAnUnknownChunkBeforeKnownOnes) {
   stream.add_expired_sequence(SequenceNumber::from_parts(1, 102));
   assembler.add_known_sequence(now, SequenceNumber::from_parts(1, 105));
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   assembler.add_known_sequence(now, status.latest_sequence);
   assembler.release_chunks(now);
   EXPECT_EQ(output.skipped_count, 10 + 5);
 }
 
 TEST_F(EpochEndTest, LogsEveryEpochThatPassedUnseen) {
-  EpochHistory history;
-  const std::uint32_t last_epoch = 3 * max_status_epoch_count;
-  for (std::uint32_t epoch = 2; epoch <= last_epoch; ++epoch) {
-    history.add_start({epoch, SequenceNumber::from_parts(epoch - 1, 109)});
-  }
+  const std::uint32_t last_epoch = 36;
+  for (std::uint32_t epoch = 3; epoch <= last_epoch; ++epoch)
+    index.add_epoch(epoch, SequenceNumber::from_parts(epoch - 1, 109));
   status.latest_sequence = SequenceNumber::from_parts(last_epoch, 40);
   status.expired_sequence = SequenceNumber::from_parts(last_epoch, 4);
-  for (int status_index = 0; status_index < 3; ++status_index) {
-    status.epoch_starts = history.list_starts_after(assembler.get_next_sequence().get_epoch(),
-                                                    max_status_epoch_count);
-    stream.handle_status(now, status, 30ms);
+  for (int status_index = 0; status_index < 5; ++status_index) {
+    receive_status(now, 30ms);
     assembler.add_known_sequence(now, status.latest_sequence);
     assembler.release_chunks(now);
   }
@@ -229,39 +232,34 @@ TEST_F(EpochEndTest, LogsEveryEpochThatPassedUnseen) {
 }
 
 TEST_F(EpochEndTest, LogsAGapUntilAnEdgeKnowsTheEnd) {
-  EdgeStatus incomplete_status = status;
-  incomplete_status.epoch_starts.clear();
-  stream.handle_status(now, incomplete_status, 30ms);
+  stream.handle_status(now, status, 30ms);
   assembler.release_chunks(now);
   assembler.release_chunks(now + 1s);
   EXPECT_EQ(output.skipped_count, 5);
   EXPECT_EQ(output.notices[PlayerNotice::gap],
             std::to_string(SequenceNumber::from_parts(1, 100).value));
-  stream.handle_status(now + 9s, status, 30ms);
+  receive_status(now + 9s, 30ms);
   assembler.release_chunks(now + 9s);
   EXPECT_EQ(output.skipped_count, 10 + 5);
 }
 
 TEST_F(EpochEndTest, LogsChunksAfterThePredecessorWhenAStaleEdgeNamesThem) {
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   assembler.release_chunks(now);
-  stream.handle_status(
-      now + 1s, {.latest_sequence = SequenceNumber::from_parts(1, 112), .chunk_interval = 50ms},
-      30ms);
-  assembler.release_chunks(now + 1s);
+  log.add_named_chunk({}, SequenceNumber::from_parts(1, 112));
   EXPECT_EQ(output.skipped_count, 13 + 5);
 }
 
 TEST_F(EpochEndTest, UndatedAnnouncementDoesNotMakeThePositionCurrent) {
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   status.latest_sequence = SequenceNumber::from_parts(3, 1);
-  for (int count = 0; count < 2; ++count) stream.handle_status(now + 10s, status, 30ms);
+  for (int count = 0; count < 2; ++count) receive_status(now + 10s, 30ms);
   EXPECT_TRUE(stream.is_status_stale(now + 10s));
 }
 
 TEST_F(EpochEndTest, AfterAFailoverOnlyTheChunksOfTheOldEpochAreOverdue) {
   status.latest_age = status.origin_silence = 1800ms;
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   const DeadlineEstimator& deadlines = stream.get_deadlines();
   EXPECT_TRUE(deadlines.is_request_due(now, {status.latest_sequence.get_next(), now}, now));
   EXPECT_FALSE(deadlines.is_request_due(now, {SequenceNumber::from_parts(3, 0), now}, now));
@@ -269,7 +267,7 @@ TEST_F(EpochEndTest, AfterAFailoverOnlyTheChunksOfTheOldEpochAreOverdue) {
 
 TEST_F(EpochEndTest, InheritedChunkIsOverdueAlthoughTheNewLeaderHasEndedTheSilence) {
   status.latest_age = 1800ms;
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   const SequenceNumber inherited_sequence = status.latest_sequence.get_next();
   EXPECT_FALSE(stream.get_deadlines().is_request_due(now, {inherited_sequence, now}, now));
   stream.handle_status(now,
@@ -282,15 +280,15 @@ TEST_F(EpochEndTest, InheritedChunkIsOverdueAlthoughTheNewLeaderHasEndedTheSilen
 
 TEST_F(EpochEndTest, FollowsAnEdgeThatSetsItsClockBack) {
   status.echoed_send_time = 1us;
-  stream.handle_status(now, status, 10ms);
+  receive_status(now, 10ms);
   status.stream_time = 960ms;
-  stream.handle_status(now + 1s, status, 14ms);
+  receive_status(now + 1s, 14ms);
   EXPECT_EQ(stream.get_origin_time({.sequence = status.latest_sequence}), now + 33ms);
 }
 
 TEST_F(EpochEndTest, ChunkThatWasNamedBeforeTheStartDatesTheEarlierOnes) {
   assembler.cancel_start();
-  stream.handle_status(now, status, 30ms);
+  receive_status(now, 30ms);
   assembler.add_known_sequence(now, status.latest_sequence);
   assembler.start_playback(now + 1s, SequenceNumber::from_parts(2, 31));
   assembler.release_chunks(now + 2s);

@@ -4,6 +4,7 @@
 
 #include "roles/player/chunks/timeline.h"
 #include "support/recording_network.h"
+#include "test_index.h"
 #include "wire/coding/erasure_code.h"
 
 namespace fogrelay::player {
@@ -204,7 +205,9 @@ TEST_F(DeliveredStripesTest, LiveSourcesMissedTheLongHeadersOfANewEpoch) {
   const auto sequence = SequenceNumber::from_parts(2, long_header_chunk_count);
   EdgeStatus status = make_status(first_track, sequence);
   status.expired_sequence = {sequence.value - 1};
-  status.epoch_starts = {{2, start}};
+  TestIndex index{first_track};
+  index.add_epoch(2, start);
+  index.answer_requests(log, start);
   timeline.get_current().handle_status(now, status, 10ms);
   deliver_stripes(sequence, 0, 20);
   EXPECT_THAT(played, ElementsAre(start, sequence));

@@ -2,6 +2,7 @@
 
 #include "roles/player/chunks/timeline.h"
 #include "support/recording_network.h"
+#include "test_index.h"
 
 namespace fogrelay::player {
 namespace {
@@ -18,15 +19,16 @@ class EpochCrossingTest : public testing::TestWithParam<bool>, public PlayerOutp
  protected:
   // The status precedes the stripes.
   void deliver_chunk(TimePoint now, const ChunkHeader& header) {
-    timeline_.get_current().handle_status(
-        now,
-        {.echoed_send_time = now.time_since_epoch() - 10ms,
-         .latest_sequence = header.sequence,
-         .start_sequence = header.sequence,
-         .chunk_interval = 50ms,
-         .keys = {ContentKey{}},
-         .epoch_starts = {{header.sequence.get_epoch(), header.predecessor}}},
-        10ms);
+    if (header.predecessor.is_set())
+      index_.add_epoch(header.sequence.get_epoch(), header.predecessor);
+    index_.answer_requests(log_, header.predecessor);
+    timeline_.get_current().handle_status(now,
+                                          {.echoed_send_time = now.time_since_epoch() - 10ms,
+                                           .latest_sequence = header.sequence,
+                                           .start_sequence = header.sequence,
+                                           .chunk_interval = 50ms,
+                                           .keys = {ContentKey{}}},
+                                          10ms);
     timeline_.run_tick(now);
     const Bytes chunk = seal_chunk(header, {}, Bytes(100), {}, derive_signing_key({}));
     const std::size_t size = chunk.size() / data_stripe_count;
@@ -45,6 +47,7 @@ class EpochCrossingTest : public testing::TestWithParam<bool>, public PlayerOutp
   PlayerHooks hooks_;
   RecordingNetwork network_;
   Random random_{expand_test_seed(1)};
+  TestIndex index_{{}};
   PlaybackLog log_{*this};
   Timeline timeline_{cluster_, hooks_, network_, random_, log_};
 };

@@ -174,7 +174,7 @@ TEST(InterruptionTest, SendsNoLeaveToANodeThatAwaitsAReplacement) {
 
 TEST(InterruptionTest, ReadmittedPlayerPlaysTheNewestStripesOfItsEndedSession) {
   const Settings settings;
-  const Bitrate rate = Bitrate::from_mbps(10);  // 2.5 s of it exceed max_held_stripe_count.
+  const Bitrate rate = Bitrate::from_mbps(10);
   SmallCluster cluster{settings, 100, 0, 1, true, {{SmallCluster::track_id, {rate, rate}}}};
   TestNode& player = cluster.add_player(/*is_edge_only=*/true);
   const TestNode& reference_player = cluster.add_player(/*is_edge_only=*/true);

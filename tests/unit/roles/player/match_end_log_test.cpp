@@ -310,6 +310,79 @@ TEST_P(MatchEndLogTest, OriginAppliedTheEndBeforeTheEdges) {
   expect_no_skips();
 }
 
+// The outage starts 2 s before a break of 8 s, and the last chunks are logged after `ended`.
+TEST_P(MatchEndLogTest, EdgesAreIsolatedForAWholeBreak) {
+  const auto count_released_chunks = [](Duration outage_duration) {
+    SmallCluster isolated{{}, 80, GetParam(), 2};
+    const TestNode& player = isolated.add_player();
+    const auto set_match_ended = [&](bool has_ended) {
+      isolated.advance_match("main", 1);
+      for (TestNode* edge : isolated.get_edges()) set_ended(*edge, has_ended);
+    };
+    isolated.run_for(8s);
+    const TimePoint outage_end_time = isolated.get_time() + outage_duration;
+    for (TestNode* edge : isolated.get_edges()) {
+      edge->filter_datagram = [&](const Address& source, Bytes&) {
+        return source != isolated.get_nodes().front().address ||
+               isolated.get_time() >= outage_end_time;
+      };
+    }
+    isolated.run_for(2s);
+    set_match_ended(true);
+    isolated.run_for(8s);
+    EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
+    const int played_count = player.played_count;
+    set_match_ended(false);
+    isolated.run_for(12s);
+    EXPECT_GT(player.played_count, played_count);
+    return played_count + player.skipped_count;
+  };
+  const int expected_count = count_released_chunks(0s);
+  EXPECT_EQ(count_released_chunks(3s), expected_count);
+  EXPECT_EQ(count_released_chunks(11s), expected_count);
+}
+
+TEST(RelayedIndexTest, PlayerWithoutEdgesLogsTheEndOfAnEpochThatFogNodesName) {
+  SmallCluster cluster{{}, 80, 24, 2};
+  const TestNode& reference = cluster.add_player();
+  TestNode& player = cluster.add_player();
+  cluster.run_for(8s);
+  ASSERT_EQ(player.played_count, reference.played_count);
+  player.filter_datagram = drop_datagram;
+  cluster.run_for(1s);
+  cluster.start_origin();
+  cluster.run_for(2s);
+  player.filter_datagram = [&](const Address& source, Bytes&) { return !cluster.is_edge(source); };
+  cluster.run_for(3s);
+  cluster.stop_input();
+  cluster.run_for(4s);
+  EXPECT_GT(player.skipped_count, 18);
+  EXPECT_EQ(player.played_count + player.skipped_count,
+            reference.played_count + reference.skipped_count);
+}
+
+TEST(NextMatchGapTest, OriginRestartInABreakWithoutInputCausesNoGap) {
+  SmallCluster cluster{{}, 80, 0};
+  const auto set_match_ended = [&](bool has_ended) {
+    cluster.advance_match("main", 1);
+    set_ended(*cluster.get_edges().front(), has_ended);
+  };
+  cluster.run_for(4s);
+  set_match_ended(true);
+  cluster.run_for(2s);
+  cluster.stop_input();
+  cluster.run_for(2s);
+  cluster.start_origin();
+  cluster.run_for(4s);
+  set_match_ended(false);
+  const TestNode& player = cluster.add_player();
+  cluster.run_for(6s);
+  cluster.start_input();
+  cluster.run_for(4s);
+  EXPECT_GT(player.played_count, 30);
+  EXPECT_FALSE(player.notices.contains(PlayerNotice::gap));
+}
+
 INSTANTIATE_TEST_SUITE_P(FogNodeCounts, MatchEndLogTest, testing::Values(0, 24));
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include "roles/scheduler/scheduler.h"
 #include "transport/site_list.h"
 #include "unit/roles/player/small_cluster.h"
-#include "wire/channel_packet.h"
 #include "wire/stripe_packet.h"
 
 namespace fogrelay::player {
@@ -116,24 +115,25 @@ TEST(WaitingPlayerTest, IsNotAdmittedAfterTheEndOfTheMatch) {
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
 }
 
-TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndOnlyAfterTenMinutes) {
-  SmallCluster cluster({}, 40, 0);
-  TestNode& player = cluster.add_player();
-  cluster.run_for(2s);
+TEST(ExpiredTokenTest, DenialReplacesTheNewsOfTheEndWhenTheNextMatchStarts) {
+  SmallCluster cluster({}, 40, 0, 2);
+  cluster.set_token_lifetime("expiring", 3s);
+  TestNode& player = cluster.add_viewer("", "expiring");
+  cluster.run_for(6s);
+  cluster.advance_match("main", 1);
   set_ended_streams(cluster.get_edges(), {"main"});
-  // An altered key exchange is denied, as an expired token would be.
-  cluster.get_edges()[0]->filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
-    if (has_packet_type(datagram, PacketType::connect))
-      datagram.at(channel_packet::lease_key_id_offset - 1) ^= 1;
-    return true;
-  };
-  cluster.run_for(3s);
-  cluster.get_nodes().front().is_frozen = true;
-  cluster.run_for(9min);
+  cluster.run_for(60s);
   EXPECT_TRUE(player.notices.contains(PlayerNotice::ended));
   EXPECT_FALSE(player.notices.contains(PlayerNotice::access_denied));
-  cluster.run_for(65s);
-  EXPECT_TRUE(player.notices.contains(PlayerNotice::access_denied));
+  const int played_count = player.played_count;
+  cluster.advance_match("main", 1);
+  set_ended_streams(cluster.get_edges(), {});
+  cluster.run_for(10s);
+  EXPECT_THAT(player.notices[PlayerNotice::access_denied], testing::HasSubstr("expired"));
+  player.notices.clear();
+  cluster.run_for(60s);
+  EXPECT_THAT(player.notices, testing::IsEmpty());
+  EXPECT_EQ(player.played_count, played_count);
 }
 
 TEST(StaleEdgeTest, EdgeThatMissedTheStartEndsNoPlayersMatch) {

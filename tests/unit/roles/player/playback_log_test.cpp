@@ -3,18 +3,32 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "test_index.h"
+
 namespace fogrelay::player {
 namespace {
 
 using testing::ElementsAre;
 
+constexpr TrackId track_id{1};
+constexpr TrackId other_track_id{2};
+
+SequenceNumber make_sequence(std::uint32_t epoch, std::uint32_t index) {
+  return SequenceNumber::from_parts(epoch, index);
+}
+
 class PlaybackLogTest : public testing::Test, public PlayerOutput {
  protected:
+  PlaybackLogTest() { log.start_match({}); }
   void play_chunk(const PlayedChunk& chunk) override {
     add_event(chunk.is_discontinuity ? "discontinuity" : "play", chunk.sequence);
   }
   void report_skip(SequenceNumber sequence, SkipReason /*reason*/) override {
     add_event("skip", sequence);
+  }
+  void report_late_skip(TrackId late_id, SequenceNumber sequence, SkipReason /*reason*/) override {
+    EXPECT_EQ(late_id, track_id);
+    add_event("late", sequence);
   }
   void report_notice(PlayerNotice notice, std::string_view detail) override {
     add_event(get_notice_name(notice), {std::stoull(std::string{detail})});
@@ -23,16 +37,15 @@ class PlaybackLogTest : public testing::Test, public PlayerOutput {
     events.push_back(fmt::format("{} {}:{}", name, sequence.get_epoch(), sequence.get_index()));
   }
   void play_sequence(std::uint32_t epoch, std::uint32_t index) {
-    log.play_chunk(stream, {.sequence = SequenceNumber::from_parts(epoch, index)});
+    stream.add_match_sequence(make_sequence(epoch, index));
+    log.play_chunk(stream, {}, {.sequence = make_sequence(epoch, index)});
   }
-  void add_epoch_start(std::uint32_t epoch, SequenceNumber predecessor) {
-    stream.add_verified_chunk(
-        {.sequence = SequenceNumber::from_parts(epoch, 0), .predecessor = predecessor});
-    log.resolve_ranges({}, stream);
-  }
+  void receive_index() { index.answer_requests(log, {}); }
 
   Settings settings;
-  StreamInfo stream{settings, TrackId{1}};
+  StreamInfo stream{settings, track_id};
+  const StreamInfo other_stream{settings, other_track_id};
+  TestIndex index{track_id};
   PlaybackLog log{*this};
   std::vector<std::string> events;
 };
@@ -55,40 +68,119 @@ TEST_F(PlaybackLogTest, CountsTheSkipsBetweenTwoSessions) {
   EXPECT_EQ(log.get_counters().skipped_count, 2);
 }
 
-TEST_F(PlaybackLogTest, LaterSessionResolvesTheEpochsOfARangeInAnyOrderAndOnce) {
+TEST_F(PlaybackLogTest, LaterSessionResolvesTheEpochsOfARangeOnce) {
   play_sequence(1, 4);
-  log.cross_epoch(stream, SequenceNumber::from_parts(1, 5), 5);
+  log.pass_range(stream, make_sequence(1, 5), make_sequence(5, 0));
   play_sequence(5, 0);
   log.end_session(infinite_future);
-  add_epoch_start(5, SequenceNumber::from_parts(3, 1));
-  EXPECT_EQ(log.find_open_epoch(stream.get_track_id()), 1);
-  for (const std::uint32_t index : {5, 5, 6})
-    add_epoch_start(3, SequenceNumber::from_parts(1, index));
-  EXPECT_EQ(log.find_open_epoch(stream.get_track_id()), std::nullopt);
+  index.add_epoch(3, make_sequence(1, 5));
+  index.add_epoch(5, make_sequence(3, 1));
+  ASSERT_TRUE(log.has_open_range());
+  receive_index();
+  EXPECT_FALSE(log.has_open_range());
+  index.add_record({.first_sequence = make_sequence(5, 1),
+                    .predecessor = make_sequence(5, 0),
+                    .recovered_sequence = make_sequence(1, 6)});
+  for (int count = 0; count < 2; ++count) receive_index();
   EXPECT_THAT(events,
-              ElementsAre("play 1:4", "play 5:0", "skip 3:0", "skip 3:1", "skip 1:5", "skip 1:6"));
+              ElementsAre("play 1:4", "play 5:0", "late 1:5", "late 3:0", "late 3:1", "late 1:6"));
 }
 
 TEST_F(PlaybackLogTest, UnknownEpochEndGetsAGapAndNoSkip) {
   play_sequence(1, 4);
-  log.skip_chunk(stream, SequenceNumber::from_parts(2, 1), {});
-  log.resolve_ranges(TimePoint{1h}, stream);
+  stream.add_match_sequence(make_sequence(2, 1));
+  log.skip_chunk(stream, make_sequence(2, 1), {});
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "skip 2:0", "skip 2:1"));
 }
 
 TEST_F(PlaybackLogTest, NeitherLogsNorCountsAChunkOfTheBreak) {
-  log.set_live_track(stream.get_track_id());
   play_sequence(1, 4);
-  for (const std::uint32_t index : {5, 6})
-    log.skip_chunk(stream, SequenceNumber::from_parts(1, index), {});
-  log.cross_epoch(stream, SequenceNumber::from_parts(1, 7), 2);
-  log.discard_held_skips(SequenceNumber::from_parts(1, 6));
+  for (const std::uint32_t chunk_index : {5, 6})
+    log.skip_chunk(stream, make_sequence(1, chunk_index), {});
+  log.pass_range(stream, make_sequence(1, 7), make_sequence(2, 0));
+  index.add_match(1, make_sequence(1, 5));
+  index.add_record({.first_sequence = make_sequence(2, 0),
+                    .predecessor = make_sequence(1, 9),
+                    .match = {.serial = 2}});
+  receive_index();
   log.end_match();
   log.end_session(infinite_future);
-  add_epoch_start(2, SequenceNumber::from_parts(1, 9));
+  log.start_match({.serial = 2});
   play_sequence(2, 3);
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "skip 1:5", "discontinuity 2:3"));
   EXPECT_EQ(log.get_counters().skipped_count, 1);
+  EXPECT_FALSE(log.has_open_range());
+}
+
+TEST_F(PlaybackLogTest, KeyIdOfAVerifiedChunkShowsItsMatch) {
+  play_sequence(1, 4);
+  receive_index();
+  for (const std::uint32_t key_id : {0, 2}) {
+    const SequenceNumber sequence = make_sequence(1, 5 + key_id / 2);
+    stream.add_verified_chunk({.sequence = sequence, .key_id = key_id});
+    log.skip_chunk(stream, sequence, {});
+  }
+  EXPECT_THAT(events, ElementsAre("play 1:4", "skip 1:5", "gap 1:6"));
+}
+
+TEST_F(PlaybackLogTest, ResolvesTheRangeOfATrackThatItHasLeft) {
+  play_sequence(1, 4);
+  log.pass_range(stream, make_sequence(1, 5), make_sequence(2, 0));
+  log.play_chunk(other_stream, {}, {.sequence = make_sequence(2, 70)});
+  index.add_epoch(2, make_sequence(1, 6));
+  index.answer_requests(log, make_sequence(2, 71), other_track_id);
+  EXPECT_THAT(events, ElementsAre("play 1:4", "play 2:70", "late 1:5", "late 1:6"));
+  EXPECT_EQ(log.make_index_requests(other_track_id, {}).size(), 1);
+}
+
+TEST_F(PlaybackLogTest, LogsTheLastChunksOfAMatchWhoseEndIsRecordedLate) {
+  play_sequence(1, 4);
+  log.end_match();
+  log.end_session(infinite_future);
+  receive_index();
+  index.add_match(1, make_sequence(1, 6));
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5", "late 1:6"));
+}
+
+TEST_F(PlaybackLogTest, LogsNoBreakThatTheLeaderHasMissed) {
+  play_sequence(1, 4);
+  log.end_match();
+  index.add_match(2, make_sequence(1, 900));
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
+  EXPECT_FALSE(log.has_open_range());
+}
+
+TEST_F(PlaybackLogTest, IgnoresARecordThatTheOriginHasNotSigned) {
+  play_sequence(1, 4);
+  receive_index();
+  log.pass_range(stream, make_sequence(1, 5), make_sequence(2, 0));
+  const SignedRecord record = sign_record({.track_id = track_id,
+                                           .id = make_sequence(2, 2),
+                                           .previous_id = make_sequence(1, 1),
+                                           .first_sequence = make_sequence(2, 0),
+                                           .predecessor = make_sequence(1, 5)},
+                                          derive_signing_key({1}));
+  const IndexUpdate update{.track_id = track_id, .signed_records = {record.signed_bytes}};
+  log.update_index(update, std::vector<Key256>{derive_origin_public_key({})});
+  EXPECT_THAT(events, ElementsAre("play 1:4"));
+  log.update_index(update, std::vector<Key256>{derive_origin_public_key({1})});
+  EXPECT_THAT(events, ElementsAre("play 1:4", "skip 1:5"));
+}
+
+TEST_F(PlaybackLogTest, NextSessionDoesNotRepeatMediaInAnotherRendition) {
+  constexpr std::uint32_t wrap_tick = 1U << 31;
+  log.play_chunk(stream, {.media_time = MediaTime{wrap_tick + 900}},
+                 {.sequence = make_sequence(1, 4)});
+  log.end_session(infinite_future);
+  const auto is_played = [&](std::uint32_t switch_point) {
+    return log.has_played_media({.track_id = other_track_id, .switch_point = switch_point});
+  };
+  EXPECT_TRUE(is_played(wrap_tick - 900));
+  EXPECT_TRUE(is_played(900));
+  EXPECT_FALSE(is_played(901));
+  EXPECT_FALSE(is_played(wrap_tick - 60 * MediaTime::ticks_per_second));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "test_index.h"
+
 namespace fogrelay::player {
 namespace {
 
@@ -41,7 +43,10 @@ TEST_F(SwitchOfferTest, MustBeInTheEpochOfPlaybackAndOfTheClock) {
   const auto new_keyframe = SequenceNumber::from_parts(2, 5);
   receive_status({.latest_sequence = old_keyframe, .start_sequence = first_keyframe});
   EXPECT_FALSE(is_usable(new_keyframe));
-  receive_status({.latest_sequence = new_keyframe, .epoch_starts = {{2, old_keyframe}}});
+  TestIndex index{{}};
+  index.add_epoch(2, old_keyframe);
+  index.answer_requests(log, first_keyframe);
+  receive_status({.latest_sequence = new_keyframe});
   EXPECT_FALSE(is_usable(old_keyframe));
   EXPECT_FALSE(is_usable(new_keyframe));
   receive_status({.latest_sequence = new_keyframe, .expired_sequence = old_keyframe});

@@ -472,8 +472,7 @@ TEST_F(OfflineAccountChangeTest, RevocationOfThePreviousAccountDoesNotStopTheNew
   expect_session_of_new_account();
 }
 
-// journal/bugs/match-end-during-account-change-omits-skips.md
-TEST_F(OfflineAccountChangeTest, OpenBugLogsTheLastChunksIfTheMatchEndsBetweenTheSessions) {
+TEST_F(OfflineAccountChangeTest, LogsTheLastChunksIfTheMatchEndsBetweenTheSessions) {
   // The outage starts when the session of the previous account ends.
   player.filter_datagram = {};
   player.observe_message = [&](const ControlMessage& message) {
@@ -488,12 +487,11 @@ TEST_F(OfflineAccountChangeTest, OpenBugLogsTheLastChunksIfTheMatchEndsBetweenTh
   set_match_ended(true);
   end_outage();
   ASSERT_TRUE(player.notices.contains(PlayerNotice::ended));
-  const int logged_count = player.played_count + player.skipped_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(logged_count, reference.played_count), "logged_count");
+  EXPECT_EQ(player.played_count + player.skipped_count, reference.played_count);
 }
 
 // A session whose chunks the test supplies.
-class IdleSession final : public Player {
+class IdleSession final : public Session {
  public:
   void handle_datagram(TimePoint /*now*/, const Address& /*source*/,
                        ByteView /*datagram*/) override {}
@@ -509,9 +507,7 @@ class IdleSession final : public Player {
   [[nodiscard]] const ClusterInfo& get_cluster() const override { return cluster_; }
   void set_sites(const ClusterInfo& /*cluster*/) override {}
   [[nodiscard]] bool are_servers_unreachable() const override { return false; }
-  [[nodiscard]] bool confirm_position(TimePoint /*now*/, TimePoint /*request_time*/) override {
-    return true;
-  }
+  [[nodiscard]] Bytes get_lease() const override { return {}; }
 
  private:
   Catalog catalog_;
@@ -530,15 +526,16 @@ TEST(ViewerAccessTest, NewSessionRepeatsNoChunkOfThePreviousEpoch) {
     const StreamInfo stream{config.cluster->settings, {}};
     PlaybackLog* session_log = nullptr;
     const auto player = follow_matches(
-        config, output, {}, [&](const PlayerConfig&, PlayerOutput&, PlaybackLog& log, TimePoint) {
-          session_log = &log;
+        config, output, {}, [&](const PlayerConfig&, const SessionContext& context, TimePoint) {
+          session_log = &context.log;
           return std::make_unique<IdleSession>();
         });
     const Bytes payload(188);
     const auto play_keyframe = [&](std::uint32_t epoch) {
-      session_log->play_chunk(stream, {.sequence = SequenceNumber::from_parts(epoch, 0),
-                                       .payload = payload,
-                                       .random_access_offset = 0});
+      session_log->play_chunk(stream, {},
+                              {.sequence = SequenceNumber::from_parts(epoch, 0),
+                               .payload = payload,
+                               .random_access_offset = 0});
     };
     play_keyframe(5);
     play_keyframe(6);

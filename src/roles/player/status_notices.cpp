@@ -1,0 +1,92 @@
+#include "roles/player/status_notices.h"
+
+#include <fmt/format.h>
+
+namespace fogrelay::player {
+
+void StatusNotices::report_stream_error(const EdgeStatus& status) {
+  const StreamError error = status.stream_error;
+  // An unavailable edge may not have checked the stream.
+  if (error == StreamError::none && status.is_unavailable) return;
+  if (std::exchange(stream_error_, error) == error) return;
+  if (error == StreamError::none) return;
+  lease_.forget_reported_wait();
+  if (error == StreamError::forbidden) {
+    return output_.report_notice(PlayerNotice::access_denied,
+                                 "the viewer token does not list this stream");
+  }
+  std::string detail = "the streams are";
+  for (const CatalogStream& stream : client_.get_catalog().streams)
+    detail.append(" ").append(stream.name).append(",");
+  output_.report_notice(PlayerNotice::unknown_stream, detail + " and not " + config_.stream_name);
+}
+
+void StatusNotices::report_denial(TimePoint now) {
+  std::optional<DenialCause> cause;
+  for (const EdgeConnection& edge : client_.get_edges()) {
+    // While one edge accepts the viewer, another's wrong key or clock is of no concern.
+    if (edge.is_established() && !edge.is_silent(now)) {
+      if (std::exchange(denial_cause_, std::nullopt) && lease_.is_active() && !is_starved_) {
+        output_.report_notice(PlayerNotice::restored, {});
+      }
+      return;
+    }
+    if (edge.is_denied() && !cause) cause = edge.get_denial_cause();
+  }
+  if (!cause || std::exchange(denial_cause_, cause) == cause) return;
+  lease_.forget_reported_wait();
+  output_.report_notice(
+      PlayerNotice::access_denied,
+      fmt::format("an edge refused the viewer token: {}", get_denial_cause_name(*cause)));
+}
+
+void StatusNotices::report_network_state(TimePoint now, TransportSelector& transport,
+                                         const LinkEstimator& link) {
+  const bool is_unreachable = transport.are_servers_unreachable(now);
+  if (std::exchange(are_servers_unreachable_, is_unreachable) != is_unreachable) {
+    output_.report_notice(
+        is_unreachable ? PlayerNotice::servers_unreachable : PlayerNotice::servers_reachable, {});
+  }
+  if (!lease_.is_active() || transport.is_testing_tcp()) return;
+  if (const auto reason = transport.take_fallback_reason()) {
+    output_.report_notice(PlayerNotice::tcp_fallback, *reason);
+  }
+  if (!std::exchange(is_downlink_slow_, link.is_insufficient()) && is_downlink_slow_) {
+    output_.report_notice(PlayerNotice::downlink_too_slow,
+                          "the connection delivers less than the stream's rate");
+  }
+}
+
+bool StatusNotices::report_starvation() {
+  if (is_starved_ == client_.get_planner().is_starved()) return false;
+  is_starved_ = !is_starved_;
+  output_.report_notice(is_starved_ ? PlayerNotice::starved : PlayerNotice::restored, {});
+  return true;
+}
+
+std::optional<DenialCause> StatusNotices::find_session_denial() const {
+  if (!lease_.is_active()) return std::nullopt;
+  for (const EdgeConnection& edge : client_.get_edges()) {
+    // A refused handshake from before the admission is outdated, because an edge has accepted one.
+    if (edge.is_denied() && ends_session(edge.get_denial_cause()) &&
+        edge.get_denial_time() > lease_.get_admission_time()) {
+      return edge.get_denial_cause();
+    }
+  }
+  return std::nullopt;
+}
+
+void StatusNotices::report_session_denial(DenialCause cause) {
+  denial_cause_ = cause;
+  output_.report_notice(PlayerNotice::access_denied,
+                        fmt::format("an edge ended the session: {}", get_denial_cause_name(cause)));
+}
+
+void StatusNotices::collect_metrics(MetricSink& sink) const {
+  sink.add_count("player_access_denied", "1 while edges refuse the viewer token.",
+                 is_denied() || (stream_error_ == StreamError::forbidden && !lease_.is_active()));
+  sink.add_count("player_starved", "1 while edges refuse stripes that the player lacks.",
+                 is_starved_);
+}
+
+}  // namespace fogrelay::player
