@@ -112,7 +112,7 @@ class StolenSite final : public Node, private OriginClientListener, private Chan
 
   // After the first status, it requests every chunk of the epoch.
   void handle_status(TimePoint now, std::size_t link_index, const OriginStatus& status) override {
-    counts_["timeline_count"] += status.timeline ? 1 : 0;
+    counts_["timeline_count"] += status.wall_time ? 1 : 0;
     if (++counts_["status_count"] > 1) return;
     for (SequenceNumber sequence = status.published_sequence; sequence.get_index() > 0;) {
       --sequence.value;
