@@ -76,7 +76,9 @@ def test_overflow_url_ends_with_its_account_and_shares_the_cache(start_cluster):
         for token in tokens
     )
     segment_name = wait_for_value(
-        lambda: re.findall(r"(?m)^segment/\S+", fetch_url(paid_url).body.decode()), bool, "a segment"
+        lambda: re.findall(r"(?m)^segment/\S+", fetch_url(paid_url).body.decode()),
+        bool,
+        "a segment",
     )[-1]
 
     def fetch_segment(url):
@@ -92,7 +94,9 @@ def test_overflow_url_ends_with_its_account_and_shares_the_cache(start_cluster):
 
     Operator(cluster).send_control("revoke-accounts", "unpaid")
     wait_until(lambda: fetch_segment(unpaid_url).status == 403, "the refusal", 25)
-    assert fetch_segment(re.sub(r"(/signed/\d+-)\w{16}", rf"\g<1>{paid_id}", unpaid_url)).status == 403
+    assert (
+        fetch_segment(re.sub(r"(/signed/\d+-)\w{16}", rf"\g<1>{paid_id}", unpaid_url)).status == 403
+    )
     assert fetch_segment(paid_url).status == fetch_url(paid_url).status == 200
 
 
