@@ -147,7 +147,7 @@ class FogNodeImpl final : public FogNode {
     sink.add_count("fog_slots", "Subscriptions to the highest rendition that fit the upload.",
                    table_.get_slot_count());
     sink.add_count("fog_token_refused", "1 while the scheduler refuses the enrolment token.",
-                   registration_.get_channel().is_denied());
+                   registration_.is_refused());
     sink.add_count("fog_stripes", "Stripes held.", held_indices_.size());
     sink.add_count("fog_sent_bytes_total", "Wire bytes sent.", get_sent_byte_count());
     sink.add_metric("fog_upload_limit_bytes_per_second",

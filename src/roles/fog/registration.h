@@ -55,6 +55,11 @@ class Registration {
   [[nodiscard]] std::optional<std::uint32_t> find_site_id(TimePoint now) const;
   [[nodiscard]] const Bytes& get_stripe_indices() const { return stripe_indices_; }
   [[nodiscard]] const ChannelClient& get_channel() const { return schedulers_.get_current(); }
+  // While no scheduler is usable, the current one may be the only one that does not answer.
+  [[nodiscard]] bool is_refused() const {
+    return get_channel().is_denied() ||
+           (unusable_time_ && std::ranges::any_of(schedulers_, &ChannelClient::is_denied));
+  }
 
  private:
   // After this long with only draining or silent schedulers, the node draws other sites.
