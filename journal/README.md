@@ -421,6 +421,7 @@ model testers and a code review made at that commit.
 - [deploy-restores-older-key-files](bugs/deploy-restores-older-key-files.md): `deploy` replaced the login key and the operators' keys with those of an older backup.
 - [drain-after-origin-restart](bugs/drain-after-origin-restart.md): Just after an origin's restart, the last working edge could be drained.
 - [drain-refused-after-origin-move](bugs/drain-refused-after-origin-move.md): After a lone origin had moved, `drain` refused every site.
+- [silent-revoked-node-stays-in-service](bugs/silent-revoked-node-stays-in-service.md): A revoked fog node was fed and assigned until its next message.
 - [enrolled-node-ignores-service-after-restore](bugs/enrolled-node-ignores-service-after-restore.md): An enrolled node ignored the enrolment service after the servers were restored from a backup.
 - [etcd-membership-not-maintained](bugs/etcd-membership-not-maintained.md): A moved, replaced or restored origin left etcd without redundancy, and nothing reported it.
 - [etcd-not-restarted](bugs/etcd-not-restarted.md): etcd kept its old certificates, and stayed down after a boot with a late address.

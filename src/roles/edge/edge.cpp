@@ -159,6 +159,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     return audiences;
   }
   void set_revoked_nodes(std::set<std::uint64_t> node_ids) override {
+    feeds_.close_feeds(node_ids);
     revoked_nodes_ = std::move(node_ids);
   }
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {

@@ -160,6 +160,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   }
   void set_revoked_nodes(std::set<std::uint64_t> node_ids) override {
     ledger_.set_revoked_nodes(node_ids);
+    for (const std::uint64_t node_id : node_ids) {
+      if (FogEntry* entry = pool_.find_node(node_id)) pool_.withdraw_node(*entry);
+    }
     revoked_nodes_ = std::move(node_ids);
   }
   void set_revoked_viewers(std::set<std::uint64_t> viewer_ids) override {

@@ -141,6 +141,14 @@ void FeedService::handle_close(PeerIndex peer) {
   feeds_.erase(entry);
 }
 
+void FeedService::close_feeds(const std::set<std::uint64_t>& node_ids) {
+  std::vector<PeerIndex> peers;
+  for (const auto& [peer, feed] : feeds_) {
+    if (node_ids.contains(context_.server.get_peer(peer).id)) peers.push_back(peer);
+  }
+  for (const PeerIndex peer : peers) handle_close(peer);
+}
+
 void FeedService::push_chunk(const ChunkHeader& header) {
   for (const auto& [peer, feed] : feeds_) {
     const auto get_track_id = [](const Reservation& entry) { return entry.get_usage().track_id; };

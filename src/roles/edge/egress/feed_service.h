@@ -4,6 +4,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <memory>
+#include <set>
 
 #include "roles/edge/edge_context.h"
 
@@ -16,6 +17,7 @@ class FeedService {
 
   void handle_update(TimePoint now, PeerIndex peer, const FeedUpdate& update);
   void handle_close(PeerIndex peer);
+  void close_feeds(const std::set<std::uint64_t>& node_ids);
   void push_chunk(const ChunkHeader& header);
 
   [[nodiscard]] std::size_t get_feed_count() const;
