@@ -522,6 +522,7 @@ model testers and a code review made at that commit.
 - [empty-looped-file-uses-a-core](bugs/empty-looped-file-uses-a-core.md): A looped file that had become empty made the origin use a whole core.
 - [failover-omits-codec-headers](bugs/failover-omits-codec-headers.md): After a failover to another encoder, playing viewers never got its codec headers.
 - [failover-pause-logs-false-gap](bugs/failover-pause-logs-false-gap.md): After a failover that pauses the stream for about 2 s, players log a `gap` although no byte is missing.
+- [restart-between-matches-logs-false-gap](bugs/restart-between-matches-logs-false-gap.md): Players logged a false gap if a lone origin restarted between matches, and the match started before the encoder.
 - [first-chunk-of-epoch-lacks-key](bugs/first-chunk-of-epoch-lacks-key.md): A player skipped the delivered first chunks of an epoch, because it lacked their content key.
 - [first-chunks-after-a-switch](bugs/first-chunks-after-a-switch.md): The first chunks after a switch were requested at the lowest priority, and sometimes too late.
 - [held-skip-is-never-reported](bugs/held-skip-is-never-reported.md): A player gives only a gap notice for a chunk that fog nodes delivered in part just before its last edge died.

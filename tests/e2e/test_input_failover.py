@@ -107,32 +107,36 @@ def test_leader_with_damaged_input_is_replaced(replicated_cluster, encoder):
     assert successor.get_metrics()["ingest_continuity_errors_total"] == 0
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.slow
 def test_restart_between_matches_logs_no_gap_if_the_match_starts_before_the_encoder(
-    start_cluster, frames, stop_signal
+    start_cluster, frames
 ):
-    encoder = UdpEncoder(find_free_port())
-    source = f"udp://127.0.0.1:{encoder.port}"
-    cluster = start_cluster(*ORIGIN_ONLY, "--input", source)
+    encoder = ReplicatingEncoder(find_free_port(3))  # Two of its outputs are the renditions.
+    arguments = ["--site-count", 2, "--fog-count", 0, "--lower-renditions-kbps", 1200]
+    for index in range(2):
+        arguments += ["--input", f"udp://127.0.0.1:{encoder.port + index}"]
+    cluster = start_cluster(*arguments)
     operator = Operator(cluster)
     (origin,) = cluster.get_members("origin")
-    player = cluster.start_player()
-    for match_index in range(4):
-        played_count = len(player.read_events("play"))
+    players = [cluster.start_player(edge_only=True) for _ in range(6)]
+    for match_index in range(3):
+        if match_index > 0:
+            cluster.kill_member(origin)
+            cluster.restart_member(origin)
+            operator.wait_until_ready(origin)
+            time.sleep(3)
+            operator.send_control("start-match")
+            time.sleep(3)
         encoder.stop_event.clear()
-        encoder.start_sending(frames[match_index * 10 * FRAME_RATE :])
+        encoder.start_sending(frames[match_index * 20 * FRAME_RATE + 7 :])
         try:
-            wait_until(
-                lambda count=played_count: len(player.read_events("play")) > count + 10, "playback"
-            )
+            wait_for_playback(players, 3)
             operator.send_control("end-match")
-            wait_until(lambda i=match_index: len(player.read_events("ended")) > i, "the end")
+            time.sleep(1)
         finally:
             encoder.stop_sending()
-        cluster.kill_member(origin, stop_signal)
-        cluster.restart_member(origin)
-        operator.wait_until_ready(origin)
-        operator.send_control("start-match")
-        time.sleep(match_index)
-    assert player.read_events("gap") == []
-    assert_no_skips(player)
+        time.sleep(2)
+    for player in players:
+        assert len(player.read_events("ended")) == 3
+        assert player.read_events("gap") == []
+        assert_no_skips(player)
