@@ -16,7 +16,7 @@ bool try_append_record(IndexUpdate& update, const SignedRecord& record, std::siz
 bool RecordChain::add_record(SignedRecord record) {
   const RecordId id = record.id;
   const std::size_t max_count = get_max_record_count(record.kind);
-  if (!records_.try_emplace(id, std::move(record)).second) return false;
+  if (!records_.emplace(id, std::move(record)).second) return false;
   committed_id_ = std::max(committed_id_, id);
   if (records_.size() > max_count) records_.erase(records_.begin());
   hole_count_ = 0;

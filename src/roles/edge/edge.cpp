@@ -20,6 +20,7 @@ namespace {
 constexpr Duration tick_interval = 25ms;
 constexpr Duration maintenance_interval = 250ms;
 constexpr Duration report_interval = 500ms;
+constexpr Duration min_index_save_interval = 250ms;
 constexpr Duration sweep_interval = 1s;
 constexpr Duration pause_threshold = 1s;
 constexpr Duration stall_threshold = 2 * tick_interval;
@@ -294,6 +295,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void run_tick() {
     tick_time_ = now_ + tick_interval;
     sequencer_.run_tick(now_);
+    save_index();
     context_.queue.release_overdue_stripes(now_);
     measure_egress();
     for (auto& [id, track] : tracks_) track.store.remove_expired(now_);
@@ -387,13 +389,18 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
     const double elapsed = to_seconds(now_ - std::exchange(sweep_time_, now_));
     context_.server.close_idle_channels(now_);
     save_stream_names();
-    if (std::exchange(has_unsaved_records_, false) && context_.config.save_index)
-      context_.config.save_index(follower_.get_index());
     const std::uint64_t byte_count = context_.paced_network.get_control_byte_count();
     const ByteRate rate{
         static_cast<double>(byte_count - std::exchange(control_byte_count_, byte_count)) / elapsed};
     control_rate_ += (rate - control_rate_) * control_rate_gain;
     sample_repairs();
+  }
+
+  void save_index() {
+    if (!has_unsaved_records_ || now_ < index_save_time_ || !context_.config.save_index) return;
+    has_unsaved_records_ = false;
+    index_save_time_ = now_ + min_index_save_interval;
+    context_.config.save_index(follower_.get_index());
   }
 
   void save_stream_names() {
@@ -521,7 +528,8 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   TimePoint sweep_time_;
   TimePoint unsaturated_time_;
   bool has_unsaved_records_ = false;
-  TimePoint break_time_ = infinite_past;  // When a track with players was last in a break.
+  TimePoint index_save_time_ = infinite_past;  // The earliest of the next save.
+  TimePoint break_time_ = infinite_past;       // When a track with players was last in a break.
   TimePoint tick_time_;
   TimePoint maintenance_time_;
   TimePoint report_time_;

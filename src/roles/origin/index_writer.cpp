@@ -53,7 +53,7 @@ void IndexWriter::update_span(TimePoint now, SequenceNumber predecessor, const M
                     .key_id = key_id,
                     .is_stopped = has_stopped,
                     .recovered_sequence = has_recovered_chunk ? last_earlier : SequenceNumber{}}));
-  span_ = record;
+  span_ = static_cast<const IndexRecord&>(record);
   span_generation_ = generation;
   log_.add_record(record, RecordState::pending);
   server_.push_pending_records(now, track_id_);

@@ -255,8 +255,11 @@ std::unique_ptr<Node> NodeHost::create_role(Incarnation incarnation,
     case Role::origin:
       return services_.origins->start_origin(share_config(create_origin_config(plan, incarnation)),
                                              network, now);
-    case Role::edge:
-      return edge::create_edge(share_config(create_edge_config(plan, incarnation)), network, now);
+    case Role::edge: {
+      edge::EdgeConfig config = create_edge_config(plan, incarnation);
+      server_->persist_index(config);
+      return edge::create_edge(share_config(std::move(config)), network, now);
+    }
     case Role::scheduler:
       return scheduler::create_scheduler(share_config(create_scheduler_config(plan, incarnation)),
                                          network, now);

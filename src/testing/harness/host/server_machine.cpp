@@ -93,6 +93,12 @@ void ServerMachine::crash_machine(checker::RunTime time, scenario::DiskState dis
   if (disk == scenario::DiskState::empty)
     previous_controls_ = {.is_new_origin = node_role_ == Role::origin};
   stored_controls_ = previous_controls_;
+  stored_index_ = {};
+}
+
+void ServerMachine::persist_index(edge::EdgeConfig& config) {
+  config.index = stored_index_;
+  config.save_index = [this](const StreamIndex& index) { stored_index_ = index; };
 }
 
 void ServerMachine::write_controls(const StoredControls& controls) {

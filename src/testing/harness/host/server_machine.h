@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "control/control_replica.h"
+#include "roles/edge/edge.h"
 #include "testing/checker/recorder.h"
 #include "testing/fakes/virtual_disk.h"
 #include "testing/harness/run/run_plan.h"
@@ -18,6 +19,8 @@ class ServerMachine final : public NodeProxy, ReplicaDriver, ControlStorage {
 
   // The disk of an edge or a scheduler. An origin's log is in its OriginBackend.
   [[nodiscard]] Storage& get_disk() { return disk_; }
+  // Sets config.index and config.save_index, as the state directory of an edge does.
+  void persist_index(edge::EdgeConfig& config);
   // `config` is that of `role`. The process's clock is the harness's plus `clock_origin`.
   void start_replica(const ServerConfig& config, Node& role, TimePoint now, Duration clock_origin);
   // Discards the pending merges and writes.
@@ -43,6 +46,7 @@ class ServerMachine final : public NodeProxy, ReplicaDriver, ControlStorage {
   fakes::VirtualDisk disk_;
   StoredControls stored_controls_{.is_new_origin = node_role_ == Role::origin};
   StoredControls previous_controls_ = stored_controls_;  // What a stale disk has.
+  StreamIndex stored_index_;
   Duration clock_origin_{};
   std::unique_ptr<ControlReplica> replica_;
   std::deque<ReplicaTask> tasks_;
