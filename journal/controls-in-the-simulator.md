@@ -51,6 +51,9 @@ needs a node that has missed a boundary. Uniform times were not measured. A sche
 Of the 106 schedules that still failed in the two runs, 47 fail after these corrections of the harness, and with edges that take the
 end of a match from the stream index. Schedules with an `expired_account_*` violation fell from 16 to 1.
 
+Of 250 new schedules from seed 100,001,000, 32 then failed: 17 with `skip_not_logged`, 5 with `skip_logged_between_matches` and 3 with
+`moment_played_twice`. None had wrong access or a failed assertion. The player did not yet use the stream index.
+
 ## Exemptions
 
 The first version of the checker had exemptions that no promise states. Each was removed, and the same seeds were run again.
