@@ -1,6 +1,7 @@
 """The servers' limits on modified players, on the processes of the test's own cluster."""
 
 import json
+import time
 import tomllib
 
 import pytest
@@ -100,3 +101,28 @@ def test_one_account_keeps_four_streams_by_default(start_cluster, stream_path):
     wait_for_stream_count(modified_players, lambda count: count == 0, "their end")
     wait_for_playback(household + exempt_players, 5)
     assert count_streams(modified_players) == 0
+
+
+@pytest.mark.slow
+def test_limit_on_listed_nodes_outlasts_a_restart(start_cluster, stream_path):
+    """The record of 70 real nodes is padded to the limit of 256, to save 186 processes."""
+    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 70)
+    scheduler = cluster.get_members("scheduler")[0]
+    ModifiedPlayer(cluster, "modified", "--list-nodes").wait_for_metric("known_node_count", 70)
+
+    def find_complete_record():
+        paths = list(cluster.directory.rglob("disclosed-nodes.json"))
+        records = json.loads(paths[0].read_text()) if paths else []
+        return records and len(records[0]["node_ids"]) == 70 and (paths[0], records[0])
+
+    path, record = wait_until(find_complete_record, "the stored record", interval_s=0.2)
+    cluster.kill_member(scheduler)
+    record["node_ids"] += range(1000, 1186)
+    path.write_text(json.dumps([record]))
+    cluster.restart_member(scheduler)
+    cluster.start_fog_nodes(2)
+    players = [ModifiedPlayer(cluster, name, "--list-nodes") for name in ("modified", "other")]
+    players[1].wait_for_metric("known_node_count", 72)
+    players[0].wait_for_metric("known_node_count", 70)
+    time.sleep(3)  # For three more requests.
+    assert players[0].get_metric("known_node_count") == 70
