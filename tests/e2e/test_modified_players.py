@@ -126,3 +126,20 @@ def test_limit_on_listed_nodes_outlasts_a_restart(start_cluster, stream_path):
     players[0].wait_for_metric("known_node_count", 70)
     time.sleep(3)  # For three more requests.
     assert players[0].get_metric("known_node_count") == 70
+
+
+@pytest.mark.slow
+def test_false_lack_of_a_replacement_does_not_close_a_fog_node(start_cluster, stream_path):
+    cluster = start_cluster("--input", stream_path, "--site-count", 1, "--fog-count", 0)
+    (node,) = cluster.start_fog_nodes(1)
+    scheduler = cluster.get_members("scheduler")[0]
+    wait_until(lambda: scheduler.get_metrics()["scheduler_fog_nodes"] == 1, "the fog node")
+    modified_player = ModifiedPlayer(cluster, "modified", "--withhold-replacement")
+    modified_player.wait_for_metric("subscription_count", 1)
+    node.run_control("pause")
+    modified_player.wait_for_metric("handover_count", 1)
+    time.sleep(2)  # For its false leave message.
+    node.run_control("resume")
+    player = cluster.start_player()
+    wait_for_playback([player], 1)
+    wait_until(lambda: player.get_fog_fraction(-10) > 0, "a fog stripe", 60, interval_s=0.5)

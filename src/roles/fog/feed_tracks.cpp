@@ -19,6 +19,7 @@ bool FeedTracks::handle_status(TimePoint now, const FeedStatus& status) {
   const SequenceNumber previous_sequence = primary_->latest_sequence;
   for (auto& [id, track] : tracks_) track.is_live = false;
   slot_rate_ = 0;
+  if (status.may_have_starved_players) starvation_time_ = now;
   update_track(
       now, {status.track_id, status.latest_sequence, status.stripe_rate, status.chunk_interval});
   for (const TrackStatus& other : status.other_tracks) update_track(now, other);

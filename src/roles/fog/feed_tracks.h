@@ -45,6 +45,8 @@ class FeedTracks {
   // The highest stripe rate of a live track, which is the size of a slot. It is 0 until an edge has
   // answered.
   [[nodiscard]] double get_slot_rate() const { return slot_rate_; }
+  // When an edge last reported FeedStatus::may_have_starved_players.
+  [[nodiscard]] TimePoint get_starvation_time() const { return starvation_time_; }
   [[nodiscard]] IndexRelay& get_index_relay() { return index_relay_; }
   [[nodiscard]] const IndexRelay& get_index_relay() const { return index_relay_; }
 
@@ -54,6 +56,7 @@ class FeedTracks {
   std::map<TrackId, FeedTrack> tracks_;  // None is ever removed.
   FeedTrack* primary_;
   double slot_rate_ = 0;
+  TimePoint starvation_time_ = infinite_past;
   IndexRelay index_relay_;
 };
 

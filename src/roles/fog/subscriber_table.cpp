@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration ticket_lifetime = 6s;  // From the heartbeat that the ticket names.
 constexpr Duration handover_timeout = 6s;
-// A player that claims never to find a replacement must not keep the node closed.
+// While the edges starve some player, a node cannot tell whether that is one of its own.
 constexpr Duration max_debt_duration = 2min;
 constexpr Duration max_session_age = 24h;
 constexpr std::size_t max_ended_count = 16'384;
@@ -142,14 +142,24 @@ void SubscriberTable::set_slot_count(TimePoint now, std::uint32_t slot_count, do
     const std::vector<Subscriber*> subscribers = list_in_handover_order(SubscriberState::ending);
     for (auto entry = subscribers.rbegin();
          entry != subscribers.rend() && get_needed_count() < slot_count_; ++entry) {
-      const double size = usage_.get_size(*tracks_.find_track((*entry)->track_id));
-      if (usage_.get_load(&SubscriptionCounts::needed) + size > slot_count_ + load_tolerance) break;
-      set_state(**entry, SubscriberState::active);
-      send_status(**entry, SubscriptionState::accepted);
+      if (!try_restore_slot(**entry)) break;
     }
   }
   const bool has_slots = free_slots(now, 0);
   check_invariant(has_slots, "a fog node's needed subscriptions fit its slots");
+}
+
+bool SubscriberTable::try_restore_slot(Subscriber& subscriber) {
+  const double size = usage_.get_size(*tracks_.find_track(subscriber.track_id));
+  if (usage_.get_load(&SubscriptionCounts::needed) + size > slot_count_ + load_tolerance)
+    return false;
+  set_state(subscriber, SubscriberState::active);
+  send_status(subscriber, SubscriptionState::accepted);
+  return true;
+}
+
+bool SubscriberTable::is_debt_refuted(TimePoint now, const Subscriber& subscriber) const {
+  return now - std::max(subscriber.ending_time, tracks_.get_starvation_time()) >= hold_duration_;
 }
 
 void SubscriberTable::hand_over_excess(TimePoint now, double max_load) {
@@ -193,12 +203,16 @@ void SubscriberTable::remove_expired(TimePoint now, std::uint32_t uplink_slot_co
           (get_served_count() > uplink_slot_count &&
            (is_over_budget || now - subscriber.ending_time >= handover_timeout))) {
         set_state(subscriber, SubscriberState::shed);
+      } else if (is_debt_refuted(now, subscriber) && try_restore_slot(subscriber)) {
+        free_slots(now, 0);
       } else {
         send_status(subscriber, SubscriptionState::ending);
       }
     } else if (subscriber.state == SubscriberState::shed) {
-      if (silence >= hold_duration_ || now - subscriber.ending_time >= max_debt_duration)
+      if (silence >= hold_duration_ || is_debt_refuted(now, subscriber) ||
+          now - subscriber.ending_time >= max_debt_duration) {
         remove_subscriber(now, subscriber);
+      }
     } else if (silence >= (subscriber.is_revocable ? subscription_timeout : hold_duration_)) {
       remove_subscriber(now, subscriber);
     } else if (silence >= subscription_timeout) {

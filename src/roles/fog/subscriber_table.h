@@ -60,8 +60,9 @@ struct RetransmitRequest {
 };
 
 // A subscriber that loses a needed slot is a debt, until it gets the slot back, confirms a
-// replacement, or stays silent beyond the grace period. The node refuses every player that was
-// admitted after the start of a debt, so what it sheds is no room for a join.
+// replacement, or stays silent beyond the grace period. Its debt also ends once the edges have
+// starved nobody for that long. The node refuses every player that was admitted after the start of
+// a debt, so what it sheds is no room for a join.
 class SubscriberTable {
  public:
   // The references must outlive *this.
@@ -106,6 +107,10 @@ class SubscriberTable {
  private:
   // The subscribers in `state`, starting with the first to be handed over.
   [[nodiscard]] std::vector<Subscriber*> list_in_handover_order(SubscriberState state);
+  // Gives an ending subscriber its slot back. Returns false if that does not fit.
+  bool try_restore_slot(Subscriber& subscriber);
+  // True if the edges would have replaced the slot of a debt by now, whatever its player says.
+  [[nodiscard]] bool is_debt_refuted(TimePoint now, const Subscriber& subscriber) const;
   void hand_over_excess(TimePoint now, double max_load);
   void add_subscriber(TimePoint now, std::uint64_t id, const Subscriber& subscriber,
                       const SubscriptionUpdate& update);

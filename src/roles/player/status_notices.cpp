@@ -79,7 +79,10 @@ std::optional<DenialCause> StatusNotices::find_session_denial() const {
 void StatusNotices::report_session_denial(DenialCause cause) {
   denial_cause_ = cause;
   output_.report_notice(PlayerNotice::access_denied,
-                        fmt::format("an edge ended the session: {}", get_denial_cause_name(cause)));
+                        fmt::format("an edge ended the session: {}{}", get_denial_cause_name(cause),
+                                    cause == DenialCause::too_many_streams
+                                        ? " for this account (max_streams_per_account)"
+                                        : ""));
 }
 
 void StatusNotices::collect_metrics(MetricSink& sink) const {

@@ -1,7 +1,6 @@
 // What a player that lies in its updates can take from edges and fog nodes.
 #include "testing/fakes/modified_player.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "roles/fog/fog_node.h"
@@ -79,7 +78,7 @@ TEST(ModifiedPlayerTest, FalseUpdatesDoNotEvadeTheStreamLimit) {
   }
 }
 
-TEST(ModifiedPlayerTest, OpenBugFalseLackOfAReplacementDoesNotCloseAFogNode) {
+TEST(ModifiedPlayerTest, FalseLackOfAReplacementDoesNotCloseAFogNode) {
   SmallCluster cluster({}, 40, 1);
   TestNode& host = cluster.add_player();
   std::vector<FogGrant> grants;
@@ -107,9 +106,9 @@ TEST(ModifiedPlayerTest, OpenBugFalseLackOfAReplacementDoesNotCloseAFogNode) {
   fog_node.set_paused(false);
   cluster.run_for(3s);
   const TestNode& later_player = cluster.add_player();
-  for (int second = 0; second < 60; ++second) send_false_leaves();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(later_player.fog_byte_count, 0), "fog_byte_count");
-  cluster.run_for(60s);
+  for (int second = 0; second < 10; ++second) send_false_leaves();
+  ASSERT_EQ(later_player.fog_byte_count, 0);
+  for (int second = 10; second < 40; ++second) send_false_leaves();
   EXPECT_GT(later_player.fog_byte_count, 0);
 }
 
