@@ -1,11 +1,12 @@
 # Faulty peers for the end-to-end tests.
-foreach(program credit_forger faulty_fog lease_forger modified_player repair_flooder stolen_site)
+foreach(program credit_forger faulty_fog lease_forger modified_player receipt_forger repair_flooder stolen_site)
   add_executable(${program} ${program}.cpp)
   target_compile_definitions(${program} PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${program} PRIVATE fogrelay_fog_service fogrelay_player_host)
 endforeach()
 target_link_libraries(modified_player PRIVATE fogrelay_fakes)
 target_link_libraries(stolen_site PRIVATE fogrelay_control)
+target_link_libraries(receipt_forger PRIVATE fogrelay_scheduler)
 
 add_executable(offline_relay offline_relay.cpp)
 target_link_libraries(offline_relay PRIVATE fogrelay_origin fogrelay_ingest fogrelay_playback)

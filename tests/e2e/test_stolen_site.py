@@ -162,6 +162,47 @@ def test_forged_lease_opens_no_match_after_a_rotation(cluster, site):
     assert [forger.log_path.read_text().count("content key") for forger in forgers] == key_counts
 
 
+@pytest.mark.slow
+def test_forged_fog_token_and_receipts_end_after_a_rotation(cluster, site):
+    scheduler = cluster.get_members("scheduler")[0]
+    key_directory = site.directory / "keys"
+    (key_directory / "enrolment_secret").write_text("5a" * 32)  # A site lacks the real one.
+    forged_token = run_fogrelay("token", "fog", "--key-dir", key_directory, "--node-id", 7).stdout
+    forged_node, honest_node = (
+        cluster.start_fog_node(token=forged_token.strip()),
+        cluster.start_fog_node(),
+    )
+    for node in (forged_node, honest_node):
+        node.wait_until_ready()
+    # Its own token is genuine, and is renewed.
+    command = [BUILD_DIRECTORY / "bin/receipt_forger", "--config", site.config_path]
+    command += ["--token", cluster.issue_token("fog", "--node-id", 8)]
+    cluster.pool.start_process("forger", command)
+
+    def get_forged_credit():
+        arguments = ["fleet", "export", "--by", "box", "--allow-partial"]
+        result = Operator(cluster).run_command(*arguments, check=False)
+        return re.findall(r"(?m)^8,.*,(\d+)$", result.stdout)
+
+    wait_until(get_forged_credit, "the credit")
+
+    options = ["--skip-unreachable", "--retire-fog-tokens"]
+    rotate_cluster_keys(cluster, Operator(cluster), *options, timeout_s=120)
+    wait_for_log(forged_node.process, "refuses the token")
+
+    def get_invalid_count():
+        return scheduler.get_metrics()["scheduler_invalid_receipts_total"]
+
+    wait_until(get_invalid_count, "the end of the receipts under way", 120)
+    credits = []
+    for _ in range(2):
+        count = get_invalid_count() + 5
+        wait_until(lambda count=count: get_invalid_count() >= count, "further refusals")
+        credits.append(get_forged_credit())
+    assert credits[0] == credits[1] != []
+    assert honest_node.get_metric("fog_token_refused") == 0
+
+
 def test_fleet_documents_need_a_credential(cluster):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     for path in ("boxes", "deliveries?period=2027-01", "match_deliveries", "full_status"):
