@@ -115,7 +115,10 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
 
   void handle_status(TimePoint now, const OriginStatus& status) override {
     const bool is_leader = status.role == OriginRole::leader;
-    if (is_leader) leader_time_ = now;
+    if (is_leader) {
+      leader_time_ = now;
+      is_token_refused_ = !status.wall_time;
+    }
     if (is_leader && status.wall_time) {
       // The midpoint of a long round trip says little about the origin's clock.
       const Duration round_trip = now.time_since_epoch() - status.echoed_send_time.value_or(0us);
@@ -174,18 +177,21 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   }
 
   void update_state(TimePoint now) {
-    const bool is_healthy = follower_.is_current(now) && control_time_ > now - max_control_age &&
-                            std::ranges::none_of(sequencers_, [](const auto& entry) {
-                              return entry.second.is_starting();
-                            });
+    const bool is_healthy =
+        follower_.is_current(now) && control_time_ > now - max_control_age && !is_token_refused_ &&
+        std::ranges::none_of(sequencers_,
+                             [](const auto& entry) { return entry.second.is_starting(); });
     if (is_healthy) {
       healthy_time_ = now;
       state_ = PullState::serving;
     } else if (now - healthy_time_ > playback::stall_timeout && state_ != PullState::stalled) {
       state_ = PullState::stalled;
-      spdlog::error(
-          "the packager refuses requests: no origin answers, or its chunks fail verification; "
-          "check `origins` and the cluster secret");
+      spdlog::error("the packager refuses requests: {}",
+                    is_token_refused_
+                        ? "the origin takes it for a site; set the same pull_secret_file in the "
+                          "origins' configuration, and restart them"
+                        : "no origin answers, or its chunks fail verification; check `origins` and "
+                          "the cluster secret");
     }
     server_.update_state(state_);
   }
@@ -203,6 +209,7 @@ class PackagerNode final : public Packager, private edge::ChunkListener {
   TimePoint leader_time_ = infinite_past;   // Of its latest status.
   MatchSerials serials_;                    // As last given to server_.
   TimePoint control_time_ = infinite_past;  // When an origin last confirmed them.
+  bool is_token_refused_ = false;  // By the leader, which then withholds the log and its clock.
   Duration origin_clock_offset_ = config_.get_wall_clock_offset();
   SequenceNumber catalog_version_;
   std::map<TrackId, ChunkSequencer> sequencers_;
