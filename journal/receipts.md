@@ -45,6 +45,7 @@ overdraft for the time until the first grant.
 | The ledger of a full site in one thread, with decoding but without sockets; three alternating runs on a busy machine | 176,000 entries/s in 8,000 messages, 2.7 MB/s with the replies; 6.2 to 7.0% of a core | 61,000 receipts/s in 7,600 messages, 3.2 MB/s; 6.5 to 7.5% |
 | One account that forges 40 Mbps at each of four real schedulers for 19 s | 276 MB, with a bucket at each scheduler | 88 MB, of a bound of 97 MB |
 | Credit against nftables counters, while nodes change their scheduler or their site is removed | | 99.9% for the worst node |
+| `final.toml` in the simulator at scale 0.1, one seed; other changes lie between the two builds | 357 carried, no skip, p99 365 ms | 357 carried, no skip, p99 373 ms |
 | `ReceiptPathTest`: half of all messages lost, the rest delayed or repeated, a crash every 25 s; 40 seeds | | Exact to the byte, for each of three matches |
 
 The scheduler's load is thus unchanged: a third of the entries, each with a key derivation and a 16-byte key id. Copying the used serials
@@ -66,6 +67,9 @@ for the checkpoint stops its thread for 1.2 ms each second.
   scheduler's clock now gives the first one.
 - A status listed the lowest ranges. One receipt beyond its quota would have kept all later ones unconfirmed for 10 minutes. It now lists
   the ranges of the reported receipts, and then the highest.
+- The first version kept the limit of five messages a second, and let replies pace a backlog. That suits the usual 174 subscribers, but
+  carries only 1,650, and a node may have 8,192. A review of the limits found it; `KeepsUpWithTheLargestNode` gets 22% under that limit. A node now sends in proportion to its
+  subscribers. Its reports beyond five a second have a budget of their own, so that a flood displaces no small node.
 - `test_match_gets_no_bytes_of_the_previous_one` still found 10 kB in the next match. Its player had run on for a moment, and had received
   them under the next match's lease. The test now suspends the fog nodes too, and 0.3.0 fails it with 40 kB.
 - Two tests failed that have nothing to do with credit, and the extra bytes on a policed line were the first guess. With receipts turned

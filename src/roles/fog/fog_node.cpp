@@ -73,8 +73,7 @@ class FogNodeImpl final : public FogNode {
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
       if (reply->introduction) puncher_.add_target(now, *reply->introduction);
-      if (reply->receipt_status)
-        receipts_.handle_status(now, reply->site_id, *reply->receipt_status);
+      if (reply->receipt_status) receipts_.handle_status(reply->site_id, *reply->receipt_status);
       if (reply->queue_delay) {
         scheduler_delay_ = *reply->queue_delay;
         update_stripe_indices();

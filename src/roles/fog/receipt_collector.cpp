@@ -8,7 +8,12 @@ namespace {
 
 constexpr Duration min_retry_interval = 6s;  // A scheduler syncs within 5 s.
 constexpr std::size_t max_report_header_size = 24;
-constexpr std::size_t max_closed_count = 20'000;  // For each scheduler.
+// For each scheduler: max_receipt_age of a node with max_slot_count subscribers.
+constexpr std::size_t max_closed_count = 330'000;
+// The reports of one tick carry twice what the subscriptions produce, and more during a backlog.
+constexpr std::size_t subscriptions_per_report = 256;
+constexpr std::size_t closed_receipts_per_report = 1024;
+constexpr std::size_t max_reports_per_tick = 40;
 
 }  // namespace
 
@@ -62,8 +67,7 @@ void ReceiptCollector::close_serial(TimePoint now, const ReceiptOffer& offer,
     scheduler.closed_receipts[offer.serial] = {receipt, now, now + delay};
 }
 
-void ReceiptCollector::handle_status(TimePoint now, std::uint32_t site_id,
-                                     const ReceiptStatus& status) {
+void ReceiptCollector::handle_status(std::uint32_t site_id, const ReceiptStatus& status) {
   Scheduler& scheduler = schedulers_[site_id];
   scheduler.proof_key = status.proof_key;
   if (scheduler.first_serial == 0) {
@@ -75,12 +79,11 @@ void ReceiptCollector::handle_status(TimePoint now, std::uint32_t site_id,
     receipts.erase(receipts.lower_bound(first),
                    receipts.lower_bound(std::max(first, first + count)));
   }
-  send_due_receipts(now, site_id, max_report_count_);  // Replies pace a backlog.
 }
 
 void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site_id,
                                 std::size_t max_message_size) {
-  max_report_count_ = (max_message_size - max_report_header_size) / max_receipt_size;
+  max_receipts_per_report_ = (max_message_size - max_report_header_size) / max_receipt_size;
   if (site_id) {
     site_id_ = site_id;
     schedulers_.try_emplace(*site_id);
@@ -92,28 +95,40 @@ void ReceiptCollector::run_tick(TimePoint now, std::optional<std::uint32_t> site
       return now >= closed.due_time && (closed.receipt.byte_count == 0 ||
                                         now - closed.close_time > period_ + max_receipt_age);
     });
+    const std::size_t max_count = 1 + subscriptions_.size() / subscriptions_per_report +
+                                  scheduler.closed_receipts.size() / closed_receipts_per_report;
     const bool needs_status = id == site_id && scheduler.first_serial == 0;
-    send_due_receipts(now, id, needs_status ? 0 : 1);
+    if (send_due_receipts(now, id, std::min(max_count, max_reports_per_tick)) == 0 && needs_status)
+      send_report(now, id, {});
   }
 }
 
 void ReceiptCollector::flush_receipts(TimePoint now) {
-  for (const auto& [site_id, scheduler] : schedulers_) {
-    while (send_due_receipts(now, site_id, 1)) {
-    }
-  }
+  for (const auto& [site_id, scheduler] : schedulers_)
+    send_due_receipts(now, site_id, max_reports_per_tick);
 }
 
-bool ReceiptCollector::send_due_receipts(TimePoint now, std::uint32_t site_id,
-                                         std::size_t min_count) {
-  Scheduler& scheduler = schedulers_[site_id];
-  std::vector<ClosedReceipt*> due_receipts;
-  for (auto& [serial, closed] : scheduler.closed_receipts) {
-    if (due_receipts.size() == max_report_count_) break;
-    if (now >= closed.due_time && closed.receipt.byte_count > 0) due_receipts.push_back(&closed);
+std::size_t ReceiptCollector::send_due_receipts(TimePoint now, std::uint32_t site_id,
+                                                std::size_t max_count) {
+  std::size_t report_count = 0;
+  std::vector<Receipt> receipts;
+  for (auto& [serial, closed] : schedulers_[site_id].closed_receipts) {
+    if (now < closed.due_time || closed.receipt.byte_count == 0) continue;
+    closed.due_time = now + std::max(min_retry_interval, (now - closed.close_time) / 4);
+    receipts.push_back(closed.receipt);
+    if (receipts.size() < max_receipts_per_report_) continue;
+    send_report(now, site_id, std::exchange(receipts, {}));
+    if (++report_count == max_count) break;
   }
-  if (due_receipts.size() < min_count) return false;
-  ReceiptReport report{.first_serial = scheduler.first_serial};
+  if (receipts.empty()) return report_count;
+  send_report(now, site_id, std::move(receipts));
+  return report_count + 1;
+}
+
+void ReceiptCollector::send_report(TimePoint now, std::uint32_t site_id,
+                                   std::vector<Receipt> receipts) {
+  Scheduler& scheduler = schedulers_[site_id];
+  ReceiptReport report{.receipts = std::move(receipts), .first_serial = scheduler.first_serial};
   if (scheduler.first_serial != 0) {
     report.first_open_serial =
         scheduler.open_serials.empty() ? next_serial_ : *scheduler.open_serials.begin();
@@ -122,13 +137,8 @@ bool ReceiptCollector::send_due_receipts(TimePoint now, std::uint32_t site_id,
     report.first_open_serial =
         std::min(report.first_open_serial, scheduler.closed_receipts.begin()->first);
   }
-  for (ClosedReceipt* closed : due_receipts) {
-    report.receipts.push_back(closed->receipt);
-    closed->due_time = now + std::max(min_retry_interval, (now - closed->close_time) / 4);
-  }
   scheduler.report_time = now;
   send_report_(now, site_id, report);
-  return true;
 }
 
 std::size_t ReceiptCollector::count_unconfirmed_receipts() const {

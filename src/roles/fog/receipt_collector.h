@@ -24,7 +24,7 @@ class ReceiptCollector {
                                                           std::uint64_t subscription_id,
                                                           const SubscriptionUpdate& update);
   void end_subscription(TimePoint now, std::uint64_t subscription_id);
-  void handle_status(TimePoint now, std::uint32_t site_id, const ReceiptStatus& status);
+  void handle_status(std::uint32_t site_id, const ReceiptStatus& status);
   // Call a few times per second. `site_id` is that of the scheduler that the node uses, if any.
   void run_tick(TimePoint now, std::optional<std::uint32_t> site_id, std::size_t max_message_size);
   // Sends the receipts that have not been sent yet, without awaiting replies.
@@ -54,13 +54,14 @@ class ReceiptCollector {
 
   void close_serial(TimePoint now, const ReceiptOffer& offer, const Receipt& receipt,
                     Duration delay);
-  // Returns false, and sends nothing, if fewer than `min_count` receipts are due.
-  bool send_due_receipts(TimePoint now, std::uint32_t site_id, std::size_t min_count);
+  // Sends at most `max_count` reports, and returns their number.
+  std::size_t send_due_receipts(TimePoint now, std::uint32_t site_id, std::size_t max_count);
+  void send_report(TimePoint now, std::uint32_t site_id, std::vector<Receipt> receipts);
 
   Duration period_;
   Duration min_report_interval_;
   Sender send_report_;
-  std::size_t max_report_count_ = 1;  // Receipts in one report.
+  std::size_t max_receipts_per_report_ = 1;
   std::optional<std::uint32_t> site_id_;
   std::uint64_t next_serial_ = 0;
   std::unordered_map<std::uint64_t, Subscription> subscriptions_;

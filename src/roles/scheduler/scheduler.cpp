@@ -192,8 +192,9 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
  private:
   struct ViewerLimits {
     FixedTokenBucket<100, 75> tickets;
-    FixedTokenBucket<50, 160> reports;   // See try_consume_report.
-    FixedTokenBucket<200, 16> receipts;  // Messages. It also limits a fog node.
+    FixedTokenBucket<50, 160> reports;           // See try_consume_report.
+    FixedTokenBucket<200, 16> receipts;          // Messages. It also limits a fog node.
+    FixedTokenBucket<10, 128> further_receipts;  // Of a node with thousands of subscribers.
     FixedTokenBucket<50, 150> introductions;
   };
 
@@ -227,6 +228,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       if (sender.role == PeerRole::fog) handle_heartbeat(now, peer, *heartbeat);
     } else if (const auto* poll = std::get_if<PoolReport>(&*message)) {
       if (sender.role == PeerRole::server) handle_poll(peer, *poll);
+    } else if (const auto* requests = std::get_if<QuotaTransfer>(&*message)) {
+      if (sender.role == PeerRole::server) grant_quotas(now, peer, *requests);
     } else if (sender.role != PeerRole::viewer) {
       if (sender.role == PeerRole::server && handle_file_message_) handle_file_message_(*message);
     } else if (const auto* request = std::get_if<AssignmentRequest>(&*message)) {
@@ -254,7 +257,12 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   // The node repeats the receipts that a limit drops.
   void handle_receipt_report(TimePoint now, PeerIndex peer, const ReceiptReport& report) {
     const Peer& node = server_.get_peer(peer);
-    if (node.role != PeerRole::fog || !try_consume_receipts(now, peer)) return;
+    if (node.role != PeerRole::fog) return;
+    if (!try_consume_receipts(now, peer) &&
+        !(viewer_limits_[peer].further_receipts.try_consume_token(now) &&
+          further_credit_limit_.try_consume_tokens(now, 1))) {
+      return;
+    }
     const PrefixTable& prefixes = *config_.prefix_table;
     ledger_.record_node(now, node.id,
                         prefixes.get_isp_name(prefixes.find_location(node.address).isp_id));
@@ -500,6 +508,8 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
       truncate_key(derive_key(config_.random_seed, "introduction"))};
   TokenBucket request_limit_{max_request_rate, max_request_rate / 4};
   TokenBucket credit_limit_ = request_limit_;  // So that receipts delay no join.
+  // Any node can claim to be large, so its further reports must not displace those of others.
+  TokenBucket further_credit_limit_{max_request_rate / 4, max_request_rate / 16};
   std::vector<ViewerLimits> viewer_limits_;
   std::set<std::uint32_t> excluded_sites_;
   std::set<std::uint64_t> revoked_nodes_;

@@ -1,8 +1,12 @@
 // The credit of fog nodes against the bytes that arrived, while schedulers change or fail.
 #include <gmock/gmock.h>
 
+#include "policy/capacity.h"
+#include "roles/fog/receipt_collector.h"
+#include "roles/player/fog/receipt_counter.h"
 #include "roles/scheduler/delivery_ledger.h"
 #include "roles/scheduler/scheduler.h"
+#include "transport/server_set.h"
 #include "unit/roles/player/small_cluster.h"
 #include "wire/stream_access.h"
 #include "wire/stripe_packet.h"
@@ -146,6 +150,79 @@ TEST_F(CreditTest, CountsNothingTwiceIfRepliesAreLost) {
   drops_replies = true;
   cluster.run_for(40s);
   expect_full_credit();
+}
+
+// The accounting of a fog node with max_slot_count subscribers.
+class LargestNode final : public Node {
+ public:
+  static constexpr std::uint64_t node_id = 99;
+
+  LargestNode(const SmallCluster& cluster, Network& network, const Address& scheduler_address)
+      : identity_(PeerRole::fog, issue_fog_token(cluster.get_keys().get_secret(), node_id),
+                  cluster.get_keys().get_active().certificate.server_public_key, random_) {
+    schedulers_.emplace(SiteService::scheduler, identity_, network);
+    schedulers_->set_sites({{.scheduler = scheduler_address}});
+  }
+  void handle_datagram(TimePoint now, const Address& /*source*/, ByteView datagram) override {
+    const Reception reception = schedulers_->front().receive_datagram(now, datagram);
+    if (const auto* status = reception.find_message<ReceiptStatus>())
+      collector.handle_status(0, *status);
+  }
+  void handle_timeout(TimePoint now) override {
+    if (now < tick_time_) return;
+    tick_time_ = now + 333ms;
+    collector.run_tick(now, 0, max_message_size);
+  }
+  [[nodiscard]] TimePoint get_next_timeout() const override { return tick_time_; }
+  void shut_down(TimePoint /*now*/) override {}
+  [[nodiscard]] bool is_ready() const override { return true; }
+  void collect_metrics(MetricSink& /*sink*/) const override {}
+
+  fog::ReceiptCollector collector{{}, [this](TimePoint now, std::uint32_t, const auto& report) {
+                                    schedulers_->front().send_notification(now, report);
+                                  }};
+
+ private:
+  struct Scheduler : SiteConnection {};
+  Random random_{expand_test_seed(1)};
+  ClientIdentity identity_;
+  std::optional<ServerSet<Scheduler>> schedulers_;
+  TimePoint tick_time_;
+};
+
+TEST_F(CreditTest, KeepsUpWithTheLargestNode) {
+  TestNode& host = cluster.add_fog_node();
+  host.access_delay = 100ms;
+  host.node =
+      std::make_unique<LargestNode>(cluster, host, cluster.get_schedulers().front()->address);
+  fog::ReceiptCollector& collector = dynamic_cast<LargestNode&>(*host.node).collector;
+  scheduler::DeliveryLedger& ledger = get_scheduler(0).get_ledger();
+  std::optional<ReceiptKey> key;
+  cluster.add_player().observe_message = [&](const ControlMessage& message) {
+    if (const auto* assignment = std::get_if<Assignment>(&message)) key = assignment->receipt_key;
+  };
+  cluster.run_for(3s);
+  const ReceiptSigner signer{.key = key};
+  std::vector counters(max_slot_count, ReceiptCounter{signer, LargestNode::node_id});
+  constexpr int step_count = 60;
+  for (int step = 1; step <= step_count; ++step) {
+    const bool is_leaving = step == step_count;
+    for (std::size_t id = 0; id < counters.size(); ++id) {
+      counters[id].add_bytes(1);
+      const SubscriptionUpdate update{
+          .is_leaving = is_leaving,
+          .receipt = counters[id].take_due_receipt(cluster.get_time(), is_leaving)};
+      if (const auto offer = collector.handle_update(cluster.get_time(), id, update))
+        std::ignore = counters[id].handle_offer(*offer);
+    }
+    cluster.run_for(1500ms);
+  }
+  cluster.run_for(15s);
+  std::uint64_t credited_count = 0;
+  for (const auto& delivery : ledger.take_deliveries())
+    credited_count += delivery.node_id == LargestNode::node_id ? delivery.byte_count : 0;
+  EXPECT_EQ(credited_count, step_count * max_slot_count);
+  EXPECT_EQ(collector.count_unconfirmed_receipts(), 0);
 }
 
 class ShortIntervalCreditTest : public CreditTest {

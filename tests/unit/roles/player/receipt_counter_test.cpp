@@ -49,7 +49,7 @@ class ReceiptPathTest : public testing::TestWithParam<std::uint64_t> {
       ledger->record_node(now, node_id, {});
       const ReceiptStatus status =
           ledger->handle_report(now, now.time_since_epoch(), node_id, report, 1200);
-      transmit_message([=, this] { collector.handle_status(now, site_id, status); });
+      transmit_message([=, this] { collector.handle_status(site_id, status); });
     });
   }
   void run_step() {
