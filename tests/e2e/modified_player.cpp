@@ -43,7 +43,8 @@ class MetricPrinter final : public Node, MetricSink {
 void run_player(const std::string& config_path, fakes::ModifiedPlayerConfig config) {
   const player_host::PlayerFile file =
       player_host::read_player_config(config_file::ConfigTable::read_file(config_path));
-  static_cast<NodeConfig&>(config) = file.config;
+  config.cluster = file.config.cluster;
+  config.random_seed = file.config.random_seed;
   config.token = file.config.token;
   posix::EventLoop loop{{.bind_address = file.bind_address}};
   loop.stop_on_signals();

@@ -21,7 +21,8 @@ std::unique_ptr<Node> create_modified_client(const RunPlan& plan, Incarnation in
   const player::PlayerConfig player_config = create_player_config(plan, incarnation);
   const std::uint32_t index = plan.world.get_role_index(incarnation.node);
   fakes::ModifiedPlayerConfig config;
-  static_cast<NodeConfig&>(config) = player_config;
+  config.cluster = player_config.cluster;
+  config.random_seed = player_config.random_seed;
   config.home_index = spec.site;
   config.requests_direct_stream = true;
   config.freezes_clock = index % 3 == 1;

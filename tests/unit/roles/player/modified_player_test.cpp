@@ -78,6 +78,21 @@ TEST(ModifiedPlayerTest, FalseUpdatesDoNotEvadeTheStreamLimit) {
   }
 }
 
+TEST(ModifiedPlayerTest, FloodOfStartsBlocksOnlyTheNewPlayersOfItsAccount) {
+  SmallCluster cluster({}, 400, 0, 1, true, {SmallCluster::default_track}, 4);
+  const TestNode& first_player = cluster.add_viewer("", "viewer");
+  cluster.run_for(5s);
+  for (int count = 0; count < 40; ++count) add_modified_player(cluster, {});
+  cluster.run_for(10s);
+  const TestNode& blocked_player = cluster.add_viewer("", "viewer");
+  const TestNode& other_player = cluster.add_viewer("", "other");
+  cluster.run_for(5s);
+  EXPECT_EQ(blocked_player.played_count, 0);
+  EXPECT_GT(other_player.played_count, 0);
+  EXPECT_FALSE(first_player.notices.contains(PlayerNotice::access_denied));
+  EXPECT_EQ(first_player.skipped_count, 0);
+}
+
 TEST(ModifiedPlayerTest, FalseLackOfAReplacementDoesNotCloseAFogNode) {
   SmallCluster cluster({}, 40, 1);
   TestNode& host = cluster.add_player();
