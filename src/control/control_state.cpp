@@ -25,6 +25,7 @@ void visit_controls(const auto& visit) {
   visit("overflow_url", &Controls::overflow_url, set_overflow_url, reset_overflow_url);
   visit("expected_viewers", &Controls::expected_viewers, set_expected_viewers,
         reset_expected_viewers);
+  visit("rollout_fraction", &Controls::rollout_fraction, set_rollout, reset_rollout);
   visit("ended_streams", &Controls::ended_streams, end_match, start_match);
   visit("fleet_idle", &Controls::is_fleet_idle, idle_fleet, wake_fleet);
   visit("encoders", &Controls::preferred_encoders, switch_encoder, reset_encoder);

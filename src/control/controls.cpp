@@ -49,7 +49,9 @@ constexpr std::array action_names{"freeze-joins",
                                   "revoke-accounts",
                                   "restore-accounts",
                                   "revoke-operator",
-                                  "restore-operator"};
+                                  "restore-operator",
+                                  "set-rollout",
+                                  "reset-rollout"};
 
 constexpr std::uint64_t max_expected_viewers = 4'000'000'000;  // As for the setting.
 constexpr std::size_t max_operator_name_size = 64;
@@ -88,6 +90,12 @@ std::uint32_t validate_viewer_count(std::uint64_t count) {
   if (count <= max_expected_viewers) return static_cast<std::uint32_t>(count);
   throw std::invalid_argument(
       fmt::format("viewer count {} is invalid: expected at most {}", count, max_expected_viewers));
+}
+
+double validate_rollout(double fraction) {
+  if (fraction >= 0 && fraction <= 1) return fraction;
+  throw std::invalid_argument(
+      fmt::format("rollout {:g}% is invalid: expected 0 to 100", fraction * 100));
 }
 
 std::string validate_overflow_url(std::string text) {
@@ -206,6 +214,8 @@ bool is_action_for_role(ControlAction action, Role role) {
     case ControlAction::reset_overflow_url:
     case ControlAction::set_expected_viewers:
     case ControlAction::reset_expected_viewers:
+    case ControlAction::set_rollout:
+    case ControlAction::reset_rollout:
     case ControlAction::start_match:
     case ControlAction::end_match:
       return role == Role::edge;
@@ -325,6 +335,12 @@ Controls apply_request(Controls controls, const ControlRequest& request) {
     case ControlAction::reset_overflow_url:
       controls.overflow_url.reset();
       break;
+    case ControlAction::set_rollout:
+      controls.rollout_fraction = validate_rollout(request.fraction);
+      break;
+    case ControlAction::reset_rollout:
+      controls.rollout_fraction.reset();
+      break;
     case ControlAction::set_expected_viewers:
       controls.expected_viewers = validate_viewer_count(request.viewer_count);
       break;
@@ -394,6 +410,7 @@ void to_json(json& json, const Controls& controls) {
   if (!controls.revoked_operators.empty()) json["revoked_operators"] = controls.revoked_operators;
   write_site_list(json, controls.site_list);
   if (controls.overflow_url) json["overflow_url"] = *controls.overflow_url;
+  if (controls.rollout_fraction) json["rollout_fraction"] = *controls.rollout_fraction;
   if (controls.expected_viewers) json["expected_viewers"] = *controls.expected_viewers;
   if (!controls.ended_streams.empty()) json["ended_streams"] = controls.ended_streams;
   if (controls.is_fleet_idle) json["fleet_idle"] = true;
@@ -440,6 +457,9 @@ void from_json(const json& json, Controls& controls) {
   controls.revoked_viewer_ids = read_ids(json.value("revoked_viewers", nlohmann::json::array()));
   for (const auto& name : json.value("revoked_operators", std::set<std::string>{})) {
     controls.revoked_operators.insert(validate_operator_name(name));
+  }
+  if (json.contains("rollout_fraction")) {
+    controls.rollout_fraction = validate_rollout(json.at("rollout_fraction").get<double>());
   }
   if (json.contains("overflow_url")) {
     controls.overflow_url = validate_overflow_url(json.at("overflow_url").get<std::string>());

@@ -41,6 +41,7 @@ struct Controls {
   // By stream: MatchId::serial. It is odd after end-match and even after start-match, so a repeated
   // control gives the same value, also on a server that missed the first one.
   std::map<std::string, std::uint32_t> match_serials;
+  std::optional<double> rollout_fraction;  // Of the accounts. Unset: all.
   bool operator==(const Controls&) const = default;
 };
 
@@ -72,12 +73,14 @@ enum class ControlAction : std::uint8_t {
   restore_accounts,
   revoke_operator,
   restore_operator,
+  set_rollout,
+  reset_rollout,
 };
 
 // Every request is idempotent, so an operator can repeat one that reached only some servers.
 struct ControlRequest {
   ControlAction action{};
-  double fraction = 0;             // For set_reserve.
+  double fraction = 0;             // For set_reserve and set_rollout.
   StreamContract contract;         // For set_rate.
   std::set<std::uint64_t> ids;     // Site ids or fog node ids.
   Bytes site_list;                 // For set_sites.

@@ -169,6 +169,7 @@ struct EdgeStatus {
   std::optional<Duration> takeover_age;
   std::vector<IndexUpdate> index_updates;  // They answer PlayerUpdate::index_requests.
   std::optional<MatchId> match;            // The current one. Set with `lease`, and with `ended`.
+  bool is_outside_rollout = false;         // The admitted player should leave, and use the CDN.
 };
 
 // Home edge to player: where the player may change tracks. Its next PlayerUpdate on the new track

@@ -52,6 +52,20 @@ def test_playing_page_changes_to_the_cdn_and_back(site, browser):
 
 
 @only_chromium
+def test_page_follows_the_rollout_and_then_knows_the_overflow_url_in_an_outage(site, browser):
+    site.start_match(256)
+    send_control(site.cluster, "set-overflow-url", site.url + "live.m3u8")
+    site.open_page(browser)
+    wait_for_state(browser, "playing")
+    send_control(site.cluster, "set-rollout", 0)
+    wait_for_width(browser, 256)
+    send_control(site.cluster, "set-rollout", 100)
+    wait_for_state(browser, "playing")
+    kill_edges(site.cluster)
+    wait_for_width(browser, 256)
+
+
+@only_chromium
 def test_new_page_plays_from_the_second_cdn_without_any_edge(site, browser):
     configure_cdns(site, "failing.m3u8", "live.m3u8")
     site.failing_names.add("failing.m3u8")

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cmaf_sources import Gateway, Source, SourceHandler
-from operator_commands import find_free_port
+from operator_commands import Operator, find_free_port
 from processes import wait_until
 from strict_limits import check_strict_limit
 from test_cmaf import SMALL_CLUSTER, start_ffmpeg_dash
@@ -121,6 +121,28 @@ def test_response_continues_while_all_servers_die_and_return(source, start_clust
     counters = gateway.get_status()["gateway"]
     assert counters["continued_count"] > 0 and counters["aborted_count"] == 0
     check_strict_limit(reader.max_silence_s < 1.5, f"a silence of {reader.max_silence_s:.2f} s")
+
+
+@pytest.mark.slow
+def test_response_continues_through_a_rollout_of_100_0_and_100(source, start_cluster):
+    cluster = start_live_cluster(source, start_cluster)
+    cdn, operator = start_cdn(source), Operator(cluster)
+    gateway = Gateway(cluster, cdn_url=cdn.url)
+    reader = LiveReader(source, gateway)
+    reader.wait_until_cdn_is_unused(cdn)
+    result = operator.send_control("set-rollout", 101, check=False)
+    assert result.returncode == 1 and "rollout 101% is invalid" in result.stderr
+    operator.send_control("set-rollout", 0)
+    assert "rollout 0%" in operator.run_command("status").stdout
+    wait_until(lambda: "Waiting" in gateway.get_status()["interruption"], "the player's departure")
+    played_size = gateway.get_played_size()
+    reader.wait_for_segments(3)
+    assert gateway.get_played_size() == played_size
+    operator.send_control("reset-rollout")
+    reader.wait_until_cdn_is_unused(cdn)
+    reader.stop()
+    assert gateway.read_events("skip") == gateway.read_events("gap") == []
+    check_strict_limit(reader.max_silence_s < 1, f"a silence of {reader.max_silence_s:.2f} s")
 
 
 def test_response_is_aborted_if_the_cdn_has_another_version(source, start_cluster):

@@ -31,6 +31,8 @@ std::vector<std::string> describe_controls(const ServerStatus& status) {
   }
   if (controls.overflow_url)
     notes.push_back(fmt::format("overflow URL {:?}", *controls.overflow_url));
+  if (controls.rollout_fraction)
+    notes.push_back(fmt::format("rollout {:g}%", *controls.rollout_fraction * 100));
   if (controls.fog_loss_reserve) {
     notes.push_back(fmt::format("fog loss reserve {:g}%", *controls.fog_loss_reserve * 100));
   }

@@ -21,6 +21,7 @@ namespace {
 struct ControlOptions {
   std::filesystem::path config_path;
   double fraction = 0;
+  double percent = 0;
   std::uint32_t mean_kbps = 0;
   std::optional<std::uint32_t> peak_kbps;
   std::optional<std::uint32_t> buffer_kbit;
@@ -165,7 +166,7 @@ int run_control(const ControlOptions& options, ControlAction action) {
       admin::read_operator_config(config_file::ConfigTable::read_file(options.config_path));
   ControlRequest request{
       .action = action,
-      .fraction = options.fraction,
+      .fraction = action == ControlAction::set_rollout ? options.percent / 100 : options.fraction,
       .contract = action == ControlAction::set_rate ? get_contract(options) : StreamContract{},
       .ids = parse_id_ranges(options.id_ranges),
       .site_list =
@@ -298,6 +299,10 @@ void add_control_command(CLI::App& app, int& exit_code) {
       ->type_name(config::optional_text_type)
       ->required();
   add_action(ControlAction::reset_overflow_url, "Return to the configured overflow URL");
+  add_action(ControlAction::set_rollout, "Serve this share of the accounts; the others use the CDN")
+      ->add_option("percent", options->percent, "From 0 to 100")
+      ->required();
+  add_action(ControlAction::reset_rollout, "Serve all accounts again");
   add_action(ControlAction::set_expected_viewers,
              "Change the audience forecast, which sets the renditions of joins")
       ->add_option("count", options->viewer_count, "Viewers of all streams, or 0 for no forecast")

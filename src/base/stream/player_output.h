@@ -56,15 +56,16 @@ enum class SkipReason : std::uint8_t {
 [[nodiscard]] std::string_view get_skip_reason_name(SkipReason reason);
 
 enum class PlayerNotice : std::uint8_t {
-  waiting,              // No edge has room. The detail is the overflow URL, which may be empty.
-  admitted,             // Given again if the player had to wait after the grace period.
-  access_denied,        // The viewer token was refused; the detail ends with the cause.
-  tcp_fallback,         // UDP is blocked, throttled or limited in size; the detail says which.
-  downlink_too_slow,    // The viewer's link cannot carry the stream.
-  starved,              // The player lacks stripes that no edge can supply at present.
-  restored,             // Ends `starved`, or an admitted player's `access_denied`.
-  servers_unreachable,  // Nothing plays, and no edge answers over UDP or TCP.
-  servers_reachable,    // Ends `servers_unreachable`.
+  waiting,            // No edge has room. The detail is the overflow URL, which may be empty.
+  admitted,           // Given again if the player had to wait after the grace period.
+  access_denied,      // The viewer token was refused; the detail ends with the cause.
+  tcp_fallback,       // UDP is blocked, throttled or limited in size; the detail says which.
+  downlink_too_slow,  // The viewer's link cannot carry the stream.
+  starved,            // The player lacks stripes that no edge can supply at present.
+  restored,           // Ends `starved`, or an admitted player's `access_denied`.
+  // Nothing plays, and no edge answers over UDP or TCP. The detail is as for `waiting`.
+  servers_unreachable,
+  servers_reachable,  // Ends `servers_unreachable`.
   // The player cannot tell how many chunks it has missed. The detail is the first sequence number.
   // Each of them is also reported as a skip, if an edge or the stream index names it later.
   gap,

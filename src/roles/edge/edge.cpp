@@ -176,6 +176,7 @@ class EdgeImpl final : public Edge, ChannelListener, ChunkListener {
   void set_overflow_url(std::optional<std::string> url) override {
     context_.overflow_url = std::move(url).value_or(context_.settings.overflow_url);
   }
+  void set_rollout(double fraction) override { context_.rollout.set_fraction(now_, fraction); }
   void set_ended_streams(std::set<std::string> stream_names) override {
     players_.set_ended_streams(now_, stream_names);
   }

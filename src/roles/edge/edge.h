@@ -65,6 +65,8 @@ class Edge : public Node {
   virtual void set_site_list(Bytes signed_list) = 0;
   // Waiting players get the URL with their next answer. nullopt selects Settings::overflow_url.
   virtual void set_overflow_url(std::optional<std::string> url) = 0;
+  // Only this share of the accounts is admitted. The players of the others are asked to leave.
+  virtual void set_rollout(double fraction) = 0;
   // Players of these streams are told that the match has ended, and are no longer served.
   virtual void set_ended_streams(std::set<std::string> stream_names) = 0;
   // The stripe data sent to players since the last call, by stream name.

@@ -4,6 +4,7 @@
 #include "roles/edge/capacity/ledger.h"
 #include "roles/edge/edge.h"
 #include "roles/edge/egress/egress_queue.h"
+#include "roles/edge/players/rollout.h"
 #include "roles/edge/stream/track_set.h"
 #include "transport/content_key_cache.h"
 #include "wire/messages.h"
@@ -69,6 +70,7 @@ struct EdgeContext {
   EdgeConfig config;
   const Settings& settings;
   std::string overflow_url = settings.overflow_url;
+  Rollout rollout;
   Random random;
   PacedNetwork paced_network;
   ChannelServer server;

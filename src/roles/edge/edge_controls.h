@@ -13,6 +13,7 @@ inline void apply_controls(Edge& edge, const Controls& controls, double configur
   edge.set_fog_loss_reserve(controls.fog_loss_reserve.value_or(configured_reserve));
   edge.set_revoked_nodes(controls.revoked_node_ids);
   edge.set_overflow_url(controls.overflow_url);
+  edge.set_rollout(controls.rollout_fraction.value_or(1));
   edge.set_expected_viewers(controls.expected_viewers);
   edge.set_ended_streams(controls.ended_streams);
   edge.set_revoked_viewers(controls.revoked_viewer_ids);

@@ -35,7 +35,8 @@ class MatchFollower final : public Player, PlayerOutput {
     if (now < restart_time_) return;
     if (std::exchange(restart_time_, std::nullopt)) start_session(now);
     session_->handle_timeout(now);
-    if (std::exchange(is_session_obsolete_, false)) end_session(now);
+    if (std::exchange(is_session_obsolete_, false)) return end_session(now);
+    if (session_->is_outside_rollout()) leave_rollout(now);
   }
 
   void handle_resume(TimePoint now, Duration pause_duration) override {
@@ -82,6 +83,13 @@ class MatchFollower final : public Player, PlayerOutput {
   void change_account(TimePoint now) {
     if (!restart_time_) end_session(now);
     previous_lease_.clear();
+    restart_time_ = now;
+  }
+
+  // No chunk is due until the next session is admitted. It waits, and so learns the overflow URL.
+  void leave_rollout(TimePoint now) {
+    end_session(now);
+    log_.clear_position();
     restart_time_ = now;
   }
 

@@ -208,6 +208,7 @@ class PlayerImpl final : public Session {
   [[nodiscard]] bool are_servers_unreachable() const override {
     return notices_.are_servers_unreachable();
   }
+  [[nodiscard]] bool is_outside_rollout() const override { return is_outside_rollout_; }
   [[nodiscard]] Bytes get_lease() const override {
     return lease_.get_queue_bytes().empty() ? lease_.get_bytes() : lease_.get_queue_bytes();
   }
@@ -280,6 +281,8 @@ class PlayerImpl final : public Session {
   }
 
   void handle_status(TimePoint now, EdgeConnection& edge, const EdgeStatus& status) {
+    is_outside_rollout_ |= status.is_outside_rollout;
+    if (status.is_admitted && !status.lease.empty()) notices_.set_overflow_url(status.overflow_url);
     if (status.stream_error == StreamError::ended) {
       match_end_.handle_report(now, edge, status);
     } else if (!lease_.is_active()) {
@@ -456,6 +459,7 @@ class PlayerImpl final : public Session {
   TimePoint edge_contact_time_ = infinite_past;  // The latest echo_time, also of replaced edges.
   bool can_defer_tick_ = false;
   bool is_stopped_ = false;
+  bool is_outside_rollout_ = false;
   std::optional<TimePoint> report_time_;
 };
 

@@ -45,7 +45,8 @@ void StatusNotices::report_network_state(TimePoint now, TransportSelector& trans
   const bool is_unreachable = transport.are_servers_unreachable(now);
   if (std::exchange(are_servers_unreachable_, is_unreachable) != is_unreachable) {
     output_.report_notice(
-        is_unreachable ? PlayerNotice::servers_unreachable : PlayerNotice::servers_reachable, {});
+        is_unreachable ? PlayerNotice::servers_unreachable : PlayerNotice::servers_reachable,
+        is_unreachable && lease_.is_active() ? overflow_url_ : "");
   }
   if (!lease_.is_active() || transport.is_testing_tcp()) return;
   if (const auto reason = transport.take_fallback_reason()) {

@@ -17,6 +17,8 @@ class StatusNotices {
   // `status` answers a player that is not admitted.
   void report_stream_error(const EdgeStatus& status);
   void report_denial(TimePoint now);
+  // It arrives with each lease, for the notice `servers_unreachable`.
+  void set_overflow_url(std::string url) { overflow_url_ = std::move(url); }
   void report_network_state(TimePoint now, TransportSelector& transport, const LinkEstimator& link);
   // Returns true if starvation has started or ended.
   [[nodiscard]] bool report_starvation();
@@ -36,6 +38,7 @@ class StatusNotices {
   PlayerOutput& output_;
   PlayerLease& lease_;
   EdgeClient& client_;
+  std::string overflow_url_;
   bool are_servers_unreachable_ = false;
   bool is_downlink_slow_ = false;
   bool is_starved_ = false;

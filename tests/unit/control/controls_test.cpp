@@ -31,6 +31,7 @@ TEST(ControlsTest, EachResetUndoesItsControl) {
       {{.action = ControlAction::set_expected_viewers, .viewer_count = 12'000'000},
        {ControlAction::reset_expected_viewers}},
       {{ControlAction::set_expected_viewers}, {ControlAction::reset_expected_viewers}},
+      {{.action = ControlAction::set_rollout, .fraction = 0}, {ControlAction::reset_rollout}},
       {{ControlAction::start_drain}, {ControlAction::cancel_drain}}};
   for (const auto& [request, reset] : pairs) {
     SCOPED_TRACE(get_action_name(request.action));

@@ -39,7 +39,7 @@ BOOST_DESCRIBE_STRUCT(EdgeStatus, (),
                        queue_delay, latest_age, free_stripe_count, origin_silence, awaits_start,
                        has_starved_players, track_id, catalog, admitted_track_id, next_track_id,
                        stream_error, is_delayed, recent_wire_rate, last_match_sequence, start_age,
-                       takeover_age, index_updates, match))
+                       takeover_age, index_updates, match, is_outside_rollout))
 BOOST_DESCRIBE_ENUM(StreamError, none, unknown, forbidden, ended)
 BOOST_DESCRIBE_STRUCT(TrackSwitch, (), (previous_track_id, end_sequence, has_gap, status))
 BOOST_DESCRIBE_STRUCT(TrackFeed, (), (track_id, resume_sequence, missing_stripes))

@@ -290,7 +290,8 @@ void PlayerService::handle_update(TimePoint now, PeerIndex peer, const PlayerUpd
   session.playback_epoch = update.playback_epoch;
   session.join_class = get_join_class(update, context_.server.get_peer(peer));
   if (!update.is_rejoining) sessions_.adopt_lease(now, peer, *session.track, update.lease);
-  if (session.has_lease() || !update.is_home) {
+  if (session.has_lease() || !update.is_home ||
+      !context_.rollout.admits_account(context_.server.get_peer(peer).id)) {
     queue_.remove_player(peer);
   } else {
     queue_.add_player(now, peer, update);

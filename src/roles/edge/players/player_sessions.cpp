@@ -35,6 +35,17 @@ std::uint8_t count_burst_stripes(const EdgeSession& session) {
   return static_cast<std::uint8_t>(std::ceil(data_stripe_count * std::min(1.0, chunk_share)));
 }
 
+std::string get_overflow_url(const EdgeContext& context, TimePoint now, PeerIndex peer,
+                             const EdgeStream* stream) {
+  return create_overflow_url(
+      context.overflow_url,
+      {stream != nullptr ? std::string_view{stream->name} : "", context.tracks.get_stream_count(),
+       context.config.get_wall_time(now), context.settings.key_rotation_interval,
+       stream != nullptr ? context.config.get_current_match(stream->id).serial : 0,
+       context.server.get_peer(peer).id},
+      *context.config.keys);
+}
+
 }  // namespace
 
 EdgeSession& PlayerSessions::get_session(PeerIndex peer) {
@@ -343,15 +354,7 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
   if (!session.has_lease()) {
     status.retry_after = context_.random.add_jitter(waiting_retry_interval);
     status.lease = issue_queue_lease(context_.config, now, context_.server.get_peer(peer));
-    const EdgeStream* stream = session.track->stream;
-    status.overflow_url = create_overflow_url(
-        context_.overflow_url,
-        {stream != nullptr ? std::string_view{stream->name} : "",
-         context_.tracks.get_stream_count(), context_.config.get_wall_time(now),
-         context_.settings.key_rotation_interval,
-         stream != nullptr ? context_.config.get_current_match(stream->id).serial : 0,
-         context_.server.get_peer(peer).id},
-        *context_.config.keys);
+    status.overflow_url = get_overflow_url(context_, now, peer, session.track->stream);
     return status;
   }
   session.is_admission_reliable = context_.server.get_peer(peer).is_reliable();
@@ -371,6 +374,11 @@ EdgeStatus PlayerSessions::make_status(TimePoint now, PeerIndex peer) {
     status.lease = session.lease_issuer.refresh_lease(
         context_.config, now, context_.server.get_peer(peer),
         session.needs_start || !session.is_streaming(), *status.admitted_track_id);
+    // For an outage of all edges.
+    if (!status.lease.empty())
+      status.overflow_url = get_overflow_url(context_, now, peer, session.track->stream);
+    status.is_outside_rollout =
+        !context_.rollout.keeps_account(now, context_.server.get_peer(peer).id);
   }
   return status;
 }

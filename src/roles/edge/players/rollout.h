@@ -1,0 +1,44 @@
+// Which accounts use fogrelay. The others wait, and so play from the CDN.
+#pragma once
+
+#include <algorithm>
+
+#include "base/units.h"
+
+namespace fogrelay::edge {
+
+// Each account has a fixed position, so a larger share includes every smaller one, on all edges.
+class Rollout {
+ public:
+  // The players of the whole audience leave over this time, so the CDN's load rises gradually.
+  static constexpr Duration drain_duration = 10s;
+
+  void set_fraction(TimePoint now, double fraction) {
+    start_fraction_ = get_kept_fraction(now);
+    change_time_ = now;
+    fraction_ = fraction;
+  }
+  [[nodiscard]] bool admits_account(std::uint64_t account_id) const {
+    return get_position(account_id) < fraction_;
+  }
+  // False once an admitted player of the account should leave.
+  [[nodiscard]] bool keeps_account(TimePoint now, std::uint64_t account_id) const {
+    return get_position(account_id) < get_kept_fraction(now);
+  }
+
+ private:
+  // From 0 to below 1. Fibonacci hashing spreads consecutive ids too.
+  [[nodiscard]] static double get_position(std::uint64_t account_id) {
+    return static_cast<double>((account_id * 0x9e3779b97f4a7c15U) >> 11) * 0x1p-53;
+  }
+  [[nodiscard]] double get_kept_fraction(TimePoint now) const {
+    return std::max(
+        fraction_, start_fraction_ - (to_seconds(now - change_time_) / to_seconds(drain_duration)));
+  }
+
+  double fraction_ = 1;
+  double start_fraction_ = 1;  // Kept at change_time_.
+  TimePoint change_time_;
+};
+
+}  // namespace fogrelay::edge
