@@ -17,3 +17,16 @@ scheduler and the origin were killed and restarted (one run of `test_cmaf_fallba
 
 A page still restarts its media source on the CDN, so its picture stops for some seconds. How real players react to the
 gateway's rate limit was not measured.
+
+## Rollout
+
+An account outside the rollout is an ordinary waiting viewer that no queue holds, so pages, the gateway and the library needed
+no new state. Its cost is that of a waiting viewer, a request to each of up to four edges every 3 s.
+
+For an admitted player, the edge sets a flag and the player leaves by itself. An edge that ended the session would have needed
+an exception to the promise that nobody is evicted, and fog nodes would have kept delivering. A modified player can ignore the
+flag, so the rollout is no access control.
+
+The edges lower the kept share by 10% per second. Unlike the delay after an outage, that spreads the CDN's load at no cost,
+because a player keeps its stream until its turn. Through a rollout of 100, 0 and 100, the gateway's client saw a longest silence
+of 0.25 s (one run).
