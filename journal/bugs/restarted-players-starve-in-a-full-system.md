@@ -9,4 +9,4 @@ Seven are admitted after 5.5 s, and then skip 160 to 213 chunks each.
 90 Mbps, against 140 Mbps before, and the edges are full. They recover about 15 s after the crash, which suggests that the
 predecessors' fog slots stay reserved for the grace period.
 
-**Test.** `scenarios/known-bugs/random-100000289.toml`.
+**Test.** `scenarios/known-bugs/transient-100000289.toml`.
