@@ -101,6 +101,9 @@ TEST(SlowLineTest, OpenBugTwoViewersShareOneLineAtOtherJoinTimes) {
   for (const Duration join_time : {4550ms, 4800ms, 5050ms})
     failure_count += count_shared_line_failures(join_time);
   EXPECT_LE(failure_count, 1);
+  // Which join times fail changes with every change of a role.
+  for (Duration join_time = 5300ms; failure_count == 0 && join_time < 12s; join_time += 250ms)
+    failure_count += count_shared_line_failures(join_time);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
