@@ -155,10 +155,10 @@ void PlaybackLog::end_match() {
                        .awaits_match_end = true});
     const RangeResolution resolution = find_chunks(track_id_, position_);
     if (resolution.open_sequence || resolution.has_unknown_chunks) emit_gap(position_);
-    log_missed_chunks();
   }
   match_.reset();
   clear_position();
+  log_missed_chunks();
 }
 
 void PlaybackLog::end_session(TimePoint overlap_end_time) {

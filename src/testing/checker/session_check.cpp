@@ -272,16 +272,19 @@ class SessionChecker {
       if (is_in_later_match || std::min(chunk.publish_time, get_deadline(chunk)) < period.start)
         continue;
       if (controls_.may_be_in_force(period, {chunk.t0, get_deadline(chunk)}) ||
-          (!precedes_release && !has_released_since(period.undo_time))) {
+          (!precedes_release && !has_released_later_match(period))) {
         return false;
       }
     }
     return true;
   }
 
-  [[nodiscard]] bool has_released_since(RunTime time) const {
+  // A match ends where the leader applies end-match, which may be after the operator's start-match.
+  [[nodiscard]] bool has_released_later_match(const ControlPeriod& period) const {
     const ReleasedChunks released = find_released_chunks(*segment_);
-    return !released.empty() && released.back().t0 > time;
+    if (released.empty() || released.back().t0 <= period.undo_time) return false;
+    const RunTime time = released.back().t0;
+    return controls_.is_known(period.command_index, Role::origin, {time, time});
   }
 
   [[nodiscard]] std::span<const SessionRecord> list_process_sessions(

@@ -143,6 +143,15 @@ TEST_F(PlaybackLogTest, LogsTheLastChunksOfAMatchWhoseEndIsRecordedLate) {
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5", "late 1:6"));
 }
 
+TEST_F(PlaybackLogTest, SkipsOfAnEarlierMatchAreLateForTheNextSession) {
+  play_sequence(1, 4);
+  log.end_session(infinite_future);
+  index.add_match(1, make_sequence(1, 5));
+  receive_index();
+  log.start_match({.serial = 2});
+  EXPECT_THAT(events, ElementsAre("play 1:4", "late 1:5"));
+}
+
 TEST_F(PlaybackLogTest, LogsNoBreakThatTheLeaderHasMissed) {
   play_sequence(1, 4);
   log.end_match();
