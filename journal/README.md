@@ -269,7 +269,7 @@ model testers and a code review made at that commit.
 - [edge-restart-reorders-returning-viewers](bugs/edge-restart-reorders-returning-viewers.md): After a restart of the edges, returning viewers lose their order among themselves. *Open.*
 - [edge-restart-shuffles-queue](bugs/edge-restart-shuffles-queue.md): A restart of the edges shuffled the waiting viewers.
 - [edge-restart-shuffles-released-players](bugs/edge-restart-shuffles-released-players.md): A restart of the edges shuffles the queue order of players up to 0.2.0. *Open.*
-- [edges-isolated-for-whole-break-omit-skips](bugs/edges-isolated-for-whole-break-omit-skips.md): If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks. *Open.*
+- [edges-isolated-for-whole-break-omit-skips](bugs/edges-isolated-for-whole-break-omit-skips.md): If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks.
 - [end-match-during-warm-up-omits-skips](bugs/end-match-during-warm-up-omits-skips.md): If a match ends while all edges are warming up, a player logs only a `gap` for its missed chunks.
 - [false-capacity-estimates-remain](bugs/false-capacity-estimates-remain.md): A small delay step right after a queue collapsed an edge's capacity estimate.
 - [fog-cpu-shortage-misses-floor](bugs/fog-cpu-shortage-misses-floor.md): If a third of the fog nodes lack CPU time, slightly over a quarter of the viewers skip. *Open.*
@@ -340,7 +340,7 @@ model testers and a code review made at that commit.
 - [small-stripes-keep-unusable-fog-nodes](bugs/small-stripes-keep-unusable-fog-nodes.md): A player behind a small path MTU keeps skipping on TCP, because it still relies on its fog nodes.
 - [starved-viewer-stops-all-joins](bugs/starved-viewer-stops-all-joins.md): One starved viewer, or one slow edge, stopped the joins of a half-empty cluster.
 - [stripe-search-misses-intact-subset](bugs/stripe-search-misses-intact-subset.md): If most fog nodes start to corrupt data at once, a player can skip a chunk that has 20 intact stripes.
-- [switch-after-outage-omits-skips](bugs/switch-after-outage-omits-skips.md): A player that switches renditions just after an outage of all edges may log only a gap. *Open.*
+- [switch-after-outage-omits-skips](bugs/switch-after-outage-omits-skips.md): A player that switches renditions just after an outage of all edges may log only a gap.
 - [too-few-stripes-to-locate-errors](bugs/too-few-stripes-to-locate-errors.md): Without an audit, a player can skip a chunk that has exactly 20 intact stripes among corrupt ones. *Open.*
 - [unlogged-and-needless-skips-around-switches](bugs/unlogged-and-needless-skips-around-switches.md): Around a switch, a player could skip a delivered chunk, omit video without a `gap`, or leave a chunk unlogged.
 - [untraced-schedule-failures](bugs/untraced-schedule-failures.md): Some random schedules break rules of admission and timeliness for unknown causes. *Open.*
@@ -364,7 +364,7 @@ model testers and a code review made at that commit.
 - [fast-clock-locks-out-viewers](bugs/fast-clock-locks-out-viewers.md): One edge's fast clock at start-match locked valid viewers out of all sites.
 - [forged-dtls-flight-ends-handshake](bugs/forged-dtls-flight-ends-handshake.md): One forged DTLS record ended a handshake, and a fragmented key exchange was ignored.
 - [lost-catalog-discloses-next-key](bugs/lost-catalog-discloses-next-key.md): An edge that lost the catalog at a rename gave the next match's key to earlier viewers.
-- [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips. *Open.*
+- [match-end-during-account-change-omits-skips](bugs/match-end-during-account-change-omits-skips.md): If `end-match` falls between the two sessions of an account change, the player omits the match's last skips.
 - [modified-player-exceeds-its-share](bugs/modified-player-exceeds-its-share.md): A modified player could hold four streams, close a fog node to joins, and list more homes after a restart.
 - [moved-origin-confirms-empty-controls](bugs/moved-origin-confirms-empty-controls.md): A moved lone origin confirmed empty controls, and a revoked account played.
 - [moved-origin-reuses-recent-content-key](bugs/moved-origin-reuses-recent-content-key.md): A lone origin that moves within minutes of its last start can reuse a content key of the previous match.
@@ -551,7 +551,7 @@ model testers and a code review made at that commit.
 - [origin-restart-logs-break-as-skips](bugs/origin-restart-logs-break-as-skips.md): After an origin's restart in a break, a player that had missed `end-match` logged chunks of the break as skips.
 - [play-delay-estimate-is-low](bugs/play-delay-estimate-is-low.md): A play event's `delay_ms` was low by 10 ms or more.
 - [player-misdates-chunks](bugs/player-misdates-chunks.md): A player misjudged the age of chunks and offers, so it requested too late, skipped too early or left skips unlogged.
-- [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap. *Open.*
+- [player-without-edges-cannot-name-epoch-end](bugs/player-without-edges-cannot-name-epoch-end.md): A player that crosses an epoch through fog nodes, and never reaches an edge again, logs only a gap.
 - [policed-viewer-keeps-skipping](bugs/policed-viewer-keeps-skipping.md): A viewer whose line became policed could stay on its rendition, and skip most chunks for over 30 s.
 - [policed-viewer-skips-before-switch](bugs/policed-viewer-skips-before-switch.md): A viewer whose line becomes policed can skip for up to about 3 s before it is lowered. *Open.*
 - [preamble-raises-packing-alarm](bugs/preamble-raises-packing-alarm.md): A valid ladder with two languages at unequal rates raised the packing alarm.

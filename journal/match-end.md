@@ -30,7 +30,8 @@ virtual call per packet, and the player's own metrics restart at zero with each 
 
 The match-day test found what that loses: the lease. After a rotation of the login key, every viewer read "The match has
 ended" for under 5 s, and then "Access is denied". Any token that expires during a match would do the same. Keeping the
-lease would admit its holder to the next match ahead of the queue, so the denial is held back for 10 minutes instead.
+lease would admit its holder to the next match ahead of the queue, so the denial was held back for 10 minutes instead. That
+hid it while the next match played. The next session now presents the lease only as proof of access; see [playback-log](playback-log.md).
 
 `fogrelay play` does not exit at the end. A set-top box or the operations page should show the next match, and a
 recorder can stop at the `ended` event.

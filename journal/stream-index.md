@@ -29,8 +29,8 @@ Only the last was built. A track's format is in the catalog, because it changes 
   a record written afterwards, would have to guess the match.
 - **The leader takes the serial from its own controls only.** We planned to keep the index's higher serial after a failover. Then a cluster
   that lost its controls would stay in a break. Readers ask for the first span that their match does not cover, so a lower serial is harmless.
-- **The serial replaces the vote.** A stale edge has a lower serial than the player's match, so one edge with a higher one proves the end,
-  even without a leader. The player names its match in each update, which replaces the inference from its newest key id.
+- **The serial replaces the vote.** A stale edge has a lower serial than the player's match, so its report is ignored. Without a signed
+  record, a player still needs [two edges](playback-log.md#what-failed) to end its match. The player names its match in each update, which replaces the inference from its newest key id.
 - **The match ends where the leader says.** If the leader gets `end-match` 2.5 s after the edges, those 2.5 s belong to the match. Edges
   used to cut at their own observation, which is why they disagreed.
 - **Packagers read cues only from the index.** Restoring only the missed ones would give an immediate cue two dates, and so two IDs.

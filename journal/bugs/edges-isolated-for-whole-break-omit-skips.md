@@ -1,6 +1,6 @@
 # If the edges cannot reach the origin for a whole break, players log only a `gap` for the match's last chunks.
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** a model tester, as the cost of [isolated-edges-let-players-see-the-break](isolated-edges-let-players-see-the-break.md).
 In the test, the outage starts 2 s before `end-match`, and the player logs 147 of the match's 184 chunks. A whole break is not
@@ -9,6 +9,6 @@ necessary: it happens if the outage lasts for 2 s after `end-match`. With 1.5 s,
 **Cause.** Only the leader knows the match's last chunk. `MatchEnd::run_tick` waits one playout deadline for an edge to report it,
 and then ends the session. After `start-match`, `ChunkSealer::find_match_end` no longer reports it either.
 
-**Fix.** None was attempted. The leader would have to report the position during the next match, and the player log skips after `ended`.
+**Fix.** The [playback log](../playback-log.md) keeps the range after `ended`, and logs it when the record of the end arrives.
 
-**Test.** `OpenPlayerBugTest.OpenBugEdgesIsolatedForAWholeBreakReportTheLastChunksOfTheMatch`, an expected failure.
+**Test.** `MatchEndLogTest.EdgesAreIsolatedForAWholeBreak`.

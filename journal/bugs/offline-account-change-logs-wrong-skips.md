@@ -14,4 +14,6 @@ the old account ends the wait, and is not reported.
 **Cost.** A change takes one more round trip, or up to 5 s if the edges' replies are incomplete. The new session still carries no
 position, so the fix does not cover [an `end-match`](match-end-during-account-change-omits-skips.md) between the old session's end and the new one's first chunk.
 
+**Later.** The [playback log](../playback-log.md) replaced this wait with a lookup in the stream index.
+
 **Test.** `OfflineAccountChangeTest`. `AccountChangeToAnotherRenditionReportsAGap` now reads the old track's last chunk after that round trip.

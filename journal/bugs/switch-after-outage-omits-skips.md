@@ -1,6 +1,6 @@
 # A player that switches renditions just after an outage of all edges may log only a gap.
 
-Status: open. Area: Delivery.
+Status: fixed. Area: Delivery.
 
 **Found by** the simulator: `skip_not_logged` in schedules 14000286 and 14000641. Both fail on 93ab6606 too.
 
@@ -13,7 +13,10 @@ Status: open. Area: Delivery.
 - A model tester showed a third case on real processes, with a packet filter for one track. A rendition stops before a restarted edge
   has received any of its chunks, and 4 of 4 viewers log only gaps for 26 chunks. `offer_live_track` ends the track at the player's position.
 
-**Fix.** Not attempted: it was found too late to bound the side effects. The offer could end at the origin's last published chunk. A
+**Earlier judgement.** Not attempted: it was found too late to bound the side effects. The offer could end at the origin's last published chunk. A
 player could decline offers while an epoch is open, but that may block a necessary switch for 30 s.
 
-**Tests.** `scenarios/known-bugs/random-14000286.toml` and `random-14000641.toml` are expected to fail.
+**Fix.** An offer ends a stopped track at the index's last chunk, and the [playback log](../playback-log.md) keeps the ranges of a
+track that it has left.
+
+**Test.** `scenarios/random/random-14000286.toml`, `random-14000641.toml` and `random-15009503.toml`.
