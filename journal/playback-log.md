@@ -19,8 +19,8 @@ chunks of that match. A skip behind the position is *late*: it names its track, 
 | Count at the output | `sessions` equals `--events` across changes of account: 336 plays and 12 skips, in one run on real processes |
 | A session that continues the previous one's chunks needs no keyframe, and marks no discontinuity | No skips up to the next keyframe. That mark probably caused the frame that was omitted without an event; frames were not compared |
 | After a played chunk, wait for a new epoch's first header until that chunk's own deadline | No false `gap` after a lossless failover with a pause of 2.2 s |
-| Ranges outlive tracks, matches and sessions, and a stopped track ends where the index says | Of 21 saved schedules, 15 had an unlogged or false skip before, and 9 afterwards |
-| Fog nodes relay the span records | 9 became 4. We expected edges to suffice, but in eight schedules the player never reaches one again |
+| Ranges outlive tracks, matches and sessions, and a stopped track ends where the index says | Of 21 saved schedules, 14 had an unlogged or false skip before, and 9 afterwards |
+| Fog nodes relay the span records | 9 became 4, together with the timeout of held skips. We expected edges to suffice, but in eight schedules the player never reaches one again |
 | A session compares a keyframe's switch point with the last played media time | A change of account to another rendition repeats no frame |
 | An ended lease suspends playback, and stripes still prove that chunks exist | It deletes a queue of 2,048 held datagrams |
 | The next session presents the previous lease as proof of access | An expired token is denied when the next match starts. It deletes a delay of 10 minutes |
