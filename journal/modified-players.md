@@ -1,4 +1,11 @@
-# A report on a fog node counts only with the receipt of its grant.
+# Servers supply the facts that a modified player could falsify.
+
+In each case below, an honest and a modified player send the same message. Three
+[earlier attempts](bugs/modified-player-exceeds-its-share.md) at a rule within one node failed for that reason.
+`fakes/modified_player.cpp` misbehaves in all these ways. The unit tests, the simulator and
+`test_modified_players.py` run it.
+
+## False reports on fog nodes
 
 **Problem.** A scheduler counted corruption reports and loss votes from any account. Three accounts without a ticket
 banned an idle node, and 18 banned a full one.
@@ -6,8 +13,79 @@ banned an idle node, and 18 banned a full one.
 | Option | Result |
 |---|---|
 | The node confirms the subscription | Not built: a corrupt node would withhold the confirmation |
-| Look the account up in `DisclosureLimiter` | Not built: a restart empties that table, and a node's reconnection changes its key |
-| Each `SourceReport` repeats the grant's MAC of the account, the node and the hour | Chosen: no state, and one SipHash for each source |
+| Look the account up in `DisclosureLimiter` | Not built: it forgets accounts, and a node's reconnection changes its key |
+| The node signs its stripes, so that a report is a proof | Not built: a corrupt node would send a wrong signature, which proves nothing either |
+| Each `SourceReport` repeats the grant's MAC of the account, the node and the hour | Chosen: no state, and one SipHash for each source. A subscription loses its vote after 12 to 13 hours |
 
-**Limits.** A receipt proves a ticket, not a delivery. An account can get tickets for 256 nodes of a scheduler, so three
-accounts that hold tickets for the same idle node can still ban it. A subscription loses its vote after 12 to 13 hours.
+**Wrong guess.** The receipt was expected to be the whole fix. It proves a ticket, not a delivery, and an account can collect
+256 tickets. By arithmetic, 400 colluders among 40,000 viewers hold 25 tickets for each of 4,000 nodes, and 18 banned a full
+one. So the old threshold now only demotes a node, which costs no capacity, and a ban needs 2% of the scheduler's viewers too.
+
+**Cost.** In a full pool of 40,000 viewers, up to 800 players instead of 18 get a corrupt node before its ban. Each repairs
+the chunk and leaves the node. With idle slots, a demoted node gets no player. Up to 125 viewers nothing changes, and
+`smoke.toml` still bans both of its corrupt nodes.
+
+## Streams of one account, and of one lease
+
+**Problem.** The stream limit was off by default, and trusted the player. It counted only updates with `is_home`, dated them by
+the player's clock, named a stream by the player's own id, and never stopped one that stated no age. A denied player could connect
+again with its lease. One lease got a whole stream from every edge.
+
+| Change | What it ends by itself |
+|---|---|
+| The lease holds the admitted player's id | A new `player_id` at each edge, or every few seconds |
+| The edge's timer claims every session with a lease | Clearing `is_home`, using only repairs, and staying silent while stripes flow |
+| After five claims with delayed updates, the edge dates updates by their arrival | A stopped clock, after 18 s. One delayed update still stops no stream |
+| A stream without an age starts at its first update | `session_age` = 0 |
+| Each claim counts stripes, and the scheduler charges them to a token bucket for the lease | Streams from many edges |
+| A second bucket counts home edges | Several admissions under one `player_id`, after 100 s for two and 27 s for four |
+| At most 32 starts in 30 s, for a limit of 4 | Many streams that are each shorter than the tolerated overlap |
+| An edge remembers a verdict for 1 or 10 minutes | Connecting again |
+
+A table of each lease's sessions, with a limit on their sum, was not built. A player that moves among three edges within
+7 s would exceed it, because nobody reports a session's end. A sum of measured use needs no such table, and a lost claim only
+favours the player.
+
+The allowance is 1.9 streams with a burst of 75 s. One edge sends a session at most 1.25 streams. The burst covers a
+player that hears nothing and asks four edges for everything during the grace period. The first values were 2.75 and 60 s,
+which would let every modified player keep two streams. Four streams now end after about 36 s, and 300 after their first claims.
+The verdict is no denial: the edge only becomes silent, so a misjudged player moves to another edge.
+
+**Default.** 4 streams. `fogrelay up` writes one token that any number of test players share. Setting the limit to 0 there would
+leave the default untested, and a token claim would also have to travel in leases, so the edges got `unlimited_accounts`.
+
+**Transport.** Channels from 300 edges to 300 schedulers would be 90,000 handshakes, and every edge would search its 300 for each
+unsealed packet. Reports are now single datagrams, sealed like gossip. A replay would charge an honest lease twice, so the
+scheduler remembers nonces for 3 s. `StreamReportTest` measures a site of 40,000 viewers among 300: 601 datagrams and 4.6 Mbit a
+second. Both ends together, with the test's own work, take 1.1% of a core. A longer interval for uncontended accounts was therefore not built.
+
+## A false `lacks_replacement`
+
+**Problem.** A node that has shed a player refuses newer players until that one has a replacement. A false message kept it closed
+for 2 minutes, and renewals in the state `ending` for as long as its slot count did not grow.
+
+| Option | Result |
+|---|---|
+| The player presents an edge's refusal | Not built: a fog node has no key that verifies it, and an edge would sign during its overload. Any full edge would also give a modified player one |
+| `FeedStatus` says whether any edge may be starving a player | Chosen: one bit that edges already exchange |
+
+A debt ends after 19 s without that bit, and a player that still renews gets its slot back if one is free. While an edge is
+overloaded, silent or starting, the limit of 2 minutes remains.
+
+## The limit on listed nodes, across a restart
+
+| Option | Result |
+|---|---|
+| Store a count for each account | Not built: each restart would add the same nodes again, so four restarts exhaust a shared account in a pool of 70 |
+| Store every account's nodes | Not built: 7 MB for each write at a full site |
+| Store the node ids of accounts that know more than 64 live nodes | Chosen: exact for those, and empty for a single player |
+
+## Result
+
+RESULTS
+
+## What remains
+
+- One lease can subscribe to any number of slots on the nodes that it knows. A fog node would need the account in each ticket.
+- The claims moved `ShortfallTest.NoSessionEndsWhileTheEdgeIsFrozen` onto a failure that it could always have. After a freeze of 8 s,
+  the edge's backlog lasts 8 s, and the test allows 7 s. Of four freezes from 8.00 to 8.61 s, two fail with claims and two without.
