@@ -120,13 +120,18 @@ void Reputation::count_corruption_reports(TimePoint now, std::uint64_t viewer_id
         std::max<std::size_t>(entry->needed_count + entry->revocable_count, record.reports.size()));
     record.is_demoted = record.weight >= std::max(min_corrupt_weight,
                                                   min_corrupt_subscriber_share * subscriber_count);
-    if (record.is_demoted &&
-        record.weight >= min_ban_viewer_share * static_cast<double>(viewer_count_)) {
+    if (record.is_demoted && record.weight >= get_min_ban_weight()) {
       corruption_records_.erase(source.node_id);
       bans_[source.node_id] = now + ban_duration;
       pool_.withdraw_node(*entry);
     }
   }
+}
+
+// Colluding accounts can be most of the first viewers, so the pool's capacity is a lower bound.
+double Reputation::get_min_ban_weight() const {
+  const double capacity = static_cast<double>(pool_.get_totals().slot_count) / data_stripe_count;
+  return min_ban_viewer_share * std::max(static_cast<double>(viewer_count_), capacity);
 }
 
 void Reputation::remove_expired(TimePoint now) {

@@ -57,6 +57,7 @@ class Reputation {
   };
   // Returns nullptr for a node of another pool.
   [[nodiscard]] Record* find_record(std::uint64_t node_id);
+  [[nodiscard]] double get_min_ban_weight() const;
   void count_stripes(const SourceReport& source);
   static void count_loss_vote(TimePoint now, std::uint64_t viewer_id, bool is_lossy,
                               Record& record);

@@ -195,6 +195,17 @@ TEST_F(PoolTest, ReportsOfUnderTwoPercentOfTheViewersDemoteANodeButDoNotBanIt) {
   EXPECT_THAT(reputation.get_banned_nodes(), ElementsAre(5));
 }
 
+TEST_F(PoolTest, FirstViewersOfALargePoolCannotBanANode) {
+  add_nodes(0, 2000);
+  ASSERT_GT(pool.get_totals().slot_count / data_stripe_count, 5000);
+  reputation.set_viewer_count(100);
+  send_reports([](std::uint64_t, std::uint64_t node_id) {
+    return SourceReport{node_id, 92, 0, node_id == 5};
+  });
+  EXPECT_THAT(reputation.get_banned_nodes(), IsEmpty());
+  EXPECT_THAT(reputation.get_demoted_nodes(), ElementsAre(5));
+}
+
 TEST_F(PoolTest, RestoresADemotedNodeThatNoPlayerReportsOn) {
   add_nodes(0, 20);
   send_reports([&](std::uint64_t, std::uint64_t node_id) {
