@@ -1,4 +1,4 @@
-# One playback log
+#One playback log
 
 ## Problem
 
@@ -22,6 +22,7 @@ chunks of that match. A skip behind the position is *late*: it names its track, 
 | Ranges outlive tracks, matches and sessions, and a stopped track ends where the index says | Of 21 saved schedules, 14 had an unlogged or false skip before, and 9 afterwards |
 | Fog nodes relay the span records | 9 became 4, together with the timeout of held skips. We expected edges to suffice, but in eight schedules the player never reaches one again |
 | A session compares a keyframe's switch point with the last played media time | A change of account to another rendition repeats no frame |
+| A session passes over the chunks that the index puts before its match | A player that joins just after `start-match` logged up to 14 chunks of the break, where the edge had named a keyframe |
 | An ended lease suspends playback, and stripes still prove that chunks exist | It deletes a queue of 2,048 held datagrams |
 | The next session presents the previous lease as proof of access | An expired token is denied when the next match starts. It deletes a delay of 10 minutes |
 
@@ -47,7 +48,7 @@ The index also replaces `confirm_position`, the comparison of edges' reports of 
 - **Waiting for a new epoch's first header after a skip as well.** No switch is possible until the epoch is crossed.
 
 A leader that has missed `end-match` publishes the break as a part of the match. After `ended`, the log therefore accepts only an end
-record with the next serial or a new epoch.
+record with the next serial, in a new epoch, or within 1,024 chunks.
 
 ## What remains
 
@@ -56,7 +57,7 @@ Of 37 schedules with controls that broke a rule about the log, one still does. I
 
 | Schedule | Trace |
 |---|---|
-| 100000247 | The edges are cut off from the origin at `end-match`, and the viewer exits after `gap` and `ended`, before any edge has the record. Only withholding `ended` would avoid that |
+| 100000247, 100002055, 100002070 | The edges are cut off from the origin at `end-match`, and the viewer exits after `gap` and `ended`, before any edge has the record. Only withholding `ended` would avoid that |
 | 15003146, 15008741 | After a pause of over 20 s, the checker records stripes that name further chunks. In 15003146 the one stripe never reaches the subscription. We suspect that the browser model discards it |
 | 15005557 | The player waits to rejoin at restarted edges that name no chunk. Not traced further |
 | 15002382 | The viewer exits 0.8 s after a switch and a `gap`, and the checker expects the new track's chunks from the old one's end |

@@ -7,12 +7,16 @@ namespace fogrelay::player {
 namespace {
 
 constexpr std::size_t max_range_count = 1024;  // It exceeds the chunks of a grace period.
+// About a minute. An outage that hides a short break from the leader ends sooner.
+constexpr std::uint64_t max_late_end_distance = 1024;
 
-// A leader that has missed `end-match` has published the break as a part of the match.
-bool has_exact_match_end(const StreamIndex& index, const MissedRange& range) {
+// A leader that has missed `end-match` has published the break, which may last for days, as a part
+// of the match.
+bool has_plausible_match_end(const StreamIndex& index, const MissedRange& range) {
   const IndexRecord* record = index.find_match_end(range.track_id, range.match, range.first);
   return record != nullptr &&
          (record->match.serial == range.match.serial + 1 ||
+          record->predecessor.value < range.first.value + max_late_end_distance ||
           record->first_sequence.get_epoch() != record->predecessor.get_epoch());
 }
 
@@ -21,7 +25,7 @@ RangeResolution resolve_range(const StreamIndex& index, const MatchBound& bound,
   RangeResolution result = index.resolve_range(range.track_id, range.match, range.first, range.end);
   if (range.awaits_match_end) {
     if (result.open_sequence) return {.open_sequence = range.first};
-    return has_exact_match_end(index, range) ? result : RangeResolution{};
+    return has_plausible_match_end(index, range) ? result : RangeResolution{};
   }
   if (result.open_sequence && range.track_id == bound.track_id && range.match == bound.match) {
     const SequenceNumber first =

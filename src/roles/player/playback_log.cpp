@@ -190,8 +190,11 @@ bool PlaybackLog::has_played_media(const ChunkHeader& header) const {
 }
 
 bool PlaybackLog::precedes_match(TrackId track_id, SequenceNumber sequence) const {
-  const IndexRecord* span = index_.get_chain(track_id).find_record(sequence);
-  return span != nullptr && match_ && span->match.serial < match_->serial;
+  const RecordChain& chain = index_.get_chain(track_id);
+  const IndexRecord* span = chain.find_record(sequence);
+  // A leader that has missed `start-match` puts the whole match into the break.
+  return span != nullptr && match_ && span->match.serial < match_->serial &&
+         chain.find_newest_record()->match.serial >= match_->serial;
 }
 
 void PlaybackLog::select_track(TrackId track_id) {

@@ -152,10 +152,18 @@ TEST_F(PlaybackLogTest, SkipsOfAnEarlierMatchAreLateForTheNextSession) {
   EXPECT_THAT(events, ElementsAre("play 1:4", "late 1:5"));
 }
 
-TEST_F(PlaybackLogTest, LogsNoBreakThatTheLeaderHasMissed) {
+TEST_F(PlaybackLogTest, LogsTheLastChunksBeforeAShortBreakThatTheLeaderHasMissed) {
   play_sequence(1, 4);
   log.end_match();
-  index.add_match(2, make_sequence(1, 900));
+  index.add_match(2, make_sequence(1, 5));
+  receive_index();
+  EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5", "late 1:5"));
+}
+
+TEST_F(PlaybackLogTest, LogsNoLongBreakThatTheLeaderHasMissed) {
+  play_sequence(1, 4);
+  log.end_match();
+  index.add_match(2, make_sequence(1, 9000));
   receive_index();
   EXPECT_THAT(events, ElementsAre("play 1:4", "gap 1:5"));
   EXPECT_FALSE(log.has_open_range());
