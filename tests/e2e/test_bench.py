@@ -103,6 +103,35 @@ def test_smoke_scenario_carries_everyone(tmp_path, mode):
     assert (tmp_path / "report.html").exists()
 
 
+@pytest.mark.parametrize(
+    ("role", "core_count", "is_saturated"),
+    [
+        ("edge", 12, False),
+        ("edge", 0.005, True),
+        ("scheduler", 4, False),
+        ("scheduler", 0.001, True),
+    ],
+)
+def test_a_server_with_too_few_cores_drops_its_input(tmp_path, role, core_count, is_saturated):
+    path = write_scenario(tmp_path)
+    path.write_text(
+        path.read_text().replace("[edges]", f"[edges]\n{role}_core_count = {core_count}")
+    )
+    metrics_path = tmp_path / "metrics.jsonl"
+    exit_code, report = run_bench(tmp_path, path, "--mode", "sim", "--metrics", metrics_path)
+    rows = [json.loads(line) for line in metrics_path.read_text().splitlines()]
+    busy_seconds = [
+        row["role_thread_busy_seconds_total"] for row in rows if row["source"] == f"{role}-0"
+    ]
+    assert (busy_seconds[-1] - busy_seconds[-6] > 4.5) == is_saturated
+    assert (f"{role}_packets_socket_overflow" in report["harness"]) == is_saturated
+    if not is_saturated:
+        assert_promises_kept(exit_code, report)
+        assert report["players"]["carried"] == 20
+        requests = report["edge"]["requests_per_viewer_s"]
+        assert 0.5 < requests["mean"] <= requests["worst_second"]
+
+
 @pytest.mark.real_time
 def test_smoke_scenario_is_valid_on_sockets_with_the_default_thread_count(tmp_path):
     scale = 0.5 if len(os.sched_getaffinity(0)) < 4 else 1

@@ -29,6 +29,7 @@ struct EdgeConfig : ServerConfig {
   std::uint32_t site_id = 0;
   std::vector<Address> origins;
   Bitrate egress_cap;                           // Wire rate, control traffic included.
+  double rate_limit_ratio = 1;                  // Multiplies the limit on handshakes.
   std::uint32_t max_stream_count = 4;           // Per account, over all edges. 0 means no limit.
   std::vector<std::string> unlimited_accounts;  // Token subjects without that limit.
   std::function<void(TimePoint now, const PlayerSample& sample)> observe_player;  // Optional.

@@ -18,7 +18,10 @@ struct EdgeContext {
         settings(config.cluster->settings),
         random(config.random_seed),
         paced_network(network, config.egress_cap, now),
-        server(config, {}, paced_network, listener, random, create_deferrer()),
+        server(config,
+               {.max_handshake_rate =
+                    ChannelServerOptions{}.max_handshake_rate * config.rate_limit_ratio},
+               paced_network, listener, random, create_deferrer()),
         tracks(settings, config.cluster->initial_track_id),
         queue({config.cluster, &settings}, paced_network, server, tracks),
         ledger(settings),

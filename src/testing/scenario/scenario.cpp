@@ -58,6 +58,8 @@ std::uint32_t get_target_count(double fraction, std::uint32_t population) {
 
 void apply_scale(Scenario& scenario, double scale) {
   scenario.edges.total_mbps *= scale;
+  scenario.edges.edge_core_count *= scale;
+  scenario.edges.scheduler_core_count *= scale;
   scenario.stream.expected_viewers = scale_count(scenario.stream.expected_viewers, scale);
   for (FogGroup& group : scenario.fog) group.count = scale_count(group.count, scale);
   for (PlayerGroup& group : scenario.players) group.count = scale_count(group.count, scale);

@@ -42,6 +42,8 @@ struct EdgeSpec {
   std::uint32_t failure_domains_per_site = 20;
   std::vector<double> isp_shares{1};  // Their sum is 1.
   double unknown_location_fraction = 0;
+  double edge_core_count = 0;  // These two are of all sites together. 0: unlimited.
+  double scheduler_core_count = 0;
 };
 
 // The keys that [[fog]] and [[players]] share.
@@ -170,7 +172,8 @@ struct Scenario {
 // ceil(fraction * population), and at least 1 unless `population` is 0.
 [[nodiscard]] std::uint32_t get_target_count(double fraction, std::uint32_t population);
 
-// Multiplies the fog node counts, the player counts, the forecast and the edge capacity by `scale`.
+// Multiplies the fog node counts, the player counts, the forecast, the edge capacity and the
+// core counts by `scale`.
 void apply_scale(Scenario& scenario, double scale);
 // Multiplies every rate by `bitrate_scale` and divides queue_ms by it.
 void apply_bitrate_scale(Scenario& scenario, double bitrate_scale);

@@ -106,6 +106,11 @@ StreamSpec read_stream(const config_file::ConfigTable& table) {
   return stream;
 }
 
+void read_core_count(const config_file::ConfigTable& table, std::string_view key, double& value) {
+  read_number(table, key, 0, 1e6, value);
+  if (value > 0 && value < 0.001) table.reject_value(key, "expected 0, or at least 0.001");
+}
+
 EdgeSpec read_edges(const config_file::ConfigTable& table) {
   EdgeSpec edges;
   edges.site_count = get_count(table, "site_count", 1, max_site_count);
@@ -118,6 +123,8 @@ EdgeSpec read_edges(const config_file::ConfigTable& table) {
   }
   if (table.has_key("isp_shares")) edges.isp_shares = read_isp_shares(table);
   read_fraction(table, "unknown_location_fraction", edges.unknown_location_fraction);
+  read_core_count(table, "edge_core_count", edges.edge_core_count);
+  read_core_count(table, "scheduler_core_count", edges.scheduler_core_count);
   return edges;
 }
 

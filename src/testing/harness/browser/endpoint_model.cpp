@@ -41,9 +41,7 @@ void EndpointModel::handle_datagram(TimePoint now, const Address& source, ByteVi
     NodeProxy::handle_datagram(now, source, datagram);
     return send_answer(now, browser, WebRtcStep::acknowledgement);
   }
-  if (datagram.size() != 2 && !has_packet_type(datagram, PacketType{})) {
-    return NodeProxy::handle_datagram(now, source, datagram);
-  }
+  if (!is_webrtc_packet(source, datagram)) return NodeProxy::handle_datagram(now, source, datagram);
   const auto step = static_cast<WebRtcStep>(datagram[1]);
   if (step == WebRtcStep::introduction) {
     Bytes request{datagram.begin() + 1, datagram.end()};

@@ -46,6 +46,12 @@ inline constexpr Duration min_ice_retry_interval = 100ms;  // Firefox's, which d
           static_cast<std::uint8_t>(step)};
 }
 
+// True if `datagram`, which a browser has sent, has a WebRtcStep and is not for the role.
+[[nodiscard]] inline bool is_webrtc_packet(const Address& source, ByteView datagram) {
+  return source.transport != Transport::webrtc &&
+         (datagram.size() == 2 || has_packet_type(datagram, PacketType{}));
+}
+
 [[nodiscard]] inline bool is_answer(ByteView datagram, WebRtcStep step) {
   return datagram.size() >= 2 &&
          std::ranges::equal(datagram.first(2), write_webrtc_header(step, true));

@@ -4,10 +4,12 @@
 
 #include "testing/harness/browser/browser_model.h"
 #include "testing/harness/browser/endpoint_model.h"
+#include "testing/harness/browser/webrtc_packets.h"
 #include "testing/harness/host/join_probe.h"
 #include "testing/harness/host/modified_client.h"
 #include "testing/harness/host/origin_harness.h"
 #include "testing/harness/host/server_machine.h"
+#include "testing/harness/run/request_report.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -16,6 +18,9 @@ namespace {
 constexpr Duration busy_timeout_interval = 20us;
 constexpr std::size_t home_socket_buffer_size = 208 << 10;
 constexpr std::size_t server_socket_buffer_size = 4 << 20;
+// As in EventLoop: a node reads for as long as its other work has just taken, within these limits.
+constexpr Duration min_receive_duration = 2ms;
+constexpr Duration max_receive_duration = 200ms;
 
 void falsify_report(ReceiverReport& report) {
   for (SourceReport& source : report.sources) {
@@ -74,6 +79,10 @@ NodeHost::NodeHost(HostServices& services, NodeIndex node)
   if (!services.plan.world.is_server(node)) return;
   server_ = std::make_unique<ServerMachine>(services.plan, services.recorder, node,
                                             static_cast<Network&>(*this));
+  if (const double core_count = services.plan.world.get_core_count(node); core_count > 0)
+    cpu_budget_ = std::make_unique<CpuBudget>(node_role_, core_count);
+  if (node_role_ == Role::edge)
+    request_counts_ = &services.result.histograms[std::string{edge_request_key}];
 }
 
 NodeHost::~NodeHost() = default;
@@ -94,9 +103,10 @@ void NodeHost::update_process() {
 }
 
 std::optional<TimePoint> NodeHost::find_resume_time(TimePoint now) const {
-  if (!cpu_quota_) return std::nullopt;
+  if (!cpu_quota_ && !cpu_budget_) return std::nullopt;
   now = std::max({now_, now, services_.earliest_time});
-  const TimePoint resume_time = cpu_quota_->get_resume_time(now);
+  TimePoint resume_time = cpu_budget_ ? std::max(now, cpu_budget_->get_idle_time()) : now;
+  if (cpu_quota_) resume_time = cpu_quota_->get_resume_time(resume_time);
   return resume_time > now ? std::optional{resume_time} : std::nullopt;
 }
 
@@ -107,12 +117,39 @@ bool NodeHost::try_postpone_input(TimePoint now) {
 }
 
 void NodeHost::hand_over_postponed_input(TimePoint now) {
-  for (const BufferedDatagram& datagram : std::exchange(socket_buffer_, {})) {
-    hand_over_datagram(now, services_.plan.world.find_node(datagram.source).value_or(node_),
-                       datagram.source, datagram.bytes);
-  }
-  socket_buffer_size_ = 0;
+  now = read_socket_buffer(now);
   for (const auto& function : std::exchange(postponed_calls_, {})) run_role(now, function);
+}
+
+TimePoint NodeHost::read_socket_buffer(TimePoint now) {
+  const TimePoint end_time =
+      std::max(now, now_) + std::clamp(now - now_, min_receive_duration, max_receive_duration);
+  auto datagram = socket_buffer_.begin();
+  for (; datagram != socket_buffer_.end() && now < end_time; ++datagram) {
+    hand_over_datagram(now, services_.plan.world.find_node(datagram->source).value_or(node_),
+                       datagram->source, datagram->bytes);
+    socket_buffer_size_ -= get_buffered_size(datagram->source, datagram->bytes.size());
+    if (cpu_budget_) now = get_output_time();
+  }
+  socket_buffer_.erase(socket_buffer_.begin(), datagram);
+  if (!cpu_budget_) socket_buffer_.shrink_to_fit();
+  return now;
+}
+
+std::size_t NodeHost::get_buffered_size(const Address& source, std::size_t size) const {
+  if (!cpu_budget_) return size + source.get_wire_overhead();
+  return static_cast<std::size_t>(cpu_budget_->get_buffer_fraction(is_server_address(source)) *
+                                  server_socket_buffer_size);
+}
+
+bool NodeHost::is_server_address(const Address& address) const {
+  const std::optional<NodeIndex> node = services_.plan.world.find_node(address);
+  return node && services_.plan.world.is_server(*node);
+}
+
+void NodeHost::collect_metrics(MetricSink& sink) const {
+  role_->collect_metrics(sink);
+  if (cpu_budget_) cpu_budget_->collect_metrics(sink);
 }
 
 void NodeHost::update_cpu_quota(const FaultState& previous_faults) {
@@ -307,6 +344,11 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
   if (!link_.pass_firewall(envelope)) return record_loss(envelope, datagram, std::nullopt);
   Address source = services_.plan.world.get_address(envelope.source, envelope.source_port);
   source.transport = envelope.transport;
+  if (request_counts_ != nullptr && !services_.plan.world.is_server(envelope.source) &&
+      !is_webrtc_packet(source, datagram)) {
+    const checker::RunTime time = services_.plan.to_run_time(envelope.time);
+    ++(*request_counts_)[std::chrono::floor<std::chrono::seconds>(time).count()];
+  }
   if (!faults_.is_paused && !try_postpone_input(envelope.time)) {
     return hand_over_datagram(envelope.time, envelope.source, source, datagram);
   }
@@ -314,7 +356,7 @@ void NodeHost::deliver_datagram(const Envelope& envelope, ByteView datagram) {
   if (socket_buffer_size_ >= (is_server ? server_socket_buffer_size : home_socket_buffer_size)) {
     return counters_.count_packet(LinkOutcome::socket_overflow);
   }
-  socket_buffer_size_ += datagram.size() + source.get_wire_overhead();
+  socket_buffer_size_ += get_buffered_size(source, datagram.size());
   socket_buffer_.push_back({source, {datagram.begin(), datagram.end()}});
 }
 
@@ -322,6 +364,10 @@ void NodeHost::hand_over_datagram(TimePoint now, NodeIndex source_node, const Ad
                                   ByteView datagram) {
   counters_.count_packet(LinkOutcome::delivered);
   const auto pass_datagram = [&](Node& role, TimePoint role_time) {
+    if (cpu_budget_) {
+      cpu_budget_->charge_receive(now_, source, datagram,
+                                  services_.plan.world.is_server(source_node));
+    }
     // A browser discards what an edge sends on a connection that it has closed.
     const bool is_discarded = webrtc_model_ && services_.plan.world.is_server(source_node) &&
                               is_stripe_packet(datagram) &&
@@ -345,7 +391,8 @@ void NodeHost::run_timeouts(TimePoint end) {
       continue;
     }
     if (has_postponed_input()) hand_over_postponed_input(time);
-    run_role(time, [](Node& role, TimePoint now) { role.handle_timeout(now); });
+    run_role(cpu_budget_ ? std::max(time, get_output_time()) : time,
+             [](Node& role, TimePoint now) { role.handle_timeout(now); });
     if (wake_time_ == now_) wake_time_ += busy_timeout_interval;
   }
 }
@@ -376,6 +423,8 @@ void NodeHost::transmit_datagram(const Address& destination, ByteView header, By
   const std::optional<NodeIndex> remote_node = services_.plan.world.find_node(destination);
   const ByteView prefix = header.empty() ? payload : header;
   const std::size_t wire_size = size + destination.get_wire_overhead();
+  if (cpu_budget_)
+    cpu_budget_->charge_send(now_, destination, size, is_server_address(destination));
   recorder_.record_send(get_run_time(), remote_node, prefix, wire_size);
   if (cpu_quota_) cpu_quota_->charge_send(now_, wire_size);
   if (!remote_node) return counters_.count_packet(LinkOutcome::unroutable);
@@ -392,7 +441,14 @@ void NodeHost::transmit_datagram(const Address& destination, ByteView header, By
 }
 
 void NodeHost::trace_message(Direction direction, const Address& peer, ByteView plaintext) {
+  if (cpu_budget_)
+    cpu_budget_->charge_message(now_, direction, plaintext.size(), is_server_address(peer));
   recorder_.record_message(get_run_time(), direction, peer, plaintext);
+}
+
+std::optional<SendProgress> NodeHost::get_send_progress() const {
+  if (!cpu_budget_) return std::nullopt;
+  return SendProgress{cpu_budget_->get_idle_time() + clock_origin_};
 }
 
 void NodeHost::play_chunk(const PlayedChunk& chunk) {

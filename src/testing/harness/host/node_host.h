@@ -7,6 +7,7 @@
 #include "base/node_proxy.h"
 #include "base/pause_detector.h"
 #include "testing/checker/recorder.h"
+#include "testing/harness/host/cpu_budget.h"
 #include "testing/harness/host/cpu_quota.h"
 #include "testing/harness/host/role_factory.h"
 #include "testing/harness/link/access_link.h"
@@ -61,6 +62,7 @@ class NodeHost final : private Network, private PlayerOutput {
   [[nodiscard]] bool is_responsive() const { return role_ && !faults_.is_paused; }
   [[nodiscard]] const Node* get_role() const { return role_.get(); }  // Null while down.
   [[nodiscard]] NodeIndex get_node() const { return node_; }
+  void collect_metrics(MetricSink& sink) const;  // The node must be up.
 
  private:
   struct BufferedDatagram {
@@ -70,6 +72,7 @@ class NodeHost final : private Network, private PlayerOutput {
   void send(const Address& destination, ByteView header, ByteView payload) override;
   void send_from_alternate_port(const Address& destination, ByteView datagram) override;
   void trace_message(Direction direction, const Address& peer, ByteView plaintext) override;
+  [[nodiscard]] std::optional<SendProgress> get_send_progress() const override;
   void play_chunk(const PlayedChunk& chunk) override;
   void report_skip(SequenceNumber sequence, SkipReason reason) override;
   void report_late_skip(TrackId track_id, SequenceNumber sequence, SkipReason reason) override;
@@ -85,16 +88,22 @@ class NodeHost final : private Network, private PlayerOutput {
     advance_time(now);
     function(*driven_node_, now_ + clock_origin_);
     wake_time_ = std::max(now_, driven_node_->get_next_timeout() - clock_origin_);
-    defers_input_ = !cpu_quota_ && should_defer_input(*driven_node_, now_ + clock_origin_);
+    if (cpu_budget_ && !socket_buffer_.empty()) wake_time_ = now_;
+    defers_input_ =
+        !cpu_quota_ && !cpu_budget_ && should_defer_input(*driven_node_, now_ + clock_origin_);
   }
-  // The first time from `now` on at which a cpu_limit lets the node run, or nullopt if it runs now.
+  // The first time from `now` on at which the node has CPU time, or nullopt if it runs now.
   [[nodiscard]] std::optional<TimePoint> find_resume_time(TimePoint now) const;
-  // True if a cpu_limit holds back the node's input. The node then wakes as soon as it may.
+  // True if the node's input must wait for CPU time. The node then wakes as soon as it may.
   [[nodiscard]] bool try_postpone_input(TimePoint now);
   [[nodiscard]] bool has_postponed_input() const {
     return !socket_buffer_.empty() || !postponed_calls_.empty();
   }
   void hand_over_postponed_input(TimePoint now);
+  // Returns the time at which the node has stopped reading.
+  [[nodiscard]] TimePoint read_socket_buffer(TimePoint now);
+  [[nodiscard]] std::size_t get_buffered_size(const Address& source, std::size_t size) const;
+  [[nodiscard]] bool is_server_address(const Address& address) const;
   void update_cpu_quota(const FaultState& previous_faults);
   void transmit_datagram(const Address& destination, ByteView header, ByteView payload,
                          bool uses_alternate_port);
@@ -111,7 +120,9 @@ class NodeHost final : private Network, private PlayerOutput {
   void stop_process(bool is_graceful);
   [[nodiscard]] std::unique_ptr<Node> create_role(Incarnation incarnation,
                                                   std::optional<ServerConfig>& server_config);
-  [[nodiscard]] TimePoint get_output_time() const { return std::max(now_, deferred_output_time_); }
+  [[nodiscard]] TimePoint get_output_time() const {
+    return std::max(now_, cpu_budget_ ? cpu_budget_->get_idle_time() : deferred_output_time_);
+  }
   [[nodiscard]] checker::RunTime get_run_time() const {
     return services_.plan.to_run_time(get_output_time());
   }
@@ -141,7 +152,9 @@ class NodeHost final : private Network, private PlayerOutput {
   std::uint32_t session_index_ = 0;
   std::vector<BufferedDatagram> socket_buffer_;  // Fills while the node does not run.
   std::size_t socket_buffer_size_ = 0;
-  std::unique_ptr<CpuQuota> cpu_quota_;  // Null without a cpu_limit.
+  std::unique_ptr<CpuQuota> cpu_quota_;    // Null without a cpu_limit.
+  std::unique_ptr<CpuBudget> cpu_budget_;  // Null without a core count.
+  Histogram* request_counts_ = nullptr;    // Of an edge; see edge_request_key.
   std::vector<std::function<void(Node&, TimePoint)>> postponed_calls_;
 };
 

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "drivers/tokens/viewer_token.h"
 #include "policy/supply_model.h"
+#include "testing/harness/host/cpu_budget.h"
 #include "testing/harness/world/fast_random.h"
 #include "wire/credentials.h"
 #include "wire/jwt_encoding.h"
@@ -23,6 +24,7 @@ constexpr Duration min_clock_origin = 1'000'000s;  // The most negative clock_of
 constexpr std::uint16_t first_player_port = 10'000;
 constexpr std::uint16_t player_port_count = 20'000;
 constexpr std::uint32_t private_ip = 0xc0a80102;
+constexpr double min_rate_limit_ratio = 0.001;  // Every burst then allows a request.
 
 std::uint64_t get_incarnation_seed(const RunPlan& plan, Incarnation incarnation) {
   return derive_seed(plan.get_scenario().seed, RandomPurpose::node_seed,
@@ -53,6 +55,11 @@ Config create_server_config(const RunPlan& plan, Incarnation incarnation) {
   config.verify_viewer_token = tokens::create_viewer_token_verifier(create_token_policy(plan));
   config.read_token_claims = tokens::read_token_claims;
   return config;
+}
+
+double get_rate_limit_ratio(const World& world, NodeIndex node) {
+  return std::max(min_rate_limit_ratio,
+                  get_site_share(world.get_node(node).role, world.get_core_count(node)));
 }
 
 std::vector<Address> get_origin_addresses(const World& world) {
@@ -151,6 +158,7 @@ edge::EdgeConfig create_edge_config(const RunPlan& plan, Incarnation incarnation
   config.site_id = plan.world.get_role_index(incarnation.node);
   config.origins = get_origin_addresses(plan.world);
   config.egress_cap = plan.world.get_declared_rate(incarnation.node);
+  config.rate_limit_ratio = get_rate_limit_ratio(plan.world, incarnation.node);
   return config;
 }
 

@@ -285,7 +285,7 @@ void Shard::collect_metrics(std::int64_t second) {
     const auto add_to_source = [&](const std::string& source) {
       TotalsSink sink(sources[source]);
       sink.add_metric("node_count", {}, 1);
-      host.get_role()->collect_metrics(sink);
+      host.collect_metrics(sink);
     };
     const std::string role_name{get_role_name(plan_.world.get_node(node).role)};
     add_to_source(role_name);

@@ -9,6 +9,7 @@
 #include "testing/checker/recorder.h"
 #include "testing/harness/host/role_factory.h"
 #include "testing/harness/run/control_plane_report.h"
+#include "testing/harness/run/request_report.h"
 
 namespace fogrelay::harness {
 namespace {
@@ -84,6 +85,8 @@ void ResultMerger::add_invalid_reason(std::string reason) {
 checker::Report ResultMerger::build_report() {
   checker::Report report = builder_.build_report(plan_.options.trace_directory);
   Json document = Json::parse(report.json);
+  document["edge"]["requests_per_viewer_s"] = describe_edge_requests(
+      total_.histograms[std::string{edge_request_key}], document["timeline"]);
   document["settings"] = plan_.options.setting_assignments;
   document["fog_quality"] = describe_fog_quality(plan_, total_);
   append_totals(document["harness"], total_.counters);

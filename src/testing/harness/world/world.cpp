@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <stdexcept>
 
 #include "testing/harness/world/fast_random.h"
@@ -82,6 +83,7 @@ World::World(scenario::Scenario scenario, double bitrate_scale)
   add_servers();
   add_homes();
   colocate_viewers();
+  divide_cores();
   addresses_ = AddressPlan{nodes_};
 }
 
@@ -99,6 +101,20 @@ void World::add_servers() {
                         .rate_mbps = role == Role::edge ? edge_mbps : 0});
     }
   }
+}
+
+// A site without a player counts as one with a single player, because zero means unlimited.
+void World::divide_cores() {
+  const scenario::EdgeSpec& edges = scenario_.edges;
+  std::vector<double> audiences(edges.site_count);
+  for (const NodeIndex node : get_nodes(Role::player)) ++audiences[nodes_[node].site];
+  for (double& audience : audiences) audience = std::max(audience, 1.0);
+  const double total_audience = std::reduce(audiences.begin(), audiences.end());
+  core_counts_.assign(scenario_.origin_count, 0);
+  core_counts_.insert(core_counts_.end(), edges.site_count,
+                      edges.edge_core_count / edges.site_count);
+  for (const double audience : audiences)
+    core_counts_.push_back(edges.scheduler_core_count * audience / total_audience);
 }
 
 void World::add_homes() {

@@ -41,6 +41,10 @@ class World {
   [[nodiscard]] const scenario::AccessSpec& get_access(NodeIndex node) const;
   // The upload limit that the operator or the owner configured. Zero for other roles.
   [[nodiscard]] Bitrate get_declared_rate(NodeIndex node) const;
+  // The CPU time of an edge or a scheduler. Zero means unlimited, as for every other role.
+  [[nodiscard]] double get_core_count(NodeIndex node) const {
+    return is_server(node) ? core_counts_[node] : 0;
+  }
 
   // One-way propagation delay, without jitter and queues.
   [[nodiscard]] Duration get_path_delay(NodeIndex source, NodeIndex destination) const;
@@ -61,10 +65,12 @@ class World {
   void add_servers();
   void add_homes();
   void colocate_viewers();
+  void divide_cores();
 
   scenario::Scenario scenario_;
   double bitrate_scale_;
   std::vector<NodeSpec> nodes_;
+  std::vector<double> core_counts_;  // Of the servers.
   AddressPlan addresses_;
   std::array<NodeIndex, role_count + 1> first_nodes_{};
   std::uint64_t site_pair_seed_;

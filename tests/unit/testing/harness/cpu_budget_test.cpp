@@ -1,0 +1,66 @@
+#include "testing/harness/host/cpu_budget.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "testing/harness/run/request_report.h"
+#include "wire/stripe_packet.h"
+
+namespace fogrelay::harness {
+namespace {
+
+constexpr std::uint32_t operation_count = 100'000;
+
+double measure_receive_seconds(double core_count, bool is_server = false) {
+  CpuBudget budget(Role::edge, core_count);
+  for (std::uint32_t index = 0; index < operation_count; ++index)
+    budget.charge_message({}, Direction::received, 50, is_server);
+  return to_seconds(budget.get_idle_time().time_since_epoch());
+}
+
+double measure_send_seconds(double core_count, std::uint32_t datagrams_per_destination) {
+  CpuBudget budget(Role::edge, core_count);
+  for (std::uint32_t index = 0; index < operation_count; ++index)
+    budget.charge_send({}, Address::from_ipv4(1 + index / datagrams_per_destination, 1), 1400,
+                       false);
+  return to_seconds(budget.get_idle_time().time_since_epoch());
+}
+
+TEST(CpuBudgetTest, SmallerSiteHasItsShareOfTheRoleThread) {
+  EXPECT_NEAR(measure_receive_seconds(0.6) / measure_receive_seconds(6), 10, 0.01);
+}
+
+TEST(CpuBudgetTest, FurtherCoresSpeedUpSendingButNotRequests) {
+  EXPECT_EQ(measure_receive_seconds(12), measure_receive_seconds(6));
+  EXPECT_LT(measure_send_seconds(12, 1), measure_send_seconds(6, 1));
+}
+
+TEST(CpuBudgetTest, ServerTrafficTakesTheSameTimeAtEverySiteSize) {
+  EXPECT_NEAR(measure_receive_seconds(0.06, true), measure_receive_seconds(6, true), 1e-4);
+}
+
+TEST(CpuBudgetTest, DatagramsToOneDestinationShareASendCall) {
+  EXPECT_LT(measure_send_seconds(6, 20), measure_send_seconds(6, 1) / 4);
+}
+
+TEST(CpuBudgetTest, IdleTimeIsNotSavedForLaterWork) {
+  CpuBudget budget(Role::scheduler, 2);
+  const Bytes datagram(100, static_cast<std::uint8_t>(PacketType::connect));
+  budget.charge_receive(TimePoint{10s}, {}, datagram, false);
+  EXPECT_GT(budget.get_idle_time(), TimePoint{10s + 50us});
+  EXPECT_LT(budget.get_idle_time(), TimePoint{10s + 1ms});
+}
+
+TEST(RequestReportTest, CountsOnlySecondsWithViewers) {
+  const auto timeline = nlohmann::ordered_json::parse(
+      R"([{"t_s": 0, "playing": 0}, {"t_s": 1, "playing": 10}, {"t_s": 2, "playing": 30},
+          {"t_s": 3, "playing": 40}])");
+  const auto figures = describe_edge_requests({{0, 1000}, {1, 40}, {2, 200}}, timeline);
+  EXPECT_EQ(figures["mean"], 3);
+  EXPECT_EQ(figures["worst_second"], 5);
+  EXPECT_TRUE(describe_edge_requests({}, nlohmann::ordered_json::array())["mean"].is_null());
+}
+
+}  // namespace
+}  // namespace fogrelay::harness
