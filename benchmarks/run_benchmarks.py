@@ -20,7 +20,10 @@ Case = Callable[[], Figures]
 
 SMOKE_SCENARIO_PATH = Path(__file__).resolve().parents[1] / "scenarios" / "smoke.toml"
 FULL_SIZE_CORE_COUNT = 24
+TINY_SCALE = 0.005
 MAX_BURST_MS = 10
+# Per player and second: from 60,000 to 720,000 requests a second for a full site.
+REPAIR_RATES = "1.5,2.25,3,3.75,4.5,6,8,11,15,18"
 SENDER_ONLY_CASE_NAMES = ("edge", "nginx_tls", "nginx_tls_wrk")
 MIN_DELIVERED_FRACTION = 0.97  # A 5 s window cuts up to two of its 90 chunks.
 
@@ -30,7 +33,9 @@ class Runner:
         self.arguments = arguments
         self.directory: Path = arguments.build_directory.resolve() / "benchmark-files"
         self.core_count = len(os.sched_getaffinity(0))
-        self.scale = min(1.0, self.core_count / FULL_SIZE_CORE_COUNT)
+        self.scale = min(
+            TINY_SCALE if arguments.tiny else 1.0, self.core_count / FULL_SIZE_CORE_COUNT
+        )
         self.topology: Topology = LOOPBACK
 
     def scale_count(self, count: int) -> int:
@@ -60,7 +65,8 @@ class Runner:
     def run_sender_only(self, case: Case, receive_core_count: int) -> Figures:
         """Runs `case` across a veth pair, where its server does not do its clients' kernel work."""
         core_count = self.scale_count(receive_core_count)
-        with create_veth_pair(core_count, not self.arguments.no_receive_polling) as self.topology:
+        polls_receive_queues = not (self.arguments.no_receive_polling or self.arguments.tiny)
+        with create_veth_pair(core_count, polls_receive_queues) as self.topology:
             try:
                 return case()
             finally:
@@ -98,12 +104,17 @@ class Runner:
             server_thread_count=self.scale_count(4),
             client_thread_count=self.scale_count(8),
         )
-        if figures["peak_burst_ms"] > MAX_BURST_MS:
+        if figures["peak_burst_ms"] > MAX_BURST_MS and not self.arguments.tiny:
             raise RuntimeError(f"the edge exceeded its cap by over {MAX_BURST_MS} ms: {figures}")
         return figures
 
     def run_site(
-        self, fog_count: int, thread_count: int, browser_percent: int = 0, benchmark: str = "site"
+        self,
+        fog_count: int,
+        thread_count: int,
+        browser_percent: int = 0,
+        benchmark: str = "site",
+        **options: object,
     ) -> Figures:
         return self.run_load(
             benchmark,
@@ -112,7 +123,11 @@ class Runner:
             fog_count=self.scale_count(fog_count),
             server_thread_count=self.scale_count(thread_count),
             client_thread_count=self.scale_count(10),
+            **options,
         )
+
+    def run_match_day(self, benchmark: str, thread_count: int, **options: object) -> Figures:
+        return self.run_site(4000, thread_count, 70, benchmark, match_day=True, **options)
 
     def run_kickoff(self, join_rate: int) -> Figures:
         return self.run_load(
@@ -125,6 +140,8 @@ class Runner:
         )
 
     def run_scheduler(self, fog_count: int, join_rate: int) -> Figures:
+        if self.arguments.tiny:
+            join_rate = self.scale_count(join_rate)
         return self.run_load(
             "scheduler", fog_count=max(40, self.scale_count(fog_count)), join_rate=join_rate
         )
@@ -140,11 +157,12 @@ class Runner:
     def run_sockets_mode(self) -> Figures:
         """`fogrelay bench` fails if its harness runs over 10 ms late at p99."""
         report_path = self.directory / "smoke.json"
-        scale = 1 if self.core_count >= 4 else 0.5
+        report_path.unlink(missing_ok=True)
+        scale = 0.2 if self.arguments.tiny else 1 if self.core_count >= 4 else 0.5
         command = [str(self.directory.parent / "bin/fogrelay"), "bench", str(SMOKE_SCENARIO_PATH)]
         command += ["--mode", "sockets", "--scale", str(scale), "--report", str(report_path)]
         result = subprocess.run([*command, "--quiet"], capture_output=True, text=True, check=False)
-        if result.returncode != 0:
+        if result.returncode != 0 and not (self.arguments.tiny and report_path.exists()):
             raise RuntimeError((result.stdout + result.stderr).strip())
         harness = json.loads(report_path.read_text())["harness"]
         return {"lateness_p99_ms": harness["lateness_p99_ms"]}
@@ -216,6 +234,14 @@ class Runner:
             "site_32_gbps": lambda: self.run_site(8000, 8),
             "site_half_cpu": lambda: self.run_site(4000, 4, benchmark="half_cpu"),
             "site_8_cores_half_cpu": lambda: self.run_site(4000, 8, benchmark="half_cpu"),
+            "site_match_day": lambda: self.run_match_day("site", 6),
+            "site_match_day_half_cpu": lambda: self.run_match_day("half_cpu", 6),
+            "site_requests": lambda: self.run_match_day(
+                "requests",
+                12,
+                repair_rates="3,18" if self.arguments.tiny else REPAIR_RATES,
+                seconds=min(3, self.arguments.seconds),
+            ),
         }
         for name, case in sender_only_cases.items():
             receive_core_count = 4 if name.startswith("site") else 1
@@ -259,7 +285,20 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
         "site_core_count": lambda: get_median("site_sender_only", "cores"),
         "site_browsers_core_count": lambda: get_median("site_browsers_sender_only", "cores"),
         "site_32_gbps_core_count": lambda: get_median("site_32_gbps_sender_only", "cores"),
+        "match_day_site_core_count": lambda: get_median("site_match_day_sender_only", "cores"),
+        "match_day_feed_delay_p99_ms": lambda: get_median(
+            "site_match_day_sender_only", "feed_delay_p99_ms"
+        ),
+        "match_day_answered_repair_fraction": lambda: get_median(
+            "site_match_day_sender_only", "answered_repair_fraction"
+        ),
+        "edge_requests_per_s": lambda: get_median(
+            "site_requests_sender_only", "answered_repairs_per_s"
+        ),
         "site_half_cpu_delivered_fraction": lambda: get_median(
+            "site_match_day_half_cpu_sender_only", "shortage_delivered_fraction"
+        ),
+        "site_without_repairs_half_cpu_delivered_fraction": lambda: get_median(
             "site_half_cpu_sender_only", "shortage_delivered_fraction"
         ),
         "site_8_cores_half_cpu_delivered_fraction": lambda: get_median(
@@ -309,7 +348,7 @@ def compute_headlines(runs: dict[str, list[Figures]]) -> dict[str, float | None]
     return headlines
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(arguments: list[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help="default: all")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
@@ -321,8 +360,11 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="the sender_only cases also pay for interrupting the receiving cores",
     )
+    parser.add_argument(
+        "--tiny", action="store_true", help="test the cases with a tiny load, and judge no timing"
+    )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
 
 
 def main() -> int:

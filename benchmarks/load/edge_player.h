@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "load/join_clients.h"
+#include "load/repair_requester.h"
 
 namespace fogrelay::load {
 
@@ -16,6 +17,8 @@ struct PlayerPlan {
   // The player requests this stripe too, from `orphan_delay` after `storm_time`.
   StripeMask orphan_mask = 0;
   Duration orphan_delay{};
+  TrackId track_id;
+  const LoadSchedule* repair_schedule = nullptr;  // Null: the player requests no repair.
 };
 
 class EdgePlayer final : public ChannelPeer {
@@ -26,14 +29,27 @@ class EdgePlayer final : public ChannelPeer {
         progress_(progress),
         plan_(plan),
         storm_time_(storm_time),
-        counter_(cluster.get_origin(), progress.window, context.tally) {}
+        counter_(cluster.get_origin(), progress.window, context.tally, plan.track_id,
+                 [this](TimePoint now, const SourceChunk& chunk, std::uint32_t stripe_index) {
+                   if (repairs_) repairs_->handle_repair(now, chunk, stripe_index);
+                 }) {
+    // The limit keeps the edge from raising the player.
+    if (plan.track_id != TrackId{})
+      max_rate_ = cluster.get_origin().get_shape().rates.at(plan.track_id.value);
+    if (plan.repair_schedule == nullptr) return;
+    repairs_.emplace(cluster.get_origin(), *plan.repair_schedule, plan.track_id,
+                     plan.direct_mask | plan.orphan_mask, id_, context.tally);
+  }
 
   [[nodiscard]] TimePoint get_next_timeout() const override {
-    return std::min(update_time_.value_or(progress_.start_time.load() + plan_.start_delay),
-                    get_orphan_time());
+    return std::min(get_update_time(), repairs_ ? repairs_->get_next_timeout() : infinite_future);
   }
 
   void handle_timeout(TimePoint now) override {
+    while (repairs_ && now >= repairs_->get_next_timeout()) {
+      if (const auto request = repairs_->take_request(now)) send_message(now, *request);
+    }
+    if (now < get_update_time()) return;
     if (now >= get_orphan_time()) plan_.direct_mask |= std::exchange(plan_.orphan_mask, 0);
     update_time_ = now + (is_answered_ ? player_update_interval : SingleRequest::retry_interval);
     send_message(
@@ -42,10 +58,17 @@ class EdgePlayer final : public ChannelPeer {
                           .is_discovery_complete = true,
                           .fog_stripe_count = data_stripe_count - count_stripes(plan_.direct_mask),
                           .direct_mask = plan_.direct_mask,
-                          .newest_key_id = newest_key_id_});
+                          .newest_key_id = newest_key_id_,
+                          .track_id = plan_.track_id,
+                          .max_rate = max_rate_});
   }
 
  private:
+  [[nodiscard]] TimePoint get_update_time() const {
+    return std::min(update_time_.value_or(progress_.start_time.load() + plan_.start_delay),
+                    get_orphan_time());
+  }
+
   [[nodiscard]] TimePoint get_orphan_time() const {
     return plan_.orphan_mask == 0 ? infinite_future : storm_time_.load() + plan_.orphan_delay;
   }
@@ -81,6 +104,8 @@ class EdgePlayer final : public ChannelPeer {
   PlayerPlan plan_;
   const std::atomic<TimePoint>& storm_time_;
   StripeCounter counter_;
+  std::optional<RepairRequester> repairs_;
+  Bitrate max_rate_;
   std::optional<TimePoint> update_time_;
   std::uint32_t newest_key_id_ = 0;
   bool is_answered_ = false;

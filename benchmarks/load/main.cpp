@@ -18,7 +18,7 @@ const std::map<std::string, Json (*)(const Options&)> benchmarks{
     {"player", run_player_benchmark},       {"scheduler", run_scheduler_benchmark},
     {"origin", run_origin_benchmark},       {"http", run_http_benchmark},
     {"rtmp", run_rtmp_benchmark},           {"send_floor", run_send_floor_benchmark},
-    {"half_cpu", run_half_cpu_benchmark}};
+    {"half_cpu", run_half_cpu_benchmark},   {"requests", run_requests_benchmark}};
 
 int run_program(int argument_count, char** arguments) {
   Options options;
@@ -41,6 +41,12 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 256));
   app.add_option("--client-thread-count", options.client_thread_count)->check(CLI::Range(1, 256));
   app.add_option("--join-rate", options.join_rate, "Joins per second")->check(CLI::PositiveNumber);
+  app.add_option("--match-day", options.is_match_day,
+                 "`site`, `half_cpu` and `requests` have match day's ladder, stripes and repairs");
+  app.add_option("--repair-rates", options.repair_rates,
+                 "The steps of `requests`, in requests per player and second")
+      ->delimiter(',')
+      ->check(CLI::Range(0, 30));
   app.add_option("--receive-offload", options.has_receive_offload, "Clients use UDP GRO");
   app.add_option("--tls", options.uses_tls);
   app.add_option("--webrtc", options.uses_webrtc,

@@ -41,6 +41,12 @@ double get_cpu_seconds(pid_t pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
+double get_main_thread_seconds(pid_t pid) {
+  double nanoseconds = 0;
+  std::ifstream{fmt::format("/proc/{}/schedstat", pid)} >> nanoseconds;
+  return nanoseconds / 1e9;
+}
+
 double get_peak_resident_mib(pid_t pid) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::string word;
@@ -58,8 +64,9 @@ void Tally::add_tally(const Tally& other) {
   wire_bytes += other.wire_bytes;
   corrupt_count += other.corrupt_count;
   request_count += other.request_count;
-  timely_counts.resize(std::max(timely_counts.size(), other.timely_counts.size()));
-  std::ranges::transform(other.timely_counts, timely_counts, timely_counts.begin(), std::plus{});
+  timely_stripes.add_counts(other.timely_stripes);
+  requested_repairs.add_counts(other.requested_repairs);
+  timely_repairs.add_counts(other.timely_repairs);
   delays_us.add_histogram(other.delays_us);
   answer_delays_us.add_histogram(other.answer_delays_us);
   late_count += other.late_count;
@@ -102,10 +109,14 @@ Usage measure_process(pid_t pid, Window& window, Duration duration) {
   const TimePoint start = posix::get_monotonic_time();
   window.set_interval(start, start + duration);
   const double start_cpu_seconds = get_cpu_seconds(pid);
+  const double start_thread_seconds = get_main_thread_seconds(pid);
   std::this_thread::sleep_for(duration);
   const double cpu_seconds = get_cpu_seconds(pid) - start_cpu_seconds;
+  const double thread_seconds = get_main_thread_seconds(pid) - start_thread_seconds;
+  const double elapsed_seconds = to_seconds(posix::get_monotonic_time() - start);
   return {.seconds = to_seconds(duration),
-          .core_count = cpu_seconds / to_seconds(posix::get_monotonic_time() - start),
+          .core_count = cpu_seconds / elapsed_seconds,
+          .main_thread_core_count = thread_seconds / elapsed_seconds,
           .peak_resident_mib = get_peak_resident_mib(pid)};
 }
 

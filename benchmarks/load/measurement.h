@@ -35,6 +35,25 @@ class Window {
   std::atomic<TimePoint> end_ = infinite_future;
 };
 
+// Counts by SourceChunk::index.
+class ChunkCounts {
+ public:
+  void add_count(std::size_t index, std::uint64_t count = 1) {
+    if (index >= counts_.size()) counts_.resize(index + 1);
+    counts_[index] += count;
+  }
+  void add_counts(const ChunkCounts& other) {
+    for (std::size_t index = 0; index < other.counts_.size(); ++index)
+      add_count(index, other.counts_[index]);
+  }
+  [[nodiscard]] std::uint64_t get_count(std::size_t index) const {
+    return index < counts_.size() ? counts_[index] : 0;
+  }
+
+ private:
+  std::vector<std::uint64_t> counts_;
+};
+
 // What the clients of one thread saw.
 struct Tally {
   std::uint64_t payload_bytes = 0;  // Compared with the source.
@@ -42,8 +61,10 @@ struct Tally {
   std::uint64_t corrupt_count = 0;  // Also outside the window.
   std::uint64_t late_count = 0;     // Stripes after the playout deadline, also outside the window.
   std::uint64_t request_count = 0;
-  // By chunk index, also outside the window: the stripes that arrived before the playout deadline.
-  std::vector<std::uint64_t> timely_counts;
+  // These three also count outside the window. Timely means before the playout deadline.
+  ChunkCounts timely_stripes;  // Without repairs.
+  ChunkCounts requested_repairs;
+  ChunkCounts timely_repairs;
   checker::Histogram delays_us;
   checker::Histogram unqueued_delays_us;  // Without the wait for a client thread, if recorded.
   checker::Histogram answer_delays_us;    // Of players' first requests.
@@ -79,7 +100,8 @@ class CoreRestriction {
 
 struct Usage {
   double seconds = 0;
-  double core_count = 0;  // CPU time / elapsed time. It includes loopback delivery.
+  double core_count = 0;              // CPU time / elapsed time. It includes loopback delivery.
+  double main_thread_core_count = 0;  // That thread runs the role.
   double peak_resident_mib = 0;
 };
 

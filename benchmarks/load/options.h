@@ -22,6 +22,8 @@ struct Options {
   std::size_t server_thread_count = 1;
   std::size_t client_thread_count = 2;
   double join_rate = 5000;
+  bool is_match_day = false;
+  std::vector<double> repair_rates;  // Per player and second, one for each step.
   bool has_receive_offload = true;
   bool uses_tls = false;
   bool uses_webrtc = false;
@@ -42,6 +44,7 @@ struct Options {
 [[nodiscard]] Json run_kickoff_benchmark(const Options& options);
 [[nodiscard]] Json run_rate_cap_benchmark(const Options& options);
 [[nodiscard]] Json run_site_benchmark(const Options& options);
+[[nodiscard]] Json run_requests_benchmark(const Options& options);
 [[nodiscard]] Json run_half_cpu_benchmark(const Options& options);
 [[nodiscard]] Json run_fog_benchmark(const Options& options);
 [[nodiscard]] Json run_send_floor_benchmark(const Options& options);

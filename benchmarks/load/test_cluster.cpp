@@ -18,6 +18,15 @@ Address find_free_address() {
 
 double to_mbps(Bitrate rate) { return static_cast<double>(rate.bits_per_second) / 1e6; }
 
+StreamShape create_stream_shape(const Options& options) {
+  if (!options.is_match_day) return {{Bitrate::from_mbps(options.stream_mbps)}};
+  // That of scenarios/match-day.toml.
+  StreamShape shape{.peak_ratio = 1.25, .keyframe_interval = 2s, .keyframe_ratio = 8};
+  for (const double ratio : {1.0, 0.6, 0.3, 0.125})
+    shape.rates.push_back(Bitrate::from_mbps(ratio * options.stream_mbps));
+  return shape;
+}
+
 }  // namespace
 
 TestCluster::TestCluster(const Options& options)
@@ -41,9 +50,8 @@ TestCluster::TestCluster(const Options& options)
   config.random_seed = generate_system_seed();
   config.keys = std::make_shared<KeyRing>(launcher::read_key_ring(directory_));
   config.get_wall_clock_offset = posix::get_wall_clock_offset;
-  const Bitrate rate = Bitrate::from_mbps(options.stream_mbps);
-  config.tracks = {{.contract = {rate, rate}}};
-  origin_ = std::make_unique<TestOrigin>(std::move(config), directory_ / "log");
+  origin_ = std::make_unique<TestOrigin>(std::move(config), create_stream_shape(options),
+                                         directory_ / "log");
 }
 
 TestCluster::~TestCluster() {

@@ -14,8 +14,29 @@
 namespace fogrelay::load {
 
 inline constexpr Duration frame_interval = 20ms;
+inline constexpr Duration playout_deadline = 2s;
+
+[[nodiscard]] inline std::vector<TrackId> list_track_ids(std::size_t track_count) {
+  std::vector<TrackId> ids;
+  while (ids.size() < track_count) ids.push_back({static_cast<std::uint16_t>(ids.size())});
+  return ids;
+}
+
+struct StreamShape {
+  std::vector<Bitrate> rates;  // By track id, highest first.
+  double peak_ratio = 1;       // See TestOrigin::set_peak.
+  Duration keyframe_interval = 1s;
+  double keyframe_ratio = 1;  // To the mean frame size.
+};
 
 struct SourceChunk {
+  [[nodiscard]] bool is_expired(TimePoint now) const {
+    return now - publish_time.load() > playout_deadline;
+  }
+
+  std::size_t index = 0;  // In TestOrigin::list_chunks.
+  TrackId track_id;
+  SequenceNumber sequence;
   Bytes sealed_bytes;
   std::size_t payload_size = 0;
   TimePoint seal_time;  // Before the signature, the write and the sync.
@@ -24,13 +45,21 @@ struct SourceChunk {
 
 class TestOrigin final : origin::OriginObserver {
  public:
-  // The constructor sets config.origins.
-  TestOrigin(origin::OriginConfig config, const std::filesystem::path& log_directory);
+  // The constructor sets config.origins and config.tracks.
+  TestOrigin(origin::OriginConfig config, StreamShape shape,
+             const std::filesystem::path& log_directory);
   ~TestOrigin() override;
 
   [[nodiscard]] const Address& get_address() const { return loop_.get_local_address(); }
+  [[nodiscard]] const StreamShape& get_shape() const { return shape_; }
   // These are thread-safe.
-  [[nodiscard]] const SourceChunk* find_chunk(SequenceNumber sequence) const;
+  [[nodiscard]] const SourceChunk* find_chunk(SequenceNumber sequence, TrackId track_id = {}) const;
+  // The last chunk of the track that was published by `time`.
+  [[nodiscard]] const SourceChunk* find_latest_chunk(TrackId track_id, TimePoint time) const;
+  // In this interval, every track has StreamShape::peak_ratio times its rate.
+  void set_peak(TimePoint start_time, TimePoint end_time) {
+    peak_.set_interval(start_time, end_time);
+  }
   [[nodiscard]] std::span<const SourceChunk> list_chunks() const {
     return {chunks_.data(), chunk_count_};
   }
@@ -40,11 +69,21 @@ class TestOrigin final : origin::OriginObserver {
   const SourceChunk* verify_stripe(const Stripe& stripe, Tally& tally) const;
 
  private:
+  struct Track {
+    std::vector<SourceChunk*>
+        chunks;  // By the index of their sequence number: a run has one epoch.
+    std::atomic<std::size_t> chunk_count = 0;
+    std::uint64_t input_size = 0;
+  };
+
   void handle_sealed_chunk(TimePoint now, const origin::SealedChunk& chunk) override;
   void handle_published_chunk(TimePoint now, TrackId track_id, SequenceNumber sequence) override;
   void feed_frames(TimePoint now);
 
-  std::vector<SourceChunk> chunks_;  // By index: a run has one epoch.
+  StreamShape shape_;
+  Window peak_;
+  std::vector<Track> tracks_;
+  std::vector<SourceChunk> chunks_;  // Of all tracks.
   std::atomic<std::size_t> chunk_count_ = 0;
   Bytes frame_;
   std::uint64_t frame_count_ = 0;
@@ -59,8 +98,17 @@ class TestOrigin final : origin::OriginObserver {
 // Authenticates the stripe packets of one sender, compares their bytes, and counts them.
 class StripeCounter {
  public:
-  StripeCounter(const TestOrigin& origin, const Window& window, Tally& tally)
-      : origin_(origin), window_(window), tally_(tally) {}
+  using RepairHandler =
+      std::function<void(TimePoint now, const SourceChunk& chunk, std::uint32_t stripe_index)>;
+
+  // If `handle_repair` is set, it gets each correct repair, and count_packet then returns nullptr.
+  StripeCounter(const TestOrigin& origin, const Window& window, Tally& tally, TrackId track_id = {},
+                RepairHandler handle_repair = {})
+      : origin_(origin),
+        window_(window),
+        tally_(tally),
+        receiver_(track_id),
+        handle_repair_(std::move(handle_repair)) {}
 
   void add_reference(SequenceNumber sequence) { receiver_.add_reference(sequence); }
   // Returns the chunk if `datagram` completes a correct stripe.
@@ -71,6 +119,7 @@ class StripeCounter {
   const Window& window_;
   Tally& tally_;
   StripeReceiver receiver_;
+  RepairHandler handle_repair_;
 };
 
 }  // namespace fogrelay::load
