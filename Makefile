@@ -74,7 +74,6 @@ package: configure
 
 # Each role beside nginx; writes build/bench.json. docs/results.md shows the BENCH_FLAGS.
 bench: test-packages configure
-	@tools/install-packages packaging/debian-packages-bench.txt
 	ninja -C build -j $(JOBS) fogrelay fogrelay-fog fogrelay-load fogrelay-library-player
 	benchmarks/run_benchmarks.py $(BENCH_FLAGS)
 

@@ -1,5 +1,6 @@
 """Runs the cases of `make bench` briefly. Their speed is not judged."""
 
+import collections
 import contextlib
 import json
 import os
@@ -12,7 +13,12 @@ from namespaces import can_create_namespaces
 from open_bugs import OpenBugError
 from processes import BUILD_DIRECTORY, REPOSITORY, run_command, wait_until
 
+sys.path.append(str(REPOSITORY / "benchmarks"))
+import run_benchmarks
+
 pytestmark = pytest.mark.real_time
+
+CASE_NAMES = list(run_benchmarks.Runner(run_benchmarks.parse_arguments([])).list_cases())
 
 VETH_SCRIPT = """
 import subprocess
@@ -33,6 +39,10 @@ with create_veth_pair(1, polls_receive_queues=False) as topology:
             "site --fog-count 2 --webrtc 1 --browser-percent 70 --server-thread-count 3",
             ["delivered_fraction"],
         ),
+        (
+            "site --match-day 1 --fog-count 5 --webrtc 1 --browser-percent 70",
+            ["answered_repairs_per_s", "feed_delivered_fraction", "delivered_fraction"],
+        ),
         ("half_cpu --fog-count 2", ["cores_before"]),
         ("fog --webrtc 1 --client-count 5", ["payload_gbps"]),
         ("player --fog-count 24", ["cores"]),
@@ -46,16 +56,32 @@ def test_a_case_completes_with_every_byte_correct(tmp_path, arguments, keys):
     assert figures.get("corrupt_count", 0) == 0
 
 
+def run_benchmark_script(directory, *arguments):
+    (directory / "bin").symlink_to(BUILD_DIRECTORY / "bin")
+    command = [sys.executable, REPOSITORY / "benchmarks/run_benchmarks.py", *arguments]
+    run_command(*command, "--build-directory", directory, timeout_s=300)
+    return json.loads((directory / "bench.json").read_text())
+
+
+@pytest.mark.parametrize("name", CASE_NAMES)
+def test_each_case_of_make_bench_yields_the_figures_of_its_headlines(tmp_path, name):
+    if name.endswith("_sender_only") and not can_create_namespaces():
+        pytest.skip("needs network namespaces")
+    [figures] = run_benchmark_script(tmp_path, name, "--tiny", "--seconds", 1)["runs"][name]
+    assert figures
+    # Only the keys of this case are real. Every other case has every key.
+    runs = {other_name: [collections.defaultdict(lambda: 1)] for other_name in CASE_NAMES}
+    headlines = run_benchmarks.compute_headlines(runs | {name: [dict.fromkeys(figures, 1)]})
+    assert [key for key, value in headlines.items() if value is None] == []
+
+
 @pytest.mark.skipif(
     "FOGRELAY_TEST_FULL_SITE" not in os.environ,
     reason="needs root and 24 idle cores; set FOGRELAY_TEST_FULL_SITE=1",
 )
 @pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-on-half-its-cpu-time.md")
 def test_edge_with_half_its_cpu_time_delivers_40_percent(tmp_path):
-    (tmp_path / "bin").symlink_to(BUILD_DIRECTORY / "bin")
-    command = [sys.executable, REPOSITORY / "benchmarks/run_benchmarks.py"]
-    run_command(*command, "site_half_cpu_sender_only", "--build-directory", tmp_path, timeout_s=300)
-    report = json.loads((tmp_path / "bench.json").read_text())
+    report = run_benchmark_script(tmp_path, "site_match_day_half_cpu_sender_only")
     if (delivered_fraction := report["site_half_cpu_delivered_fraction"]) < 0.4:
         raise OpenBugError(f"delivered_fraction is {delivered_fraction}")
 
