@@ -199,7 +199,9 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   if (is_admission && status.lease.empty()) return;
 
   if (is_admission) {
-    if (status.match) timeline_.get_log().start_match(*status.match);
+    // A repeated admission names the break if the match has ended since the first one.
+    if (!match_ && status.match) match_ = {status.match->stream_id, status.match->serial & ~1U};
+    if (match_) timeline_.get_log().start_match(*match_);
     timeline_.set_suspended(false);
   }
   if (!status.lease.empty()) lease_.accept_lease(now, status.lease);
@@ -212,7 +214,6 @@ void EdgeClient::handle_status(TimePoint now, EdgeConnection& edge, const EdgeSt
   planner_.handle_grant(now, edge, status, timeline_.get_stream().get_chunk_interval());
   if (status.has_starved_players && edge.granted_mask != 0) planner_.record_shortage(now);
   if (!is_admission) return;
-  if (!match_) match_ = status.match;
   // The edge holds an announced admission only once the player has confirmed it.
   if (!is_reply) edge.next_request_time = now;
   lease_.record_contact(edge.get_request_time());
