@@ -11,6 +11,7 @@
 #include "apps/cli/listen_flag.h"
 #include "apps/player_host/player_session.h"
 #include "base/random.h"
+#include "media/cmaf_gateway/rate_selection.h"
 #include "media/playback/play_output.h"
 
 namespace fogrelay::cli {
@@ -88,18 +89,6 @@ playback::PlayOutputOptions get_output_options(const PlayArguments& arguments,
   return options;
 }
 
-// An HLS or DASH player selects its own rendition, so a higher one would be of no use.
-Bitrate select_max_rate(const Catalog& catalog, const std::vector<TrackId>& requested_ids,
-                        Bitrate configured_rate) {
-  Bitrate rate;
-  for (const TrackId id : requested_ids) {
-    if (const CatalogTrack* track = find_track(catalog, id))
-      rate = std::max(rate, track->mean_rate);
-  }
-  if (rate == Bitrate{}) return configured_rate;
-  return configured_rate == Bitrate{} ? rate : std::min(rate, configured_rate);
-}
-
 void run_play(const PlayArguments& arguments) {
   player_host::PlayerFile file =
       player_host::read_player_config(config_file::ConfigTable::read_file(arguments.config_path));
@@ -112,8 +101,8 @@ void run_play(const PlayArguments& arguments) {
   posix::EventLoop& loop = session.get_loop();
   loop.add_periodic_task(output_poll_interval, [&](TimePoint now) {
     player::Player& player = session.get_player();
-    const Bitrate rate =
-        select_max_rate(player.get_catalog(), output.list_requested_tracks(), configured_rate);
+    const Bitrate rate = cmaf_gateway::select_max_rate(
+        player.get_catalog(), output.list_requested_tracks(), configured_rate);
     if (std::exchange(max_rate, rate) != rate) player.set_max_rate(rate);
     if (is_stop_signalled) {
       output.request_end(now);

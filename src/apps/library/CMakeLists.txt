@@ -1,7 +1,12 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-add_library(libfogrelay SHARED fogrelay.cpp name_lookups.cpp)
+# The library compiles serving_sources itself, with the runtime's spdlog.h, which writes no log. Its
+# own objects take precedence over the archives' members that need OpenSSL or FFmpeg.
+include(sources.cmake)
+add_library(libfogrelay SHARED blocking_player.cpp name_lookups.cpp nettle_cipher.cpp
+            ${library_sources} ${serving_sources})
+target_include_directories(libfogrelay PRIVATE ${runtime_directory})
 set_target_properties(libfogrelay PROPERTIES
   OUTPUT_NAME fogrelay
   EXPORT_NAME fogrelay
@@ -12,8 +17,9 @@ set_target_properties(libfogrelay PROPERTIES
 target_include_directories(libfogrelay PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                               $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_definitions(libfogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}")
-target_link_libraries(libfogrelay PRIVATE fogrelay_containers fogrelay_player_host cares)
-target_link_options(libfogrelay PRIVATE LINKER:--as-needed
+target_link_libraries(libfogrelay PRIVATE fogrelay_cmaf fogrelay_player_host fogrelay_portable
+                      fogrelay_remux fogrelay_wasm cares nettle)
+target_link_options(libfogrelay PRIVATE LINKER:--as-needed,--gc-sections
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 # The pkg-config file is relative to its own location, so the installation can be moved.

@@ -19,12 +19,6 @@ using asio::ip::tcp;
 constexpr Duration accept_retry_interval = 100ms;
 constexpr std::string_view http2_preface_start = "PRI ";
 
-std::optional<std::string> find_value(const std::map<std::string, std::string>& values,
-                                      const std::string& key) {
-  const auto entry = values.find(key);
-  return entry == values.end() ? std::nullopt : std::optional(entry->second);
-}
-
 int select_alpn_protocol(SSL* /*connection*/, const unsigned char** selection,
                          unsigned char* selection_size, const unsigned char* offers,
                          unsigned offers_size, void* /*user_data*/) {
@@ -40,14 +34,6 @@ tcp::endpoint to_endpoint(const Address& address) {
 }
 
 }  // namespace
-
-std::optional<std::string> HttpRequest::get_header(const std::string& lower_case_name) const {
-  return find_value(headers, lower_case_name);
-}
-
-std::optional<std::string> HttpRequest::get_query_parameter(const std::string& name) const {
-  return find_value(query, name);
-}
 
 bool HttpRequest::accepts_encoding(std::string_view coding) const {
   const std::string header = get_header("accept-encoding").value_or("");

@@ -41,6 +41,9 @@ struct HttpResponse {
   bool is_chunked = false;
 };
 
+// The headers of `response` with the defaults, except Content-Length.
+[[nodiscard]] std::map<std::string, std::string> list_headers(const HttpResponse& response);
+
 // The body of a streaming response. Use it only on the server thread (see HttpServer::post).
 class HttpStream {
  public:

@@ -63,15 +63,4 @@ HttpResponse ServerContext::get_body_limit_response() const {
           .body = fmt::format("request body exceeds {} bytes\n", config.max_body_size)};
 }
 
-std::map<std::string, std::string> list_headers(const HttpResponse& response) {
-  std::map<std::string, std::string> headers{{"Content-Type", response.content_type},
-                                             {"Cache-Control", "no-store"},
-                                             {"X-Content-Type-Options", "nosniff"}};
-  for (auto [name, value] : response.headers) {
-    std::erase_if(value, [](char character) { return character == '\r' || character == '\n'; });
-    headers[name] = std::move(value);
-  }
-  return headers;
-}
-
 }  // namespace fogrelay::http

@@ -28,7 +28,4 @@ struct ServerContext {
   HttpServer::UploadHandler upload_handler;
 };
 
-// The headers of `response` with the defaults, except Content-Length.
-[[nodiscard]] std::map<std::string, std::string> list_headers(const HttpResponse& response);
-
 }  // namespace fogrelay::http

@@ -4,15 +4,9 @@
 #include <atomic>
 
 #include "drivers/http_client/http_client.h"
-#include "media/cmaf_gateway/response_prefix.h"
+#include "media/cmaf_gateway/cdn_forwarder.h"
 
 namespace fogrelay::cmaf_gateway {
-
-// A replacement in the body of a response.
-struct UrlRewrite {
-  std::string old_prefix;
-  std::string new_prefix;
-};
 
 struct ExchangeOptions {
   http::HttpRequest request;

@@ -7,6 +7,7 @@
 
 #include "base/stream/cdn_route.h"
 #include "base/token_bucket.h"
+#include "media/cmaf/object_store.h"
 #include "media/cmaf_gateway/cdn_exchange.h"
 
 namespace fogrelay::cmaf_gateway {
@@ -15,20 +16,24 @@ struct CdnOptions {
   std::vector<CdnRoute> routes;
   std::optional<std::filesystem::path> ca_path;
   Duration timeout = 1s;  // After this time without a chunk, the CDN takes over.
+
+  [[nodiscard]] cmaf::StoreLimits get_store_limits() const {
+    return routes.empty() ? cmaf::StoreLimits{} : cmaf::StoreLimits{.silence_timeout = timeout};
+  }
 };
 
 // Call the methods on the server's thread.
-class CdnProxy {
+class CdnProxy final : public CdnForwarder {
  public:
   CdnProxy(http::HttpServer& server, CdnOptions options);  // `server` must outlive *this.
 
-  [[nodiscard]] bool has_route(const http::HttpRequest& request) const {
+  [[nodiscard]] bool has_route(const http::HttpRequest& request) const override {
     return find_route(request) != nullptr;
   }
-  // Returns false, with no effect, if no route matches.
   [[nodiscard]] bool forward_request(const http::HttpRequest& request,
                                      std::shared_ptr<http::HttpResponder> responder,
-                                     std::optional<UrlRewrite> rewrite, ResponsePrefix prefix = {});
+                                     std::optional<UrlRewrite> rewrite,
+                                     ResponsePrefix prefix) override;
   // Limits all responses together, so that the player selects a lower rendition. Zero: no limit.
   void set_max_rate(Bitrate rate) { max_byte_rate_ = rate.get_bytes_per_second(); }
 

@@ -119,7 +119,7 @@ ResponseState Gateway::send_document(const OpenRequest& open,
 }
 
 void Gateway::forward_request(const OpenRequest& open) {
-  if (proxy_.forward_request(open.http_request, open.responder, find_rewrite(open))) {
+  if (proxy_.forward_request(open.http_request, open.responder, find_rewrite(open), {})) {
     ++counters_.forwarded_count;
   } else {
     open.responder->send(

@@ -3,8 +3,9 @@
 #pragma once
 
 #include <list>
+#include <mutex>
 
-#include "media/cmaf_gateway/cdn_proxy.h"
+#include "media/cmaf_gateway/cdn_forwarder.h"
 #include "media/cmaf_gateway/object_response.h"
 
 namespace fogrelay::cmaf_gateway {
@@ -19,22 +20,22 @@ struct GatewayCounters {
 // Call the methods on the server's thread, and stop the server before the destructor.
 class Gateway {
  public:
-  Gateway(http::HttpServer& server, CdnOptions options, TimePoint now)
-      : store_{options.routes.empty() ? cmaf::StoreLimits{}
-                                      : cmaf::StoreLimits{.silence_timeout = options.timeout}},
-        proxy_{server, std::move(options)},
-        start_time_{now} {}
+  // `cdn` must outlive *this.
+  Gateway(CdnForwarder& cdn, cmaf::StoreLimits limits, TimePoint now)
+      : store_{limits}, proxy_{cdn}, start_time_{now} {}
 
   void handle_request(TimePoint now, const http::HttpRequest& request,
                       std::shared_ptr<http::HttpResponder> responder);
   void add_chunk(TimePoint now, const PlayedChunk& chunk);
   void handle_gap() { store_.handle_gap(); }
-  void set_cdn_max_rate(Bitrate rate) { proxy_.set_max_rate(rate); }
   void handle_timeout(TimePoint now);  // Call it several times a second.
 
   [[nodiscard]] const GatewayCounters& get_counters() const { return counters_; }
   [[nodiscard]] const std::string& get_manifest_path() const {
     return store_.get_source().manifest_path;
+  }
+  [[nodiscard]] bool has_manifest() const {
+    return store_.find_document(get_manifest_path()) != nullptr;
   }
   // The tracks whose video the players have requested most recently. Thread-safe.
   [[nodiscard]] std::vector<TrackId> list_requested_tracks() const;
@@ -58,7 +59,7 @@ class Gateway {
   void record_requested_track(TimePoint now, const ObjectRequest& request);
 
   cmaf::ObjectStore store_;
-  CdnProxy proxy_;
+  CdnForwarder& proxy_;
   TimePoint start_time_;
   std::list<OpenRequest> requests_;
   GatewayCounters counters_;

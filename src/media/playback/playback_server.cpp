@@ -14,7 +14,8 @@ PlaybackServer::PlaybackServer(const Address& address, Bitrate max_rate,
                                const cmaf_gateway::CdnOptions& cdn)
     : server_({.address = address}),
       status_{.max_rate = max_rate},
-      gateway_{server_, cdn, posix::get_monotonic_time()},
+      cdn_proxy_{server_, cdn},
+      gateway_{cdn_proxy_, cdn.get_store_limits(), posix::get_monotonic_time()},
       is_gateway_active_{!cdn.routes.empty()} {
   server_.set_interceptor(std::bind_front(&PlaybackServer::intercept_request, this));
   frame_source_.add_sink(page_service_);
@@ -90,7 +91,7 @@ void PlaybackServer::set_messages(TimePoint now, const ViewerMessages& messages)
                 cdn_max_rate = messages.get_cdn_max_rate()] {
     status_.overflow_urls = overflow_urls;
     status_.cdn_max_rate = cdn_max_rate;
-    gateway_.set_cdn_max_rate(cdn_max_rate);
+    cdn_proxy_.set_max_rate(cdn_max_rate);
     status_.message = message;
     status_.interruption = interruption;
     status_.overflow_url = overflow_url.value_or("");

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "drivers/http/http_server.h"
+#include "media/cmaf_gateway/cdn_proxy.h"
 #include "media/cmaf_gateway/gateway.h"
 #include "media/playback/hls/hls_service.h"
 #include "media/playback/page/page_service.h"
@@ -63,6 +64,7 @@ class PlaybackServer {
   HlsService hls_service_{frame_source_};
   PageService page_service_{server_};
   Status status_;
+  cmaf_gateway::CdnProxy cdn_proxy_;
   cmaf_gateway::Gateway gateway_;
   bool is_gateway_active_;  // Before the first chunk, if a CDN is configured.
 };

@@ -1,5 +1,5 @@
-// Precedes each C++ file of the WebAssembly build, so that source for libstdc++ on a 64-bit machine
-// also compiles with libc++ 19 for wasm32.
+// Precedes each C++ file of the WebAssembly build and of the portable library, so that source for
+// libstdc++ on 64-bit Linux also compiles with libc++ 19, and where size_t is not uint64_t.
 #pragma once
 
 #include <version>
@@ -47,12 +47,13 @@ constexpr uint64_t max(auto left,
   return left < right ? right : left;
 }
 
-// libc++ has it from version 20.
+#if defined(_LIBCPP_VERSION) && _LIBCPP_VERSION < 200000
 inline from_chars_result from_chars(const char* first, const char* last, double& value) {
   const string text(first, last);
   char* end = nullptr;
   value = strtod(text.c_str(), &end);
   return {first + (end - text.c_str()), end == text.c_str() ? errc::invalid_argument : errc{}};
 }
+#endif
 
 }  // namespace std

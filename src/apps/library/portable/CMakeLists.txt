@@ -1,0 +1,85 @@
+# The portable library: fogrelay_start_player() and the calls that apply to its result. It compiles
+# its dependencies from source, so a target needs only a C++20 compiler. See docs/library.md.
+cmake_minimum_required(VERSION 3.25)
+cmake_path(SET repository NORMALIZE ${CMAKE_CURRENT_SOURCE_DIR}/../../../..)
+file(STRINGS ${repository}/CMakeLists.txt project_line REGEX "^project")
+string(REGEX MATCH "[0-9]+\\.[0-9]+\\.[0-9]+" version "${project_line}")
+project(fogrelay_portable VERSION ${version} LANGUAGES C CXX)
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_C_VISIBILITY_PRESET hidden)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+option(BUILD_SHARED_LIBS "Build a shared library instead of a static one" ON)
+set(HEADER_DIRECTORY /usr/include CACHE PATH "Has boost/, fmt/, nlohmann/, protozero/ and tl/")
+set(DEPENDENCY_DIRECTORY ${PROJECT_BINARY_DIR}/debian-sources CACHE PATH
+    "Has the sources libisal/, libsodium/ and mbedtls/")
+include(../sources.cmake)
+
+if(NOT EXISTS ${DEPENDENCY_DIRECTORY}/mbedtls)
+  execute_process(COMMAND ${repository}/tools/fetch-debian-sources ${DEPENDENCY_DIRECTORY}
+                          libisal libsodium mbedtls COMMAND_ERROR_IS_FATAL ANY)
+endif()
+# Links keep the host's C library off the target's include path.
+set(include_directory ${PROJECT_BINARY_DIR}/include)
+file(MAKE_DIRECTORY ${include_directory})
+foreach(name boost fmt nlohmann protozero tl)
+  file(CREATE_LINK ${HEADER_DIRECTORY}/${name} ${include_directory}/${name} SYMBOLIC)
+endforeach()
+file(CREATE_LINK ${DEPENDENCY_DIRECTORY}/libisal/include ${include_directory}/isa-l SYMBOLIC)
+set(sodium ${DEPENDENCY_DIRECTORY}/libsodium/src/libsodium)
+set(VERSION 1.0.18)
+set(SODIUM_LIBRARY_VERSION_MAJOR 10)
+set(SODIUM_LIBRARY_VERSION_MINOR 3)
+configure_file(${sodium}/include/sodium/version.h.in ${include_directory}/sodium/version.h)
+include_directories(SYSTEM ${include_directory} ${sodium}/include ${sodium}/include/sodium
+                    ${DEPENDENCY_DIRECTORY}/mbedtls/include)
+include_directories(${source_directory} ${runtime_directory})
+add_compile_definitions(NDEBUG SODIUM_STATIC "MBEDTLS_CONFIG_FILE=<mbedtls_config.h>")
+add_compile_options(-g0 -ffunction-sections -fdata-sections)
+
+file(GLOB_RECURSE dependency_sources ${sodium}/*.c)
+list(FILTER dependency_sources EXCLUDE REGEX "/(scryptsalsa208sha256|randombytes/internal)/|/version.c$")
+add_library(dependencies STATIC ${dependency_sources}
+            ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base.c
+            ${DEPENDENCY_DIRECTORY}/libisal/erasure_code/ec_base_aliases.c
+            ${DEPENDENCY_DIRECTORY}/mbedtls/library/aes.c
+            ${DEPENDENCY_DIRECTORY}/mbedtls/library/aesni.c
+            ${DEPENDENCY_DIRECTORY}/mbedtls/library/platform_util.c)
+target_include_directories(dependencies PRIVATE ${DEPENDENCY_DIRECTORY}/libisal/include)
+target_compile_options(dependencies PRIVATE -O2 -w)
+target_compile_definitions(dependencies PRIVATE CONFIGURED _GNU_SOURCE
+  $<$<NOT:$<BOOL:${WIN32}>>:HAVE_PTHREAD> $<$<EQUAL:${CMAKE_SIZEOF_VOID_P},8>:HAVE_TI_MODE>
+  $<$<STREQUAL:${CMAKE_C_BYTE_ORDER},LITTLE_ENDIAN>:NATIVE_LITTLE_ENDIAN>)
+if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
+  target_compile_definitions(dependencies PRIVATE MBEDTLS_HAVE_ASM MBEDTLS_AESNI_C)
+endif()
+
+find_sources(player_sources base/*.cpp wire/*.cpp transport/*.cpp policy/*.cpp roles/player/*.cpp
+             drivers/portable/*.cpp drivers/wasm/cluster_description.cpp media/cmaf/*.cpp
+             media/remux/*.cpp)
+list(FILTER player_sources EXCLUDE REGEX "/chunk_cipher\\.cpp$")
+add_library(fogrelay ${library_sources} ${serving_sources} ${container_sources} ${player_sources}
+            ${runtime_directory}/mbedtls_cipher.cpp ${runtime_directory}/fmt_library.cpp)
+target_include_directories(fogrelay PUBLIC ${repository}/include)
+target_precompile_headers(fogrelay PRIVATE ${runtime_directory}/prelude.h)
+target_compile_options(fogrelay PRIVATE -Os -Wno-narrowing -Wno-psabi)
+target_compile_definitions(fogrelay PRIVATE FOGRELAY_VERSION="${PROJECT_VERSION}" JSON_NO_IO)
+find_package(Threads REQUIRED)
+target_link_libraries(fogrelay PRIVATE dependencies Threads::Threads)
+if(WIN32)
+  file(CONFIGURE OUTPUT ${include_directory}/arpa/inet.h CONTENT "#include <ws2tcpip.h>\n")
+  target_compile_definitions(fogrelay PRIVATE _WIN32_WINNT=0x0a00 NOMINMAX WIN32_LEAN_AND_MEAN
+                             FOGRELAY_EXPORTS)
+  target_link_libraries(fogrelay PRIVATE ws2_32 mswsock)
+  target_link_options(fogrelay PRIVATE -static -s LINKER:--gc-sections)
+elseif(APPLE)
+  target_link_options(fogrelay PRIVATE LINKER:-dead_strip,-x)
+else()
+  target_link_options(fogrelay PRIVATE -s LINKER:--gc-sections,--no-undefined
+                      LINKER:--version-script=${source_directory}/apps/library/exports.map)
+endif()
+
+add_executable(serve_stream ${repository}/examples/library/serve_stream.c)
+target_link_libraries(serve_stream PRIVATE fogrelay)

@@ -1,0 +1,2 @@
+# Boost.Asio and Boost.Beast are header-only.
+add_fogrelay_library(portable fogrelay_base Threads::Threads)

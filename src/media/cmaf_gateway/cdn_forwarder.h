@@ -1,0 +1,25 @@
+// Where a gateway passes the requests that its store cannot answer.
+#pragma once
+
+#include "media/cmaf_gateway/response_prefix.h"
+
+namespace fogrelay::cmaf_gateway {
+
+// A replacement in the body of a response.
+struct UrlRewrite {
+  std::string old_prefix;
+  std::string new_prefix;
+};
+
+class CdnForwarder {
+ public:
+  virtual ~CdnForwarder() = default;
+  [[nodiscard]] virtual bool has_route(const http::HttpRequest& request) const = 0;
+  // Returns false, with no effect, if it cannot answer `request`, or continue `prefix`.
+  [[nodiscard]] virtual bool forward_request(const http::HttpRequest& request,
+                                             std::shared_ptr<http::HttpResponder> responder,
+                                             std::optional<UrlRewrite> rewrite,
+                                             ResponsePrefix prefix) = 0;
+};
+
+}  // namespace fogrelay::cmaf_gateway
