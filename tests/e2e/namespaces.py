@@ -109,6 +109,10 @@ class Home(Namespace):
         """The rule precedes all others of the router's chain."""
         self.router.run_script("nft -f -", input=f"insert rule inet router {chain} {rule}\n")
 
+    def track_unsolicited_packets(self):
+        """Each then leaves a conntrack entry, as on a Linux router without an input filter."""
+        self.router.run_script("nft flush chain inet router input")
+
     def rebind_ports(self):
         """Gives each of the home's sockets another public port, as after a router's restart."""
         self.add_rule("postrouting", "oifname wan udp sport 32768-65535 masquerade to :2000-2999")

@@ -132,6 +132,7 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
   file.config.get_source_address =
       std::bind_front(posix::get_source_address, loop.get_local_address());
+  file.config.send_with_hop_limit = std::bind_front(&posix::EventLoop::send_with_hop_limit, &loop);
   const Site& first_site = file.config.cluster->sites[0];
   file.config.local_address = first_site.scheduler_hosts.empty()
                                   ? file.config.get_source_address(first_site.scheduler)

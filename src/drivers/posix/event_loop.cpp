@@ -181,6 +181,7 @@ class EventLoop::Implementation final : public Network {
                    tcp_->get_dropped_count());
   }
 
+  [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
   [[nodiscard]] TaskQueue& get_task_queue() { return task_queue_; }
   [[nodiscard]] const Address& get_local_address() const { return socket_->get_local_address(); }
   [[nodiscard]] Duration get_input_age() const {
@@ -361,6 +362,10 @@ void EventLoop::set_input_filter(NodeProxy& filter) { implementation_->set_input
 void EventLoop::run_node(Node& node) { implementation_->run_node(node); }
 void EventLoop::request_stop() { implementation_->request_stop(); }
 void EventLoop::post(Task task) { implementation_->get_task_queue().post_task(std::move(task)); }
+
+void EventLoop::send_with_hop_limit(const Address& destination, ByteView datagram, int hop_limit) {
+  std::ignore = implementation_->get_socket().send_with_hop_limit(destination, datagram, hop_limit);
+}
 
 void EventLoop::run_and_wait(const Task& task, Duration timeout) {
   implementation_->get_task_queue().run_and_wait(task, timeout);

@@ -88,6 +88,8 @@ class EventLoop {
 
   // The rest is for the loop's thread, or before run_node.
 
+  // A datagram that the kernel refuses is lost, as on any Network.
+  void send_with_hop_limit(const Address& destination, ByteView datagram, int hop_limit);
   // The network for the input filter's own datagrams.
   [[nodiscard]] Network& get_filter_network();
   // UDP input passes through `filter` on its way to the node. Call it before run_node, which sets

@@ -32,15 +32,17 @@ void set_mtu_discovery(int descriptor, int mode) {
   set_socket_option(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, mode);
 }
 
-void set_segment_size(msghdr& message, ControlBuffer& buffer, std::uint16_t segment_size) {
-  buffer = {};
+// Appends to the control messages of `message`, which `buffer` holds.
+template <typename Value>
+void add_control_value(msghdr& message, ControlBuffer& buffer, int level, int type,
+                       const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(&buffer.bytes.at(message.msg_controllen));
   message.msg_control = buffer.bytes.data();
-  message.msg_controllen = CMSG_SPACE(sizeof(segment_size));
-  auto* control = reinterpret_cast<cmsghdr*>(buffer.bytes.data());
-  control->cmsg_level = SOL_UDP;
-  control->cmsg_type = UDP_SEGMENT;
-  control->cmsg_len = CMSG_LEN(sizeof(segment_size));
-  std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+  message.msg_controllen += CMSG_SPACE(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
 }
 
 // Leaves the bytes uninitialized, so that unused pages are not resident.
@@ -97,6 +99,23 @@ UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
 void UdpSocket::discard_errors() const {
   std::array<mmsghdr, 256> messages{};
   recvmmsg(get_descriptor(), messages.data(), messages.size(), MSG_ERRQUEUE, nullptr);
+}
+
+bool UdpSocket::send_with_hop_limit(const Address& destination, ByteView datagram,
+                                    int hop_limit) const {
+  if (local_address_.is_ipv4() && !destination.is_ipv4()) return false;
+  SocketAddress address = to_socket_address(destination, get_address_family(local_address_));
+  // NOLINTNEXTLINE(*-const-cast): sendmsg only reads the bytes.
+  iovec vector{const_cast<std::uint8_t*>(datagram.data()), datagram.size()};
+  msghdr message{};
+  message.msg_name = &address;
+  message.msg_namelen = address.get_size();
+  message.msg_iov = &vector;
+  message.msg_iovlen = 1;
+  ControlBuffer control{};
+  add_control_value(message, control, destination.is_ipv4() ? IPPROTO_IP : IPPROTO_IPV6,
+                    destination.is_ipv4() ? IP_TTL : IPV6_HOPLIMIT, hop_limit);
+  return retry_after_icmp_error([&] { return sendmsg(get_descriptor(), &message, 0); }) >= 0;
 }
 
 std::size_t UdpSocket::measure_queued_size() const {
@@ -248,7 +267,8 @@ class UdpSender::Queue {
     message.msg_iov = &vectors_[first_vector_index];
     message.msg_iovlen = vectors_.size() - first_vector_index;
     if (buffer.segment_count > 1) {
-      set_segment_size(message, buffer.control, segments_[buffer.first_segment_index].size);
+      add_control_value(message, buffer.control, SOL_UDP, UDP_SEGMENT,
+                        segments_[buffer.first_segment_index].size);
     }
   }
 

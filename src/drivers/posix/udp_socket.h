@@ -39,6 +39,10 @@ class UdpSocket {
   [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
   [[nodiscard]] bool avoids_fragments() const { return avoids_fragments_; }
   void discard_errors() const;
+  // Sends at once, with `hop_limit` as the IP TTL. Returns false if the kernel refuses the
+  // datagram.
+  [[nodiscard]] bool send_with_hop_limit(const Address& destination, ByteView datagram,
+                                         int hop_limit) const;
   // The kernel memory of the datagrams that wait in this host's queues. It exceeds their wire size.
   [[nodiscard]] std::size_t measure_queued_size() const;
 

@@ -72,7 +72,7 @@ class FogNodeImpl final : public FogNode {
       if (feed->stripe && now >= fresh_input_time_) staggerer_.add_stripe(now, *feed->stripe);
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
-      if (reply->introduction) puncher_.add_target(now, *reply->introduction);
+      if (reply->introduction) puncher_.add_target(now, *reply->introduction, heartbeat_.nat_type);
       if (reply->receipt_status) receipts_.handle_status(reply->site_id, *reply->receipt_status);
       if (reply->queue_delay) {
         scheduler_delay_ = *reply->queue_delay;
@@ -373,7 +373,7 @@ class FogNodeImpl final : public FogNode {
   Heartbeat heartbeat_;
   std::optional<Address> mapped_address_;
   Bytes held_indices_;
-  HolePuncher puncher_{network_, node_id_};
+  HolePuncher puncher_{network_, config_, node_id_};
   double upload_rate_ = 0;
   std::uint32_t uplink_slot_count_ = 0;
   bool is_paused_ = false;

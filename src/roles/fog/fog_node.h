@@ -18,6 +18,9 @@ struct FogConfig : NodeConfig {
   Address local_address;  // The socket's own address. Another observed address means a NAT.
   // If set, replaces local_address, which on a wildcard socket depends on the route to `server`.
   std::function<Address(const Address& server)> get_source_address;
+  // Sends UDP with that IP TTL. Empty where no NAT tracks unsolicited packets, as in a simulation.
+  std::function<void(const Address& destination, ByteView datagram, int hop_limit)>
+      send_with_hop_limit;
   // Servers have sent new sites, new public keys or a new token.
   std::function<void(const ClusterInfo& cluster, const std::string& token)> handle_identity_change =
       [](const ClusterInfo&, const std::string&) {};

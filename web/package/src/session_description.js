@@ -88,7 +88,9 @@ export function formatAnswer(offer, { addresses, introduction }) {
     "a=rtcp-mux",
     `a=rtpmap:${payloadType} opus/48000/2`,
     "a=ssrc:1 cname:fogrelay",
-    ...formatCandidateLines(addresses),
+    // A browser checks candidates in turn, so the scheduler's check precedes the node's, and the node's punch leaves
+    // before its NAT sees a packet of the page.
+    ...formatCandidateLines([...addresses].reverse()),
     "a=end-of-candidates",
     ...formatDataLines(dataId, "passive"),
     "",
