@@ -2,7 +2,9 @@
 
 import pytest
 from delay_line import add_distant_home
-from test_home_networks import wait_for_fog_delivery
+from nat_types import add_nat_home
+from processes import wait_until
+from test_home_networks import get_metrics, wait_for_fog_delivery
 from web_viewer import WebViewer
 
 
@@ -22,3 +24,19 @@ def test_holes_are_punched_through_routers_that_track_unsolicited_packets(
     with WebViewer(homes["viewer"], client) as viewer:
         viewer.open_player_page(cluster.description["web_player_url"])
         viewer.wait_for_fog_delivery()
+
+
+@pytest.mark.slow
+def test_nat_type_follows_a_lost_port_forwarding(internet, start_servers):
+    cluster = start_servers("--site-count", 1)
+    (scheduler,) = cluster.get_members("scheduler")
+    home = add_nat_home(internet, "full_cone")
+    cluster.start_fog_nodes(2, prefix=home.prefix)
+
+    def count_easy_slots():
+        return get_metrics(internet, scheduler)["scheduler_free_slots_easy"]
+
+    wait_until(count_easy_slots, "slots that every player can reach")
+    home.router.run_script("nft flush chain inet router prerouting; conntrack --flush")
+    wait_until(lambda: count_easy_slots() == 0, "a downgraded NAT type", timeout_s=80)
+    assert get_metrics(internet, scheduler)["scheduler_fog_nodes"] == 2

@@ -331,6 +331,9 @@ class FogNodeImpl final : public FogNode {
     const ChannelClient& channel = registration_.get_channel();
     heartbeat_.domain_id = config_.location.domain_id;
     heartbeat_.nat_type = classify_nat(feed_.get_channel(), channel);
+    if (heartbeat_.nat_type == NatType::cone && !registration_.receives_probes()) {
+      heartbeat_.nat_type = NatType::port_restricted;
+    }
     // An untranslated address is not enough: an IPv6 home has a stateful firewall.
     if (heartbeat_.nat_type == NatType::cone &&
         channel.get_observed_address() == get_local_address(channel.get_server_address())) {

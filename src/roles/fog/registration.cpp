@@ -16,7 +16,8 @@ constexpr Duration search_interval = 10min;
 constexpr Duration site_timeout = 1500ms;
 constexpr Duration site_check_interval = 50ms;
 constexpr Duration receipt_reply_timeout = 3s;
-// The first heartbeats each request a NAT probe. Later ones seldom do, in case a port has opened.
+// The first heartbeats each request a NAT probe. Later ones seldom do, in case a port has opened
+// or closed. That interval exceeds the 30 s for which Linux tracks an unanswered flow.
 constexpr std::uint32_t initial_probe_count = 4;
 constexpr std::uint32_t heartbeats_per_probe = 64;
 
@@ -53,6 +54,7 @@ std::optional<Registration::Result> Registration::handle_datagram(TimePoint now,
   Result result{.site_id = sender->site.id};
   if (const auto* status = reception.find_message<ReceiptStatus>()) result.receipt_status = *status;
   if (scheduler == nullptr) return result;
+  if (has_packet_type(datagram, PacketType::probe)) scheduler->lost_probe_count = 0;
   if (reception.event != ChannelEvent::none) scheduler->session = {};
   if (reception.event == ChannelEvent::reset) next_timeout_ = scheduler->next_request_time = now;
   if (const auto* reply = reception.find_message<HeartbeatReply>()) {
@@ -130,12 +132,7 @@ void Registration::send_heartbeats(TimePoint now, Heartbeat& heartbeat) {
       heartbeat.echoed_scheduler_time = session.scheduler_time;
       heartbeat.redeemed_serial = session.redeemed_serial;
       scheduler.send_request(now, heartbeat);
-      session.probe_count += scheduler.is_established() ? 1 : 0;
-      if (scheduler.is_established() && !scheduler.has_received_probe() &&
-          (session.probe_count <= initial_probe_count ||
-           session.probe_count % heartbeats_per_probe == 0)) {
-        scheduler.send_hello();
-      }
+      if (scheduler.is_established()) request_probe_if_due(scheduler);
       const bool reports_feed = heartbeat.has_feed && heartbeat.echoed_scheduler_time != 0us;
       session.feed_report_time =
           reports_feed ? std::optional{session.feed_report_time.value_or(now)} : std::nullopt;
@@ -146,6 +143,19 @@ void Registration::send_heartbeats(TimePoint now, Heartbeat& heartbeat) {
     }
     next_timeout_ = std::min(next_timeout_, due_time);
   }
+}
+
+void Registration::request_probe_if_due(SchedulerState& scheduler) {
+  const std::optional<Address>& address = scheduler.get_observed_address();
+  const std::optional<Address> previous_address = std::exchange(scheduler.probed_address, address);
+  const bool has_moved = previous_address && previous_address != address;
+  std::uint32_t& count = scheduler.session.probe_count;
+  count = has_moved ? 1 : count + 1;
+  const bool is_uncertain =
+      scheduler.receives_probes() ? scheduler.lost_probe_count > 0 : count <= initial_probe_count;
+  if (!has_moved && !is_uncertain && count % heartbeats_per_probe != 0) return;
+  ++scheduler.lost_probe_count;
+  scheduler.send_hello();
 }
 
 void Registration::request_heartbeat(TimePoint now) {

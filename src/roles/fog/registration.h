@@ -50,6 +50,8 @@ class Registration {
     return schedulers_.are_all_silent(now) ||
            now - unusable_time_.value_or(now) > unusable_sites_timeout;
   }
+  // True while the current scheduler's probes from its other port arrive.
+  [[nodiscard]] bool receives_probes() const { return schedulers_.get_current().receives_probes(); }
   [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   // The site of the current scheduler, if that answers heartbeats.
   [[nodiscard]] std::optional<std::uint32_t> find_site_id(TimePoint now) const;
@@ -65,6 +67,8 @@ class Registration {
   // After this long with only draining or silent schedulers, the node draws other sites.
   static constexpr Duration unusable_sites_timeout = 5s;
 
+  static constexpr std::uint32_t max_lost_probe_count = 4;
+
   // Lasts as long as one channel.
   struct Session {
     DelayBaseline baseline;
@@ -77,7 +81,14 @@ class Registration {
   struct SchedulerState : SiteConnection {
     Session session;
     TimePoint receipt_time = infinite_past;  // Of the last ReceiptReport.
+    std::uint32_t lost_probe_count = 0;      // Requested since the last one arrived.
+    std::optional<Address> probed_address;   // The node's public address at the last heartbeat.
+
+    [[nodiscard]] bool receives_probes() const {
+      return has_received_probe() && lost_probe_count <= max_lost_probe_count;
+    }
   };
+  static void request_probe_if_due(SchedulerState& scheduler);
   [[nodiscard]] Duration handle_reply(TimePoint now, SchedulerState& scheduler,
                                       const HeartbeatReply& reply);
 

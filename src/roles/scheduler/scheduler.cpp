@@ -354,11 +354,13 @@ class SchedulerImpl final : public Scheduler, ChannelListener {
   // socket that the player has yet to open.
   [[nodiscard]] Bytes introduce_player(TimePoint now, PeerIndex player, const FogEntry& entry) {
     const Address& address = server_.get_peer(player).address;
+    // Tickets that do not arrive are newer evidence than the node's last NAT probe.
+    const bool may_filter = entry.unredeemed_count > 0;
     if (server_.get_peer(player).has_socket_per_peer() &&
-        get_reachability(entry.nat_type) != Reachability::easy) {
+        (may_filter || get_reachability(entry.nat_type) != Reachability::easy)) {
       return introduction_tokens_.issue_token(now, {player, entry.node_id}, address);
     }
-    if (entry.nat_type != NatType::open) {
+    if (may_filter || entry.nat_type != NatType::open) {
       server_.send_message(entry.peer, encode_control_message(Introduction{address}));
     }
     return {};
