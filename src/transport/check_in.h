@@ -16,9 +16,19 @@ namespace fogrelay::inline transport {
 inline constexpr Duration check_in_interval = 20s;  // On average.
 
 // The values, and the order of the members below, are the wire format: only append.
-enum class BoxState : std::uint8_t { connecting, ready, idle, paused, revoked, offline };
-inline constexpr std::array<std::string_view, 6> box_state_names{
-    "connecting", "ready", "idle", "paused", "revoked", "offline"};
+// `offline` is never sent, and stays the last.
+enum class BoxState : std::uint8_t {
+  connecting,
+  ready,
+  idle,
+  paused,
+  revoked,
+  no_edge,
+  no_stripes,
+  offline
+};
+inline constexpr std::array<std::string_view, 8> box_state_names{
+    "connecting", "ready", "idle", "paused", "revoked", "no_edge", "no_stripes", "offline"};
 [[nodiscard]] constexpr std::string_view get_box_state_name(BoxState state) {
   return box_state_names.at(static_cast<std::size_t>(state));
 }

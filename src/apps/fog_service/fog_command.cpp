@@ -55,6 +55,14 @@ void report_fleet_state(posix::EventLoop& loop, const fog::ManagedNode& node) {
           "the broadcaster has revoked this node; it forwards nothing until it is restored");
     } else if (logged_state == BoxState::idle) {
       spdlog::info("idle until the next match");
+    } else if (logged_state == BoxState::no_edge) {
+      spdlog::warn(
+          "cannot serve: a scheduler answers, but no edge does; a firewall may block UDP to the "
+          "edges' port");
+    } else if (logged_state == BoxState::no_stripes) {
+      spdlog::warn(
+          "cannot serve: an edge answers, but its stripes do not arrive; the path MTU may be too "
+          "small");
     } else if (previous_state == BoxState::idle || previous_state == BoxState::revoked) {
       spdlog::info("no longer {}", get_box_state_name(previous_state));
     }

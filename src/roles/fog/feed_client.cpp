@@ -246,8 +246,10 @@ void FeedClient::request_probe(TimePoint now) {
       std::min(next_timeout_, edges_.get_current().expedite_request(now, probe_interval));
 }
 
+bool FeedClient::lacks_stripes() const { return unfed_status_count_ > max_unfed_status_count; }
+
 bool FeedClient::has_feed(TimePoint now) const {
-  return tracks_.get_slot_rate() > 0 && unfed_status_count_ <= max_unfed_status_count &&
+  return tracks_.get_slot_rate() > 0 && !lacks_stripes() &&
          std::ranges::any_of(edges_, [&](const EdgeState& edge) {
            return edge.is_feeding && edge.is_confirmed && !edge.is_silent(now);
          });

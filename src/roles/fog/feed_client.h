@@ -47,6 +47,7 @@ class FeedClient {
 
   // False also if edges answer and the stream advances, but no stripe arrives.
   [[nodiscard]] bool has_feed(TimePoint now) const;
+  [[nodiscard]] bool lacks_stripes() const;
   [[nodiscard]] bool are_edges_silent(TimePoint now) const { return edges_.are_all_silent(now); }
   [[nodiscard]] double get_drain_share() const { return drain_share_; }
   [[nodiscard]] const ChannelClient& get_channel() const { return edges_.get_current(); }

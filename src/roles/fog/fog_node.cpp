@@ -23,6 +23,7 @@ constexpr Duration burst_probe_interval = 800ms;
 constexpr Duration min_burst_probe_interval = 60ms;  // Since the reply to the previous probe.
 constexpr double min_full_utilization = 0.85;
 constexpr Duration pause_threshold = 3 * maintenance_interval;
+constexpr Duration edge_timeout = 10s;  // Of BoxState::no_edge.
 constexpr Duration stale_input_duration = 30ms;
 
 std::uint64_t get_node_id(const FogConfig& config) {
@@ -50,7 +51,8 @@ class FogNodeImpl final : public FogNode {
         table_(config_.cluster->settings, network_, registration_, receipts_, tracks_,
                random_.generate_key<Key128>()),
         forwarder_(config_.cluster->settings, network_, tracks_, table_),
-        now_(now) {}
+        now_(now),
+        edge_input_time_(now) {}
 
   void handle_datagram(TimePoint now, const Address& source, ByteView datagram) override {
     advance_time(now);
@@ -69,6 +71,7 @@ class FogNodeImpl final : public FogNode {
       if (tracks_.get_tracks().size() > 1) update_feed();  // A player may have switched.
       report_free_slots();
     } else if (const auto feed = feed_.handle_datagram(now, source, datagram)) {
+      edge_input_time_ = now;
       if (feed->stripe && now >= fresh_input_time_) staggerer_.add_stripe(now, *feed->stripe);
       if (feed->uplink_sample) handle_uplink_sample(*feed->uplink_sample);
     } else if (const auto reply = registration_.handle_datagram(now, source, datagram)) {
@@ -174,7 +177,11 @@ class FogNodeImpl final : public FogNode {
     return config_.initial_sent_byte_count + network_.get_sent_byte_count();
   }
   [[nodiscard]] BoxState get_state() const override {
-    return is_paused_ ? BoxState::paused : is_ready() ? BoxState::ready : BoxState::connecting;
+    if (is_paused_) return BoxState::paused;
+    if (is_ready()) return BoxState::ready;
+    if (!registration_.find_site_id(now_)) return BoxState::connecting;
+    if (now_ - edge_input_time_ > edge_timeout) return BoxState::no_edge;
+    return feed_.lacks_stripes() ? BoxState::no_stripes : BoxState::connecting;
   }
   [[nodiscard]] bool has_subscribers() const override { return table_.get_served_count() > 0; }
   [[nodiscard]] bool has_unconfirmed_receipts() const override {
@@ -383,6 +390,7 @@ class FogNodeImpl final : public FogNode {
   bool has_edge_delay_ = false;
   Duration scheduler_delay_{};
   TimePoint now_;
+  TimePoint edge_input_time_;
   TimePoint browser_time_ = infinite_past;  // Of the last update from a browser.
   TimePoint fresh_input_time_;
   TimePoint maintenance_time_;

@@ -242,5 +242,21 @@ TEST_F(SubscriptionTest, RefusesAnExpiredTicket) {
   EXPECT_EQ(deliver_updates(), 0);
 }
 
+TEST_F(FogNodeTest, StateNamesTheCauseOfAMissingFeed) {
+  cluster.run_for(3s);
+  host.filter_datagram = [](const Address& /*source*/, Bytes& datagram) {
+    return !is_stripe_packet(datagram);
+  };
+  cluster.run_for(12s);
+  EXPECT_EQ(fog.get_state(), BoxState::no_stripes);
+  host.filter_datagram = {};
+  cluster.get_edges()[0]->is_frozen = true;
+  cluster.run_for(12s);
+  EXPECT_EQ(fog.get_state(), BoxState::no_edge);
+  cluster.get_edges()[0]->is_frozen = false;
+  cluster.run_for(5s);
+  EXPECT_EQ(fog.get_state(), BoxState::ready);
+}
+
 }  // namespace
 }  // namespace fogrelay::fog
