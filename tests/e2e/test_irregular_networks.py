@@ -1,6 +1,7 @@
 """Fog nodes and players on networks that track, filter or translate packets in unusual ways."""
 
 import pytest
+from cluster import wait_for_log
 from delay_line import add_distant_home
 from nat_types import add_nat_home
 from processes import wait_until
@@ -40,3 +41,23 @@ def test_nat_type_follows_a_lost_port_forwarding(internet, start_servers):
     home.router.run_script("nft flush chain inet router prerouting; conntrack --flush")
     wait_until(lambda: count_easy_slots() == 0, "a downgraded NAT type", timeout_s=80)
     assert get_metrics(internet, scheduler)["scheduler_fog_nodes"] == 2
+
+
+def test_sockets_with_stale_nat_mappings_are_replaced(internet, start_servers):
+    cluster = start_servers("--site-count", 1, fog_count=20)
+    (scheduler,) = cluster.get_members("scheduler")
+    home = internet.add_home()
+    (node,) = cluster.start_fog_nodes(1, prefix=home.prefix)
+    player = cluster.start_player(prefix=home.prefix)
+    wait_for_fog_delivery([player])
+
+    def count_nodes():
+        return get_metrics(internet, scheduler)["scheduler_fog_nodes"]
+
+    for line in home.run_script("ss -Huan").splitlines():
+        home.add_rule("forward", f"udp sport {line.split()[3].rpartition(':')[2]} drop")
+    wait_until(lambda: count_nodes() == 20, "the loss of the node")
+    for process in (node.process, player.process):
+        wait_for_log(process, "moving to port")
+    wait_until(lambda: count_nodes() == 21, "the return of the node")
+    wait_for_fog_delivery([player])

@@ -135,11 +135,13 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   // The send buffer holds one chunk's burst. The node paces, so more would only hide a backlog.
   posix::EventLoop loop(
       {.bind_address = file.bind_address,
-       .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20}});
+       .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20},
+       .replaces_silent_socket = file.port_mapping == PortMappingProtocol::off});
   loop.stop_on_signals();
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
-  file.config.get_source_address =
-      std::bind_front(posix::get_source_address, loop.get_local_address());
+  file.config.get_source_address = [&loop](const Address& server) {
+    return posix::get_source_address(loop.get_local_address(), server);
+  };
   file.config.send_with_hop_limit = std::bind_front(&posix::EventLoop::send_with_hop_limit, &loop);
   const Site& first_site = file.config.cluster->sites[0];
   file.config.local_address = first_site.scheduler_hosts.empty()

@@ -14,7 +14,8 @@ class PlayerSession {
   PlayerSession(PlayerFile file, PlayerOutput& output)
       : loop_({.bind_address = file.bind_address,
                .socket_options = {.records_arrival_time = true},
-               .tcp_mode = posix::TcpMode::connect}),
+               .tcp_mode = posix::TcpMode::connect,
+               .replaces_silent_socket = true}),
         output_(loop_, output),
         player_(player::create_player(std::move(file.config), loop_.get_network(), output_,
                                       posix::get_monotonic_time())) {

@@ -1,5 +1,6 @@
 #include "drivers/posix/event_loop.h"
 
+#include <fmt/format.h>
 #include <poll.h>
 
 #include <algorithm>
@@ -34,6 +35,8 @@ constexpr Duration min_receive_duration = 2ms;
 constexpr Duration max_receive_duration = 200ms;
 // After a later wake-up, a node must see the present time before it acts on deferred datagrams.
 constexpr Duration max_deferral_lateness = 12ms;
+constexpr Duration first_replacement_delay = 10s;
+constexpr Duration max_replacement_delay = 40s;
 
 }  // namespace
 
@@ -59,6 +62,10 @@ class EventLoop::Implementation final : public Network {
       std::ranges::for_each(
           send_errors_.check_counters(now, get_local_address(), get_send_counters()), log_warning);
     });
+    if (options.replaces_silent_socket && options.bind_address.port == 0) {
+      add_periodic_task(1s,
+                        [this, options](TimePoint now) { replace_silent_socket(now, options); });
+    }
     if (tcp_) {
       watch_descriptor(tcp_->get_descriptor(),
                        [this](TimePoint now) { tcp_->handle_events(now, handle_datagram_); });
@@ -121,6 +128,7 @@ class EventLoop::Implementation final : public Network {
     handle_datagram_ = [this, &node](const Address& source, ByteView datagram) {
       if (shedder_.try_shed_datagram(now_, datagram)) return;
       ++received_count_;
+      udp_received_count_ += source.transport == Transport::udp ? 1 : 0;
       node.handle_datagram(get_arrival_time(), source, datagram);
     };
     if (tcp_) {
@@ -209,12 +217,34 @@ class EventLoop::Implementation final : public Network {
     return counters;
   }
 
-  void bind_sockets(const EventLoopOptions& options) {
+  [[nodiscard]] static UdpSocket open_socket(const EventLoopOptions& options) {
     UdpSocketOptions socket_options = options.socket_options;
     socket_options.reports_send_errors = true;
+    return UdpSocket{options.bind_address, socket_options};
+  }
+
+  void replace_silent_socket(TimePoint now, const EventLoopOptions& options) {
+    udp_silence_.record_counts(now, sender_.get_counters().datagram_count, udp_received_count_);
+    if (!udp_silence_.is_silent(now)) replacement_silence_ = first_replacement_delay;
+    if (!udp_silence_.is_silent(now, replacement_silence_)) return;
+    const bool is_first = replacement_silence_ == first_replacement_delay;
+    replacement_silence_ += std::min(replacement_silence_, max_replacement_delay);
+    flush_datagrams();
+    try {
+      socket_ = open_socket(options);
+    } catch (const std::system_error& error) {
+      return log_warning(error.what());
+    }
+    if (is_first) {
+      log_warning(fmt::format("no server has answered over UDP for {} s; moving to port {}",
+                              first_replacement_delay / 1s, get_local_address().port));
+    }
+  }
+
+  void bind_sockets(const EventLoopOptions& options) {
     // A free UDP port may be in use for TCP.
     for (int attempt_count = options.bind_address.port == 0 ? 16 : 1;;) {
-      socket_.emplace(options.bind_address, socket_options);
+      socket_ = open_socket(options);
       try {
         if (options.tcp_mode == TcpMode::listen) tcp_->start_listening(get_local_address());
         break;
@@ -343,6 +373,9 @@ class EventLoop::Implementation final : public Network {
   TimePoint flush_time_ = now_;
   std::uint64_t unflushed_size_ = 0;  // In wire bytes, without those in parallel_sender_.
   std::uint64_t received_count_ = 0;
+  std::uint64_t udp_received_count_ = 0;
+  SilenceMonitor udp_silence_;
+  Duration replacement_silence_ = first_replacement_delay;  // Of the next replacement.
   std::atomic<bool> is_stop_requested_ = false;
 };
 

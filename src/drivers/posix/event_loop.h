@@ -18,6 +18,7 @@
 #include "base/node_proxy.h"
 #include "drivers/posix/clock.h"
 #include "drivers/posix/input_shedder.h"
+#include "drivers/posix/silence_monitor.h"
 #include "drivers/posix/stream_filter.h"
 #include "drivers/posix/udp_socket.h"
 
@@ -50,6 +51,9 @@ struct EventLoopOptions {
   // the node sends gigabits. It needs set_input_filter. See journal/site-cores.md.
   bool has_input_thread = false;
   BacklogTolerance get_backlog_tolerance;  // Optional; see InputShedder.
+  // Homes: moves to another free port while no UDP arrives, because the node's own retries keep a
+  // stale NAT mapping alive. It needs port 0 in bind_address, and no further threads.
+  bool replaces_silent_socket = false;
 };
 
 class EventLoop {
