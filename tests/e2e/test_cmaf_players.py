@@ -5,9 +5,12 @@ from pathlib import Path
 
 import pytest
 from cluster import wait_for_log
-from cmaf_sources import Source, encrypted_source
-from processes import FOGRELAY, wait_for_value
+from cmaf_sources import Gateway, Source, encrypted_source
+from operator_commands import Operator
+from processes import FOGRELAY, wait_for_value, wait_until
 from strict_limits import check_strict_limit
+from test_cmaf_fallback import kill_servers
+from test_web_controls import only_chromium
 
 LIBRARY_PATHS = {
     "hlsjs": "hls.js/dist/hls.min.js",
@@ -26,9 +29,7 @@ def wait_for_decrypted_frames(browser, count):
     assert has_keys and not title.startswith("error")
 
 
-@pytest.mark.parametrize("scheme", ["cbcs", "cenc"])
-@pytest.mark.parametrize("player", LIBRARY_PATHS)
-def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, browser, player, scheme):
+def start_stream(pool, start_cluster, player, scheme):
     source = Source(pool)
     source.start_shaka_packager(scheme, key_style="hlsjs" if player == "hlsjs" else "shaka")
     manifest = "index.m3u8" if "hls" in player else "live.mpd"
@@ -42,12 +43,51 @@ def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, brows
 
     # Shaka Player fails on a playlist of two segments, also directly from the source.
     source.wait_for_object("/hls/video0/6.m4s")
+    return source, cluster
+
+
+@pytest.mark.parametrize("scheme", ["cbcs", "cenc"])
+@pytest.mark.parametrize("player", LIBRARY_PATHS)
+def test_player_decrypts_without_regular_cdn_requests(pool, start_cluster, browser, player, scheme):
+    source, cluster = start_stream(pool, start_cluster, player, scheme)
     browser.get(f"{source.url}/?player={player}&gateway={cluster.description['player_url'][:-1]}")
     wait_for_decrypted_frames(browser, 125)
     source.viewer_paths.clear()
     wait_for_decrypted_frames(browser, 250)
     paths = [path for path in source.viewer_paths if not path.startswith("/hls/time")]
     check_strict_limit(not paths, f"the CDN received {paths}")
+
+
+@pytest.mark.slow
+@only_chromium
+@pytest.mark.parametrize("player", LIBRARY_PATHS)
+def test_player_continues_through_an_outage_and_a_rollout(pool, start_cluster, browser, player):
+    source, cluster = start_stream(pool, start_cluster, player, "cbcs")
+    gateway, operator = Gateway(cluster, cdn_url=source.url), Operator(cluster)
+    browser.get(f"{source.url}/?player={player}&gateway={gateway.url}&delay=3")
+
+    def play_frames():
+        wait_for_decrypted_frames(browser, browser.execute_script(STATE_SCRIPT)[0] + 125)
+
+    def wait_for_return():
+        played_size = gateway.get_played_size()
+        wait_until(lambda: gateway.get_played_size() > played_size, "the next chunk")
+        play_frames()
+
+    play_frames()
+    browser.execute_script("stallDurationsMs.length = 0")
+    servers = kill_servers(cluster)
+    play_frames()
+    for member in servers:
+        cluster.restart_member(member)
+    wait_for_return()
+    operator.send_control("set-rollout", 0)
+    wait_until(lambda: "Waiting" in gateway.get_status()["interruption"], "the player's departure")
+    play_frames()
+    operator.send_control("set-rollout", 100)
+    wait_for_return()
+    durations_ms = browser.execute_script("return stallDurationsMs")
+    check_strict_limit(not durations_ms, f"stalls of {durations_ms} ms")
 
 
 def test_demo_plays_in_shaka_player(pool, browser, tmp_path):

@@ -69,7 +69,8 @@ void ObjectStore::handle_gap() {
 
 void ObjectStore::handle_timeout(TimePoint now) {
   if (now - chunk_time_ >= limits_.silence_timeout) {
-    handle_gap();
+    // It is no gap: a failover continues the track exactly, with playlists that may be older.
+    for (auto& [id, object] : objects_) object.is_expected_ = false;
     for (auto& [id, document] : documents_) document.is_current = false;
   }
   evict_blocks(now);

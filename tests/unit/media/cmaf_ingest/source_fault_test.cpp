@@ -286,6 +286,19 @@ TEST_P(SourceFaultTest, SourceWithOnlyMediaOnAnotherHostIsReported) {
   EXPECT_THAT(puller->describe_problem(), testing::HasSubstr("media on http://advertiser"));
 }
 
+TEST_P(SourceFaultTest, OlderManifestAfterASilenceWithoutAGapKeepsTheObjects) {
+  const auto send_manifest = [&](std::uint64_t sequence) {
+    const Bytes body = cmaf::encode_document({"/other.m3u8", "text", {sequence}}, "");
+    add_input(0, {.bytes = encode_record({RecordKind::document, derive_object_id("/other.m3u8"), 0,
+                                          body, /*is_last=*/true})});
+  };
+  const std::string path = get_path(source.get_number() - 2);
+  send_manifest(8);
+  store.handle_timeout(TimePoint{source.time += 4s});
+  send_manifest(7);
+  EXPECT_TRUE(equals_source(path));
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, SourceFaultTest, testing::Values("/live.mpd", "/live.m3u8"));
 
 using DashFaultTest = SourceFaultTest;
