@@ -55,6 +55,9 @@ record with the next serial, in a new epoch, or within 1,024 chunks.
 Of 37 schedules with controls that broke a rule about the log, one still does. In two of them the checker was wrong: it took a chunk after
 `start-match` for one of the next match, although no origin had received `end-match` yet.
 
+Of 172 new seeds from 100,002,000, five broke such a rule. Three logged a break as skips, and are fixed: two started at a keyframe of the
+break, and one took the break's serial from a repeated admission. The planned 10,000 schedules were not run.
+
 | Schedule | Trace |
 |---|---|
 | 100000247, 100002055, 100002070 | The edges are cut off from the origin at `end-match`, and the viewer exits after `gap` and `ended`, before any edge has the record. Only withholding `ended` would avoid that |
