@@ -37,3 +37,12 @@ It can still add credit, as it can in its own files.
 A transfer waits for each page of 1,000 bytes. By estimate, a day of 5,000 nodes has 150 kB, and takes 3 s at a round trip of 20 ms, so
 400 days take 20 minutes, newest first. The used serials are not copied. If the site list changes while a disk is lost, the copies are at
 the former neighbor, and have to be moved by hand.
+
+## Two wrong totals that a tester found
+
+Both made `fleet export` exit with 0.
+
+- A scheduler came back with an old disk, restored its file, and restarted again before any new credit. Its old checkpoint then
+  overwrote the restored file: 12.8 of 17.8 MB. A checkpoint now replaces only a file that lacks one of its bytes.
+- A scheduler with an empty disk could not reach the next site, and took the timeout for "nothing to restore": 8.9 of 17.8 MB. It
+  cannot tell an old disk from an intact one, so it now answers no export until that site has answered once.

@@ -52,6 +52,15 @@ void check_origins(const std::vector<ServerReply>& replies, const ClusterSummary
     checks.push_back({track.exceeds_contract || track.input_kbps == 0 ? failed : passed,
                       "Track " + describe_track(track) + "."});
   }
+  for (const ServerReply& reply : replies) {
+    if (!reply.status || reply.status->name.role != Role::origin || reply.status->is_active)
+      continue;
+    for (const TrackSummary& track : summarize_tracks(*reply.status)) {
+      if (track.input_kbps > 0) continue;
+      checks.push_back({failed, fmt::format("Track {} has no input at the standby {}.", track.name,
+                                            format_server_name(reply.status->name))});
+    }
+  }
 }
 
 // The planning rates of the stream with the highest one, in descending order.

@@ -6,6 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/map_lookup.h"
+#include "control/json_parser.h"
+#include "drivers/posix/text_file.h"
+
 namespace fogrelay::fleet {
 
 std::string format_totals(const DeliveryTotals& totals) {
@@ -50,6 +54,27 @@ void remove_expired_files(const std::filesystem::path& directory) {
     for (const std::filesystem::path& path : paths_by_day.begin()->second)
       std::filesystem::remove(path);
   }
+}
+
+DeliveryTotals parse_totals(const std::string& content) {
+  DeliveryTotals totals;
+  add_totals(totals, parse_json(content));
+  return totals;
+}
+
+std::optional<DeliveryTotals> read_totals(const std::filesystem::path& path) {
+  try {
+    return parse_totals(posix::read_text_file(path, max_day_file_size));
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
+bool is_later_version(const DeliveryTotals& totals, const DeliveryTotals& earlier_totals) {
+  return std::ranges::all_of(earlier_totals, [&](const auto& row) {
+    const std::uint64_t* byte_count = find_value(totals, row.first);
+    return byte_count != nullptr && *byte_count >= row.second;
+  });
 }
 
 }  // namespace fogrelay::fleet

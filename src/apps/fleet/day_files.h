@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 
 #include "base/units.h"
 
@@ -30,5 +31,13 @@ void add_totals(DeliveryTotals& totals, const nlohmann::json& rows);
     const std::filesystem::path& directory);
 // Keeps the latest retained_day_count days. It compares no dates, so a wrong clock deletes nothing.
 void remove_expired_files(const std::filesystem::path& directory);
+
+// Throws std::exception if `content` is not that of a day file.
+[[nodiscard]] DeliveryTotals parse_totals(const std::string& content);
+// Returns nullopt if the file is absent or damaged.
+[[nodiscard]] std::optional<DeliveryTotals> read_totals(const std::filesystem::path& path);
+// A later version of a file lowers no row, so another site cannot erase credit.
+[[nodiscard]] bool is_later_version(const DeliveryTotals& totals,
+                                    const DeliveryTotals& earlier_totals);
 
 }  // namespace fogrelay::fleet

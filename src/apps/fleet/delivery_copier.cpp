@@ -20,29 +20,6 @@ constexpr std::size_t max_queued_request_count = 16;
 // Of one site's files. 400 days of four matches on 5,000 fog nodes take about 0.3 GB.
 constexpr std::uintmax_t max_directory_size = 4'000'000'000;
 
-DeliveryTotals parse_totals(const std::string& content) {
-  DeliveryTotals totals;
-  add_totals(totals, parse_json(content));
-  return totals;
-}
-
-// Returns nullopt if the file is absent or damaged.
-std::optional<DeliveryTotals> read_totals(const std::filesystem::path& path) {
-  try {
-    return parse_totals(posix::read_text_file(path, max_day_file_size));
-  } catch (const std::exception&) {
-    return std::nullopt;
-  }
-}
-
-// A later version of a file lowers no row, so another site cannot erase credit.
-bool is_later_version(const DeliveryTotals& totals, const DeliveryTotals& earlier_totals) {
-  return std::ranges::all_of(earlier_totals, [&](const auto& row) {
-    const std::uint64_t* byte_count = find_value(totals, row.first);
-    return byte_count != nullptr && *byte_count >= row.second;
-  });
-}
-
 // The entries of `remote` that are newer than those of `local`, and within the retention.
 auto select_newer_files(std::map<std::string, std::uint64_t> remote,
                         const std::map<std::string, std::uint64_t>& local) {
@@ -92,7 +69,12 @@ void DeliveryCopier::handle_message(const ControlMessage& message) {
 
 void DeliveryCopier::check_restored(const std::string& period) {
   std::unique_lock lock{mutex_};
-  condition_.wait(lock, [&] { return missing_files_.has_value(); });
+  condition_.wait(lock, [&] { return missing_files_ || has_attempted_restore_; });
+  if (!missing_files_) {
+    throw std::runtime_error(
+        "the next site has not answered since this scheduler started, so its delivery files may be "
+        "incomplete");
+  }
   const auto count = std::ranges::count_if(
       *missing_files_, [&](const auto& entry) { return entry.first.starts_with(period); });
   if (count > 0) {
@@ -188,7 +170,8 @@ void DeliveryCopier::run_client(const std::stop_token& stop_token) {
     has_restore_failed =
         neighbors && attempt_pull(neighbors->next_id, config_.site_id, has_restore_failed);
     lock.lock();
-    if (!missing_files_ || !neighbors) missing_files_.emplace();
+    has_attempted_restore_ = true;
+    if (!neighbors) missing_files_.emplace();
     condition_.notify_all();
     lock.unlock();
     has_copy_failed_ =

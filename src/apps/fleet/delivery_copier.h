@@ -41,7 +41,8 @@ class DeliveryCopier {
   void set_neighbors(std::optional<SiteNeighbors> neighbors);
   void handle_message(const ControlMessage& message);
   // Waits for the first comparison with the next site's copies to succeed or time out. Throws
-  // std::runtime_error while that site has files of `period` that are not yet restored.
+  // std::runtime_error until one has succeeded, and while that site has files of `period` that
+  // are not yet restored.
   void check_restored(const std::string& period);
   // True if the last attempt to copy the previous site's files has failed.
   [[nodiscard]] bool has_copy_failed() const { return has_copy_failed_; }
@@ -84,7 +85,8 @@ class DeliveryCopier {
   std::uint64_t expected_nonce_ = 0;
   std::optional<FilePage> page_;
   std::optional<Versions> missing_files_;  // Own ones. Unset until the first comparison.
-  std::jthread server_thread_;             // Last, so that they end before the other members do.
+  bool has_attempted_restore_ = false;
+  std::jthread server_thread_;  // Last, so that they end before the other members do.
   std::jthread client_thread_;
 };
 

@@ -70,10 +70,9 @@ nlohmann::json DeliveryStore::recover_checkpoint() {
   for (const auto& [name, rows] : checkpoint.at("files").items()) {
     DayFile file{directory_ / std::filesystem::path{name}.filename()};
     add_totals(file.totals, rows);
-    if (!std::filesystem::exists(file.path) ||
-        posix::read_text_file(file.path, max_day_file_size) != format_totals(file.totals)) {
+    // A file that was restored from the next site can be later than the checkpoint.
+    if (!is_later_version(read_totals(file.path).value_or(DeliveryTotals{}), file.totals))
       files_[name] = std::move(file);
-    }
   }
   return checkpoint.at("state");
 }

@@ -106,6 +106,15 @@ TEST_F(DeliveryCopierTest, RestoresAnAbsentDamagedOrOldFile) {
   }
 }
 
+TEST_F(DeliveryCopierTest, RefusesEveryPeriodUntilTheNextSiteHasAnswered) {
+  write_file(copy_path, make_content(2));
+  start_site(0);
+  EXPECT_THROW(copiers[0]->check_restored("2020-01"), std::runtime_error);
+  start_site(1);
+  ASSERT_TRUE(wait_for_content(own_path, make_content(2)));
+  EXPECT_NO_THROW(copiers[0]->check_restored("2020-02"));
+}
+
 TEST_F(DeliveryCopierTest, RefusesAPeriodUntilItsFilesAreRestored) {
   write_file(copy_path, make_content(2));
   drops_file_requests = true;

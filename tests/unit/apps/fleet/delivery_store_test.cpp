@@ -85,6 +85,12 @@ TEST_F(DeliveryStoreTest, RecoversTheConfirmedBytesOfACrashBeforeTheirDayFile) {
     EXPECT_EQ(store.recover_checkpoint(), 2);
     EXPECT_EQ(store.read_period("2027-01"), (DeliveryTotals{{{1, ""}, 10}}));
   }
+  // A file that the next site has restored is later than the checkpoint.
+  const DeliveryTotals restored_totals{{{1, ""}, 30}};
+  std::ofstream{list_day_files(crash_directory).at(0).path()} << format_totals(restored_totals);
+  DeliveryStore store{crash_directory};
+  EXPECT_EQ(store.recover_checkpoint(), 2);
+  EXPECT_EQ(store.read_period("2027-01"), restored_totals);
 }
 
 TEST_F(DeliveryStoreTest, AddsToTheFilesOfRelease030) {
