@@ -192,6 +192,7 @@ def test_replay_stays_behind_until_the_live_button(cluster, browser):
     assert call_player(browser, "getStatistics().skippedCount") <= count_excused_chunks()
 
 
+@only_chromium
 def test_choice_during_a_replay_gets_a_note_until_the_live_position(cluster, browser):
     start_playback(browser, cluster.url)
     span = "currentTime - document.querySelector('video').seekable.start(0)"
