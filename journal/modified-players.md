@@ -22,7 +22,7 @@ banned an idle node, and 18 banned a full one.
 one. So the old threshold now only demotes a node, which costs no capacity, and a ban needs 2% of the scheduler's viewers too.
 
 **Cost.** In a full pool of 40,000 viewers, up to 800 players instead of 18 get a corrupt node before its ban. Each repairs
-the chunk and leaves the node. With idle slots, a demoted node gets no player. Up to 125 viewers nothing changes, and
+the chunk and leaves the node. With idle slots, a demoted node gets no player. In a pool for up to 125 viewers nothing changes, and
 `smoke.toml` still bans both of its corrupt nodes.
 
 ## Streams of one account, and of one lease
@@ -38,7 +38,7 @@ again with its lease. One lease got a whole stream from every edge.
 | After five claims with delayed updates, the edge dates updates by their arrival | A stopped clock, after 18 s. One delayed update still stops no stream |
 | A stream without an age starts at its first update | `session_age` = 0 |
 | Each claim counts stripes, and the scheduler charges them to a token bucket for the lease | Streams from many edges |
-| A second bucket counts home edges | Several admissions under one `player_id`, after 100 s for two and 27 s for four |
+| A second bucket counts home edges | Several admissions under one `player_id`, after 300 s for two and 33 s for four |
 | At most 32 starts in 30 s, for a limit of 4 | Many streams that are each shorter than the tolerated overlap |
 | An edge remembers a verdict for 1 or 10 minutes | Connecting again |
 
@@ -46,10 +46,14 @@ A table of each lease's sessions, with a limit on their sum, was not built. A pl
 7 s would exceed it, because nobody reports a session's end. A sum of measured use needs no such table, and a lost claim only
 favours the player.
 
-The allowance is 1.9 streams with a burst of 75 s. One edge sends a session at most 1.25 streams. The burst covers a
-player that hears nothing and asks four edges for everything during the grace period. The first values were 2.75 and 60 s,
-which would let every modified player keep two streams. Four streams now end after about 36 s, and 300 after their first claims.
-The verdict is no denial: the edge only becomes silent, so a misjudged player moves to another edge.
+The allowance is 3.75 streams and 1.75 home edges, with a burst of 75 s. Four streams become three after 300 s, and 300 after
+their first claims. The verdict is no denial: the edge only becomes silent.
+
+**Wrong guess.** The first version used 1.9 streams, because one edge sends a session at most 1.25, and 86 random schedules
+gave no honest player a verdict. None of them had *repeated* outages of a downlink. A player that hears nothing asks several edges, and
+its uplink keeps those sessions alive. On real processes such players got verdicts, and skipped 206 to 267 chunks instead of 100.
+In the unit test they take up to 2.0 streams of direct stripes, 1.3 of repairs, 2.98 in total, and 1.18 home edges. A modified
+player can pretend to hear nothing, so the allowance can fall only if the player duplicates less.
 
 **Default.** 4 streams. `fogrelay up` writes one token that any number of test players share. Setting the limit to 0 there would
 leave the default untested, and a token claim would also have to travel in leases, so the edges got `unlimited_accounts`.
@@ -82,7 +86,19 @@ overloaded, silent or starting, the limit of 2 minutes remains.
 
 ## Result
 
-RESULTS
+`match-day-modified.toml` replaces 40 of the 4,000 players. These runs **precede the last two changes**: they had the allowance
+of 1.9 streams, and counted only connected viewers for a ban.
+
+| Seed | Honest viewers carried, without and with | Mean bitrate, kbps | Honest nodes banned | Honest nodes demoted |
+|---|---|---|---|---|
+| 1 | 99.93%, 99.95% | 3,468, 3,479 | 1 | 37 |
+| 2 | 99.90%, 99.90% | 3,399, 3,407 | 1 | 21 |
+
+The checker reported only the ends of modified players' sessions. The colluders join in the first 13 s, so they were probably over 2% of a
+small scheduler's viewers. The threshold of a ban now uses the pool's capacity if that is larger. No run has confirmed that this
+ends those bans, and the larger allowance will cost more bitrate: no lease reaches it at four sites within 130 s.
+
+With 50 modified players *added* to the audience, seed 1 banned no node, and the bitrate fell by 1.3%.
 
 ## What remains
 

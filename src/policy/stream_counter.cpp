@@ -19,9 +19,10 @@ constexpr std::size_t max_start_count_per_stream = 8;
 constexpr std::size_t min_start_limit = 32;
 constexpr std::size_t max_stream_count_per_viewer = 800;
 constexpr std::size_t max_total_stream_count = 1'000'000;
-// Long-term means of one lease, over all edges. Each edge sends a session at most 1.25 streams.
-constexpr double max_sent_stream_count = 1.9;
-constexpr double max_home_count = 1.25;
+// Long-term means of one lease, over all edges. An unmodified player whose downlink fails
+// repeatedly takes up to 3 streams and 1.2 home edges.
+constexpr double max_sent_stream_count = 3.75;
+constexpr double max_home_count = 1.75;
 // A player that hears no edge requests everything from several, for up to the grace period.
 constexpr double burst_stream_seconds = 75;
 

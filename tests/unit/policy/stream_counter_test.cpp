@@ -82,13 +82,15 @@ TEST(StreamCounterTest, StopsEveryExcessStreamAndNoOtherAlsoIfClaimsAreLost) {
   }
 }
 
-TEST(StreamCounterTest, OneLeaseKeepsOneStreamWithRepairsAndOneHomeEdge) {
+TEST(StreamCounterTest, OneLeaseKeepsThreeStreamsAndOneHomeEdge) {
   const StreamClaim full_session{.stripe_count = 25};
   const StreamClaim home_session{.is_home = true};
-  EXPECT_EQ(count_remaining_sessions({full_session, {.stripe_count = 12}, home_session}, 1h), 3);
+  EXPECT_EQ(count_remaining_sessions(
+                {full_session, full_session, {.stripe_count = 20}, home_session}, 1h),
+            4);
   EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 16s), 4);
-  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 2min), 1);
-  EXPECT_LE(count_remaining_sessions(std::vector(300, full_session), 9s), 1);
+  EXPECT_EQ(count_remaining_sessions(std::vector(4, full_session), 2min), 3);
+  EXPECT_LE(count_remaining_sessions(std::vector(300, full_session), 9s), 3);
   EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 16s), 4);
   EXPECT_EQ(count_remaining_sessions(std::vector(4, home_session), 2min), 1);
 }

@@ -44,19 +44,19 @@ double count_streams(const std::vector<const TestNode*>& hosts) {
   return count;
 }
 
-TEST(ModifiedPlayerTest, OneLeaseKeepsOnlyOneStream) {
+TEST(ModifiedPlayerTest, OneLeaseKeepsAtMostThreeStreams) {
   for (const bool uses_repair_requests : {false, true}) {
-    SmallCluster cluster({}, 40, 0, 4);
+    SmallCluster cluster({}, 40, 0, 8);
     const TestNode& host =
         add_modified_player(cluster, {.requests_direct_stream = true,
                                       .reuses_lease = true,
                                       .uses_repair_requests = uses_repair_requests});
     cluster.run_for(10s);
-    ASSERT_EQ(count_streams({&host}), 4);
+    ASSERT_EQ(count_streams({&host}), 8);
     cluster.run_for(80s);
     for (int second = 0; second < 60; ++second) {
       cluster.run_for(1s);
-      ASSERT_EQ(count_streams({&host}), 1) << uses_repair_requests;
+      ASSERT_EQ(count_streams({&host}), 3) << uses_repair_requests;
     }
   }
 }
@@ -91,6 +91,24 @@ TEST(ModifiedPlayerTest, FloodOfStartsBlocksOnlyTheNewPlayersOfItsAccount) {
   EXPECT_GT(other_player.played_count, 0);
   EXPECT_FALSE(first_player.notices.contains(PlayerNotice::access_denied));
   EXPECT_EQ(first_player.skipped_count, 0);
+}
+
+// A player that hears no edge requests its stripes from several, and cannot cancel those requests.
+TEST(ModifiedPlayerTest, UnmodifiedPlayersWithRepeatedDownlinkOutagesKeepTheirLeases) {
+  SmallCluster cluster({}, 100, 0, 4);
+  constexpr std::array<std::pair<int, int>, 8> patterns{
+      {{1, 1}, {2, 1}, {3, 3}, {4, 1}, {6, 1}, {8, 3}, {10, 1}, {14, 2}}};
+  int second = -1;
+  for (const auto& [outage_s, contact_s] : patterns) {
+    cluster.add_player().filter_datagram = [&second, outage_s, period_s = outage_s + contact_s](
+                                               const Address& /*source*/, Bytes& /*datagram*/) {
+      return second < 0 || second % period_s >= outage_s;
+    };
+  }
+  cluster.run_for(5s);
+  for (second = 0; second < 150; ++second) cluster.run_for(1s);
+  for (const TestNode* scheduler : cluster.get_schedulers())
+    EXPECT_EQ(MetricReader{*scheduler}.values.at("scheduler_overused_leases_total"), 0);
 }
 
 TEST(ModifiedPlayerTest, FalseLackOfAReplacementDoesNotCloseAFogNode) {
