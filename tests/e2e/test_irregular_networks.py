@@ -1,9 +1,13 @@
 """Fog nodes and players on networks that track, filter or translate packets in unusual ways."""
 
+import socket
+import tomllib
+
 import pytest
 from cluster import wait_for_log
 from delay_line import add_distant_home
 from nat_types import add_nat_home
+from namespaces import SERVER_IPV4, SERVER_IPV6
 from processes import wait_until
 from test_home_networks import get_metrics, wait_for_fog_delivery
 from web_viewer import WebViewer
@@ -61,3 +65,28 @@ def test_sockets_with_stale_nat_mappings_are_replaced(internet, start_servers):
         wait_for_log(process, "moving to port")
     wait_until(lambda: count_nodes() == 21, "the return of the node")
     wait_for_fog_delivery([player])
+
+
+@pytest.mark.parametrize(
+    ("wildcard", "secondary_ip"),
+    [("0.0.0.0", "198.51.100.2"), ("[::]", "198.51.100.2"), ("[::]", "2001:db8::2")],
+)
+def test_wildcard_server_replies_from_the_called_address(
+    internet, start_servers, wildcard, secondary_ip
+):
+    internet.run_script(f"ip address add {secondary_ip} dev lo")
+    cluster = start_servers("--site-count", 1)
+    (edge,) = cluster.get_members("edge")
+    site = tomllib.loads((cluster.directory / "cluster.toml").read_text())["sites"][0]
+    port = int(site["edge"].rpartition(":")[2])
+    cluster.kill_member(edge)
+    edge.argv += ["--bind", f"{wildcard}:{port}"]
+    cluster.restart_member(edge)
+    wait_until(lambda: f":{port} " in internet.run_script("ss -Huln"), "the edge's socket")
+    is_ipv6 = ":" in secondary_ip
+    path_probe = b"\x5d" + bytes(63)
+    with internet.add_home().create_socket(socket.AF_INET6 if is_ipv6 else socket.AF_INET) as client:
+        client.settimeout(5)
+        for ip in (secondary_ip, SERVER_IPV6 if is_ipv6 else SERVER_IPV4, secondary_ip):
+            client.sendto(path_probe, (ip, port))
+            assert client.recvfrom(2000)[1][:2] == (ip, port)

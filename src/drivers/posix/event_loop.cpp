@@ -8,9 +8,11 @@
 #include <csignal>
 #include <list>
 
+#include "base/address_scope.h"
 #include "base/input_deferral.h"
 #include "base/pause_detector.h"
 #include "base/warning_log.h"
+#include "drivers/posix/called_addresses.h"
 #include "drivers/posix/input_thread.h"
 #include "drivers/posix/parallel_sender.h"
 #include "drivers/posix/send_error_monitor.h"
@@ -220,6 +222,10 @@ class EventLoop::Implementation final : public Network {
   [[nodiscard]] static UdpSocket open_socket(const EventLoopOptions& options) {
     UdpSocketOptions socket_options = options.socket_options;
     socket_options.reports_send_errors = true;
+    // A node on a free port is called only at the address from which it has sent.
+    if (is_wildcard_address(options.bind_address) && options.bind_address.port != 0) {
+      socket_options.called_addresses = std::make_shared<CalledAddresses>();
+    }
     return UdpSocket{options.bind_address, socket_options};
   }
 
@@ -255,7 +261,9 @@ class EventLoop::Implementation final : public Network {
     if (options.alternate_port) {
       Address address = options.bind_address;
       address.port = *options.alternate_port;
-      alternate_socket_.emplace(address, UdpSocketOptions{.receive_buffer_size = 0});
+      alternate_socket_.emplace(
+          address, UdpSocketOptions{.receive_buffer_size = 0,
+                                    .called_addresses = socket_->get_called_addresses()});
     }
   }
 

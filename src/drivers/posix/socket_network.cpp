@@ -22,10 +22,12 @@ SocketNetwork::SocketNetwork(const UdpSocket& socket) : socket_(socket) {
   if (!set_socket_option(socket.get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1)) return;
   try {
     // Nobody reads it, so its receive buffer would only collect ICMP errors.
-    own_socket_.emplace(socket.get_local_address(), UdpSocketOptions{.receive_buffer_size = 0,
-                                                                     .shares_port = true,
-                                                                     .reports_send_errors = true,
-                                                                     .avoids_fragments = true});
+    own_socket_.emplace(socket.get_local_address(),
+                        UdpSocketOptions{.receive_buffer_size = 0,
+                                         .shares_port = true,
+                                         .reports_send_errors = true,
+                                         .avoids_fragments = true,
+                                         .called_addresses = socket.get_called_addresses()});
   } catch (const std::system_error&) {
     return;  // The node's socket is only slower.
   }

@@ -5,9 +5,11 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "base/node.h"
+#include "drivers/posix/called_addresses.h"
 #include "drivers/posix/socket_address.h"
 
 namespace fogrelay::posix {
@@ -19,7 +21,9 @@ constexpr std::size_t max_segment_count = 64;    // UDP_MAX_SEGMENTS before Linu
 constexpr int max_attempt_count = 4;
 
 struct alignas(cmsghdr) ControlBuffer {
-  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval))> bytes;
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) +
+                       CMSG_SPACE(sizeof(in6_pktinfo))>
+      bytes;
 };
 
 void set_buffer_size(int descriptor, int privileged_option, int option, int size) {
@@ -43,6 +47,28 @@ void add_control_value(msghdr& message, ControlBuffer& buffer, int level, int ty
   control->cmsg_type = type;
   control->cmsg_len = CMSG_LEN(sizeof(value));
   std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+}
+
+// An AF_INET6 socket names IPv4 addresses in their mapped form.
+void add_source_address(msghdr& message, ControlBuffer& buffer, int family,
+                        const CalledAddresses::IpAddress& ip) {
+  if (family == AF_INET) {
+    in_pktinfo info{};
+    info.ipi_spec_dst = to_socket_address({.ip = ip}, family).ipv4.sin_addr;
+    return add_control_value(message, buffer, IPPROTO_IP, IP_PKTINFO, info);
+  }
+  in6_pktinfo info{};
+  info.ipi6_addr = to_socket_address({.ip = ip}, family).ipv6.sin6_addr;
+  add_control_value(message, buffer, IPPROTO_IPV6, IPV6_PKTINFO, info);
+}
+
+void record_called_address(CalledAddresses& addresses, const Address& source, msghdr& message) {
+  if (const auto info = find_control_value<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO)) {
+    addresses.record_call(source, Address::from_ipv4(ntohl(info->ipi_spec_dst.s_addr), 0).ip);
+  }
+  if (const auto info = find_control_value<in6_pktinfo>(message, IPPROTO_IPV6, IPV6_PKTINFO)) {
+    addresses.record_call(source, std::bit_cast<CalledAddresses::IpAddress>(info->ipi6_addr));
+  }
 }
 
 // Leaves the bytes uninitialized, so that unused pages are not resident.
@@ -70,12 +96,18 @@ auto retry_after_icmp_error(auto make_call) {
 
 }  // namespace
 
-UdpSocket::UdpSocket(const Address& bind_address, UdpSocketOptions options)
+UdpSocket::UdpSocket(const Address& bind_address, const UdpSocketOptions& options)
     : descriptor_(check_system_call(
           socket(get_address_family(bind_address), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
           "cannot create a UDP socket for " + format_address(bind_address))),
       has_segmentation_offload_(set_socket_option(get_descriptor(), SOL_UDP, UDP_SEGMENT, 0)),
-      avoids_fragments_(options.avoids_fragments) {
+      avoids_fragments_(options.avoids_fragments),
+      called_addresses_(options.called_addresses) {
+  if (called_addresses_) {
+    const bool is_ipv4 = bind_address.is_ipv4();
+    set_socket_option(get_descriptor(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
+                      is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO, 1);
+  }
   if (avoids_fragments_) set_mtu_discovery(get_descriptor(), IP_PMTUDISC_DO);
   if (options.shares_port) set_socket_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
   if (options.reuses_address) set_socket_option(get_descriptor(), SOL_SOCKET, SO_REUSEADDR, 1);
@@ -165,6 +197,7 @@ class UdpSender::Queue {
       flush_datagrams();
       descriptor_ = socket.get_descriptor();
       avoids_fragments_ = socket.avoids_fragments();
+      called_addresses_ = socket.get_called_addresses();
     }
     std::uint8_t* data = &bytes_[used_size_];
     copy_bytes(payload, copy_bytes(header, data));
@@ -266,29 +299,52 @@ class UdpSender::Queue {
     message.msg_namelen = buffer.socket_address.get_size();
     message.msg_iov = &vectors_[first_vector_index];
     message.msg_iovlen = vectors_.size() - first_vector_index;
+    add_called_address(message, buffer.control, buffer);
     if (buffer.segment_count > 1) {
       add_control_value(message, buffer.control, SOL_UDP, UDP_SEGMENT,
                         segments_[buffer.first_segment_index].size);
     }
   }
 
+  void add_called_address(msghdr& message, ControlBuffer& control, const Buffer& buffer) const {
+    const auto* ip =
+        called_addresses_ ? called_addresses_->find_local_ip(buffer.destination) : nullptr;
+    if (ip != nullptr)
+      add_source_address(message, control, buffer.socket_address.generic.sa_family, *ip);
+  }
+
+  void send_segment(Buffer& buffer, const Segment& segment) {
+    iovec vector{segment.data, segment.size};
+    msghdr message{};
+    message.msg_name = &buffer.socket_address;
+    message.msg_namelen = buffer.socket_address.get_size();
+    message.msg_iov = &vector;
+    message.msg_iovlen = 1;
+    add_called_address(message, buffer.control, buffer);
+    if (retry_after_icmp_error([&] { return sendmsg(descriptor_, &message, 0); }) < 0) {
+      record_failure(buffer.destination, errno, 1);
+    }
+  }
+
+  void record_failure(const Address& destination, int error, std::uint64_t count) {
+    counters_.add_failure({error, count, destination});
+    // The host may have lost the address that the peer called.
+    if (called_addresses_ && (error == EINVAL || error == ENETUNREACH)) {
+      called_addresses_->forget_peer(destination);
+    }
+  }
+
   // The kernel refuses a GSO buffer if a segment exceeds the path MTU, or if the route cannot
   // offload checksums. Separate datagrams still pass, as fragments if necessary.
-  void handle_send_error(const Buffer& buffer, int error) {
+  void handle_send_error(Buffer& buffer, int error) {
     const bool needs_fragments = avoids_fragments_ && error != EIO;
     if ((buffer.segment_count == 1 && !needs_fragments) ||
         (error != EINVAL && error != EMSGSIZE && error != EIO)) {
-      counters_.add_failure({error, buffer.segment_count, buffer.destination});
+      record_failure(buffer.destination, error, buffer.segment_count);
       return;
     }
     if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_WANT);
-    visit_segments(buffer, [&](const Segment& segment) {
-      const ssize_t result = retry_after_icmp_error([&] {
-        return sendto(descriptor_, segment.data, segment.size, 0, &buffer.socket_address.generic,
-                      buffer.socket_address.get_size());
-      });
-      if (result < 0) counters_.add_failure({errno, 1, buffer.destination});
-    });
+    visit_segments(buffer, [&](const Segment& segment) { send_segment(buffer, segment); });
     if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_DO);
   }
 
@@ -296,7 +352,8 @@ class UdpSender::Queue {
   std::unique_ptr<std::uint8_t[]> bytes_;
   std::size_t used_size_ = 0;
   int descriptor_ = -1;
-  bool avoids_fragments_ = false;  // Of that socket.
+  bool avoids_fragments_ = false;                      // Of that socket.
+  std::shared_ptr<CalledAddresses> called_addresses_;  // Of that socket.
   std::vector<Segment> segments_;
   std::vector<Buffer> buffers_;
   std::vector<iovec> vectors_;
@@ -367,6 +424,9 @@ bool UdpReceiver::receive_datagrams(const UdpSocket& socket,
     msghdr& message = messages[index].msg_hdr;
     const std::size_t segment_size =
         find_control_value<unsigned>(message, SOL_UDP, UDP_GRO).value_or(buffer.size());
+    if (const auto& addresses = socket.get_called_addresses()) {
+      record_called_address(*addresses, source, message);
+    }
     arrival_wall_time_.reset();
     if (const auto time = find_control_value<timeval>(message, SOL_SOCKET, SCM_TIMESTAMP)) {
       arrival_wall_time_ = std::chrono::seconds{time->tv_sec} + Duration{time->tv_usec};

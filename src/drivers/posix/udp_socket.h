@@ -13,6 +13,8 @@
 
 namespace fogrelay::posix {
 
+class CalledAddresses;
+
 struct UdpSocketOptions {
   int receive_buffer_size = 4 << 20;  // Without CAP_NET_ADMIN, net.core.rmem_max limits it.
   int send_buffer_size = 4 << 20;
@@ -26,18 +28,23 @@ struct UdpSocketOptions {
   // IP_PMTUDISC_DO, with which the kernel computes no IPv4 identification: 5% of a send call.
   // UdpSender lifts it for a datagram above the path MTU, so only one thread may use the socket.
   bool avoids_fragments = false;
+  // For wildcard sockets that reply from the address that was called. Several may share it.
+  std::shared_ptr<CalledAddresses> called_addresses;
 };
 
 class UdpSocket {
  public:
   // Port 0 selects a free port, and "[::]" accepts IPv4 too. Throws std::system_error.
-  explicit UdpSocket(const Address& bind_address, UdpSocketOptions options = {});
+  explicit UdpSocket(const Address& bind_address, const UdpSocketOptions& options = {});
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] const Address& get_local_address() const { return local_address_; }
   // False on kernels before 4.18, which many home routers run.
   [[nodiscard]] bool has_segmentation_offload() const { return has_segmentation_offload_; }
   [[nodiscard]] bool avoids_fragments() const { return avoids_fragments_; }
+  [[nodiscard]] const std::shared_ptr<CalledAddresses>& get_called_addresses() const {
+    return called_addresses_;
+  }
   void discard_errors() const;
   // Sends at once, with `hop_limit` as the IP TTL. Returns false if the kernel refuses the
   // datagram.
@@ -51,6 +58,7 @@ class UdpSocket {
   Address local_address_;
   bool has_segmentation_offload_ = false;
   bool avoids_fragments_ = false;
+  std::shared_ptr<CalledAddresses> called_addresses_;
 };
 
 // The datagrams that the kernel refused with one errno value.

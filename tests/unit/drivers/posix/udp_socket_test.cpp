@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/node.h"
+#include "drivers/posix/called_addresses.h"
 #include "drivers/posix/send_error_monitor.h"
 
 namespace fogrelay::posix {
@@ -118,6 +119,23 @@ TEST(SendErrorMonitorTest, ReportsEachRecurringCauseOnceAMinute) {
   EXPECT_THAT(warnings, testing::ElementsAre(
                             testing::HasSubstr("[::1]:9: the destination's address family is IPv6"),
                             testing::HasSubstr("No buffer space available (1000 datagrams")));
+}
+
+TEST(CalledAddressesTest, KeepsTheLatestAddressOfEachPeer) {
+  CalledAddresses addresses;
+  const auto get_ip = [](std::uint32_t index) { return Address::from_ipv4(index % 3, 0).ip; };
+  constexpr std::uint32_t peer_count = 10'000;
+  for (std::uint32_t index = 0; index < peer_count; ++index) {
+    addresses.record_call(Address::from_ipv4(index, 1), get_ip(index + 1));
+    addresses.record_call(Address::from_ipv4(index, 1), get_ip(index));
+  }
+  for (std::uint32_t index = 0; index < peer_count; ++index) {
+    const auto* ip = addresses.find_local_ip(Address::from_ipv4(index, 1));
+    ASSERT_TRUE(ip != nullptr && *ip == get_ip(index)) << index;
+  }
+  addresses.forget_peer(Address::from_ipv4(5, 1));
+  EXPECT_EQ(addresses.find_local_ip(Address::from_ipv4(5, 1)), nullptr);
+  EXPECT_EQ(addresses.find_local_ip(Address::from_ipv4(5, 2)), nullptr);
 }
 
 }  // namespace
