@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <atomic>
@@ -247,6 +248,14 @@ class EventLoop::Implementation final : public Network {
     }
   }
 
+  void check_buffer_size(int option, int requested_size, std::string_view limit_name) const {
+    const int size = socket_->get_buffer_size(option);
+    if (size >= requested_size) return;
+    log_warning(fmt::format(
+        "UDP {} has a buffer of {} bytes and may lose datagrams in bursts; set net.core.{} to {}",
+        format_address(get_local_address()), size, limit_name, requested_size));
+  }
+
   void bind_sockets(const EventLoopOptions& options) {
     // A free UDP port may be in use for TCP.
     for (int attempt_count = options.bind_address.port == 0 ? 16 : 1;;) {
@@ -257,6 +266,10 @@ class EventLoop::Implementation final : public Network {
       } catch (const std::system_error&) {
         if (--attempt_count == 0) throw;
       }
+    }
+    if (options.bind_address.port != 0) {
+      check_buffer_size(SO_RCVBUF, options.socket_options.receive_buffer_size, "rmem_max");
+      check_buffer_size(SO_SNDBUF, options.socket_options.send_buffer_size, "wmem_max");
     }
     if (options.alternate_port) {
       Address address = options.bind_address;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/node.h"
+#include "base/warning_log.h"
 #include "drivers/posix/called_addresses.h"
 #include "drivers/posix/socket_address.h"
 
@@ -19,6 +20,9 @@ constexpr std::size_t max_buffer_size = 65'000;  // Below the limit of one IP pa
 constexpr std::size_t max_segment_count = 64;    // UDP_MAX_SEGMENTS before Linux 6.9.
 // An ICMP error for an earlier datagram fails the socket's next call, whatever its destination.
 constexpr int max_attempt_count = 4;
+// After so many refused GSO buffers in a row, a sender tries one again every so many datagrams.
+constexpr std::uint32_t max_offload_refusal_count = 16;
+constexpr std::uint64_t offload_retry_datagram_count = 100'000;
 
 struct alignas(cmsghdr) ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) +
@@ -87,8 +91,9 @@ void merge_failure(std::span<SendFailure> failures, const SendFailure& failure) 
 // Repeats a system call whose error may belong to an earlier datagram.
 auto retry_after_icmp_error(auto make_call) {
   auto result = make_call();
-  for (int count = 1;
-       result < 0 && errno != EAGAIN && errno != ENOBUFS && count < max_attempt_count; ++count) {
+  for (int count = 1; result < 0 && errno != EAGAIN && errno != ENOBUFS && errno != EINVAL &&
+                      errno != EIO && count < max_attempt_count;
+       ++count) {
     result = make_call();
   }
   return result;
@@ -126,6 +131,14 @@ UdpSocket::UdpSocket(const Address& bind_address, const UdpSocketOptions& option
   if (!options.reports_send_errors) return;
   set_socket_option(get_descriptor(), IPPROTO_IP, IP_RECVERR, 1);
   if (!bind_address.is_ipv4()) set_socket_option(get_descriptor(), IPPROTO_IPV6, IPV6_RECVERR, 1);
+}
+
+// Linux reports twice the size that it has granted.
+int UdpSocket::get_buffer_size(int option) const {
+  int size = 0;
+  socklen_t value_size = sizeof(size);
+  getsockopt(get_descriptor(), SOL_SOCKET, option, &size, &value_size);
+  return size / 2;
 }
 
 void UdpSocket::discard_errors() const {
@@ -209,8 +222,8 @@ class UdpSender::Queue {
     // a destination than its newest, and the order per destination is kept.
     std::uint16_t& buffer_index =
         buffer_indices_[std::hash<Address>{}(destination) % buffer_indices_.size()];
-    if (socket.has_segmentation_offload() && buffer_index < buffers_.size() &&
-        can_append(buffers_[buffer_index], destination, size)) {
+    if (socket.has_segmentation_offload() && counters_.datagram_count >= offload_resume_count_ &&
+        buffer_index < buffers_.size() && can_append(buffers_[buffer_index], destination, size)) {
       Buffer& buffer = buffers_[buffer_index];
       segments_[buffer.last_segment_index].next_index = segment_index;
       buffer.last_segment_index = segment_index;
@@ -232,7 +245,9 @@ class UdpSender::Queue {
                         static_cast<unsigned>(messages_.size() - index), 0);
       });
       if (sent_count > 0) {
-        index += static_cast<std::size_t>(sent_count);
+        for (int count = 0; count < sent_count; ++count) {
+          if (buffers_[index++].segment_count > 1) offload_refusal_count_ = 0;
+        }
       } else {
         handle_send_error(buffers_[index++], errno);
       }
@@ -334,6 +349,16 @@ class UdpSender::Queue {
     }
   }
 
+  void record_offload_refusal(int error) {
+    if (++offload_refusal_count_ < max_offload_refusal_count) return;
+    if (offload_resume_count_ == 0) {
+      log_warning("the kernel refuses UDP segmentation offload (" +
+                  std::generic_category().message(error) +
+                  "); sending single datagrams, which takes more CPU time");
+    }
+    offload_resume_count_ = counters_.datagram_count + offload_retry_datagram_count;
+  }
+
   // The kernel refuses a GSO buffer if a segment exceeds the path MTU, or if the route cannot
   // offload checksums. Separate datagrams still pass, as fragments if necessary.
   void handle_send_error(Buffer& buffer, int error) {
@@ -343,6 +368,7 @@ class UdpSender::Queue {
       record_failure(buffer.destination, error, buffer.segment_count);
       return;
     }
+    if (buffer.segment_count > 1 && error != EMSGSIZE) record_offload_refusal(error);
     if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_WANT);
     visit_segments(buffer, [&](const Segment& segment) { send_segment(buffer, segment); });
     if (needs_fragments) set_mtu_discovery(descriptor_, IP_PMTUDISC_DO);
@@ -354,6 +380,8 @@ class UdpSender::Queue {
   int descriptor_ = -1;
   bool avoids_fragments_ = false;                      // Of that socket.
   std::shared_ptr<CalledAddresses> called_addresses_;  // Of that socket.
+  std::uint32_t offload_refusal_count_ = 0;
+  std::uint64_t offload_resume_count_ = 0;  // Of datagrams.
   std::vector<Segment> segments_;
   std::vector<Buffer> buffers_;
   std::vector<iovec> vectors_;

@@ -45,6 +45,8 @@ class UdpSocket {
   [[nodiscard]] const std::shared_ptr<CalledAddresses>& get_called_addresses() const {
     return called_addresses_;
   }
+  // The granted size for SO_RCVBUF or SO_SNDBUF, comparable to that in UdpSocketOptions.
+  [[nodiscard]] int get_buffer_size(int option) const;
   void discard_errors() const;
   // Sends at once, with `hop_limit` as the IP TTL. Returns false if the kernel refuses the
   // datagram.

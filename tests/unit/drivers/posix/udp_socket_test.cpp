@@ -9,6 +9,7 @@
 #include "base/node.h"
 #include "drivers/posix/called_addresses.h"
 #include "drivers/posix/send_error_monitor.h"
+#include "drivers/posix/socket_address.h"
 
 namespace fogrelay::posix {
 namespace {
@@ -136,6 +137,30 @@ TEST(CalledAddressesTest, KeepsTheLatestAddressOfEachPeer) {
   addresses.forget_peer(Address::from_ipv4(5, 1));
   EXPECT_EQ(addresses.find_local_ip(Address::from_ipv4(5, 1)), nullptr);
   EXPECT_EQ(addresses.find_local_ip(Address::from_ipv4(5, 2)), nullptr);
+}
+
+TEST(UdpSocketTest, StopsUsingRefusedOffloadAndLosesNothing) {
+  const UdpSocket source{ipv4_loopback};
+  const UdpSocket destination{ipv4_loopback};
+  // Linux refuses GSO without checksums.
+  ASSERT_TRUE(set_socket_option(source.get_descriptor(), SOL_SOCKET, SO_NO_CHECK, 1));
+  UdpSender sender;
+  std::uint64_t earlier_buffer_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    earlier_buffer_count = sender.get_counters().buffer_count;
+    for (int count = 0; count < 4; ++count) {
+      sender.queue_datagram(source, destination.get_local_address(), Bytes(100), {});
+    }
+    sender.flush_datagrams();
+    ASSERT_EQ(receive_all(destination).size(), 4);
+  }
+  EXPECT_EQ(sender.get_counters().buffer_count - earlier_buffer_count, 4);
+}
+
+TEST(UdpSocketTest, ReportsTheGrantedBufferSizes) {
+  const UdpSocket socket{ipv4_loopback, {.receive_buffer_size = 8192, .send_buffer_size = 16384}};
+  EXPECT_EQ(socket.get_buffer_size(SO_RCVBUF), 8192);
+  EXPECT_EQ(socket.get_buffer_size(SO_SNDBUF), 16384);
 }
 
 }  // namespace
