@@ -1,13 +1,15 @@
 """Fog nodes and players on networks that track, filter or translate packets in unusual ways."""
 
 import socket
+import struct
+import threading
 import tomllib
 
 import pytest
 from cluster import wait_for_log
 from delay_line import add_distant_home
 from nat_types import add_nat_home
-from namespaces import SERVER_IPV4, SERVER_IPV6
+from namespaces import ROUTER_IPV4, SERVER_IPV4, SERVER_IPV6
 from processes import wait_until
 from test_home_networks import get_metrics, wait_for_fog_delivery
 from web_viewer import WebViewer
@@ -90,3 +92,42 @@ def test_wildcard_server_replies_from_the_called_address(
         for ip in (secondary_ip, SERVER_IPV6 if is_ipv6 else SERVER_IPV4, secondary_ip):
             client.sendto(path_probe, (ip, port))
             assert client.recvfrom(2000)[1][:2] == (ip, port)
+
+
+class DnsServer:
+    """Answers A queries with `ipv4` and a TTL of 0, and AAAA queries only if `answers_aaaa`."""
+
+    def __init__(self, server_socket, ipv4, answers_aaaa):
+        self.socket, self.ipv4, self.answers_aaaa = server_socket, ipv4, answers_aaaa
+        self.query_count = 0
+        self.socket.bind((SERVER_IPV4, 53))
+        threading.Thread(target=self.serve_queries, daemon=True).start()
+
+    def serve_queries(self):
+        while True:
+            query, source = self.socket.recvfrom(1500)
+            question = query[12 : query.index(0, 12) + 5]
+            is_ipv4 = question[-3] == 1
+            record = struct.pack("!HHHIH", 0xC00C, 1, 1, 0, 4) + socket.inet_aton(self.ipv4)
+            header = query[:2] + struct.pack("!5H", 0x8180, 1, is_ipv4, 0, 0)
+            if is_ipv4 or self.answers_aaaa:
+                self.socket.sendto(header + question + record * is_ipv4, source)
+            self.query_count += 1
+
+
+@pytest.mark.parametrize("fault", ["dropped_aaaa", "captive_portal"])
+def test_player_does_not_wait_for_a_bad_dns_answer(internet, start_servers, tmp_path, fault):
+    """Otherwise, it waits 60 s for the AAAA answer, and keeps the portal's address for 30 s."""
+    cluster = start_servers("--site-count", 1)
+    is_portal = fault == "captive_portal"
+    dns = DnsServer(internet.create_socket(), ROUTER_IPV4 if is_portal else SERVER_IPV4, is_portal)
+    cluster_path, resolver_path = tmp_path / "named.toml", tmp_path / "resolv.conf"
+    text = (cluster.directory / "cluster.toml").read_text()
+    cluster_path.write_text(text.replace(f'"{SERVER_IPV4}:', '"site.fogrelay.test:'))
+    resolver_path.write_text(f"nameserver {SERVER_IPV4}\noptions timeout:30\n")
+    script = f'mount --bind {resolver_path} /etc/resolv.conf; exec "$@"'
+    prefix = [*internet.add_home().prefix, "unshare", "--mount", "sh", "-ec", script, "sh"]
+    player = cluster.start_player(prefix=prefix, cluster_file=str(cluster_path))
+    wait_until(lambda: dns.query_count >= 4, "the lookups of the edge and the scheduler")
+    dns.ipv4 = SERVER_IPV4
+    wait_until(lambda: player.read_events("play"), "the first chunk", timeout_s=15)

@@ -136,7 +136,8 @@ void run_fog_node(FogFile file, const config_file::ConfigTable& table, const Fog
   posix::EventLoop loop(
       {.bind_address = file.bind_address,
        .socket_options = {.receive_buffer_size = 512 << 10, .send_buffer_size = 1 << 20},
-       .replaces_silent_socket = file.port_mapping == PortMappingProtocol::off});
+       .replaces_silent_socket = file.port_mapping == PortMappingProtocol::off,
+       .input_silence = file.input_silence});
   loop.stop_on_signals();
   const PortMapper port_mapper{file.port_mapping, loop.get_local_address().port};
   file.config.get_source_address = [&loop](const Address& server) {

@@ -60,7 +60,8 @@ void apply_identity(FogFile& file, const config_file::ConfigTable& table,
   file.config.cluster = identity.cluster;
   file.config.token = identity.token;
   file.bind_address = config::read_home_bind_address(table, *identity.cluster);
-  file.config.resolve_address = posix::create_address_resolver(file.bind_address);
+  file.config.resolve_address = posix::create_address_resolver(
+      file.bind_address, posix::start_lookup_thread, file.input_silence);
 }
 
 FogFile read_fog_config(const config_file::ConfigTable& table,

@@ -4,6 +4,7 @@
 #include "apps/fog_service/enrolment_client.h"
 #include "apps/fog_service/port_mapper.h"
 #include "drivers/config_file/config_table.h"
+#include "drivers/posix/silence_monitor.h"
 #include "roles/fog/fog_node.h"
 
 namespace fogrelay::fog_service {
@@ -16,6 +17,8 @@ struct FogFile {
   Address bind_address;
   std::optional<EnrolmentOptions>
       enrolment;  // If set, the file is incomplete until apply_identity.
+  // Shared by the event loop and the resolver.
+  std::shared_ptr<posix::SilenceMonitor> input_silence = std::make_shared<posix::SilenceMonitor>();
   std::optional<Address> admin_address;
   std::optional<std::filesystem::path> state_directory;  // Enables the owner's commands.
   std::optional<std::uint64_t> monthly_quota_bytes;

@@ -42,7 +42,8 @@ PlayerFile read_player_config(const config_file::ConfigTable& table) {
       1000 * static_cast<std::uint64_t>(
                  table.find_integer("max_bitrate_kbps", 0, max_bitrate_limit_kbps).value_or(0))};
   file.bind_address = config::read_home_bind_address(table, *config.cluster);
-  config.resolve_address = posix::create_address_resolver(file.bind_address);
+  config.resolve_address = posix::create_address_resolver(
+      file.bind_address, posix::start_lookup_thread, file.input_silence);
   file.cdn_routes = read_cdn_routes(table);
   file.cdn_ca_path = table.find_path("cdn_ca_file");
   if (const auto timeout_ms = table.find_integer("cdn_timeout_ms", 500, 20'000))

@@ -4,6 +4,7 @@
 #include "apps/player_host/token_file.h"
 #include "base/stream/cdn_route.h"
 #include "drivers/config_file/config_table.h"
+#include "drivers/posix/silence_monitor.h"
 #include "roles/player/player.h"
 
 namespace fogrelay::player_host {
@@ -16,6 +17,8 @@ inline constexpr std::uint32_t max_bitrate_limit_kbps = 1'000'000;
 struct PlayerFile {
   player::PlayerConfig config;  // Complete, with a fresh random_seed.
   Address bind_address;         // For EventLoopOptions::bind_address, with TcpMode::connect.
+  // Shared by the event loop and the resolver.
+  std::shared_ptr<posix::SilenceMonitor> input_silence = std::make_shared<posix::SilenceMonitor>();
   std::optional<TokenFile> token_file;
   std::vector<CdnRoute> cdn_routes;
   std::optional<std::filesystem::path> cdn_ca_path;

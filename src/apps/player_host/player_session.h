@@ -15,7 +15,8 @@ class PlayerSession {
       : loop_({.bind_address = file.bind_address,
                .socket_options = {.records_arrival_time = true},
                .tcp_mode = posix::TcpMode::connect,
-               .replaces_silent_socket = true}),
+               .replaces_silent_socket = true,
+               .input_silence = file.input_silence}),
         output_(loop_, output),
         player_(player::create_player(std::move(file.config), loop_.get_network(), output_,
                                       posix::get_monotonic_time())) {

@@ -69,6 +69,11 @@ class EventLoop::Implementation final : public Network {
       add_periodic_task(1s,
                         [this, options](TimePoint now) { replace_silent_socket(now, options); });
     }
+    if (options.input_silence) {
+      add_periodic_task(1s, [this, silence = options.input_silence](TimePoint now) {
+        silence->record_counts(now, sender_.get_counters().datagram_count, received_count_);
+      });
+    }
     if (tcp_) {
       watch_descriptor(tcp_->get_descriptor(),
                        [this](TimePoint now) { tcp_->handle_events(now, handle_datagram_); });

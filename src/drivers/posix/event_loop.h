@@ -54,6 +54,7 @@ struct EventLoopOptions {
   // Homes: moves to another free port while no UDP arrives, because the node's own retries keep a
   // stale NAT mapping alive. It needs port 0 in bind_address, and no further threads.
   bool replaces_silent_socket = false;
+  std::shared_ptr<SilenceMonitor> input_silence;  // Optional. It covers UDP and TCP.
 };
 
 class EventLoop {
