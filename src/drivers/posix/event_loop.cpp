@@ -193,6 +193,8 @@ class EventLoop::Implementation final : public Network {
     if (!tcp_) return;
     sink.add_count("tcp_connections", "Open TCP connections for stream data.",
                    tcp_->get_connection_count());
+    sink.add_count("tcp_refused_connections_total", "TCP connections closed at once for a limit.",
+                   tcp_->get_refused_count());
     sink.add_count("tcp_dropped_datagrams_total", "Datagrams for a full or closed TCP connection.",
                    tcp_->get_dropped_count());
   }

@@ -106,7 +106,8 @@ void TcpTransport::accept_connections(TimePoint now) {
       }
       return;
     }
-    add_connection(now, from_socket_address(source, Transport::tcp), std::move(descriptor));
+    const Address address = from_socket_address(source, Transport::tcp);
+    if (add_connection(now, address, std::move(descriptor)) == nullptr) ++refused_count_;
   }
 }
 
@@ -124,17 +125,12 @@ TcpTransport::Connection* TcpTransport::open_connection(TimePoint now, const Add
 TcpTransport::Connection* TcpTransport::add_connection(TimePoint now, const Address& address,
                                                        FileDescriptor descriptor) {
   const Address prefix = get_source_prefix(address);
-  const std::size_t* source_count = find_value(connection_counts_, prefix);
-  if (connections_.contains(address) ||
-      (source_count != nullptr &&
-       *source_count >= std::max<std::size_t>(max_connection_count_ / 16, 4))) {
-    return nullptr;
-  }
+  if (connections_.contains(address) || is_over_share(prefix)) return nullptr;
   if (connections_.size() >= max_connection_count_) {
     if (unserved_addresses_.empty()) return nullptr;
     remove_connection(unserved_addresses_.front());
   }
-  ++connection_counts_[prefix];
+  ++connection_counts_[prefix].total;
 
   Connection& connection = connections_[address];
   connection.address = address;
@@ -156,9 +152,19 @@ void TcpTransport::remove_connection(Address address) {
   update_epoll(get_descriptor(), EPOLL_CTL_DEL, connection->second.descriptor.get_value(), 0,
                nullptr);
   remove_from_unserved(connection->second);
-  connections_.erase(connection);
   const Address prefix = get_source_prefix(address);
-  if (--connection_counts_[prefix] == 0) connection_counts_.erase(prefix);
+  SourceCounts& counts = connection_counts_[prefix];
+  counts.served -= connection->second.is_served ? 1 : 0;
+  if (--counts.total == 0) connection_counts_.erase(prefix);
+  connections_.erase(connection);
+}
+
+bool TcpTransport::is_over_share(const Address& prefix) const {
+  const SourceCounts* counts = find_value(connection_counts_, prefix);
+  if (counts == nullptr) return false;
+  const bool has_room = 4 * connections_.size() < 3 * max_connection_count_;
+  return counts->total - (has_room ? counts->served : 0) >=
+         std::max<std::size_t>(max_connection_count_ / 16, 4);
 }
 
 void TcpTransport::remove_from_unserved(Connection& connection) {
@@ -251,7 +257,11 @@ void TcpTransport::queue_datagram(TimePoint now, const Address& destination, Byt
     ++dropped_count_;
     return;
   }
-  if (has_packet_type(header, PacketType::sealed_reply)) remove_from_unserved(*connection);
+  if (has_packet_type(header, PacketType::sealed_reply) &&
+      !std::exchange(connection->is_served, true)) {
+    remove_from_unserved(*connection);
+    ++connection_counts_[get_source_prefix(destination)].served;
+  }
   Bytes& output = connection->filter ? connection->unfiltered_output : connection->output;
   if (output.empty()) unflushed_addresses_.push_back(destination);
   append_integer<std::uint16_t>(output, size);

@@ -20,8 +20,10 @@ class TcpTransport {
   static constexpr Duration idle_timeout = 10s;
   static constexpr Duration first_frame_timeout = 3s;
 
-  // One IP address (IPv6: one /64 prefix) may hold 1/16 of `max_connection_count`, and at least 4.
-  // At that count, a listener closes the oldest connection whose client has opened no channel.
+  // One IP address (IPv6: one /64 prefix) has a share of 1/16 of `max_connection_count`, and at
+  // least
+  // 4. It may exceed that with connections whose clients have opened a channel, while a quarter of
+  // the count is free. At that count, a listener closes the oldest connection without a channel.
   explicit TcpTransport(std::size_t max_connection_count);
 
   // Accepts connections on `address` and opens none. Throws std::system_error.
@@ -40,8 +42,13 @@ class TcpTransport {
 
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] std::uint64_t get_dropped_count() const { return dropped_count_; }
+  [[nodiscard]] std::uint64_t get_refused_count() const { return refused_count_; }
 
  private:
+  struct SourceCounts {
+    std::size_t total = 0;
+    std::size_t served = 0;
+  };
   struct Connection {
     Address address;
     FileDescriptor descriptor;
@@ -51,6 +58,7 @@ class TcpTransport {
     std::unique_ptr<StreamFilter> filter;
     Bytes unfiltered_output;
     std::optional<std::list<Address>::iterator> unserved_position;
+    bool is_served = false;
     bool has_input = false;
     bool is_blocked = false;  // EPOLLOUT is requested.
   };
@@ -59,6 +67,7 @@ class TcpTransport {
   Connection* open_connection(TimePoint now, const Address& destination);
   Connection* add_connection(TimePoint now, const Address& address, FileDescriptor descriptor);
   void remove_connection(Address address);
+  [[nodiscard]] bool is_over_share(const Address& prefix) const;
   void remove_from_unserved(Connection& connection);
   // These five return false if the connection has failed.
   bool read_frames(TimePoint now, Connection& connection, const DatagramHandler& handle_datagram);
@@ -78,7 +87,7 @@ class TcpTransport {
   FileDescriptor epoll_;
   FileDescriptor listener_;
   std::unordered_map<Address, Connection> connections_;
-  std::unordered_map<Address, std::size_t> connection_counts_;  // By IP address or prefix.
+  std::unordered_map<Address, SourceCounts> connection_counts_;  // By IP address or prefix.
   // Accepted connections that have carried no PacketType::sealed_reply, the oldest first.
   std::list<Address> unserved_addresses_;
   std::vector<Address> unflushed_addresses_;
@@ -86,6 +95,7 @@ class TcpTransport {
   std::shared_ptr<TaskQueue> filter_tasks_;
   std::vector<Address> resumed_addresses_;
   std::uint64_t dropped_count_ = 0;
+  std::uint64_t refused_count_ = 0;  // Of accepted connections.
 };
 
 }  // namespace fogrelay::posix

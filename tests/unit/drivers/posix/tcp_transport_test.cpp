@@ -49,5 +49,36 @@ TEST(TcpEvictionTest, NewClientDisplacesOnlyOneThatHasOpenedNoChannel) {
   EXPECT_FALSE(is_connected(stranger, PacketType::cookie));
 }
 
+// Connects clients from one IP address until the server refuses one. Returns the accepted count.
+std::size_t count_accepted_clients(PacketType reply_type) {
+  const UdpSocket port_holder{Address::from_ipv4(0x7f002402, 0)};
+  Address server_address = port_holder.get_local_address();
+  server_address.transport = Transport::tcp;
+  TcpTransport server{64};
+  server.start_listening(server_address);
+  std::deque<TcpTransport> clients;
+  std::size_t answered_count = 0;
+  for (int count = 0; count < 3000 && server.get_refused_count() == 0; ++count) {
+    if (clients.size() == answered_count) {
+      clients.emplace_back(1).queue_datagram(
+          {}, server_address, Bytes{static_cast<std::uint8_t>(PacketType::hello)}, {});
+      clients.back().flush_datagrams();
+    }
+    clients.back().handle_events({}, [](const Address&, ByteView) {});
+    pollfd descriptor{.fd = server.get_descriptor(), .events = POLLIN};
+    poll(&descriptor, 1, 10);
+    server.handle_events({}, [&](const Address& source, ByteView) {
+      server.queue_datagram({}, source, Bytes{static_cast<std::uint8_t>(reply_type)}, {});
+      ++answered_count;
+    });
+  }
+  return server.get_connection_count();
+}
+
+TEST(TcpLimitTest, OneAddressExceedsItsShareOnlyWithChannelsAndLeavesAQuarterFree) {
+  EXPECT_EQ(count_accepted_clients(PacketType::cookie), 4);
+  EXPECT_EQ(count_accepted_clients(PacketType::sealed_reply), 48);
+}
+
 }  // namespace
 }  // namespace fogrelay::posix
