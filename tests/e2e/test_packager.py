@@ -3,6 +3,7 @@
 import concurrent.futures
 import gzip
 import itertools
+import os
 import re
 import signal
 import time
@@ -349,6 +350,27 @@ def test_cache_holds_a_reload_for_a_later_segment(start_cluster):
         number = int(re.search(r"MEDIA-SEQUENCE:(\d+)", playlist)[1]) + playlist.count("#EXTINF")
         playlist = fetch_url(f"{url}?_HLS_msn={number + 1}").body.decode()
         assert f"segment/{number}.m4s" in playlist
+
+
+def test_cache_sends_one_request_to_the_packager_during_a_long_hold(start_cluster):
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+    packager = start_packager(cluster)
+    send_viewers_to_cache(cluster, start_cache(cluster, packager))
+    url = wait_for_overflow_url(start_http_player(cluster)).replace("index.m3u8", "0/media.m3u8")
+    fetch_url(url)
+    for origin in cluster.get_members("origin"):
+        os.kill(origin.pid, signal.SIGSTOP)
+    time.sleep(1)
+    part_name = re.search(r'PRELOAD-HINT:TYPE=PART,URI="(.*)"', fetch_url(url).body.decode())[1]
+    with concurrent.futures.ThreadPoolExecutor(20) as executor:
+        for _ in range(20):
+            executor.submit(fetch_url, url.replace("media.m3u8", part_name))
+        time.sleep(7)  # nginx's default lock lasts 5 s.
+        port = packager.address.rpartition(":")[2]
+        connections = run_command("ss", "-Htn", "state", "established", f"sport = :{port}").stdout
+        for origin in cluster.get_members("origin"):
+            os.kill(origin.pid, signal.SIGCONT)
+    assert 1 <= len(connections.splitlines()) <= 3
 
 
 def test_cache_serves_the_end_of_the_match_after_a_restart_of_the_primary(start_cluster):
