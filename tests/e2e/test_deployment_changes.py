@@ -243,6 +243,15 @@ def test_failed_configure_is_not_deployed_and_its_advice_is_kept(deployment):
     assert "set-sites" in deployment.run_configure().stdout
 
 
+def test_edges_can_listen_on_port_443(deployment):
+    deployment.run_configure()
+    path = deployment.directory / "deployment.toml"
+    path.write_text("edge_port = 443\n" + path.read_text())
+    assert "set-sites" in run_fogrelay("configure", path, "--output-dir", deployment.cluster).stdout
+    sites = tomllib.loads((deployment.cluster / "cluster.toml").read_text())["sites"]
+    assert [site["edge"] for site in sites] == [f"{ip}:443" for ip in SITE_IPS]
+
+
 def test_only_edges_get_the_overflow_url(deployment):
     url = "https://cdn.example.com/index.m3u8"
     deployment.deploy_machines(text=f'[settings]\noverflow_url = "{url}"\n')

@@ -27,6 +27,7 @@ enum class LoginKeySource : std::uint8_t {
 struct Deployment {
   std::vector<Machine> origins;
   std::vector<DeployedSite> sites;
+  std::uint16_t edge_port = 7001;
   std::vector<Machine> packagers;
   std::optional<Machine> enrolment;
   Settings settings;

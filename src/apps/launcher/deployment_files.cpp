@@ -23,7 +23,6 @@ namespace fs = std::filesystem;
 using config_file::ConfigTable;
 
 constexpr std::uint16_t origin_port = 7000;
-constexpr std::uint16_t edge_port = 7001;
 constexpr std::uint16_t scheduler_port = 7002;
 constexpr std::uint16_t first_admin_port = 7100;  // Origin, edge and scheduler, in that order.
 constexpr std::uint16_t packager_admin_port = 7103;
@@ -252,7 +251,7 @@ class DeploymentWriter {
     std::string text = config::format_public_keys(derive_public_keys(key_directory_));
     for (const auto& [id, machine, egress_mbps] : deployment_.sites) {
       text += fmt::format("[[sites]]\nid = {0}\nedge = \"{1}:{2}\"\nscheduler = \"{1}:{3}\"\n", id,
-                          machine.host, edge_port, scheduler_port);
+                          machine.host, deployment_.edge_port, scheduler_port);
     }
     cluster_ = *config::read_cluster_info(ConfigTable::parse_text(text, cluster_path_));
     cluster_.settings = deployment_.settings;
