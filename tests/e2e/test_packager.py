@@ -3,7 +3,6 @@
 import concurrent.futures
 import gzip
 import itertools
-import os
 import re
 import signal
 import time
@@ -352,15 +351,19 @@ def test_cache_holds_a_reload_for_a_later_segment(start_cluster):
         assert f"segment/{number}.m4s" in playlist
 
 
-def test_cache_sends_one_request_to_the_packager_during_a_long_hold(start_cluster):
-    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--mean-rate-kbps", 500)
+def test_cache_sends_one_request_to_the_packager_during_a_long_hold(
+    pool, start_cluster, stream_path
+):
+    input_url = f"udp://{find_free_address()}"
+    cluster = start_cluster("--site-count", 1, "--fog-count", 0, "--input", input_url)
+    options = ["-re", "-i", stream_path, "-c", "copy", "-f", "mpegts"]
+    encoder = pool.start_process("encoder", [*FFMPEG, *options, f"{input_url}?pkt_size=1316"])
     packager = start_packager(cluster)
     send_viewers_to_cache(cluster, start_cache(cluster, packager))
     url = wait_for_overflow_url(start_http_player(cluster)).replace("index.m3u8", "0/media.m3u8")
     fetch_url(url)
-    for origin in cluster.get_members("origin"):
-        os.kill(origin.pid, signal.SIGSTOP)
-    time.sleep(1)
+    encoder.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
     part_name = re.search(r'PRELOAD-HINT:TYPE=PART,URI="(.*)"', fetch_url(url).body.decode())[1]
     with concurrent.futures.ThreadPoolExecutor(20) as executor:
         for _ in range(20):
@@ -368,8 +371,7 @@ def test_cache_sends_one_request_to_the_packager_during_a_long_hold(start_cluste
         time.sleep(7)  # nginx's default lock lasts 5 s.
         port = packager.address.rpartition(":")[2]
         connections = run_command("ss", "-Htn", "state", "established", f"sport = :{port}").stdout
-        for origin in cluster.get_members("origin"):
-            os.kill(origin.pid, signal.SIGCONT)
+        encoder.send_signal(signal.SIGCONT)
     assert 1 <= len(connections.splitlines()) <= 3
 
 
