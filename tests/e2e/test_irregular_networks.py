@@ -8,8 +8,8 @@ import tomllib
 import pytest
 from cluster import wait_for_log
 from delay_line import add_distant_home
-from nat_types import add_nat_home
 from namespaces import ROUTER_IPV4, SERVER_IPV4, SERVER_IPV6
+from nat_types import add_nat_home
 from processes import wait_until
 from test_home_networks import get_metrics, wait_for_fog_delivery
 from web_viewer import WebViewer
@@ -87,7 +87,9 @@ def test_wildcard_server_replies_from_the_called_address(
     wait_until(lambda: f":{port} " in internet.run_script("ss -Huln"), "the edge's socket")
     is_ipv6 = ":" in secondary_ip
     path_probe = b"\x5d" + bytes(63)
-    with internet.add_home().create_socket(socket.AF_INET6 if is_ipv6 else socket.AF_INET) as client:
+    with internet.add_home().create_socket(
+        socket.AF_INET6 if is_ipv6 else socket.AF_INET
+    ) as client:
         client.settimeout(5)
         for ip in (secondary_ip, SERVER_IPV6 if is_ipv6 else SERVER_IPV4, secondary_ip):
             client.sendto(path_probe, (ip, port))

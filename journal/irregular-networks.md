@@ -1,0 +1,76 @@
+# Irregular networks
+
+Scripts with real processes in network namespaces showed each fault. Most lost fog supply without any message.
+[punch-order](punch-order.md) has hole punching.
+
+## Beliefs that never expired
+
+**NAT type.** One received probe made a node `cone` or `open` for good. After a firewall had loaded, a scheduler offered
+13,730 slots as reachable by everyone, and a player's fog share was 0.00. A node now repeats the probe every 64 heartbeats
+and after a change of its address, and five lost ones in a row downgrade it. A short interval would be wrong as well as
+costly: the probes themselves would keep the conntrack entry of a removed forwarding alive for ever. For the minute between
+probes, a scheduler introduces players to any node with an unredeemed ticket.
+
+**Socket.** A router with a new address kept the old one in every active mapping, and the node's retries kept its mapping
+active: 0 of 4 nodes were back after 92 s. The event loop now takes a new port after 10 s in which it has sent and received
+no UDP, and again after 20, 40 and then every 40 s. The rule is in the driver, and not in the role, because idle nodes and
+players need it too, and because a node that any player still reaches then keeps its port. A configured or mapped port stays.
+All 4 nodes now serve again 41 s after the reconnect, without a skip.
+
+**Cause.** `no_edge` and `no_stripes` are states of the check-in, so `fleet summary`, `fleet list` and the metrics needed no
+change. A node without a scheduler cannot report; it logs its move to another port.
+
+## The source address of replies
+
+An `Address` has no room for a local address, and threads with sockets of their own send an edge's stripes. One socket for
+each local address would still need a map from peers to sockets. So `CalledAddresses` maps a peer to the address that it
+called: 262,144 entries of 32 bits, 8 to a set, read without a lock once for each send buffer. Using the most recently
+called address for all peers would break an edge whose origin is on another interface. An entry is dropped when the kernel
+refuses its address, because a server is also a client, and would otherwise never send again after losing a floating
+address. Only wildcard sockets with a fixed port have the table. Its cost at an edge's full rate has not been measured.
+
+## Refused offload
+
+An edge made 3,400 refused calls in 10 s. Turning GSO off at the first refusal would be wrong: older kernels also return
+`EINVAL` for one viewer's small path MTU. A sender therefore stops after 16 refusals without a success between them, and
+tries again every 100,000 datagrams. The same 10 s now have no refused call, and take 169 ms of CPU time instead of 286 ms.
+
+## DNS
+
+A lost AAAA answer delayed a join by 15 s. Always asking for each family separately would lose the order that `getaddrinfo`
+gives, and change the list as each answer arrives, which restarts connections. The resolver instead asks separately only when
+it needs an answer and the combined lookup has taken 300 ms, and only for families with a default route.
+
+A captive portal's address was kept for 30 s. `getaddrinfo` hides the TTL, and distrusting private addresses would be a guess.
+The event loop knows that nothing answers, so it shares a `SilenceMonitor` with the resolver, which then asks every 2 s.
+Playback starts 5.9 s after the sign-in, instead of 31 s. Correct DNS gives 1.2 s; the rest is mostly the site selector, which
+polls the resolver every 2 s, once to start a lookup and once to read it.
+
+## Shared addresses
+
+Of 560 viewers on one address without UDP, 512 played on two idle edges. Counting only connections without a channel would
+let one account fill an edge's table. So an address exceeds its sixteenth only with channels, and only while a quarter of the
+table is free.
+
+## Port 443
+
+`edge_port = 443` moves UDP and TCP together, because a site has one edge address on the wire. It is not the default: it would
+close existing deployments' firewalls to viewers, and a site's machine may run a web server. The better design is a second TCP
+listener that a page tries after the first, and an overflow URL from the web site for viewers who reach no edge.
+
+## Not done
+
+- The C library's resolvers have both DNS faults, and c-ares 1.18 ignores `options timeout:`.
+- A page behind NAT64 has only IPv4 literals.
+- A carrier that gives each destination another public address is not classified. Players learn it by path class.
+- **Finding one's site** takes 626 flows and 624 DNS queries on 300 sites. Design:
+  1. Put each site's addresses into the signed site list, so that a search needs no DNS. Resolve only the chosen sites.
+  2. Each scheduler already exchanges messages with others. Let it keep a few peers in each of several rings of round-trip
+     time, with radii that double.
+  3. A home probes 4 random sites. It then sends its best round-trip time `d` to the nearest, which names up to 4 peers
+     between `d / 2` and `3 d / 2` from itself; only those can be much nearer to the home. It repeats this until a round gains
+     under 10%, or four times: at most 20 flows. A page does the same with ICE checks.
+  4. A node stores its site, and searches again only after its public prefix or the site list has changed, instead of every
+     10 minutes.
+
+  Access links add a constant to `d`, which widens the ring. Compare the chosen site with the nearest in the simulator first.
