@@ -15,6 +15,12 @@ options below were estimated, not built.
 With `cdn_spread_ms = 0`, a client that read consecutive chunked segments saw a longest silence of 1.02 s while the edge, the
 scheduler and the origin were killed and restarted (one run of `test_cmaf_fallback.py`). No response was aborted.
 
+In Chromium, with a live delay of 3 s and the default settings, hls.js, dash.js and Shaka Player (HLS and DASH) had no stall through
+that outage and a rollout of 100, 0 and 100 (one run each of `test_cmaf_players.py`). Shorter delays were not measured.
+
+A mistake: the store first treated that silence as a gap. After a failover, a successor's older playlist then looked like a
+packager's restart, and the store discarded its objects.
+
 A page still restarts its media source on the CDN, so its picture stops for some seconds. How real players react to the
 gateway's rate limit was not measured.
 

@@ -9,7 +9,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 
-from cluster import Player
+from cluster import Player, wait_for_log
 from operator_commands import find_free_address, find_free_port
 from processes import FOGRELAY, REPOSITORY, wait_until
 
@@ -195,7 +195,7 @@ class NoRedirectHandler(urllib.request.HTTPRedirectHandler):
 class Gateway(Player):
     """`fogrelay play --listen`. `keys` go into its configuration file."""
 
-    def __init__(self, cluster, tables="", **keys):
+    def __init__(self, cluster, tables="", expects_chunks=True, **keys):
         name = f"gateway-{next(cluster.node_ids)}"
         config_path = cluster.write_config(
             name, {"token": cluster.issue_token("viewer", "--subject", name), **keys}
@@ -214,7 +214,9 @@ class Gateway(Player):
             events_path,
         ]
         super().__init__(cluster.pool.start_process(name, command), None, events_path)
-        wait_until(self.get_played_size, "the first chunk")
+        wait_for_log(self.process, "watch at")
+        if expects_chunks:
+            wait_until(self.get_played_size, "the first chunk")
 
     def open_path(self, path, headers=None, **options):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), NoRedirectHandler)

@@ -145,6 +145,15 @@ def test_response_continues_through_a_rollout_of_100_0_and_100(source, start_clu
     check_strict_limit(reader.max_silence_s < 1, f"a silence of {reader.max_silence_s:.2f} s")
 
 
+def test_gateway_that_starts_without_any_edge_keeps_the_player_on_its_urls(source, start_cluster):
+    cluster = start_live_cluster(source, start_cluster)
+    kill_servers(cluster)
+    source.put_object("/absolute.m3u8", f"#EXTM3U\n{source.url}/hls/0/1.m4s\n".encode())
+    gateway = Gateway(cluster, expects_chunks=False, cdn_url=source.url)
+    assert gateway.read_object("/absolute.m3u8").decode().split()[1] == f"{gateway.url}/hls/0/1.m4s"
+    assert gateway.read_object("/hls/0/1.m4s") == source.wait_for_object("/hls/0/1.m4s")
+
+
 def test_response_is_aborted_if_the_cdn_has_another_version(source, start_cluster):
     cluster = start_live_cluster(source, start_cluster)
     gateway = Gateway(cluster, cdn_url=start_cdn(source, "other bytes").url)

@@ -15,6 +15,10 @@ class CdnForwarder {
  public:
   virtual ~CdnForwarder() = default;
   [[nodiscard]] virtual bool has_route(const http::HttpRequest& request) const = 0;
+  // The "SCHEME://AUTHORITY" whose response would answer `request`. Empty if none would.
+  [[nodiscard]] virtual std::string get_origin(const http::HttpRequest& /*request*/) const {
+    return "";
+  }
   // Returns false, with no effect, if it cannot answer `request`, or continue `prefix`.
   [[nodiscard]] virtual bool forward_request(const http::HttpRequest& request,
                                              std::shared_ptr<http::HttpResponder> responder,

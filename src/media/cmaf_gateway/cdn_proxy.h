@@ -30,6 +30,10 @@ class CdnProxy final : public CdnForwarder {
   [[nodiscard]] bool has_route(const http::HttpRequest& request) const override {
     return find_route(request) != nullptr;
   }
+  [[nodiscard]] std::string get_origin(const http::HttpRequest& request) const override {
+    const CdnRoute* route = find_route(request);
+    return route != nullptr ? route->origin : "";
+  }
   [[nodiscard]] bool forward_request(const http::HttpRequest& request,
                                      std::shared_ptr<http::HttpResponder> responder,
                                      std::optional<UrlRewrite> rewrite,

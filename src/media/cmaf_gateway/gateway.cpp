@@ -131,7 +131,9 @@ void Gateway::forward_request(const OpenRequest& open) {
 
 // With absolute URLs in a manifest, the player would bypass the gateway.
 std::optional<UrlRewrite> Gateway::find_rewrite(const OpenRequest& open) const {
-  const std::string& prefix = store_.get_source().absolute_url_prefix;
+  // Until the track has described the source, its URLs are taken to be the CDN's.
+  const std::string prefix = get_manifest_path().empty() ? proxy_.get_origin(open.http_request)
+                                                         : store_.get_source().absolute_url_prefix;
   const std::string host = open.http_request.get_header("host").value_or("");
   const auto is_host_character = [](unsigned char character) {
     return std::isalnum(character) != 0 ||
