@@ -95,13 +95,14 @@ of 1.9 streams, and counted only connected viewers for a ban.
 | 2 | 99.90%, 99.90% | 3,399, 3,407 | 1 | 21 |
 
 The checker reported only the ends of modified players' sessions. The colluders join in the first 13 s, so they were probably over 2% of a
-small scheduler's viewers. The threshold of a ban now uses the pool's capacity if that is larger. No run has confirmed that this
-ends those bans, and the larger allowance will cost more bitrate: no lease reaches it at four sites within 130 s.
+small scheduler's viewers. The threshold of a ban now uses the pool's capacity if that is larger. With both changes, the first
+40 s of the same seeds ban no node. The whole scenario has not been repeated, and the larger allowance will cost more bitrate: no lease reaches it at four sites within 130 s.
 
 With 50 modified players *added* to the audience, seed 1 banned no node, and the bitrate fell by 1.3%.
 
 ## What remains
 
+- On real processes, a player that uses only repairs kept four streams of six: repairs are charged slightly below their size.
 - One lease can subscribe to any number of slots on the nodes that it knows. A fog node would need the account in each ticket.
 - The claims moved `ShortfallTest.NoSessionEndsWhileTheEdgeIsFrozen` onto a failure that it could always have. After a freeze of 8 s,
   the edge's backlog lasts 8 s, and the test allows 7 s. Of four freezes from 8.00 to 8.61 s, two fail with claims and two without.

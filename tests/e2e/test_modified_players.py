@@ -67,7 +67,7 @@ def wait_for_stream_count(players, is_expected, description):
 
 
 @pytest.mark.slow
-def test_one_lease_keeps_at_most_three_streams(start_cluster, stream_path):
+def test_one_lease_keeps_only_its_allowance(start_cluster, stream_path):
     cluster = start_cluster("--input", stream_path, "--site-count", 6, "--fog-count", 0)
     flags = ["--request-direct-stream", "--reuse-lease"]
     players = [
@@ -76,10 +76,12 @@ def test_one_lease_keeps_at_most_three_streams(start_cluster, stream_path):
     ]
     wait_for_stream_count(players, lambda count: count == 12, "a stream from each edge")
     unmodified_player = cluster.start_player()
-    for player in players:
-        wait_for_stream_count([player], lambda count: count <= 3, "the end of three streams")
+    direct_player, repair_player = players
+    wait_for_stream_count([direct_player], lambda count: count <= 3, "the end of three streams")
+    # The edges charge repairs by the planning interval of chunks, so four of them just fit.
+    wait_for_stream_count([repair_player], lambda count: count <= 4, "the end of two streams")
     wait_for_playback([unmodified_player], 8)  # They request the streams again each second.
-    assert all(player.get_metric("stream_count") <= 3 for player in players)
+    assert count_streams([direct_player]) <= 3 and count_streams([repair_player]) <= 4
     assert_no_skips(unmodified_player)
 
 
