@@ -239,7 +239,7 @@ class Runner:
             "site_requests": lambda: self.run_match_day(
                 "requests",
                 12,
-                repair_rates="3,18" if self.arguments.tiny else REPAIR_RATES,
+                repair_rates="1.5,18" if self.arguments.tiny else REPAIR_RATES,
                 seconds=min(3, self.arguments.seconds),
             ),
         }

@@ -46,7 +46,7 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--repair-rates", options.repair_rates,
                  "The steps of `requests`, in requests per player and second")
       ->delimiter(',')
-      ->check(CLI::Range(0, 30));
+      ->check(CLI::Range(0.0, 30.0));
   app.add_option("--receive-offload", options.has_receive_offload, "Clients use UDP GRO");
   app.add_option("--tls", options.uses_tls);
   app.add_option("--webrtc", options.uses_webrtc,

@@ -81,8 +81,8 @@ def test_each_case_of_make_bench_yields_the_figures_of_its_headlines(tmp_path, n
 )
 @pytest.mark.xfail(strict=False, raises=OpenBugError, reason="edge-on-half-its-cpu-time.md")
 def test_edge_with_half_its_cpu_time_delivers_40_percent(tmp_path):
-    report = run_benchmark_script(tmp_path, "site_match_day_half_cpu_sender_only")
-    if (delivered_fraction := report["site_half_cpu_delivered_fraction"]) < 0.4:
+    report = run_benchmark_script(tmp_path, "site_half_cpu_sender_only")
+    if (delivered_fraction := report["site_without_repairs_half_cpu_delivered_fraction"]) < 0.4:
         raise OpenBugError(f"delivered_fraction is {delivered_fraction}")
 
 
